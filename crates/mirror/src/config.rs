@@ -1,0 +1,52 @@
+//! A node's identity and its tunable limits.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Fixed when the store is created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub volume: String,
+    pub node: String,
+    /// A multiple of 4 KiB, and at most [`MAX_VOLUME_BYTES`](crate::MAX_VOLUME_BYTES).
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Silence for this long is a cut. Heartbeats go seven times as often.
+    pub link_timeout: Duration,
+    /// A disk that completes nothing for this long takes its node out of the pair.
+    pub disk_timeout: Duration,
+    /// How long a node that starts, or wakes from a pause, looks for its peer before it serves.
+    pub peer_search: Duration,
+    /// How long a request for a missing block waits for the link before it fails.
+    pub missing_wait: Duration,
+    /// Merge a divergence without an operator if nothing overlaps. Both nodes must agree.
+    pub auto_merge: bool,
+    /// How fast the background scrub reads; zero turns it off.
+    pub scrub_bytes_per_second: u64,
+    /// The most blocks in one resync message.
+    pub resync_batch_blocks: usize,
+    /// The wall clock when `now` was zero. Only ever shown to people.
+    pub unix_time_at_zero: Duration,
+    pub store: twinvol_store::Tuning,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Config {
+            link_timeout: Duration::from_millis(700),
+            disk_timeout: Duration::from_secs(5),
+            peer_search: Duration::from_secs(3),
+            missing_wait: Duration::from_secs(10),
+            auto_merge: false,
+            // A full 4 TiB in about twelve days.
+            scrub_bytes_per_second: 4 << 20,
+            resync_batch_blocks: 64,
+            unix_time_at_zero: Duration::ZERO,
+            store: twinvol_store::Tuning::default(),
+        }
+    }
+}

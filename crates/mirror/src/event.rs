@@ -1,0 +1,118 @@
+//! What goes into a [`Node`](crate::Node), and what comes out.
+
+use bytes::Bytes;
+use twinvol_store::disk::{Op, OpId, Outcome};
+
+use crate::{Answer, Command, CopyId, Notice, Refusal};
+
+/// Chosen by the driver, and unique among outstanding requests.
+pub type RequestId = u64;
+/// Chosen by the driver, and unique among outstanding commands.
+pub type CommandId = u64;
+/// Names one connection to the peer. The driver never uses a number twice.
+pub type LinkId = u64;
+
+/// The largest read or write. Zeroing has no such limit.
+pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// The largest message on the link: the largest write, its two edge blocks and its head.
+pub const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
+
+#[derive(Debug)]
+pub enum Event {
+    /// Every request gets exactly one [`Effect::Reply`]. The driver bounds how many are outstanding.
+    Request { id: RequestId, request: Request },
+    /// Every command gets exactly one [`Effect::Answer`].
+    Command { id: CommandId, command: Command },
+    /// How many clients now have the volume (not a copy) open.
+    Clients(u32),
+    Disk { id: OpId, outcome: Outcome },
+    /// An authenticated connection to the peer is ready. There is one at a time: the driver
+    /// offers it only while [`Node::wants_link`](crate::Node::wants_link).
+    LinkUp(LinkId),
+    /// The connection was closed or reset. Silence is for the node to notice.
+    LinkDown(LinkId),
+    /// Bytes arrived, if only part of a message. This is what keeps a busy link alive.
+    Heard(LinkId),
+    /// One whole message: the concatenated `parts` of one of the peer's [`Effect::Send`].
+    Message { link: LinkId, bytes: Bytes },
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Reply { id: RequestId, result: Result<Reply, RequestError> },
+    Answer { id: CommandId, result: Result<Answer, Refusal> },
+    Disk { id: OpId, op: Op },
+    /// Messages of one lane arrive in order. One may overtake those of a *later* lane.
+    Send { link: LinkId, lane: Lane, parts: Vec<Bytes> },
+    /// Reset the connection, unsent messages and all. No [`Event::LinkDown`] need follow.
+    DropLink(LinkId),
+    /// Close every client of the volume, and submit nothing more that they sent.
+    DisconnectClients,
+    Notice(Notice),
+}
+
+/// In order of urgency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Heartbeats, meetings, confirmations, and blocks that a client is waiting for.
+    Control,
+    /// Mirrored writes.
+    Writes,
+    /// Resync.
+    Bulk,
+}
+
+/// Something that can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Export {
+    Volume,
+    Copy(CopyId),
+    /// The volume at the moment of a [`Command::Freeze`].
+    Frozen(u64),
+}
+
+/// Offsets and lengths are in bytes and need no alignment. There is no flush, because every
+/// write is durable before its reply.
+#[derive(Clone, Debug)]
+pub enum Request {
+    Read { export: Export, offset: u64, length: u32 },
+    Write { offset: u64, data: Bytes },
+    /// Trim and write-zeroes alike.
+    Zero { offset: u64, length: u32 },
+    /// Describes a non-empty prefix of the range.
+    Extents { export: Export, offset: u64, length: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Done,
+    /// The parts, one after the other, are the bytes asked for.
+    Data(Vec<Bytes>),
+    Extents(Vec<Extent>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub length: u32,
+    /// Known to read as zeros, and takes no space.
+    pub zero: bool,
+    /// In a divergence copy: the loser wrote this. In the volume: written alone since the split.
+    pub changed: bool,
+}
+
+/// A write that fails may or may not have taken effect, as on any disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    #[error("the request is too large, or reaches past the end of the volume")]
+    OutOfRange,
+    #[error("there is no such divergence copy; it may have been released")]
+    NoSuchExport,
+    #[error("this node's disk is full")]
+    NoSpace,
+    #[error("the data is damaged, or is on the other node, which cannot be reached")]
+    Unavailable,
+    #[error("this node's disk has failed")]
+    DiskFailed,
+    #[error("the volume was replaced by the other node's version")]
+    Replaced,
+}

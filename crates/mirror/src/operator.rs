@@ -1,0 +1,258 @@
+//! What an operator can ask of a node, and what the node reports.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Comparison, Export, Rule};
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// What each side wrote, up to now. Needs a diverged pair.
+    Compare,
+    /// Answered once both nodes hold the decision.
+    Resolve(Resolution),
+    /// Answered once both nodes have dropped the copy.
+    Release(CopyId),
+    /// Compares the two nodes' contents, repairing damaged blocks on the way. Needs a level pair.
+    Verify,
+    /// Goes back to the last whole image, for a peer that is gone for good. Disconnects clients.
+    Revert,
+    /// Holds the volume still as an [`Export::Frozen`], until `Thaw` or a restart.
+    Freeze,
+    Thaw(u64),
+    /// Caps the resync that this pair runs, until a restart. `Some(0)` pauses it; blocks that a
+    /// client is waiting for still move.
+    LimitResync { bytes_per_second: Option<u64> },
+    /// Takes no more requests, finishes the rest, and is answered once the process may exit.
+    Stop,
+}
+
+#[derive(Debug)]
+pub enum Answer {
+    Done,
+    Compared(Box<Comparison>),
+    Resolved { copy: Option<CopyId> },
+    Reverted { copy: Option<CopyId> },
+    Verified(Verification),
+    Frozen(Export),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resolution {
+    /// A node's name.
+    pub winner: String,
+    pub merge: bool,
+    /// Accept that blocks which the winner lacks, and the loser overwrote, come from the loser.
+    pub force: bool,
+    pub clients: LosersClients,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LosersClients {
+    /// Refuse while there are any.
+    Refuse,
+    Keep,
+    Disconnect,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    /// Blocks that hold data on either node.
+    pub compared_blocks: u64,
+    /// Blocks that differ, or that are damaged beyond repair.
+    pub differing_blocks: u64,
+    /// The first few of them.
+    pub examples: Vec<u32>,
+    /// Blocks that were damaged on one node and have been rewritten from the other.
+    pub repaired_blocks: u64,
+}
+
+/// Why a command was not carried out. Each message ends with the next step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the pair has not diverged, so there is nothing to decide; see `twinvol status`")]
+    NotDiverged,
+    #[error("this needs the link to the other node; restore the link and try again")]
+    NoLink,
+    #[error("the link was lost before both nodes confirmed; once it is back, see `twinvol status`")]
+    Interrupted,
+    #[error("the pair is not level; wait until `twinvol status` says connected")]
+    NotLevel,
+    #[error("another such command is in progress; see `twinvol status` when it has finished")]
+    Busy,
+    #[error("neither node is called {0}; `twinvol status` shows their names")]
+    NoSuchNode(String),
+    #[error("there is no such divergence copy; `twinvol copies` lists them")]
+    NoSuchCopy,
+    #[error(
+        "{node} has {clients} client(s), whose caches could corrupt the winner's data; stop them, \
+         or pass --disconnect-clients or --keep-clients"
+    )]
+    LoserHasClients { node: String, clients: u32 },
+    #[error(
+        "the winner never received {blocks} block(s) that the loser has since overwritten, so it \
+         cannot be made whole; choose the other winner, or pass --force to take them from the loser"
+    )]
+    WinnerIncomplete { blocks: u64 },
+    #[error("too many divergence copies are held; release one first")]
+    TooManyCopies,
+    #[error("a node's disk is full; make room and try again")]
+    NoSpace,
+    #[error("this node holds no last whole image to go back to; see `twinvol status`")]
+    NoWholeImage,
+    #[error("the other node is reachable and can complete this one; see `twinvol status`")]
+    PeerReachable,
+    #[error("this node is not serving; see `twinvol status`")]
+    NotServing,
+}
+
+/// Names a divergence copy on both nodes. Written as eight hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CopyId(pub u32);
+
+impl fmt::Display for CopyId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", self.0)
+    }
+}
+
+impl FromStr for CopyId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u32::from_str_radix(text, 16).map(CopyId)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// New or emptied, and not serving yet. Requests wait.
+    Joining,
+    /// Mirroring, and level: divergence copies included.
+    Connected,
+    Resyncing,
+    Separated,
+    /// Linked, and both sides wrote.
+    Diverged,
+    Failed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    pub volume: String,
+    pub node: String,
+    /// The other node's name, once the two have met.
+    pub peer: Option<String>,
+    pub size_bytes: u64,
+    pub linked: bool,
+    /// The rule behind the last verdict since this node started.
+    pub rule: Option<Rule>,
+    /// Things that need an operator, each a sentence that ends with the next step.
+    pub problems: Vec<String>,
+    pub clients: u32,
+    pub changed_blocks: u64,
+    pub doubt_blocks: u64,
+    pub missing_blocks: u64,
+    /// Separated in the middle of a resync, and serving the last whole image.
+    pub serving_whole_image: bool,
+    pub has_whole_image: bool,
+    /// While resyncing: blocks to move in both directions, divergence copies included.
+    pub resync_total_blocks: u64,
+    pub resync_remaining_blocks: u64,
+    pub resync_limit_bytes_per_second: Option<u64>,
+    /// Blocks that hold data, in the volume and in frozen images.
+    pub used_bytes: u64,
+    /// Oldest first.
+    pub history: Vec<GenerationInfo>,
+    #[serde(flatten)]
+    pub counters: Counters,
+}
+
+/// Since this node started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub client_writes_total: u64,
+    pub client_reads_total: u64,
+    pub resync_bytes_sent_total: u64,
+    pub resync_bytes_received_total: u64,
+    pub copy_bytes_sent_total: u64,
+    pub separations_total: u64,
+    pub damaged_blocks_total: u64,
+    pub repaired_blocks_total: u64,
+    pub disk_syncs_total: u64,
+    pub disk_written_bytes_total: u64,
+    pub checkpoints_total: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GenerationInfo {
+    pub id: String,
+    pub parent: Option<String>,
+    /// The node that wrote alone in it; `None` for a shared generation.
+    pub node: Option<String>,
+    pub began_unix_seconds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CopyInfo {
+    pub id: CopyId,
+    /// Whose writes it holds.
+    pub node: String,
+    pub changed_blocks: u64,
+    pub created_unix_seconds: u64,
+    /// This node has all of it that the other node can supply.
+    pub complete: bool,
+    /// Blocks that read as EIO here: given up for space, or never received by the loser.
+    pub unreadable_blocks: u64,
+}
+
+/// Something worth a line in the log. There is never one for an ordinary write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Notice {
+    Recovered { commits: u64, torn_commits: u64 },
+    LinkLost { cause: LinkLoss, was_mirroring: bool, writes_in_flight: usize },
+    WritingAlone { generation: String },
+    /// An adoption that the link interrupted: both nodes had made it, or it is now undone.
+    Settled { undone: bool },
+    Judged { rule: Rule },
+    /// Writes during the meeting changed the verdict, so the plan was dropped.
+    JudgedAgain,
+    Adopted { generation: String, rule: Rule, missing_blocks: u64, peer_missing_blocks: u64 },
+    Mirroring,
+    Level,
+    /// A client used the incomplete volume, so it can no longer fall back by itself.
+    Used,
+    /// Went back to the last whole image. `behind`: the image lacks acknowledged writes.
+    Forked { behind: bool, by_operator: bool },
+    CopyMade { id: String, node: String, changed_blocks: u64 },
+    CopyReleased { id: String },
+    SurroundingsGivenUp { id: String },
+    WholeImageGivenUp,
+    Damaged { block: u32, repaired: bool },
+    DiskFull,
+    DiskHasRoom,
+    DiskFailed { error: String },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkLoss {
+    Silent,
+    Closed,
+    /// This process did not run for longer than the peer waits.
+    Paused,
+    DiskHung,
+    DiskFull,
+    DiskFailed,
+    /// The peer answers, but the meeting has stopped moving.
+    Stuck,
+    /// What this node told the peer is no longer true, so they must meet afresh.
+    Forked,
+    BadMessage,
+    Stopping,
+}

@@ -1,0 +1,70 @@
+//! What the store asks of a disk.
+//!
+//! The store assumes only this:
+//! - Operations that are outstanding together may run in any order.
+//! - A read sees every write that completed before the read was issued.
+//! - A [`Op::Sync`] makes durable what *completed* on that file before the sync was issued,
+//!   its length included. Until then a power loss may keep or drop any 512-byte sector of it.
+//! - A write inside reserved space does not fail for lack of space.
+//!
+//! Every offset and length is a multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES), so direct I/O
+//! works. Aligning memory is the driver's business.
+
+use bytes::Bytes;
+
+/// The store's files. The driver creates all three, empty, before the store is formatted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum File {
+    /// Superblocks, the commit ring and the slots.
+    Blocks,
+    CheckpointA,
+    CheckpointB,
+}
+
+impl File {
+    pub const ALL: [File; 3] = [File::Blocks, File::CheckpointA, File::CheckpointB];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            File::Blocks => "blocks",
+            File::CheckpointA => "checkpoint-a",
+            File::CheckpointB => "checkpoint-b",
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Op {
+    /// Returns exactly `bytes` bytes; zeros stand in for what lies past the end of the file.
+    Read { file: File, offset: u64, bytes: usize },
+    /// Writes `parts` one after the other. May extend the file.
+    Write { file: File, offset: u64, parts: Vec<Bytes> },
+    /// `fdatasync`.
+    Sync { file: File },
+    /// `fallocate`: the file covers this range afterwards, and what it held is unchanged.
+    Reserve { file: File, offset: u64, bytes: u64 },
+    /// Empties the file.
+    Clear { file: File },
+}
+
+/// Names an outstanding [`Op`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OpId(pub u64);
+
+/// The bytes of a read; empty for every other operation.
+pub type Outcome = Result<Bytes, DiskError>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    #[error("the disk is full")]
+    NoSpace,
+    #[error("{0}")]
+    Io(String),
+}
+
+/// Blocking access, for formatting, recovery and offline export. A running store instead hands
+/// out operations and is told their outcomes.
+pub trait Disk {
+    fn length(&mut self, file: File) -> Result<u64, DiskError>;
+    fn run(&mut self, op: Op) -> Outcome;
+}

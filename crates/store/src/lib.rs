@@ -1,0 +1,2 @@
+pub mod disk;
+pub const BLOCK_BYTES: usize = 4096;
