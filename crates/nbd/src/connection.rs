@@ -1,0 +1,211 @@
+//! One client, from the greeting to the disconnect.
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use crate::handshake::{Handshake, Session, Step};
+use crate::request::{HEADER_BYTES, Header};
+use crate::wire::command;
+use crate::{
+    Errno, Export, Exports, Extent, Output, ProtocolError, Request, Ticket, TlsPolicy, reply,
+};
+
+/// The most that is asked for at once of a payload that will be thrown away.
+const SKIP_STEP_BYTES: usize = 64 << 10;
+
+#[derive(Debug)]
+pub enum Event {
+    /// Nothing more can happen until the input has grown. The next step takes this many more
+    /// bytes (at most [`MAX_PAYLOAD_BYTES`](crate::MAX_PAYLOAD_BYTES)), so make room for them.
+    NeedInput(usize),
+    /// Send the output that is queued now as plain text. From then on, both directions go through
+    /// TLS: nothing but decrypted bytes may reach the input, which is empty at this point.
+    StartTls,
+    /// The handshake is over, and all requests are for this export.
+    Opened(Export),
+    Request(Request),
+    /// The client is done. Finish its requests, send the output and close the socket.
+    /// Further polls say the same.
+    Closed,
+}
+
+#[derive(Debug)]
+pub struct Connection {
+    expecting: Expecting,
+    /// Set when the handshake ends.
+    session: Option<Session>,
+    unanswered: usize,
+    output: Output,
+}
+
+#[derive(Debug)]
+enum Expecting {
+    Handshake(Handshake),
+    Header,
+    /// Of a valid write.
+    Payload(Header),
+    /// Of an invalid request. The refusal waits until all of it has gone by, since clients do not
+    /// expect a reply to something that they are still sending.
+    RefusedPayload {
+        header: Header,
+        errno: Errno,
+        bytes_left: usize,
+    },
+    Nothing,
+}
+
+impl Connection {
+    /// The greeting is already in the output.
+    pub fn new(tls: TlsPolicy) -> Self {
+        let mut output = Output::default();
+        let expecting = Expecting::Handshake(Handshake::greet(tls, &mut output));
+        Connection { expecting, session: None, unanswered: 0, output }
+    }
+
+    /// Consumes `input` up to the next event. Any call may add to the output.
+    ///
+    /// After an error nothing more is parsed, but requests already handed out can be answered.
+    pub fn poll(
+        &mut self,
+        input: &mut BytesMut,
+        exports: &(impl Exports + ?Sized),
+    ) -> Result<Event, ProtocolError> {
+        loop {
+            match self.step(input, exports) {
+                Ok(None) => {}
+                Ok(Some(event)) => return Ok(event),
+                Err(error) => {
+                    self.expecting = Expecting::Nothing;
+                    return Err(error);
+                }
+            }
+        }
+    }
+
+    pub fn output(&mut self) -> &mut Output {
+        &mut self.output
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.output.is_empty()
+    }
+
+    /// The export that the client opened, once it has.
+    pub fn export(&self) -> Option<&Export> {
+        self.session.as_ref().map(|session| &session.export)
+    }
+
+    /// How many requests were handed out and still await their reply.
+    pub fn unanswered(&self) -> usize {
+        self.unanswered
+    }
+
+    /// A write, flush, trim or write-zeroes has succeeded and is durable.
+    pub fn reply_done(&mut self, ticket: Ticket) {
+        let (output, _) = self.answering();
+        reply::done(output, &ticket.0);
+    }
+
+    /// The pieces of `data` must add up to exactly the length of the read.
+    pub fn reply_read(&mut self, ticket: Ticket, data: Vec<Bytes>) {
+        let (output, session) = self.answering();
+        reply::read(output, session, &ticket.0, data);
+    }
+
+    /// `extents` start at the request's offset and must cover at least one byte. They may stop
+    /// short of the request's end or run past it.
+    pub fn reply_block_status(&mut self, ticket: Ticket, extents: &[Extent]) {
+        let (output, session) = self.answering();
+        reply::block_status(output, session, &ticket.0, extents);
+    }
+
+    /// Any request has failed. The connection stays usable.
+    pub fn reply_error(&mut self, ticket: Ticket, errno: Errno) {
+        let (output, session) = self.answering();
+        reply::error(output, session, &ticket.0, errno);
+    }
+
+    fn answering(&mut self) -> (&mut Output, &Session) {
+        self.unanswered = self.unanswered.checked_sub(1).expect("a ticket of this connection");
+        (&mut self.output, opened(&self.session))
+    }
+
+    fn step(
+        &mut self,
+        input: &mut BytesMut,
+        exports: &(impl Exports + ?Sized),
+    ) -> Result<Option<Event>, ProtocolError> {
+        Ok(match &mut self.expecting {
+            Expecting::Handshake(handshake) => {
+                let step = handshake.step(input, exports, &mut self.output)?;
+                self.follow_handshake(step)
+            }
+            Expecting::Header => self.take_header(input)?,
+            &mut Expecting::Payload(header) => Some(self.take_payload(header, input)),
+            Expecting::RefusedPayload { header, errno, bytes_left } => {
+                let skipped = input.len().min(*bytes_left);
+                input.advance(skipped);
+                *bytes_left -= skipped;
+                if *bytes_left > 0 {
+                    return Ok(Some(Event::NeedInput(SKIP_STEP_BYTES.min(*bytes_left))));
+                }
+                reply::error(&mut self.output, opened(&self.session), header, *errno);
+                self.expecting = Expecting::Header;
+                None
+            }
+            Expecting::Nothing => Some(Event::Closed),
+        })
+    }
+
+    fn follow_handshake(&mut self, step: Step) -> Option<Event> {
+        match step {
+            Step::NeedInput(bytes) => Some(Event::NeedInput(bytes)),
+            Step::Continue => None,
+            Step::StartTls => Some(Event::StartTls),
+            Step::Open(session) => {
+                self.expecting = Expecting::Header;
+                Some(Event::Opened(self.session.insert(session).export.clone()))
+            }
+            Step::Abort => {
+                self.expecting = Expecting::Nothing;
+                None
+            }
+        }
+    }
+
+    fn take_header(&mut self, input: &mut BytesMut) -> Result<Option<Event>, ProtocolError> {
+        let Some(bytes) = input.first_chunk() else {
+            return Ok(Some(Event::NeedInput(HEADER_BYTES - input.len())));
+        };
+        let header = Header::parse(bytes)?;
+        input.advance(HEADER_BYTES);
+        if header.command == command::DISC {
+            self.expecting = Expecting::Nothing;
+            return Ok(None);
+        }
+        let bytes_left = header.payload_bytes();
+        self.expecting = match header.check(opened(&self.session)) {
+            Ok(()) if bytes_left == 0 => return Ok(Some(self.hand_out(header, Bytes::new()))),
+            Ok(()) => Expecting::Payload(header),
+            Err(errno) => Expecting::RefusedPayload { header, errno, bytes_left },
+        };
+        Ok(None)
+    }
+
+    fn take_payload(&mut self, header: Header, input: &mut BytesMut) -> Event {
+        let length = header.payload_bytes();
+        if input.len() < length {
+            return Event::NeedInput(length - input.len());
+        }
+        self.expecting = Expecting::Header;
+        self.hand_out(header, input.split_to(length).freeze())
+    }
+
+    fn hand_out(&mut self, header: Header, payload: Bytes) -> Event {
+        self.unanswered += 1;
+        Event::Request(header.into_request(payload))
+    }
+}
+
+fn opened(session: &Option<Session>) -> &Session {
+    session.as_ref().expect("requests follow the handshake")
+}

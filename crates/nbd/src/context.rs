@@ -1,0 +1,64 @@
+//! Metadata contexts: the maps that a client can ask for with block status.
+
+/// A run of bytes in one state. A list of them starts at the request's offset and has no gaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub length: u64,
+    /// Takes no space and reads as zeros (`base:allocation`).
+    pub hole: bool,
+    /// Written while separated (`x-twinvol:changed`).
+    pub changed: bool,
+}
+
+/// The discriminant is the context's ID on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Context {
+    Allocation = 1,
+    Changed = 2,
+}
+
+impl Context {
+    pub(crate) const ALL: [Context; 2] = [Context::Allocation, Context::Changed];
+
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Context::Allocation => "base:allocation",
+            Context::Changed => "x-twinvol:changed",
+        }
+    }
+
+    /// Whether `query` is this context's namespace with its colon, which lists all it holds.
+    pub(crate) fn is_in_namespace(self, query: &str) -> bool {
+        query.ends_with(':') && self.name().starts_with(query)
+    }
+
+    fn status(self, extent: &Extent) -> u32 {
+        const HOLE_AND_ZERO: u32 = 0b11;
+        match self {
+            Context::Allocation if extent.hole => HOLE_AND_ZERO,
+            Context::Allocation => 0,
+            Context::Changed => u32::from(extent.changed),
+        }
+    }
+
+    /// This context's view of the first `length` bytes of `extents`, as at most `max_runs` pairs
+    /// of length and status. Neighbours that differ only in another context are joined.
+    pub(crate) fn runs(self, extents: &[Extent], length: u32, max_runs: usize) -> Vec<(u32, u32)> {
+        let mut runs: Vec<(u32, u32)> = Vec::new();
+        let mut left = length;
+        for extent in extents {
+            let taken = u32::try_from(extent.length).unwrap_or(u32::MAX).min(left);
+            if taken == 0 {
+                continue;
+            }
+            let (status, full) = (self.status(extent), runs.len() == max_runs);
+            match runs.last_mut() {
+                Some((run_length, run_status)) if *run_status == status => *run_length += taken,
+                _ if full => break,
+                _ => runs.push((taken, status)),
+            }
+            left -= taken;
+        }
+        runs
+    }
+}

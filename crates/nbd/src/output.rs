@@ -1,0 +1,102 @@
+//! The bytes waiting for the socket.
+
+use std::collections::VecDeque;
+use std::io::IoSlice;
+
+use bytes::{Buf, Bytes, BytesMut};
+
+/// Headers are carved from allocations of this size, so that a reply rarely allocates.
+const HEADER_SLAB_BYTES: usize = 4096;
+/// More than any header of the transmission phase.
+const HEADER_ROOM_BYTES: usize = 64;
+
+/// A queue of pieces: payloads as they were given, and between them headers run together.
+///
+/// Either gather with [`Buf::chunks_vectored`] and then [`Buf::advance`] by what was written, or
+/// take the pieces with [`Output::pop`]. [`Buf::remaining`] counts the bytes.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// None is empty.
+    pieces: VecDeque<Bytes>,
+    bytes_in_pieces: usize,
+    /// Follows all of `pieces`.
+    tail: BytesMut,
+}
+
+impl Output {
+    pub fn is_empty(&self) -> bool {
+        self.remaining() == 0
+    }
+
+    /// Takes the next piece, for a caller whose writes must own their buffers.
+    pub fn pop(&mut self) -> Option<Bytes> {
+        if self.pieces.is_empty() {
+            self.seal_tail();
+        }
+        let piece = self.pieces.pop_front()?;
+        self.bytes_in_pieces -= piece.len();
+        Some(piece)
+    }
+
+    /// The end of the queue, to append a header to.
+    pub(crate) fn tail(&mut self) -> &mut BytesMut {
+        if self.tail.capacity() - self.tail.len() < HEADER_ROOM_BYTES {
+            self.tail.reserve(HEADER_SLAB_BYTES);
+        }
+        &mut self.tail
+    }
+
+    pub(crate) fn push_payload(&mut self, payload: Bytes) {
+        self.seal_tail();
+        self.push_piece(payload);
+    }
+
+    fn seal_tail(&mut self) {
+        if !self.tail.is_empty() {
+            let headers = self.tail.split().freeze();
+            self.push_piece(headers);
+        }
+    }
+
+    fn push_piece(&mut self, piece: Bytes) {
+        if !piece.is_empty() {
+            self.bytes_in_pieces += piece.len();
+            self.pieces.push_back(piece);
+        }
+    }
+}
+
+impl Buf for Output {
+    fn remaining(&self) -> usize {
+        self.bytes_in_pieces + self.tail.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.pieces.front().map_or(&self.tail[..], |piece| piece)
+    }
+
+    fn chunks_vectored<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
+        let tail = Some(&self.tail[..]).filter(|tail| !tail.is_empty());
+        let chunks = self.pieces.iter().map(|piece| &piece[..]).chain(tail);
+        let mut filled = 0;
+        for (slice, chunk) in slices.iter_mut().zip(chunks) {
+            *slice = IoSlice::new(chunk);
+            filled += 1;
+        }
+        filled
+    }
+
+    fn advance(&mut self, mut bytes: usize) {
+        while let Some(piece) = self.pieces.front_mut() {
+            let taken = bytes.min(piece.len());
+            self.bytes_in_pieces -= taken;
+            bytes -= taken;
+            if taken < piece.len() {
+                piece.advance(taken);
+                return;
+            }
+            self.pieces.pop_front();
+        }
+        self.tail.advance(bytes);
+    }
+}

@@ -1,0 +1,93 @@
+//! Replies to requests.
+//!
+//! Once structured replies are agreed, reads and block status use them, even to fail. All else
+//! keeps the shorter simple reply. A read is always one chunk, which is all that DF asks for.
+
+use bytes::{BufMut, Bytes, BytesMut};
+
+use crate::handshake::Session;
+use crate::request::Header;
+use crate::wire::{self, chunk, command, command_flag, magic};
+use crate::{Errno, Extent, Output};
+
+/// Keeps one context's answer to 512 KiB. The client asks again for the rest.
+const MAX_RUNS: usize = 1 << 16;
+
+pub(crate) fn done(output: &mut Output, request: &Header) {
+    assert!(!returns_data(request), "command {} needs data in its reply", request.command);
+    simple(output, request, 0);
+}
+
+pub(crate) fn error(output: &mut Output, session: &Session, request: &Header, errno: Errno) {
+    if session.structured_replies && returns_data(request) {
+        let out = start_chunk(output, request, chunk::FLAG_DONE, chunk::ERROR, 6);
+        out.put_u32(errno as u32);
+        out.put_u16(0); // The length of the message.
+    } else {
+        simple(output, request, errno as u32);
+    }
+}
+
+pub(crate) fn read(output: &mut Output, session: &Session, request: &Header, data: Vec<Bytes>) {
+    assert_eq!(request.command, command::READ);
+    // With any other length the client would take data for headers, or headers for data.
+    let length = data.iter().map(Bytes::len).sum::<usize>();
+    assert_eq!(length, request.length as usize, "a read returns exactly what was asked for");
+    if session.structured_replies {
+        start_chunk(output, request, chunk::FLAG_DONE, chunk::OFFSET_DATA, 8 + length)
+            .put_u64(request.offset);
+    } else {
+        simple(output, request, 0);
+    }
+    for piece in data {
+        output.push_payload(piece);
+    }
+}
+
+pub(crate) fn block_status(
+    output: &mut Output,
+    session: &Session,
+    request: &Header,
+    extents: &[Extent],
+) {
+    assert_eq!(request.command, command::BLOCK_STATUS);
+    let max_runs = if request.flags & command_flag::REQ_ONE == 0 { MAX_RUNS } else { 1 };
+    for context in &session.contexts {
+        let runs = context.runs(extents, request.length, max_runs);
+        assert!(!runs.is_empty(), "block status describes at least one byte");
+        let flags = if session.contexts.last() == Some(context) { chunk::FLAG_DONE } else { 0 };
+        let out = start_chunk(output, request, flags, chunk::BLOCK_STATUS, 4 + 8 * runs.len());
+        out.put_u32(*context as u32);
+        for (length, status) in runs {
+            out.put_u32(length);
+            out.put_u32(status);
+        }
+    }
+}
+
+fn returns_data(request: &Header) -> bool {
+    matches!(request.command, command::READ | command::BLOCK_STATUS)
+}
+
+fn simple(output: &mut Output, request: &Header, errno: u32) {
+    let out = output.tail();
+    out.put_u32(magic::SIMPLE_REPLY);
+    out.put_u32(errno);
+    out.put_u64(request.cookie);
+}
+
+fn start_chunk<'a>(
+    output: &'a mut Output,
+    request: &Header,
+    flags: u16,
+    kind: u16,
+    body_bytes: usize,
+) -> &'a mut BytesMut {
+    let out = output.tail();
+    out.put_u32(magic::STRUCTURED_REPLY);
+    out.put_u16(flags);
+    out.put_u16(kind);
+    out.put_u64(request.cookie);
+    out.put_u32(wire::length_field(body_bytes));
+    out
+}
