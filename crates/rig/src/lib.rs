@@ -1,0 +1,52 @@
+//! Real twinvol processes, and the faults that befall them, for tests, drills and benchmarks.
+//!
+//! The rig is a black box's outside: it knows twinvol only through its command line and NBD.
+//! What should always work panics when it does not, and the logs are then shown and kept.
+//!
+//! ```no_run
+//! use twinvol_rig::Pair;
+//!
+//! let pair = Pair::builder("target/release/twinvol").cuttable().start();
+//! pair.link().cut();
+//! pair.a.client().write(0, b"a sale").unwrap();
+//! pair.link().heal();
+//! pair.wait_for("connected");
+//! assert_eq!(pair.b.client().read(0, 6).unwrap(), b"a sale");
+//! ```
+//!
+//! Pairs share no name, address or port, so any number can run at once. Processes and network
+//! namespaces end with the program that made them, even if it is killed. Files go under `$TMPDIR`.
+
+mod link;
+mod node;
+mod pair;
+mod process;
+
+use std::time::{Duration, Instant};
+
+pub use link::{Link, Namespace};
+pub use node::{Node, Settings, Usage};
+pub use pair::{Builder, Pair, Side};
+pub use process::{Output, Process, run, tied_command};
+pub use twinvol_nbd_client as nbd;
+
+/// How long anything may take before the rig calls it stuck.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Polls until `condition` holds, and says whether it did within `limit`.
+pub fn within(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let start = Instant::now();
+    while !condition() {
+        if start.elapsed() > limit {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    true
+}
+
+/// Polls until `condition` holds, and panics if that takes longer than [`PATIENCE`].
+#[track_caller]
+pub fn wait_until(what: &str, condition: impl FnMut() -> bool) {
+    assert!(within(PATIENCE, condition), "gave up waiting until {what}");
+}

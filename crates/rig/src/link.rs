@@ -1,0 +1,159 @@
+//! The fibre between the rooms: two network namespaces, a veth pair, and nftables to cut it.
+//!
+//! The namespaces have no names. They live while a descriptor or a process refers to them, so
+//! nothing is left behind and the caller's own network is never touched. Needs root.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::process::Command;
+use std::sync::Arc;
+use std::thread;
+
+use nix::sched::{CloneFlags, setns, unshare};
+
+use crate::{Side, run, tied_command};
+
+const DEVICE: &str = "fibre";
+
+#[derive(Clone, Debug)]
+pub struct Namespace(Arc<File>);
+
+impl Namespace {
+    fn new() -> Namespace {
+        let file = on_spare_thread(|| {
+            unshare(CloneFlags::CLONE_NEWNET).expect("making a network namespace needs root");
+            File::open("/proc/thread-self/ns/net").expect("/proc is mounted")
+        });
+        Namespace(Arc::new(file))
+    }
+
+    /// A [`tied_command`] that runs inside.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = tied_command("nsenter");
+        command.arg(format!("--net={}", self.path())).arg("--").arg(program);
+        command
+    }
+
+    /// Runs `work` inside. Sockets that it opens stay there, and can be used from anywhere.
+    pub fn enter<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        on_spare_thread(|| {
+            setns(&*self.0, CloneFlags::CLONE_NEWNET).expect("the namespace is ours");
+            work()
+        })
+    }
+
+    fn path(&self) -> String {
+        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
+    }
+
+    fn ip(&self, arguments: &str) {
+        run(self.command("ip").args(arguments.split(' '))).ok();
+    }
+}
+
+/// A namespace is a property of a thread, and the caller's must keep its own.
+fn on_spare_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let result = thread::scope(|scope| scope.spawn(work).join());
+    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Each fault replaces the one before.
+#[derive(Debug)]
+pub struct Link {
+    rooms: [Namespace; 2],
+}
+
+impl Link {
+    /// Each side's address on the link.
+    pub const HOSTS: [&str; 2] = ["10.77.0.1", "10.77.0.2"];
+
+    pub(crate) fn new() -> Link {
+        let rooms = [Namespace::new(), Namespace::new()];
+        let far = rooms[1].path();
+        rooms[0].ip(&format!("link add {DEVICE} type veth peer name {DEVICE} netns {far}"));
+        for (room, host) in rooms.iter().zip(Link::HOSTS) {
+            room.ip("link set lo up");
+            room.ip(&format!("address add {host}/24 dev {DEVICE}"));
+            room.ip(&format!("link set {DEVICE} up"));
+        }
+        Link { rooms }
+    }
+
+    pub fn namespace(&self, side: Side) -> &Namespace {
+        &self.rooms[side.index()]
+    }
+
+    /// Silently drops everything, both ways.
+    pub fn cut(&self) {
+        self.filter(["drop"; 2]);
+    }
+
+    /// Drops what `sender` sends. It still hears the other side.
+    pub fn cut_from(&self, sender: Side) {
+        self.filter(Side::BOTH.map(|side| if side == sender { "accept" } else { "drop" }));
+    }
+
+    /// Drops this share of the packets at random, each way.
+    pub fn lose(&self, percent: u8) {
+        assert!(percent < 100, "to lose everything, cut the link");
+        let rule = format!("numgen random mod 100 < {percent} drop");
+        self.filter([&rule, &rule]);
+    }
+
+    pub fn heal(&self) {
+        self.filter(["accept"; 2]);
+    }
+
+    /// Packets are dropped on arrival: a drop on the way out would be reported to the sender.
+    fn filter(&self, rules: [&str; 2]) {
+        thread::scope(|scope| {
+            for (room, rule) in self.rooms.iter().zip(rules) {
+                let script = format!(
+                    "add table inet rig; \
+                     add chain inet rig arriving {{ type filter hook input priority 0; }}; \
+                     flush chain inet rig arriving; \
+                     add rule inet rig arriving iifname {DEVICE} {rule}"
+                );
+                scope.spawn(move || run(room.command("nft").arg(script)).ok());
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Every fault test rests on the link really doing what it is told.
+    #[test]
+    fn faults_drop_what_they_say_and_healing_ends_them() {
+        const SENT: usize = 100;
+        let link = Link::new();
+        let address = |side: Side| (Link::HOSTS[side.index()], 9);
+        let sockets = Side::BOTH
+            .map(|side| link.namespace(side).enter(|| UdpSocket::bind(address(side)).unwrap()));
+        let delivered = || {
+            Side::BOTH.map(|from| {
+                for _ in 0..SENT {
+                    sockets[from.index()].send_to(b"?", address(from.other())).unwrap();
+                }
+                let receiver = &sockets[from.other().index()];
+                receiver.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+                std::iter::from_fn(|| receiver.recv(&mut [0]).ok()).count()
+            })
+        };
+        crate::wait_until("the link is up", || delivered() == [SENT, SENT]);
+        link.cut();
+        assert_eq!(delivered(), [0, 0]);
+        link.cut_from(Side::A);
+        assert_eq!(delivered(), [0, SENT]);
+        link.lose(50);
+        assert!(delivered().iter().all(|count| (15..85).contains(count)));
+        link.heal();
+        assert_eq!(delivered(), [SENT, SENT]);
+    }
+}
