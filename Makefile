@@ -1,0 +1,35 @@
+# Each target installs what it needs, so all of them work from a fresh clone.
+
+export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
+TWINVOL := $(or $(CARGO_TARGET_DIR),target)/release/twinvol
+
+# Real clients, real firewalls and real file systems, for the end-to-end tests.
+TEST_PACKAGES := e2fsprogs fio fuse3 iproute2 libnbd-bin mount nbdkit nftables openssl \
+	python3-libnbd qemu-utils sqlite3 util-linux
+
+# Network namespaces and loop devices need root. Only the test programs get it, not the compiler.
+ifneq ($(shell id -u),0)
+AS_ROOT := --config 'target."cfg(unix)".runner = ["sudo", "--preserve-env"]'
+endif
+
+.PHONY: build
+build: toolchain
+	cargo build --release --locked -p twinvol
+
+.PHONY: demo
+demo: build
+	$(TWINVOL) demo
+
+.PHONY: lint
+lint: toolchain
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+.PHONY: test
+test: lint
+	scripts/need-packages $(TEST_PACKAGES)
+	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
+
+.PHONY: toolchain
+toolchain:
+	@scripts/need-rust
