@@ -13,7 +13,8 @@ const HEADER_ROOM_BYTES: usize = 64;
 /// A queue of pieces: payloads as they were given, and between them headers run together.
 ///
 /// Either gather with [`Buf::chunks_vectored`] and then [`Buf::advance`] by what was written, or
-/// take the pieces with [`Output::pop`]. [`Buf::remaining`] counts the bytes.
+/// take the pieces with [`Output::pop`]. [`Buf::remaining`] counts the bytes. To gather, first
+/// bind `let output = connection.output();`, since the slices borrow that reference.
 #[derive(Debug, Default)]
 pub struct Output {
     /// None is empty.

@@ -1,0 +1,144 @@
+use std::io::IoSlice;
+
+use bytes::{Buf, BufMut, Bytes};
+use twinvol_nbd::{Command, Errno, Event, Extent, MAX_PAYLOAD_BYTES, ProtocolError};
+
+use crate::client::*;
+
+const READ: u16 = 0;
+const WRITE: u16 = 1;
+const DISC: u16 = 2;
+const FLUSH: u16 = 3;
+const TRIM: u16 = 4;
+const ZERO: u16 = 6;
+const STATUS: u16 = 7;
+
+#[test]
+fn pipelined_requests_are_answered_in_any_order_and_after_a_disconnect() {
+    let mut client = Client::simple("");
+    client.send(WRITE, 1, 1, SIZE - 4, 4);
+    client.sent.put_slice(b"sale");
+    client.send(READ, 1, 2, 5, 3);
+    client.send(FLUSH, 1, 3, 0, 0);
+    client.send(TRIM, 1, 4, 1, u32::MAX);
+    client.send(ZERO, 0b10011, 5, 2, u32::MAX);
+    client.send(DISC, 0, 6, 0, 0);
+    let [write, read, flush, trim, zero] = [(); 5].map(|()| client.request());
+    assert_eq!(write.command, Command::Write { offset: SIZE - 4, data: "sale".into() });
+    assert_eq!(read.command, Command::Read { offset: 5, length: 3 });
+    assert_eq!(flush.command, Command::Flush);
+    assert_eq!(trim.command, Command::Trim { offset: 1, length: u32::MAX });
+    assert_eq!(zero.command, Command::WriteZeroes { offset: 2, length: u32::MAX });
+    assert!(matches!(client.poll(), Ok(Event::Closed)));
+    assert_eq!(client.server.unanswered(), 5);
+
+    client.server.reply_error(zero.ticket, Errno::Io);
+    client.server.reply_read(read.ticket, vec!["a".into(), Bytes::new(), "bc".into()]);
+    client.server.reply_done(write.ticket);
+    let expected = [simple_reply(5, 5), simple_reply(2, 0), b"abc".into(), simple_reply(1, 0)];
+    assert_eq!(client.received(), expected.concat());
+    assert_eq!(client.server.unanswered(), 2);
+}
+
+#[test]
+fn payloads_are_not_copied_and_headers_share_a_piece() {
+    let mut client = Client::simple("");
+    client.send(WRITE, 0, 1, 0, 4096);
+    client.sent.put_bytes(7, 96);
+    assert_eq!(client.needs(), 4000);
+    client.sent.put_bytes(7, 4000);
+    let arrived_at = client.sent.as_ptr();
+    let write = client.request();
+    let Command::Write { data, .. } = write.command else { panic!("not a write") };
+    client.server.reply_done(write.ticket);
+    client.send(READ, 0, 2, 0, 4096);
+    let read = client.request();
+    client.server.reply_read(read.ticket, vec![data]);
+
+    let output = client.server.output();
+    output.advance(5);
+    let mut slices = [IoSlice::new(&[]); 4];
+    assert_eq!(output.chunks_vectored(&mut slices), 2);
+    assert_eq!((slices[0].len(), slices[1].as_ptr()), (2 * 16 - 5, arrived_at));
+    assert_eq!(std::iter::from_fn(|| output.pop()).count(), 2);
+    assert!(output.is_empty());
+}
+
+#[test]
+fn invalid_requests_are_refused_and_the_next_one_is_served() {
+    for (export, command, flags, offset, length, errno) in [
+        ("sales", READ, 0, SIZE - 1, 2, 22),
+        ("sales", READ, 0, u64::MAX, 2, 22),
+        ("sales", READ, 0, 0, 0, 22),
+        ("sales", READ, 0, 0, MAX_PAYLOAD_BYTES + 1, 22),
+        ("sales", READ, 4, 0, 1, 22), // DF needs structured replies.
+        ("sales", WRITE, 0, SIZE - 1, 2, 28),
+        ("sales", WRITE, 0, u64::MAX, 2, 28),
+        ("sales", WRITE, 0, 0, 0, 22),
+        ("sales", WRITE, 2, 0, 1, 22),
+        ("sales", ZERO, 0, SIZE, 1, 28),
+        ("sales", TRIM, 0, SIZE, 1, 22),
+        ("sales", FLUSH, 0, 0, 1, 22),
+        ("sales", STATUS, 0, 0, 1, 22),
+        ("sales", 99, 0, 0, 1, 22),
+        ("copy", WRITE, 0, 0, 9, 1),
+        ("copy", TRIM, 0, 0, 9, 1),
+        ("copy", ZERO, 0, 0, 9, 1),
+    ] {
+        let mut client = Client::simple(export);
+        client.send(command, flags, 1, offset, length);
+        client.sent.put_bytes(0, if command == WRITE { length as usize } else { 0 });
+        client.send(FLUSH, 0, 2, 0, 0);
+        assert_eq!(client.request().command, Command::Flush);
+        assert_eq!(client.received(), simple_reply(1, errno), "{command} at {offset}+{length}");
+    }
+}
+
+#[test]
+fn an_oversize_write_is_skipped_without_being_buffered() {
+    let mut client = Client::simple("");
+    client.send(WRITE, 0, 1, 0, MAX_PAYLOAD_BYTES + 1);
+    let mut sent = 0;
+    while let (needed, false) = (client.needs(), client.server.has_output()) {
+        assert!(client.sent.is_empty() && needed <= 64 << 10);
+        client.sent.put_bytes(0, needed);
+        sent += needed;
+    }
+    assert_eq!(sent, MAX_PAYLOAD_BYTES as usize + 1);
+    assert_eq!(client.received(), simple_reply(1, 22));
+
+    client.send(WRITE, 0, 2, 0, u32::MAX);
+    assert_eq!(client.poll().unwrap_err(), ProtocolError::WriteTooLong(u32::MAX));
+}
+
+#[test]
+fn structured_reads_are_one_chunk_even_when_they_fail() {
+    let mut client = Client::structured(&[]);
+    client.send(READ, 4, 1, 9, 2);
+    client.send(READ, 0, 2, 9, 2);
+    let (good, bad) = (client.request(), client.request());
+    client.server.reply_read(good.ticket, vec!["ok".into()]);
+    assert_eq!(client.received(), chunk(1, true, 1, b"\0\0\0\0\0\0\0\x09ok"));
+    client.server.reply_error(bad.ticket, Errno::Io);
+    assert_eq!(client.received(), chunk(2, true, 0x8001, &[0, 0, 0, 5, 0, 0]));
+}
+
+#[test]
+fn block_status_gives_each_context_its_own_runs() {
+    let extents = [(10, false, true), (0, true, true), (20, false, false), (SIZE, true, false)]
+        .map(|(length, hole, changed)| Extent { length, hole, changed });
+    let status = |done, words: &[u32]| {
+        chunk(1, done, 5, &words.iter().flat_map(|word| word.to_be_bytes()).collect::<Vec<_>>())
+    };
+    let mut client = Client::structured(BOTH_CONTEXTS);
+    let mut ask = |flags| {
+        client.send(STATUS, flags, 1, 0, 100);
+        let request = client.request();
+        client.server.reply_block_status(request.ticket, &extents);
+        client.received()
+    };
+    let all = [status(false, &[1, 30, 0, 70, 3]), status(true, &[2, 10, 1, 90, 0])];
+    assert_eq!(ask(0), all.concat());
+    let only_one = [status(false, &[1, 30, 0]), status(true, &[2, 10, 1])];
+    assert_eq!(ask(8), only_one.concat());
+}
