@@ -33,3 +33,13 @@ test: lint
 .PHONY: toolchain
 toolchain:
 	@scripts/need-rust
+
+BENCH_PACKAGES := fio iproute2 nbdkit nftables qemu-system-common qemu-utils util-linux
+
+# For one part, or against another build: make bench BENCH='peak --repeats 3'. See docs/benchmark.md.
+BENCH ?= all
+
+.PHONY: bench
+bench: build
+	scripts/need-packages $(BENCH_PACKAGES)
+	cargo run --release --locked -p twinvol-bench $(AS_ROOT) -- $(BENCH) --binary $(TWINVOL)

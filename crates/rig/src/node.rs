@@ -315,6 +315,13 @@ fn merge(into: &mut toml::Table, from: toml::Table) {
     }
 }
 
+impl Process {
+    /// `None` once it has ended.
+    pub fn usage(&self) -> Option<Usage> {
+        usage_of(self.id())
+    }
+}
+
 fn usage_of(pid: u32) -> Option<Usage> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let bytes = |key: &str| {

@@ -1,0 +1,59 @@
+//! Reads back what was written. A figure from a run that lost a write is worth nothing.
+
+use std::collections::HashMap;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use twinvol_rig::nbd::{self, Client, Request};
+
+use super::{BLOCK_BYTES, Endpoint, Stamp, join};
+
+const CONNECTIONS: usize = 4;
+const DEPTH: usize = 64;
+
+/// Fails unless each of these distinct blocks holds its stamp's data. Returns their number.
+pub(crate) fn check(
+    what: &str,
+    endpoint: &Endpoint,
+    expected: impl Iterator<Item = (u64, Stamp)> + Clone + Send,
+) -> Result<usize> {
+    let checked: Result<usize> = thread::scope(|scope| {
+        let start_lane = |lane| {
+            let share = expected.clone().skip(lane).step_by(CONNECTIONS);
+            scope.spawn(move || check_share(endpoint.connect()?, share))
+        };
+        (0..CONNECTIONS).map(start_lane).collect::<Vec<_>>().into_iter().map(join).sum()
+    });
+    checked.with_context(|| format!("checking {what}"))
+}
+
+fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Stamp)>) -> Result<usize> {
+    let (mut sender, mut receiver) = client.split();
+    let length = u32::try_from(BLOCK_BYTES)?;
+    let mut in_flight = HashMap::new();
+    let mut wanted = [0; BLOCK_BYTES];
+    let mut checked = 0;
+    loop {
+        if !receiver.has_reply() || in_flight.is_empty() {
+            for (block, stamp) in expected.by_ref().take(DEPTH - in_flight.len()) {
+                in_flight.insert(block, stamp);
+                sender.queue(block, Request::Read { offset: block * u64::from(length), length })?;
+            }
+            sender.push()?;
+        }
+        if in_flight.is_empty() {
+            return Ok(checked);
+        }
+        let nbd::Reply { cookie: block, result } = receiver.receive()?;
+        let found = result.map_err(nbd::Error::Failed).with_context(|| format!("block {block}"))?;
+        in_flight.remove(&block).context("a reply to nothing")?.fill(block, &mut wanted);
+        let zeros = |data: &[u8]| data.iter().all(|byte| *byte == 0);
+        ensure!(
+            found == wanted,
+            "WRONG DATA in block {block} (all zeros: expected {}, found {})",
+            zeros(&wanted),
+            zeros(&found)
+        );
+        checked += 1;
+    }
+}

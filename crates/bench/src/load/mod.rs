@@ -1,0 +1,220 @@
+//! The load generator: the same client for twinvol and for everything that it is compared with.
+
+mod check;
+mod lane;
+mod pattern;
+mod record;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle, ScopedJoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use twinvol_rig::nbd::{Client, Uri};
+use twinvol_rig::{Namespace, Node, PATIENCE};
+
+pub(crate) use check::check;
+use lane::{Sink, Source};
+use pattern::Places;
+pub(crate) use pattern::{BLOCK_BYTES, Pattern, Stamp, scatter};
+pub(crate) use record::{Latency, Record, now};
+
+/// An export, and where a client must stand to reach it.
+#[derive(Clone, Debug)]
+pub(crate) struct Endpoint {
+    pub uri: Uri,
+    pub namespace: Option<Namespace>,
+}
+
+impl Endpoint {
+    pub(crate) fn at(uri: Uri) -> Endpoint {
+        Endpoint { uri, namespace: None }
+    }
+
+    pub(crate) fn volume_of(node: &Node) -> Endpoint {
+        Endpoint { uri: node.uri(), namespace: node.settings.namespace.clone() }
+    }
+
+    pub(crate) fn connect(&self) -> Result<Client> {
+        let connect = || Client::connect(&self.uri, PATIENCE);
+        let client = self.namespace.as_ref().map_or_else(connect, |room| room.enter(connect));
+        client.with_context(|| format!("cannot open {}", self.uri))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Action {
+    /// Fresh data every time.
+    Write,
+    /// Data that can be checked without a record of each write. Zeros go as write-zeroes.
+    WriteStamped(Stamp),
+    Read,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Pace {
+    /// Over all connections.
+    PerSecond(f64),
+    /// On each connection.
+    InFlight(usize),
+}
+
+/// Unless changed: uniform 4 KiB writes of fresh data, without end.
+#[derive(Clone, Debug)]
+pub(crate) struct Spec {
+    pace: Pace,
+    connections: usize,
+    pattern: Pattern,
+    action: Action,
+    request_bytes: usize,
+    most: u64,
+    remember: bool,
+}
+
+impl Spec {
+    pub(crate) fn in_flight(connections: usize, depth: usize) -> Spec {
+        Spec {
+            pace: Pace::InFlight(depth),
+            connections,
+            pattern: Pattern::Uniform,
+            action: Action::Write,
+            request_bytes: BLOCK_BYTES,
+            most: u64::MAX,
+            remember: false,
+        }
+    }
+
+    pub(crate) fn saturating() -> Spec {
+        Spec::in_flight(4, 32)
+    }
+
+    pub(crate) fn per_second(rate: u32) -> Spec {
+        Spec { pace: Pace::PerSecond(rate.into()), ..Spec::saturating() }
+    }
+
+    pub(crate) fn connections(self, connections: usize) -> Spec {
+        Spec { connections, ..self }
+    }
+
+    pub(crate) fn pattern(self, pattern: Pattern) -> Spec {
+        Spec { pattern, ..self }
+    }
+
+    pub(crate) fn action(self, action: Action) -> Spec {
+        Spec { action, ..self }
+    }
+
+    pub(crate) fn request_bytes(self, request_bytes: usize) -> Spec {
+        Spec { request_bytes, ..self }
+    }
+
+    pub(crate) fn bytes_each(&self) -> u64 {
+        self.request_bytes as u64
+    }
+
+    pub(crate) fn at_most(self, most: u64) -> Spec {
+        Spec { most, ..self }
+    }
+
+    /// Keeps each block's last write in the record, for [`check`]. For one-block writes.
+    pub(crate) fn remembered(self) -> Spec {
+        Spec { remember: true, ..self }
+    }
+
+    pub(crate) fn start(&self, endpoint: &Endpoint) -> Result<Load> {
+        let clients: Vec<Client> =
+            (0..self.connections).map(|_| endpoint.connect()).collect::<Result<_>>()?;
+        let places = clients.first().map_or(0, Client::size_bytes) / self.request_bytes as u64;
+        let reach = match &self.pattern {
+            Pattern::WorkingSet(range) | Pattern::Scattered(range) if range.end > places => {
+                bail!("the volume is too small for {:?}", self.pattern)
+            }
+            Pattern::WorkingSet(range) => range.end - range.start,
+            _ => places,
+        };
+        let depth = if let Pace::InFlight(depth) = self.pace { depth } else { 1 };
+        let wanted = (depth * self.connections) as u64;
+        ensure!((1..=reach).contains(&wanted), "cannot keep {wanted} requests in flight");
+        let stop = Arc::new(AtomicBool::new(false));
+        let (spec, stopped) = (self.clone(), stop.clone());
+        let thread = thread::spawn(move || spec.drive(clients, places, &stopped));
+        Ok(Load { stop: StopOnDrop(stop), thread })
+    }
+
+    /// Runs until the pattern or the quota is used up, or `limit` has passed.
+    pub(crate) fn run_for(&self, endpoint: &Endpoint, limit: Duration) -> Result<Record> {
+        let load = self.start(endpoint)?;
+        twinvol_rig::within(limit, || load.has_ended());
+        load.finish()
+    }
+
+    pub(crate) fn run_to_end(&self, endpoint: &Endpoint) -> Result<Record> {
+        self.run_for(endpoint, Duration::MAX)
+    }
+
+    fn drive(&self, clients: Vec<Client>, places: u64, stop: &AtomicBool) -> (Record, Result<()>) {
+        let (out, completions) = mpsc::channel();
+        thread::scope(|scope| {
+            let start_lane = |(index, client)| {
+                let source = Source {
+                    places: Places::new(self.pattern.clone(), places, index, self.connections),
+                    action: self.action,
+                    buffer: vec![0; self.request_bytes],
+                    quota: self.most.div_ceil(self.connections as u64),
+                    stop,
+                };
+                let sink = Sink::new(out.clone());
+                scope.spawn(move || {
+                    let ended = match self.pace {
+                        Pace::InFlight(depth) => lane::keep_in_flight(depth, client, source, sink),
+                        Pace::PerSecond(rate) => {
+                            lane::keep_pace(rate / self.connections as f64, client, source, sink)
+                        }
+                    };
+                    ended.inspect_err(|_| stop.store(true, Ordering::Relaxed))
+                })
+            };
+            let lanes: Vec<_> = clients.into_iter().enumerate().map(start_lane).collect();
+            drop(out);
+            let mut record = Record::default();
+            completions.into_iter().flatten().for_each(|done| record.add(&done, self.remember));
+            (record, lanes.into_iter().try_for_each(join).context("the load failed"))
+        })
+    }
+}
+
+struct StopOnDrop(Arc<AtomicBool>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// A load that is running. Its first failed request ends it.
+pub(crate) struct Load {
+    stop: StopOnDrop,
+    thread: JoinHandle<(Record, Result<()>)>,
+}
+
+impl Load {
+    pub(crate) fn has_ended(&self) -> bool {
+        self.thread.is_finished()
+    }
+
+    /// Sends no more, and waits for what is in flight.
+    pub(crate) fn finish(self) -> Result<Record> {
+        let (record, outcome) = self.finish_regardless();
+        outcome.map(|()| record)
+    }
+
+    pub(crate) fn finish_regardless(self) -> (Record, Result<()>) {
+        drop(self.stop);
+        self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,154 @@
+//! What a load has had answered: how long each request took, and what each block should hold.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use super::pattern::Stamp;
+
+/// The time since the benchmark began. Loads, faults and plots all share this one clock.
+pub(crate) fn now() -> Duration {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    ORIGIN.elapsed()
+}
+
+pub(super) struct Completion {
+    /// When the request should have been sent. Latency counts from here.
+    pub due: Duration,
+    pub sent: Duration,
+    pub answered: Duration,
+    pub block: u64,
+    pub stamp: Stamp,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Written {
+    pub stamp: Stamp,
+    pub answered: Duration,
+}
+
+/// Small, since half an hour at 60,000 a second keeps a hundred million of them.
+struct Sample {
+    due_subsec_nanos: u32,
+    latency_micros: u32,
+    late_micros: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Record {
+    /// By the second in which each request was due.
+    seconds: Vec<Vec<Sample>>,
+    /// From the first request's due time to the last reply.
+    span: Option<Range<Duration>>,
+    /// The last acknowledged write to each block, if the load was asked to remember.
+    pub blocks: HashMap<u64, Written>,
+}
+
+/// Exact percentiles, in microseconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Latency {
+    pub count: usize,
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+}
+
+impl Latency {
+    fn of(mut micros: Vec<u32>) -> Latency {
+        micros.sort_unstable();
+        let count = micros.len();
+        let at = |per_mille: usize| {
+            let rank = (count * per_mille).div_ceil(1000).saturating_sub(1);
+            micros.get(rank).map_or(f64::NAN, |&micros| micros.into())
+        };
+        Latency { count, p50: at(500), p99: at(990), p999: at(999), max: at(1000) }
+    }
+}
+
+fn second(time: Duration) -> usize {
+    usize::try_from(time.as_secs()).unwrap_or(usize::MAX)
+}
+
+impl Record {
+    pub(super) fn add(&mut self, done: &Completion, remember: bool) {
+        let since_due = |time: Duration| {
+            time.saturating_sub(done.due).as_micros().try_into().unwrap_or(u32::MAX)
+        };
+        if self.seconds.len() <= second(done.due) {
+            self.seconds.resize_with(second(done.due) + 1, Vec::new);
+        }
+        self.seconds[second(done.due)].push(Sample {
+            due_subsec_nanos: done.due.subsec_nanos(),
+            latency_micros: since_due(done.answered),
+            late_micros: since_due(done.sent),
+        });
+        let span = self.span.get_or_insert(done.due..done.answered);
+        *span = span.start.min(done.due)..span.end.max(done.answered);
+        if remember {
+            self.blocks.insert(done.block, Written { stamp: done.stamp, answered: done.answered });
+        }
+    }
+
+    fn due_in(&self, window: Range<Duration>) -> impl Iterator<Item = &Sample> {
+        let seconds = (0..).zip(&self.seconds).take(second(window.end) + 1);
+        seconds.skip(second(window.start)).flat_map(move |(second, samples)| {
+            let window = window.clone();
+            samples.iter().filter(move |sample| {
+                window.contains(&Duration::new(second, sample.due_subsec_nanos))
+            })
+        })
+    }
+
+    /// What each remembered block should hold.
+    pub(crate) fn contents(&self) -> impl Iterator<Item = (u64, Stamp)> + Clone + Send {
+        self.blocks.iter().map(|(block, written)| (*block, written.stamp))
+    }
+
+    pub(crate) fn span(&self) -> Range<Duration> {
+        self.span.clone().unwrap_or_default()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.seconds.iter().map(Vec::len).sum()
+    }
+
+    pub(crate) fn per_second(&self) -> f64 {
+        self.count() as f64 / (self.span().end - self.span().start).as_secs_f64()
+    }
+
+    /// Of the requests that were due in `window`, whenever they were answered.
+    pub(crate) fn latency(&self, window: Range<Duration>) -> Latency {
+        Latency::of(self.due_in(window).map(|sample| sample.latency_micros).collect())
+    }
+
+    pub(crate) fn overall(&self) -> Latency {
+        self.latency(self.span())
+    }
+
+    /// How late the generator itself was in sending: its own share of the latency.
+    pub(crate) fn lateness(&self) -> Latency {
+        Latency::of(self.due_in(self.span()).map(|sample| sample.late_micros).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_is_charged_to_every_request_that_was_due_during_it() {
+        let ms = Duration::from_millis;
+        let mut record = Record::default();
+        for due in 0..3000 {
+            let sent = if (1500..2000).contains(&due) { ms(2000) } else { ms(due) };
+            let (due, answered) = (ms(due), sent + ms(1));
+            record.add(&Completion { due, sent, answered, block: 0, stamp: Stamp::ZEROS }, false);
+        }
+        let during = record.latency(ms(1500)..ms(2000));
+        assert_eq!((during.count, during.p50, during.max), (500, 251_000.0, 501_000.0));
+        assert_eq!(record.latency(ms(2000)..ms(9000)).max, 1000.0);
+        assert_eq!(record.lateness().max, 500_000.0);
+    }
+}

@@ -1,0 +1,170 @@
+//! The benchmark. It knows twinvol only through its command line and NBD, so it can measure any
+//! commit's binary. `docs/benchmark.md` says what each figure means.
+
+mod load;
+mod others;
+mod parts;
+mod plot;
+mod report;
+mod setup;
+mod targets;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, Subcommand};
+
+use parts::{Through, Traffic, aged, cycle, full, peak, peers, steady};
+use report::Report;
+use setup::Subject;
+
+/// Measures twinvol from outside. All but `peers` and `load` need root, to cut links.
+#[derive(Parser)]
+struct Cli {
+    #[command(subcommand)]
+    part: Part,
+    /// The twinvol to measure. Give several to run them alternately
+    #[arg(long, global = true, value_name = "[NAME=]PATH")]
+    #[arg(default_value = "target/release/twinvol")]
+    binary: Vec<String>,
+    /// Runs of each binary; figures then read "median (worst)"
+    #[arg(long, global = true, default_value_t = 1)]
+    repeats: u32,
+    /// A directory on the disk to measure
+    #[arg(long, global = true, default_value_os_t = std::env::temp_dir())]
+    dir: PathBuf,
+    /// Puts node b on another disk
+    #[arg(long, global = true)]
+    dir_b: Option<PathBuf>,
+    /// TOML to merge into both nodes' configuration
+    #[arg(long, global = true)]
+    config: Vec<String>,
+    /// Where plots, report.md and report.json go
+    #[arg(long, global = true, default_value = "out/bench")]
+    out: PathBuf,
+}
+
+#[derive(Subcommand)]
+enum Part {
+    /// A short run of every part, and each target marked met or missed
+    All {
+        /// A build without change marks, to price the bitmap
+        #[arg(long, value_name = "PATH")]
+        unmarked: Option<PathBuf>,
+    },
+    /// Latency at a fixed rate through cut, resync, divergence, resolve and a killed peer
+    Cycle(cycle::Args),
+    /// Throughput and CPU when saturated, and one write at a time
+    Peak(peak::Args),
+    /// The bare disk, nbdkit's null server and QEMU's mirror
+    Peers(peers::Args),
+    /// Writes and reads of a filled and overwritten store, against fio and qemu-nbd
+    Aged(aged::Args),
+    /// A long heavy load, counting false splits
+    Steady(steady::Args),
+    /// 18 million changed blocks on one side, then on both
+    Full(full::Args),
+    /// Only the load, against any NBD servers, with a line for each second
+    Load(parts::load::Args),
+}
+
+const UNMARKED: &str = "unmarked";
+
+/// A part's arguments when none are given.
+fn defaults<A: clap::Args>() -> Result<A> {
+    Ok(A::from_arg_matches(&A::augment_args(clap::Command::new("")).try_get_matches_from([""])?)?)
+}
+
+impl Cli {
+    fn subject(&self, name: &str, binary: &Path) -> Result<Subject> {
+        let found = binary.canonicalize();
+        Ok(Subject {
+            name: name.to_owned(),
+            binary: found.with_context(|| format!("no twinvol at {}", binary.display()))?,
+            dirs: [self.dir.clone(), self.dir_b.clone().unwrap_or(self.dir.clone())],
+            config: self.config.clone(),
+        })
+    }
+
+    fn subjects(&self) -> Result<Vec<Subject>> {
+        ensure!(rustix::process::geteuid().is_root(), "cutting a link needs root; use sudo");
+        let subject = |(index, text): (usize, &String)| {
+            let unnamed = if index == 0 { "twinvol".to_owned() } else { format!("twinvol{index}") };
+            let (name, path) = text.split_once('=').unwrap_or((&unnamed, text));
+            self.subject(name, Path::new(path))
+        };
+        self.binary.iter().enumerate().map(subject).collect()
+    }
+
+    fn each(&self, what: &str, mut part: impl FnMut(&Subject) -> Result<()>) -> Result<()> {
+        self.subjects()?.iter().try_for_each(|subject| {
+            eprintln!("{:4} s: {what}, {}", load::now().as_secs(), subject.name);
+            part(subject).with_context(|| format!("{what}, {}", subject.name))
+        })
+    }
+
+    fn run(&self, part: &Part, report: &mut Report) -> Result<()> {
+        match part {
+            Part::Cycle(args) => self.each("cycle", |s| cycle::run(args, s, &self.out, report)),
+            Part::Peak(args) => self.each("peak", |s| peak::run(args, s, report)),
+            Part::Peers(args) => peers::run(args, &self.dir, report),
+            Part::Aged(args) => {
+                self.each("aged", |s| aged::run(args, s, report))?;
+                aged::run_qemu(args, &self.dir, report)
+            }
+            Part::Steady(args) => self.each("steady", |s| steady::run(args, s, &self.out, report)),
+            Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
+            Part::Load(args) => parts::load::run(args, report),
+            Part::All { unmarked } => {
+                self.subjects()?;
+                self.run(&Part::Peers(defaults()?), report)?;
+                self.run(&Part::Peak(defaults()?), report)?;
+                if let Some(binary) = unmarked {
+                    let args = peak::Args { cases: vec![peak::Case::Separated], ..defaults()? };
+                    peak::run(&args, &self.subject(UNMARKED, binary)?, report)?;
+                }
+                let (through, traffic) = (Through::B, Traffic::Skewed);
+                let minutes = Duration::from_secs(30);
+                let rest = [
+                    Part::Cycle(defaults()?),
+                    Part::Cycle(cycle::Args { through, traffic, idle_blocks: 0, ..defaults()? }),
+                    Part::Aged(defaults()?),
+                    Part::Steady(steady::Args { minutes, ..defaults()? }),
+                    Part::Full(full::Args { blocks: 1_000_000, real: 400_000, ..defaults()? }),
+                ];
+                rest.iter().try_for_each(|part| self.run(part, report))
+            }
+        }
+    }
+
+    /// What was measured before a failure is still reported.
+    fn measure(&self) -> Result<()> {
+        std::fs::create_dir_all(&self.out)?;
+        let mut report = Report::default();
+        let outcome = (0..self.repeats).try_for_each(|_| self.run(&self.part, &mut report));
+        let mut text = report.render();
+        if let (Part::All { unmarked }, Ok(())) = (&self.part, &outcome) {
+            // The first binary is the one in question, so its verdicts come last.
+            for subject in self.subjects()?.iter().rev() {
+                text +=
+                    &targets::table(&report, &subject.name, unmarked.as_ref().map(|_| UNMARKED));
+            }
+        }
+        print!("{text}");
+        std::fs::write(self.out.join("report.md"), text)?;
+        std::fs::write(self.out.join("report.json"), serde_json::to_string(&report)?)?;
+        outcome
+    }
+}
+
+fn main() -> ExitCode {
+    match Cli::parse().measure() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("twinvol-bench: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! The main job under one unbroken open-loop load: connected, cut, separated, resync, divergence,
+//! resolve, and a peer that dies. Then a resync with no load at all.
+
+use std::ops::Range;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use twinvol_rig::{Node, Pair, Side};
+
+use super::{Through, Traffic, seconds};
+use crate::load::{Action, Endpoint, Load, Pattern, Record, Spec, Stamp, check, now, scatter};
+use crate::plot;
+use crate::report::Measure::{self, Higher, Lower};
+use crate::report::{Report, Sheet};
+use crate::setup::{
+    DEPOT_RATE, Depot, Meter, Subject, VOLUME_BYTES, bytes_of, copy_on, disk_usage, mib,
+};
+
+pub(crate) const CONNECTED: &str = "connected";
+const CUT: &str = "cut";
+pub(crate) const SEPARATED: &str = "separated";
+const RECONNECT: &str = "reconnect";
+pub(crate) const RESYNC: &str = "resync";
+pub(crate) const LEVEL: &str = "level";
+const SECOND_CUT: &str = "second cut";
+pub(crate) const BOTH_WRITE: &str = "both write";
+pub(crate) const DIVERGED: &str = "diverged";
+const RESOLVE: &str = "resolve";
+pub(crate) const COPY_HELD: &str = "copy held";
+const PEER_KILLED: &str = "peer killed";
+const PEER_BACK: &str = "peer back";
+
+pub(crate) const IDLE_RSS: Measure = Lower("idle fresh node, RSS MiB");
+pub(crate) const IDLE_DISK: Measure = Lower("idle fresh node, disk MiB");
+pub(crate) const CUT_STALL: Measure = Lower("stall at a silent cut, ms");
+pub(crate) const KILL_STALL: Measure = Lower("stall when the peer is killed, ms");
+pub(crate) const RECONNECT_STALL: Measure = Lower("stall at reconnect, ms");
+pub(crate) const LEVEL_SHARE: Measure = Lower("time to level / length of split");
+pub(crate) const RESYNC_RATIO: Measure = Lower("resync bytes / bytes changed");
+pub(crate) const CRASH_EXTRA: Measure = Lower("extra resync after a crash, MiB");
+pub(crate) const IDLE_RESYNC: Measure = Higher("idle resync, MiB/s");
+pub(crate) const FALSE_SPLITS: Measure = Lower("false splits beside a resync");
+
+/// How long after a node has noticed a fault its backlog still counts towards the fault.
+const AFTERMATH: Duration = Duration::from_millis(500);
+const SENT: &str = "resync_bytes_sent_total";
+
+#[derive(clap::Args, Clone, Debug)]
+pub(crate) struct Args {
+    /// Writes a second
+    #[arg(long, default_value_t = DEPOT_RATE)]
+    pub rate: u32,
+    #[arg(long, value_enum, default_value = "a")]
+    pub through: Through,
+    #[arg(long, value_enum, default_value = "uniform")]
+    pub traffic: Traffic,
+    /// Seconds in each steady phase
+    #[arg(long, default_value = "4", value_parser = seconds)]
+    pub phase: Duration,
+    /// Seconds that the first split lasts
+    #[arg(long, default_value = "12", value_parser = seconds)]
+    pub split: Duration,
+    /// Blocks for the resync without load; 0 skips it
+    #[arg(long, default_value_t = 250_000)]
+    pub idle_blocks: u64,
+}
+
+/// The phases so far, each with the pair's counters at its start.
+struct Phases<'a> {
+    pair: &'a Pair,
+    writer: Side,
+    starts: Vec<(&'static str, Meter)>,
+}
+
+impl Phases<'_> {
+    fn begin(&mut self, name: &'static str) -> Duration {
+        let meter = Meter::read(self.pair, self.writer);
+        self.starts.push((name, meter));
+        meter.at
+    }
+
+    fn windows(&self) -> Vec<(&'static str, Range<Duration>)> {
+        self.starts.windows(2).map(|two| (two[0].0, two[0].1.at..two[1].1.at)).collect()
+    }
+
+    fn report(&self, record: &Record, sheet: &mut Sheet) {
+        for two in self.starts.windows(2) {
+            let ((name, start), (_, end)) = (&two[0], &two[1]);
+            let latency = record.latency(start.at..end.at);
+            if latency.count > 0 {
+                sheet.put(name, Lower("seconds"), (end.at - start.at).as_secs_f64());
+                sheet.latency(name, latency);
+                end.report_since(start, name, sheet);
+            }
+        }
+        let stall_ms = |names: &[&str]| {
+            let windows = self.windows().into_iter().filter(|(name, _)| names.contains(name));
+            windows.map(|(_, window)| record.latency(window).max).fold(0.0, f64::max) / 1e3
+        };
+        sheet.key(CUT_STALL, stall_ms(&[CUT, SECOND_CUT]));
+        sheet.key(KILL_STALL, stall_ms(&[PEER_KILLED]));
+        sheet.key(RECONNECT_STALL, stall_ms(&[RECONNECT, RESYNC, DIVERGED, PEER_BACK]));
+    }
+}
+
+struct Cycle<'a> {
+    args: &'a Args,
+    depot: &'a Depot,
+    writer: &'a Node,
+    peer: &'a Node,
+    spec: Spec,
+    load: Load,
+    phases: Phases<'a>,
+}
+
+/// What the losing side wrote, and when its cut began.
+struct Divergence {
+    cut_at: Duration,
+    record: Record,
+}
+
+pub(crate) fn run(args: &Args, subject: &Subject, out: &Path, report: &mut Report) -> Result<()> {
+    let side = args.through.side();
+    let variant = format!("{} through {}", args.traffic.name(), side.name());
+    let sheet = &mut report.sheet(&subject.name, &format!("cycle, {variant}"));
+    let lasts = args.split + args.phase * 7 + Duration::from_secs(10);
+    let depot = subject.depot(VOLUME_BYTES, bytes_of(lasts.as_secs() * u64::from(args.rate)))?;
+    let (writer, peer) = (depot.pair.node(side), depot.pair.node(side.other()));
+    sheet.key(IDLE_RSS, mib(writer.usage().rss_bytes));
+    sheet.key(IDLE_DISK, mib(disk_usage(&writer.settings.dir)?));
+
+    let spec = Spec::per_second(args.rate).pattern(args.traffic.pattern()).remembered();
+    let mut phases = Phases { pair: &depot.pair, writer: side, starts: Vec::new() };
+    phases.begin(CONNECTED);
+    let load = spec.start(&Endpoint::volume_of(writer))?;
+    let mut cycle = Cycle { args, depot: &depot, writer, peer, spec, load, phases };
+    sleep(args.phase * 2);
+    cycle.one_side_writes(sheet);
+    let divergence = cycle.both_sides_write()?;
+    sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib());
+    cycle.peer_dies(sheet);
+    cycle.phases.begin("end");
+    let record = cycle.load.finish()?;
+
+    cycle.phases.report(&record, sheet);
+    sheet.key(Lower("generator's own lateness p99, us"), record.lateness().p99);
+    let title = format!("Latency of {} durable 4 KiB writes a second, {variant}", args.rate);
+    let file = out.join(format!("cycle-{}-{}.svg", subject.name, variant.replace(' ', "-")));
+    std::fs::write(&file, plot::latency_over_time(&title, &record, &cycle.phases.windows())?)
+        .with_context(|| format!("cannot write {}", file.display()))?;
+    eprintln!("plot: {}", file.display());
+    sheet.key(Higher("blocks read back and right"), verify(&depot, &record, &divergence)? as f64);
+
+    drop(depot);
+    if args.idle_blocks > 0 {
+        idle_resync(args, subject, sheet)?;
+    }
+    Ok(())
+}
+
+impl Cycle<'_> {
+    fn cut(&mut self, name: &'static str) -> Duration {
+        let cut_at = self.phases.begin(name);
+        self.depot.separate();
+        sleep(AFTERMATH);
+        cut_at
+    }
+
+    fn one_side_writes(&mut self, sheet: &mut Sheet) {
+        let cut_at = self.cut(CUT);
+        self.phases.begin(SEPARATED);
+        sleep((cut_at + self.args.split).saturating_sub(now()));
+
+        let (sent, separations) = (self.writer.count(SENT), self.separations());
+        let healed_at = self.phases.begin(RECONNECT);
+        self.depot.pair.link().heal();
+        let changed = self.await_meeting();
+        self.phases.begin(RESYNC);
+        self.depot.reach("connected", Some(&self.load));
+        let to_level = self.phases.begin(LEVEL) - healed_at;
+        sheet.key(Lower("time to level, s"), to_level.as_secs_f64());
+        sheet.key(LEVEL_SHARE, to_level.div_duration_f64(healed_at - cut_at));
+        sheet.key(RESYNC_RATIO, mib(self.writer.count(SENT) - sent) / mib(bytes_of(changed)));
+        sleep(self.args.phase);
+        sheet.key(FALSE_SPLITS, (self.separations() - separations) as f64);
+    }
+
+    fn both_sides_write(&mut self) -> Result<Divergence> {
+        let cut_at = self.cut(SECOND_CUT);
+        self.phases.begin(BOTH_WRITE);
+        let rival = self.spec.start(&Endpoint::volume_of(self.peer))?;
+        sleep(self.args.phase);
+        self.phases.begin(DIVERGED);
+        self.depot.pair.link().heal();
+        self.depot.reach("diverged", Some(&self.load));
+        sleep(self.args.phase);
+        let record = rival.finish()?;
+
+        self.phases.begin(RESOLVE);
+        self.depot.resolve(self.args.through.side());
+        self.depot.reach("connected", Some(&self.load));
+        self.phases.begin(COPY_HELD);
+        sleep(self.args.phase);
+        Ok(Divergence { cut_at, record })
+    }
+
+    fn peer_dies(&mut self, sheet: &mut Sheet) {
+        let sent = self.writer.count(SENT);
+        self.phases.begin(PEER_KILLED);
+        self.peer.kill();
+        self.writer.wait_for("separated");
+        sleep(AFTERMATH * 3);
+        self.phases.begin(PEER_BACK);
+        self.peer.spawn();
+        let changed = self.await_meeting();
+        self.depot.reach("connected", Some(&self.load));
+        sleep(AFTERMATH);
+        sheet.key(CRASH_EXTRA, mib(self.writer.count(SENT) - sent) - mib(bytes_of(changed)));
+    }
+
+    /// Returns the blocks that the writer had changed when last seen separated: up to one poll's
+    /// worth too few, which counts against the resync.
+    fn await_meeting(&self) -> u64 {
+        let changed = std::cell::Cell::new(0);
+        self.writer.wait_until("the nodes meet", twinvol_rig::PATIENCE, |status| {
+            changed.set(changed.get().max(status["changed_blocks"].as_u64().unwrap_or(0)));
+            status["state"] != "separated"
+        });
+        changed.get()
+    }
+
+    fn separations(&self) -> u64 {
+        self.writer.count("separations_total")
+    }
+}
+
+/// On each node: the volume is the winner's and holds nothing of the loser's; the copy holds all
+/// of the loser's, on top of what the two shared before the cut.
+fn verify(depot: &Depot, winner: &Record, loser: &Divergence) -> Result<usize> {
+    let only_losers = loser.record.blocks.keys().filter(|block| !winner.blocks.contains_key(block));
+    let volume = winner.contents().chain(only_losers.map(|block| (*block, Stamp::ZEROS)));
+    let shared = winner.blocks.iter().filter(|(block, written)| {
+        written.answered < loser.cut_at && !loser.record.blocks.contains_key(block)
+    });
+    let copy = loser.record.contents().chain(shared.map(|(block, write)| (*block, write.stamp)));
+    let mut checked = 0;
+    for node in depot.pair.nodes() {
+        let name = &node.settings.name;
+        checked += check(&format!("{name}'s volume"), &Endpoint::volume_of(node), volume.clone())?;
+        checked += check(&format!("the copy on {name}"), &copy_on(node)?, copy.clone())?;
+    }
+    Ok(checked)
+}
+
+fn idle_resync(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> {
+    let (side, blocks, stamp) = (args.through.side(), 0..args.idle_blocks, Stamp::fresh());
+    let depot = subject.depot(VOLUME_BYTES, bytes_of(args.idle_blocks))?;
+    let (source, target) = (depot.pair.node(side), depot.pair.node(side.other()));
+    depot.separate();
+    let fill = Spec::saturating().pattern(Pattern::Scattered(blocks.clone()));
+    fill.action(Action::WriteStamped(stamp)).run_to_end(&Endpoint::volume_of(source))?;
+
+    depot.pair.link().heal();
+    source.wait_until("the nodes meet", twinvol_rig::PATIENCE, |s| s["state"] != "separated");
+    let met_at = now();
+    depot.reach("connected", None);
+    sheet.key(IDLE_RESYNC, mib(bytes_of(args.idle_blocks)) / (now() - met_at).as_secs_f64());
+    let expected = blocks.map(|index| (scatter(index, VOLUME_BYTES / bytes_of(1)), stamp));
+    check("the idle resync's target", &Endpoint::volume_of(target), expected).map(drop)
+}

@@ -1,0 +1,232 @@
+//! The brief's case at full size: a 20-minute split at 15,000 writes a second, first with one side
+//! writing and then with both. The split's blocks are written as fast as the node takes them.
+//!
+//! Where the disk cannot hold them all, the rest are write-zeroes. Those are marked, exchanged and
+//! resynced like any change, but carry no data and need no map entry, and reading them back proves
+//! little, since an untouched block is zero too. The table says how many were which.
+
+use std::ops::Range;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use twinvol_rig::{Node, PATIENCE, Side};
+
+use crate::load::{
+    Action, BLOCK_BYTES, Endpoint, Pattern, Record, Spec, Stamp, check, now, scatter,
+};
+use crate::report::Measure::{self, Higher, Lower};
+use crate::report::{Report, Sheet};
+use crate::setup::{DEPOT_RATE, Depot, Subject, VOLUME_BYTES, bytes_of, copy_on, mib};
+
+pub(crate) const BRIEF_BLOCKS: u64 = 18_000_000;
+pub(crate) const REAL_BLOCKS: Measure = Higher("changed blocks with real data");
+pub(crate) const RSS: Measure = Lower("peak RSS with the split written, MiB");
+pub(crate) const MEETING_STALL: Measure = Lower("stall at reconnect after the long split, ms");
+pub(crate) const RESTART: Measure = Lower("crash to first read, no peer, s");
+
+const VOLUME_BLOCKS: u64 = VOLUME_BYTES / BLOCK_BYTES as u64;
+const LONG: Duration = Duration::from_secs(1800);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub(crate) enum Case {
+    /// One side wrote: resync under load, with a crash halfway
+    Resync,
+    /// Both wrote: resolve under load
+    Diverged,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+pub(crate) struct Args {
+    /// Blocks that each writing side changes
+    #[arg(long, default_value_t = BRIEF_BLOCKS)]
+    pub blocks: u64,
+    /// How many of them get real data. `resync` stores each twice, `diverged` four times
+    #[arg(long, default_value_t = 500_000)]
+    pub real: u64,
+    /// Writes a second during the resync
+    #[arg(long, default_value_t = DEPOT_RATE)]
+    pub rate: u32,
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "resync,diverged")]
+    pub cases: Vec<Case>,
+}
+
+/// What one side writes during the split: two runs of places in [`scatter`].
+#[derive(Clone)]
+struct Changes {
+    real: Range<u64>,
+    zeros: Range<u64>,
+    stamp: Stamp,
+}
+
+impl Changes {
+    fn new(args: &Args, first: u64) -> Changes {
+        let real = first..first + args.real.min(args.blocks);
+        Changes { zeros: real.end..first + args.blocks, real, stamp: Stamp::fresh() }
+    }
+
+    fn write(&self, node: &Node) -> Result<()> {
+        for (places, stamp) in [(&self.real, self.stamp), (&self.zeros, Stamp::ZEROS)] {
+            let spec = Spec::in_flight(4, 128).pattern(Pattern::Scattered(places.clone()));
+            spec.action(Action::WriteStamped(stamp)).run_to_end(&Endpoint::volume_of(node))?;
+        }
+        let (marked, wrote) = (node.count("changed_blocks"), self.zeros.end - self.real.start);
+        ensure!(marked == wrote, "{wrote} blocks were written, but {marked} are marked");
+        Ok(())
+    }
+
+    /// What these places hold in a volume that has only these changes.
+    fn contents(&self, places: Range<u64>) -> impl Iterator<Item = (u64, Stamp)> + Clone + Send {
+        places.map(|index| {
+            let stamp = if self.real.contains(&index) { self.stamp } else { Stamp::ZEROS };
+            (scatter(index, VOLUME_BLOCKS), stamp)
+        })
+    }
+}
+
+pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
+    let real = args.real.min(args.blocks);
+    for case in &args.cases {
+        let (title, sides) = match case {
+            Case::Resync => ("full, one side wrote", 1),
+            Case::Diverged => ("full, both wrote", 2),
+        };
+        let sheet = &mut report.sheet(&subject.name, title);
+        sheet.key(REAL_BLOCKS, real as f64);
+        sheet.key(Lower("changed blocks by write-zeroes"), (args.blocks - real) as f64);
+        let depot = subject.depot(VOLUME_BYTES, bytes_of(real * sides))?;
+        depot.separate();
+        match case {
+            Case::Resync => one_side_wrote(args, &depot, sheet)?,
+            Case::Diverged => both_wrote(args, &depot, sheet)?,
+        }
+    }
+    Ok(())
+}
+
+/// Bounded to a tenth of the real data, so that a long resync cannot fill the disk. It lies beyond
+/// both sides' changes, since writes that overtook the resync would shorten it.
+fn foreground(args: &Args) -> Spec {
+    let first = 2 * args.blocks;
+    let places = first..first + (args.real / 10).max(50_000);
+    Spec::per_second(args.rate).pattern(Pattern::WorkingSet(places)).remembered()
+}
+
+fn one_side_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
+    let (source, target, changes) = (&depot.pair.a, &depot.pair.b, Changes::new(args, 0));
+    let endpoint = Endpoint::volume_of(source);
+    changes.write(source)?;
+    sheet.key(RSS, depot.peak_rss_mib());
+
+    source.kill();
+    let crashed_at = now();
+    source.start();
+    sheet.key(Lower("crash to status, s"), (now() - crashed_at).as_secs_f64());
+    check("the first read after the crash", &endpoint, changes.contents(0..1))?;
+    sheet.key(RESTART, (now() - crashed_at).as_secs_f64());
+    sheet.key(Lower("RSS after the restart, MiB"), mib(source.usage().rss_bytes));
+
+    let load = foreground(args).start(&endpoint)?;
+    let apart_at = now();
+    thread::sleep(Duration::from_secs(3));
+    let healed_at = now();
+    depot.pair.link().heal();
+    source.wait_until("the nodes meet", PATIENCE, |status| status["state"] != "separated");
+    let met_at = now();
+    let halfway = target.wait_until("half of the resync", LONG, |status| {
+        let missing = status["missing_blocks"].as_u64().unwrap_or(0);
+        status["state"] == "connected" || (1..=args.blocks / 2).contains(&missing)
+    });
+    let (killed_at, target_rss) = (now(), target.usage().peak_rss_bytes);
+    target.kill();
+    target.start();
+    depot.reach("connected", Some(&load));
+    let level_at = now();
+    let record = load.finish()?;
+
+    for (row, window) in [
+        ("apart", apart_at..healed_at),
+        ("meeting", healed_at..met_at),
+        ("first half", met_at..killed_at),
+        ("target's crash and second half", killed_at..level_at),
+    ] {
+        phase(row, window, &record, sheet);
+    }
+    sheet.key(MEETING_STALL, record.latency(healed_at..killed_at).max / 1e3);
+    let missing = halfway["missing_blocks"].as_f64().unwrap_or(0.0);
+    sheet.key(Higher("blocks missing when the target crashed"), missing);
+    sheet.key(Lower("real data changed in the split, MiB"), mib(bytes_of(changes.real.end)));
+    let sent = mib(source.count("resync_bytes_sent_total"));
+    sheet.key(Lower("resync sent, the load's lone writes included, MiB"), sent);
+    sheet.key(Lower("peak RSS since, MiB"), depot.peak_rss_mib().max(mib(target_rss)));
+    report_level(args, level_at - healed_at, sheet);
+
+    let mut checked = 0;
+    for node in depot.pair.nodes() {
+        let volume = changes.contents(0..args.blocks).chain(record.contents());
+        checked += check(&node.settings.name, &Endpoint::volume_of(node), volume)?;
+    }
+    sheet.key(Higher("blocks read back and right"), checked as f64);
+    Ok(())
+}
+
+fn both_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
+    // The loser's first blocks, which hold real data, are the winner's last: 1% overlap.
+    let winner = Changes::new(args, 0);
+    let loser = Changes::new(args, args.blocks - args.blocks / 100);
+    let all = 0..loser.zeros.end;
+    thread::scope(|scope| {
+        let losing = scope.spawn(|| loser.write(&depot.pair.b));
+        winner.write(&depot.pair.a).and(losing.join().expect("the loser's load ran"))
+    })?;
+
+    let load = foreground(args).start(&Endpoint::volume_of(&depot.pair.a))?;
+    let healed_at = now();
+    depot.pair.link().heal();
+    depot.reach("diverged", Some(&load));
+    let judged_at = now();
+    depot.pair.a.run("diff", &[]).ok();
+    let compared_at = now();
+    depot.resolve(Side::A);
+    let resolved_at = now();
+    depot.reach("connected", Some(&load));
+    let level_at = now();
+    let record = load.finish()?;
+
+    for (row, window) in [
+        ("meeting", healed_at..judged_at),
+        ("diff command", judged_at..compared_at),
+        ("resolve command", compared_at..resolved_at),
+        ("resync and copy", resolved_at..level_at),
+    ] {
+        phase(row, window, &record, sheet);
+    }
+    sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib());
+    report_level(args, level_at - compared_at, sheet);
+
+    let mut checked = 0;
+    for node in depot.pair.nodes() {
+        let name = &node.settings.name;
+        let volume = winner.contents(all.clone()).chain(record.contents());
+        checked += check(&format!("{name}'s volume"), &Endpoint::volume_of(node), volume)?;
+        let copy = loser.contents(all.clone());
+        checked += check(&format!("the copy on {name}"), &copy_on(node)?, copy)?;
+    }
+    sheet.key(Higher("blocks read back and right"), checked as f64);
+    Ok(())
+}
+
+fn phase(row: &str, window: Range<Duration>, record: &Record, sheet: &mut Sheet) {
+    sheet.put(row, Lower("seconds"), (window.end - window.start).as_secs_f64());
+    sheet.latency(row, record.latency(window));
+}
+
+fn report_level(args: &Args, to_level: Duration, sheet: &mut Sheet) {
+    let split_seconds = args.blocks as f64 / f64::from(DEPOT_RATE);
+    sheet.key(Lower("time to level, s"), to_level.as_secs_f64());
+    sheet.key(
+        Lower("time to level / such a split at 15000/s"),
+        to_level.as_secs_f64() / split_seconds,
+    );
+}

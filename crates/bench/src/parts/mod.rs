@@ -1,0 +1,54 @@
+//! One module for each subcommand. Each names the figures that `targets` judges.
+
+pub(crate) mod aged;
+pub(crate) mod cycle;
+pub(crate) mod full;
+pub(crate) mod load;
+pub(crate) mod peak;
+pub(crate) mod peers;
+pub(crate) mod steady;
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use twinvol_rig::Side;
+
+use crate::load::Pattern;
+
+/// The node that takes the writes. One of the two numbers them, and the other forwards to it.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub(crate) enum Through {
+    A,
+    B,
+}
+
+impl Through {
+    fn side(self) -> Side {
+        Side::BOTH[self as usize]
+    }
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub(crate) enum Traffic {
+    Uniform,
+    /// Zipf 1.1
+    Skewed,
+}
+
+impl Traffic {
+    fn pattern(self) -> Pattern {
+        match self {
+            Traffic::Uniform => Pattern::Uniform,
+            Traffic::Skewed => Pattern::Skewed,
+        }
+    }
+
+    fn name(self) -> &'static str {
+        ["uniform", "skewed"][self as usize]
+    }
+}
+
+/// Parses a number of seconds, which may have a fraction.
+fn seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}

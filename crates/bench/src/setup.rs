@@ -1,0 +1,147 @@
+//! What every part needs: a fresh pair, and ways to watch it from outside.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tempfile::TempDir;
+use twinvol_rig::{Node, Pair, Side};
+
+use crate::load::{BLOCK_BYTES, Endpoint, Load, now};
+use crate::report::{CPU, DISK_BYTES, SYNCS, Sheet};
+
+pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
+/// The brief's peak, in writes a second.
+pub(crate) const DEPOT_RATE: u32 = 15_000;
+
+pub(crate) fn mib(bytes: u64) -> f64 {
+    bytes as f64 / f64::from(1 << 20)
+}
+
+pub(crate) fn bytes_of(blocks: u64) -> u64 {
+    blocks * BLOCK_BYTES as u64
+}
+
+/// A directory on the disk under test, removed when dropped.
+pub(crate) fn scratch(dir: &Path, needed_bytes: u64) -> Result<TempDir> {
+    std::fs::create_dir_all(dir)?;
+    let space = rustix::fs::statvfs(dir)?;
+    let (free, needed) = (mib(space.f_bavail * space.f_frsize), mib(needed_bytes));
+    ensure!(free >= needed, "{} has {free:.0} MiB free, and this needs {needed:.0}", dir.display());
+    Ok(TempDir::with_prefix_in("twinvol-bench-", std::path::absolute(dir)?)?)
+}
+
+/// The space that a directory's files take.
+pub(crate) fn disk_usage(dir: &Path) -> Result<u64> {
+    std::fs::read_dir(dir)?.map(|entry| Ok(entry?.metadata()?.blocks() * 512)).sum()
+}
+
+/// One binary under test, and where to run it.
+pub(crate) struct Subject {
+    pub name: String,
+    pub binary: PathBuf,
+    /// Each side's disk.
+    pub dirs: [PathBuf; 2],
+    pub config: Vec<String>,
+}
+
+/// A connected pair in its own namespaces. NBD is loopback TCP; the link is TCP over veth.
+pub(crate) struct Depot {
+    pub pair: Pair,
+    /// After the pair, so that the daemons are gone before their files.
+    _dirs: [TempDir; 2],
+}
+
+impl Subject {
+    /// `data_bytes` is how much each node is expected to store.
+    pub(crate) fn depot(&self, size_bytes: u64, data_bytes: u64) -> Result<Depot> {
+        let needed = if self.dirs[0] == self.dirs[1] { 2 * data_bytes } else { data_bytes };
+        let dirs = [scratch(&self.dirs[0], needed)?, scratch(&self.dirs[1], needed)?];
+        let mut builder =
+            Pair::builder(&self.binary).size_bytes(size_bytes).cuttable().nbd_over_tcp();
+        for side in Side::BOTH {
+            builder = builder.dir(side, dirs[side.index()].path().join(side.name()));
+        }
+        builder = self.config.iter().fold(builder, |builder, toml| builder.config(toml));
+        Ok(Depot { pair: builder.start(), _dirs: dirs })
+    }
+}
+
+impl Depot {
+    /// Cuts the link and waits until both nodes have noticed.
+    pub(crate) fn separate(&self) {
+        self.pair.link().cut();
+        self.pair.wait_for("separated");
+    }
+
+    /// Waits for both nodes to say `state`, which at full size can take many minutes.
+    /// Gives up at once if the load that should be running meanwhile has failed.
+    pub(crate) fn reach(&self, state: &str, load: Option<&Load>) {
+        for node in self.pair.nodes() {
+            node.wait_until(state, Duration::from_secs(1800), |status| {
+                let stuck = status["state"] == "failed"
+                    || (status["state"] == "diverged" && state != "diverged");
+                assert!(!stuck, "waiting for {state}, but the status is {status}");
+                status["state"] == state || load.is_some_and(Load::has_ended)
+            });
+        }
+    }
+
+    /// Returns once both nodes have the decision. The loser must have no clients that matter.
+    pub(crate) fn resolve(&self, winner: Side) {
+        let arguments = ["--winner", winner.name(), "--keep-clients", "--yes"];
+        self.pair.node(winner).run("resolve", &arguments).ok();
+    }
+
+    pub(crate) fn peak_rss_mib(&self) -> f64 {
+        mib(self.pair.nodes().map(|node| node.usage().peak_rss_bytes).into_iter().fold(0, u64::max))
+    }
+}
+
+/// The newest divergence copy, as this node exports it.
+pub(crate) fn copy_on(node: &Node) -> Result<Endpoint> {
+    let copies = node.copies();
+    let uri = copies.last().and_then(|copy| copy["uri"].as_str());
+    let uri = uri.ok_or_else(|| anyhow::anyhow!("{} lists no copy", node.settings.name))?;
+    Ok(Endpoint { uri: uri.parse()?, ..Endpoint::volume_of(node) })
+}
+
+/// The work that a pair has done so far.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Meter {
+    pub at: Duration,
+    /// The counters are those of the node that takes the writes.
+    syncs: u64,
+    disk_bytes: u64,
+    writes: u64,
+    cpu: Duration,
+}
+
+impl Meter {
+    pub(crate) fn read(pair: &Pair, writer: Side) -> Meter {
+        let status = pair.node(writer).status();
+        let count = |field: &str| status[field].as_u64().expect("the status has this counter");
+        let running = pair.nodes().into_iter().filter(|node| node.is_running());
+        Meter {
+            at: now(),
+            syncs: count("disk_syncs_total"),
+            disk_bytes: count("disk_written_bytes_total"),
+            writes: count("client_writes_total"),
+            cpu: running.map(|node| node.usage().cpu).sum(),
+        }
+    }
+
+    /// Syncs and bytes are those of the node that took the writes. CPU is both nodes', and is left
+    /// out if one of them ended meanwhile.
+    pub(crate) fn report_since(&self, before: &Meter, row: &str, sheet: &mut Sheet) {
+        let writes = (self.writes - before.writes) as f64;
+        if writes > 0.0 {
+            sheet.put(row, SYNCS, (self.syncs - before.syncs) as f64 / writes);
+            sheet.put(row, DISK_BYTES, (self.disk_bytes - before.disk_bytes) as f64 / writes);
+            if let Some(cpu) = self.cpu.checked_sub(before.cpu) {
+                sheet.put(row, CPU, cpu.as_secs_f64() * 1e6 / writes);
+            }
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The project's speed and memory targets, each judged on the median run.
+
+use twinvol_rig::Side;
+
+use crate::parts::peak::Case;
+use crate::parts::{aged, cycle, full, peers, steady};
+use crate::report::{CPU, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number};
+
+#[derive(Clone, Copy)]
+enum Bound {
+    AtMost(f64),
+    AtLeast(f64),
+}
+use Bound::{AtLeast, AtMost};
+
+struct Target {
+    name: String,
+    found: Option<Spread>,
+    bound: Option<Bound>,
+    /// Why this run, even if within the bound, does not show that the target is met.
+    short_of: Option<String>,
+}
+
+impl Target {
+    fn new(name: impl Into<String>, found: Option<Spread>, bound: Option<Bound>) -> Target {
+        Target { name: name.into(), found, bound, short_of: None }
+    }
+
+    fn line(&self) -> Vec<String> {
+        let (Some(found), Some(bound)) = (self.found, self.bound) else {
+            let verdict = self.short_of.clone().unwrap_or("not measured".to_owned());
+            return vec![self.name.clone(), String::new(), String::new(), verdict];
+        };
+        let within = |value| match bound {
+            AtMost(limit) => value <= limit,
+            AtLeast(limit) => value >= limit,
+        };
+        let verdict = match &self.short_of {
+            _ if !within(found.median) => "MISSED".to_owned(),
+            Some(scale) => format!("open: {scale}"),
+            None if !within(found.worst) => "met, but not in the worst run".to_owned(),
+            None => "met".to_owned(),
+        };
+        let bound = match bound {
+            AtMost(limit) => format!("<= {}", number(limit)),
+            AtLeast(limit) => format!(">= {}", number(limit)),
+        };
+        let found = format!("{} ({})", number(found.median), number(found.worst));
+        vec![self.name.clone(), bound, found, verdict]
+    }
+}
+
+/// `unmarked` names a build of the same code with the change marks compiled out, if one was run.
+pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> String {
+    let cell = |row: &str, measure| report.find(subject, Some(row), measure);
+    let key = |measure| report.find(subject, None, measure);
+    let times = |factor: f64, of: Option<Spread>| of.map(|spread| factor * spread.median);
+    let peer = |row, measure| report.find("", row, measure);
+    let fixed = |measure: Measure, bound| Target::new(measure.name(), key(measure), Some(bound));
+    let mut targets = Vec::new();
+
+    // 2 ms on a disk whose own p99 is 0.2 ms, and in proportion on any other.
+    let connected = cell(cycle::CONNECTED, P99);
+    let bound = times(10.0, peer(Some(peers::DISK_ONE), P99)).map(AtMost);
+    targets.push(Target::new("connected p99, us: 10 x the disk's", connected, bound));
+    let others =
+        [cycle::SEPARATED, cycle::RESYNC, cycle::BOTH_WRITE, cycle::DIVERGED, cycle::COPY_HELD];
+    for phase in others {
+        let bound = times(2.0, connected).map(AtMost);
+        targets.push(Target::new(
+            format!("{phase} p99, us: 2 x connected"),
+            cell(phase, P99),
+            bound,
+        ));
+    }
+    let phases = others.into_iter().chain([cycle::CONNECTED, cycle::LEVEL]);
+    let tail = phases.filter_map(|phase| cell(phase, P999)).reduce(|a, b| P999.worse(a, b));
+    targets.push(Target::new("p99.9 in the worst of those, us", tail, Some(AtMost(10_000.0))));
+
+    for side in Side::BOTH {
+        let [saturated, one, beside] =
+            [Case::Saturated, Case::One, Case::Beside].map(|case| case.row(side));
+        let qemu = |factor, row| times(factor, peer(Some(row), RATE)).map(AtLeast);
+        targets.extend([
+            Target::new(
+                format!("{saturated}, writes/s: 5 x QEMU"),
+                cell(&saturated, RATE),
+                qemu(5.0, peers::QEMU_SATURATED),
+            ),
+            Target::new(
+                format!("{saturated}, CPU s/million"),
+                cell(&saturated, CPU),
+                Some(AtMost(40.0)),
+            ),
+            Target::new(
+                format!("{one}, writes/s: 2 x QEMU"),
+                cell(&one, RATE),
+                qemu(2.0, peers::QEMU_ONE),
+            ),
+            Target::new(
+                format!("{beside}, p50 us: 2 x alone"),
+                cell(&beside, P50),
+                times(2.0, cell(&one, P50)).map(AtMost),
+            ),
+        ]);
+    }
+
+    let separated = Case::Separated.row(Side::A);
+    let without = unmarked.and_then(|name| report.find(name, Some(&separated), RATE));
+    let bound = times(0.95, without).map(AtLeast);
+    targets.push(Target {
+        short_of: unmarked.is_none().then(|| "not measured: needs --unmarked".to_owned()),
+        ..Target::new("separated writes/s: 0.95 x without marks", cell(&separated, RATE), bound)
+    });
+
+    let stream = times(0.7, peer(None, peers::DISK_STREAM)).map(AtLeast);
+    let minutes =
+        key(steady::MINUTES).map(|minutes| minutes.worst).filter(|minutes| *minutes < 30.0);
+    let real = key(full::REAL_BLOCKS).map(|blocks| blocks.worst);
+    let real = real.filter(|blocks| *blocks < full::BRIEF_BLOCKS as f64);
+    let at_full_size = |target| Target {
+        short_of: real.map(|blocks| format!("only {} real blocks", number(blocks))),
+        ..target
+    };
+    targets.extend([
+        fixed(aged::SHARE_OF_FIO, AtLeast(0.7)),
+        fixed(cycle::CUT_STALL, AtMost(1000.0)),
+        fixed(cycle::KILL_STALL, AtMost(1000.0)),
+        fixed(cycle::RECONNECT_STALL, AtMost(100.0)),
+        at_full_size(fixed(full::MEETING_STALL, AtMost(100.0))),
+        fixed(cycle::FALSE_SPLITS, AtMost(0.0)),
+        Target {
+            short_of: minutes.map(|minutes| format!("only {minutes} of 30 minutes")),
+            ..fixed(steady::FALSE_SPLITS, AtMost(0.0))
+        },
+        fixed(cycle::RESYNC_RATIO, AtMost(1.05)),
+        fixed(cycle::CRASH_EXTRA, AtMost(64.0)),
+        Target::new("idle resync, MiB/s: 0.7 x the disk", key(cycle::IDLE_RESYNC), stream),
+        fixed(cycle::LEVEL_SHARE, AtMost(0.2)),
+        fixed(cycle::IDLE_RSS, AtMost(32.0)),
+        fixed(cycle::IDLE_DISK, AtMost(32.0)),
+        at_full_size(fixed(full::RSS, AtMost(512.0))),
+        at_full_size(fixed(full::RESTART, AtMost(5.0))),
+        Target {
+            short_of: Some("not measurable from outside".to_owned()),
+            ..Target::new("4 TiB mapped: 9 GiB, serving in 30 s", None, None)
+        },
+    ]);
+
+    let heading = [&format!("targets for {subject}"), "bound", "median (worst)", "verdict"];
+    let heading = heading.map(str::to_owned).to_vec();
+    markdown(&[heading].into_iter().chain(targets.iter().map(Target::line)).collect::<Vec<_>>())
+}
