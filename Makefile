@@ -36,10 +36,17 @@ toolchain:
 
 BENCH_PACKAGES := fio iproute2 nbdkit nftables qemu-system-common qemu-utils util-linux
 
-# For one part, or against another build: make bench BENCH='peak --repeats 3'. See docs/benchmark.md.
-BENCH ?= all
+# For example: make bench PART=peak AGAINST=baseline FLAGS='--repeats 3'. See docs/benchmark.md.
+PART ?= all
+AGAINST_DIR := $(abspath $(dir $(TWINVOL))../against/$(AGAINST))
 
 .PHONY: bench
 bench: build
 	scripts/need-packages $(BENCH_PACKAGES)
-	cargo run --release --locked -p twinvol-bench $(AS_ROOT) -- $(BENCH) --binary $(TWINVOL)
+ifdef AGAINST
+	rm -rf $(AGAINST_DIR) && mkdir -p $(AGAINST_DIR)
+	git archive $(AGAINST) | tar -x -C $(AGAINST_DIR)
+	cd $(AGAINST_DIR) && cargo build --release -p twinvol --target-dir target
+endif
+	cargo run --release --locked -p twinvol-bench $(AS_ROOT) -- $(PART) --binary $(TWINVOL) \
+		$(if $(AGAINST),--binary $(AGAINST)=$(AGAINST_DIR)/target/release/twinvol) $(FLAGS)

@@ -70,6 +70,8 @@ pub(crate) fn fio_copy(from: &Path, to: &Path, time: Duration) -> Result<f64> {
 /// An NBD server on loopback TCP, killed when dropped.
 pub(crate) struct Server {
     pub endpoint: Endpoint,
+    /// Where a mirror's second copy can be read.
+    pub remote: Option<Endpoint>,
     port: u16,
     processes: Vec<Process>,
 }
@@ -77,7 +79,7 @@ pub(crate) struct Server {
 impl Server {
     /// Hands the server its listening socket as systemd would. QEMU 7.2 leaves Nagle's algorithm
     /// on, which stalls pipelined replies for 40 ms; this way its connections inherit TCP_NODELAY.
-    fn start(command_line: &[&str], dir: &Path) -> Result<Server> {
+    pub(crate) fn start(command_line: &[&str], dir: &Path) -> Result<Server> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         rustix::net::sockopt::set_tcp_nodelay(&listener, true)?;
         let address = listener.local_addr()?;
@@ -86,7 +88,7 @@ impl Server {
         command.args(command_line).current_dir(dir).stdin(OwnedFd::from(listener));
         let processes = vec![Process::spawn(command)];
         let endpoint = Endpoint::at(Address::Tcp(address.to_string()).export(""));
-        Ok(Server { endpoint, port: address.port(), processes })
+        Ok(Server { endpoint, remote: None, port: address.port(), processes })
     }
 
     /// Stores nothing: the ceiling that the client and the transport set.
@@ -118,6 +120,7 @@ impl Server {
         );
         let mut mirror = Server::start(&line.split(' ').collect::<Vec<_>>(), dir)?;
         mirror.processes.extend(remote.processes);
+        mirror.remote = Some(remote.endpoint);
         mirror.endpoint.connect()?;
 
         let mut qmp = UnixStream::connect(dir.join("qmp.sock"))?;

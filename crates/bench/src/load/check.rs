@@ -57,3 +57,29 @@ fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Stamp)>)
         checked += 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::{Pattern, Spec};
+    use crate::others::Server;
+
+    #[test]
+    fn a_load_reads_back_right_until_one_block_holds_an_older_write() {
+        let server = Server::start(&["nbdkit", "memory", "64M"], "/".as_ref()).unwrap();
+        let endpoint = &server.endpoint;
+        for spec in [Spec::saturating(), Spec::per_second(20_000)] {
+            let spec = spec.pattern(Pattern::Skewed).at_most(4000).remembered();
+            let record = spec.run_to_end(endpoint).unwrap();
+            assert_eq!(record.count(), 4000);
+            assert_eq!(check("it", endpoint, record.contents()).unwrap(), record.blocks.len());
+
+            let (block, stamp) = record.contents().next().unwrap();
+            let mut older = [0; BLOCK_BYTES];
+            Stamp::fresh().fill(block, &mut older);
+            endpoint.connect().unwrap().write(block * BLOCK_BYTES as u64, &older).unwrap();
+            let error = check("it", endpoint, [(block, stamp)].into_iter()).unwrap_err();
+            assert!(format!("{error:#}").contains("WRONG DATA"), "{error:#}");
+        }
+    }
+}

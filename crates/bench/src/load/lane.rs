@@ -16,6 +16,10 @@ use super::record::{Completion, now};
 use super::{Action, join};
 
 const HAND_OVER_EVERY: Duration = Duration::from_millis(20);
+/// A sleeping thread wakes about this late. With cores to spare, a lane wakes early and spins
+/// instead; with few, that would take them from the server.
+const WAKE_UP_TIME: Duration = Duration::from_micros(60);
+const CORES_TO_SPIN: usize = 16;
 /// The cookie of the flush that follows a paced lane's last request. All others are offsets.
 const LAST: u64 = u64::MAX;
 
@@ -169,12 +173,17 @@ fn send_on_time(
 ) -> Result<()> {
     // The default slack would make every wake-up 50 us late.
     rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
+    let cores = thread::available_parallelism()?.get();
+    let lead = if cores >= CORES_TO_SPIN { WAKE_UP_TIME } else { Duration::ZERO };
     let mut due = now();
     while source.has_more() {
         due += Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() / per_second);
         if due > now() {
             sender.push()?;
-            thread::sleep(due.saturating_sub(now()));
+            thread::sleep(due.saturating_sub(now() + lead));
+            while now() < due {
+                std::hint::spin_loop()
+            }
         }
         while source.has_more() && !source.queue(due, sender, in_flight)? {}
     }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::ValueEnum;
 
 use super::seconds;
-use crate::load::Spec;
+use crate::load::{Spec, check};
 use crate::others::{Server, fio, fio_beside_twin, fio_copy, prewrite};
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{CPU, RATE, Report, Sheet};
@@ -78,11 +78,14 @@ fn serve(name: &str, server: &Server, time: Duration, sheet: &mut Sheet) -> Resu
     for (load, spec) in loads {
         let row = format!("{name}, {load}");
         let before = server.cpu()?;
-        let record = spec.run_for(&server.endpoint, time)?;
+        let record = spec.remembered().run_for(&server.endpoint, time)?;
         sheet.put(&row, RATE, record.per_second());
         sheet.latency(&row, record.overall());
         sheet.put(&row, CPU, (server.cpu()? - before).as_secs_f64() * 1e6 / record.count() as f64);
         sheet.put(&row, Lower("sent late p99 us"), record.lateness().p99);
+        if let Some(remote) = &server.remote {
+            check(&row, remote, record.contents().take(1000))?;
+        }
     }
     Ok(())
 }
