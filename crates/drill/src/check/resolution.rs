@@ -1,0 +1,77 @@
+//! What an operator's decision must make of a round that ended diverged.
+
+use super::floors::Floors;
+use super::timeline::Timeline;
+use super::writes::{Write, Writes};
+use crate::content::{SECTORS_PER_BLOCK, Value};
+use crate::record::{Ending, Image, NEVER, NODES, Node, Opening, Round, peer};
+
+pub struct Aftermath {
+    /// What the next round begins with.
+    pub opening: Opening,
+    /// The loser's volume, which its copy must show.
+    pub losers_image: Image,
+    /// The blocks that the loser certainly wrote and the volume certainly gives up. The rest are
+    /// [`Value::UNKNOWN`].
+    pub losers_blocks: Image,
+}
+
+/// `None` unless the round ended diverged. `copy_made` says whether the decision left a copy; a
+/// merge that leaves none has claimed that nothing overlaps.
+pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> Option<Aftermath> {
+    let Ending::Diverged { images } = &round.ending else { return None };
+    let loser = peer(winner);
+    let timeline = Timeline::new(round);
+    let writes = Writes::new(round, &timeline);
+
+    let alone_from = writes.both_wrote_alone().unwrap_or([NEVER; 2]);
+    let acknowledged =
+        NODES.map(|node| Floors::new(&writes, |w| if w.node == node { w.end } else { NEVER }));
+    let unseen = NODES.map(|node| {
+        let apart = |w: &Write| w.node == node && w.alone_in.is_some() && w.end >= alone_from[node];
+        Floors::new(&writes, |write| if apart(write) { write.end } else { NEVER })
+    });
+    let certainly_wrote = |node: Node, sector: u32| {
+        acknowledged[node].at(sector, NEVER).is_some_and(|sent| {
+            let theirs = images[peer(node)][sector as usize];
+            sent > alone_from[node]
+                || unseen[node].at(sector, NEVER).is_some()
+                || writes.written_by(sector, theirs, NEVER) < Some(sent)
+        })
+    };
+    // A node that began outdated differs from its peer in blocks that this round never wrote.
+    let began_level = round.opening.outdated.iter().all(Option::is_none);
+    let mut maybe_wrote = NODES.map(|_| vec![!began_level; images[0].len()]);
+    for write in writes.all.iter().filter(|write| write.shared == NEVER) {
+        maybe_wrote[write.node][write.span.start as usize..write.span.end as usize].fill(true);
+    }
+
+    let mut image = images[winner].clone();
+    let mut alternative = image.clone();
+    let mut losers_blocks = vec![Value::UNKNOWN; image.len()];
+    for first in
+        (0..).step_by(SECTORS_PER_BLOCK as usize).take_while(|&s| (s as usize) < images[0].len())
+    {
+        let block = first as usize..(first + SECTORS_PER_BLOCK) as usize;
+        let wrote =
+            NODES.map(|n| (first..first + SECTORS_PER_BLOCK).any(|s| certainly_wrote(n, s)));
+        let losers = &images[loser][block.clone()];
+        if !merge || wrote[winner] {
+            if wrote[loser] {
+                losers_blocks[block].copy_from_slice(losers);
+            }
+            continue;
+        }
+        alternative[block.clone()].copy_from_slice(losers);
+        if wrote[loser] && !(copy_made && maybe_wrote[winner][block.clone()].contains(&true)) {
+            image[block].copy_from_slice(losers);
+        }
+    }
+
+    let mut outdated = [None, None];
+    outdated[loser] = Some(images[loser].clone());
+    outdated[winner] = merge.then(|| images[winner].clone());
+    let alternative = merge.then_some(alternative);
+    let opening = Opening { image, alternative, outdated, disk_replaced: false };
+    Some(Aftermath { opening, losers_image: images[loser].clone(), losers_blocks })
+}

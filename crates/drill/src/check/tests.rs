@@ -1,0 +1,282 @@
+//! Hand-made records: each bad one differs from a good one in a single observation.
+
+use super::*;
+use crate::content::Value;
+use crate::promise::Promise::{self, *};
+use crate::record::*;
+
+const A: Node = 0;
+const B: Node = 1;
+const BLOCKS: u32 = 1024;
+/// What every block holds at the opening.
+const OLD: u32 = 1000;
+
+/// Builds a round in which each step begins after the last one ended.
+#[derive(Clone)]
+struct Story {
+    round: Round,
+    now: Time,
+    generation: u64,
+}
+
+fn image(blocks: &[(u32, u32)]) -> Image {
+    let mut image = vec![Value(OLD); BLOCKS as usize * 8];
+    for &(block, stamp) in blocks {
+        image[block as usize * 8..][..8].fill(Value(stamp));
+    }
+    image
+}
+
+fn story() -> Story {
+    let opening = Opening { image: image(&[]), ..Opening::default() };
+    let story = Story { round: Round { opening, ..Round::default() }, now: 100, generation: 0 };
+    story.says(A, State::Connected).says(B, State::Connected)
+}
+
+impl Story {
+    fn tick(&mut self) -> (Time, Time) {
+        self.now += 10;
+        (self.now, self.now + 5)
+    }
+
+    fn request(mut self, node: Node, block: u32, action: Action, outcome: Outcome) -> Self {
+        let (start, end) = self.tick();
+        let request = Request { node, sector: block * 8, sectors: 8, start, end, action, outcome };
+        self.round.requests.push(request);
+        self
+    }
+
+    fn write(self, node: Node, block: u32, stamp: u32) -> Self {
+        self.request(node, block, Action::Write(Value(stamp)), Outcome::Acknowledged)
+    }
+
+    fn read(self, node: Node, block: u32, stamp: u32) -> Self {
+        self.request(node, block, Action::Read(vec![Value(stamp); 8]), Outcome::Acknowledged)
+    }
+
+    fn then(mut self, what: What) -> Self {
+        let (start, end) = self.tick();
+        self.round.events.push(Event { start, end, what });
+        self.generation += 1;
+        self
+    }
+
+    fn says(self, node: Node, state: State) -> Self {
+        self.says_with(node, state, |_| ())
+    }
+
+    fn says_with(mut self, node: Node, state: State, edit: impl FnOnce(&mut Sample)) -> Self {
+        let (start, end) = self.tick();
+        let mut sample = Sample {
+            node,
+            start,
+            end,
+            state,
+            history_digest: Some(self.generation),
+            history_len: 1,
+            changed_blocks: 100,
+            missing_blocks: 0,
+            resync_bytes_sent: 0,
+        };
+        edit(&mut sample);
+        self.round.samples.push(sample);
+        self
+    }
+
+    fn ends(mut self, ending: Ending) -> Self {
+        self.round.ending = ending;
+        self
+    }
+
+    fn level(self, blocks: &[(u32, u32)]) -> Self {
+        self.ends(Ending::Level { images: [image(blocks), image(blocks)], new_copies: vec![] })
+    }
+
+    #[track_caller]
+    fn breaks(self, promises: &[Promise]) {
+        let tally = check(&self.round);
+        assert_eq!(tally.broken(), promises, "{tally}");
+    }
+
+    #[track_caller]
+    fn keeps(self, promise: Promise) {
+        assert!(check(&self.round).tested(promise) > 0, "{promise} was not tested");
+        self.breaks(&[]);
+    }
+}
+
+fn both_wrote() -> Story {
+    story().then(What::Cut).write(A, 1, 1).write(B, 1, 2).write(A, 2, 3).write(B, 3, 4)
+}
+
+#[test]
+fn a_mirrored_write_must_be_on_the_peer_at_once() {
+    let written = story().write(A, 1, 1);
+    written.clone().read(B, 1, 1).says(A, State::Connected).keeps(OnBothNodes);
+    written.clone().read(B, 1, OLD).says(A, State::Connected).breaks(&[OnBothNodes]);
+    // If the history moved, the write may have been acknowledged alone and copied later.
+    let moved = |sample: &mut Sample| sample.history_digest = Some(9);
+    written.read(B, 1, OLD).says_with(A, State::Connected, moved).breaks(&[]);
+}
+
+#[test]
+fn a_reply_before_the_peers_sync_shows_after_a_power_loss() {
+    let cut = story().write(A, 1, 1).says(A, State::Connected).then(What::Cut);
+    let rebooted = cut.then(What::PowerLoss(B)).then(What::Start(B));
+    rebooted.clone().read(B, 1, 1).keeps(OnBothDisks);
+    rebooted.read(B, 1, OLD).breaks(&[OnBothDisks]);
+}
+
+#[test]
+fn a_node_reads_its_own_latest_write() {
+    let written = story().then(What::Cut).write(A, 1, 1).write(A, 1, 2);
+    written.clone().read(A, 1, 2).read(B, 1, OLD).keeps(ReadsOwnWrites);
+    written.clone().read(A, 1, 1).breaks(&[ReadsOwnWrites]);
+    written.clone().write(A, 1, 0).read(A, 1, 2).breaks(&[ReadsOwnWrites]);
+    written.clone().write(A, 1, 0).write(A, 1, 3).read(A, 1, 0).breaks(&[ReadsOwnWrites]);
+    let rebooted = written.then(What::PowerLoss(A)).then(What::Start(A));
+    rebooted.read(A, 1, 1).breaks(&[OwnWritesDurable]);
+}
+
+#[test]
+fn garbage_and_data_from_elsewhere_or_the_future_are_caught() {
+    story().read(A, 1, Value::GARBAGE.0).breaks(&[OnlyWrittenData]);
+    story().read(A, 1, 0).breaks(&[OnlyWrittenData]);
+    story().write(A, 2, 1).read(A, 1, 1).breaks(&[OnlyWrittenData]);
+    story().read(A, 1, 1).write(A, 1, 1).breaks(&[OnlyWrittenData]);
+}
+
+#[test]
+fn a_write_in_flight_may_land_or_not_but_never_over_a_later_one() {
+    let mut lost =
+        story().request(A, 1, Action::Write(Value(1)), Outcome::Lost).then(What::Kill(A));
+    lost.round.requests[0].end = lost.now + 1;
+    lost.clone().level(&[(1, 1)]).breaks(&[]);
+    lost.clone().level(&[]).breaks(&[]);
+    lost.says(B, State::Separated).write(B, 1, 2).level(&[(1, 1)]).breaks(&[NothingLost]);
+}
+
+#[test]
+fn a_cut_target_serves_the_old_image_or_the_new_but_no_mix() {
+    let cut =
+        story().then(What::Cut).write(A, 1, 1).write(A, 2, 2).then(What::Heal).then(What::Cut);
+    cut.clone().read(B, 2, OLD).read(B, 1, OLD).breaks(&[]);
+    cut.clone().read(B, 2, 2).read(B, 1, 1).keeps(NeverAMix);
+    cut.read(B, 2, 2).read(B, 1, OLD).breaks(&[NeverAMix]);
+}
+
+#[test]
+fn a_returning_node_may_be_stale_only_without_its_peer() {
+    let away = story().then(What::Kill(B)).write(A, 1, 1);
+    let back = |story: Story, stamp| story.then(What::Start(B)).read(B, 1, stamp).level(&[(1, 1)]);
+    back(away.clone(), 1).keeps(CatchesUpFirst);
+    back(away.clone(), OLD).breaks(&[CatchesUpFirst]);
+    back(away.then(What::Cut), OLD).breaks(&[]);
+}
+
+#[test]
+fn an_old_disk_is_not_served_once_the_peer_can_be_found() {
+    let mut old = story();
+    old.round.samples.clear();
+    old.round.opening.outdated[B] = Some(image(&[(1, 900)]));
+    old.round.opening.disk_replaced = true;
+    let away = old.then(What::Kill(B));
+    away.clone().then(What::Cut).then(What::Start(B)).read(B, 1, 900).level(&[]).breaks(&[]);
+    away.clone().then(What::Start(B)).read(B, 1, 900).level(&[]).breaks(&[CatchesUpFirst]);
+    away.then(What::Start(B)).level(&[(1, 900)]).breaks(&[NothingLost]);
+}
+
+#[test]
+fn a_resync_in_the_wrong_direction_or_with_a_lost_mark_is_caught() {
+    let healed = story().then(What::Cut).write(A, 1, 1).then(What::Heal);
+    healed.clone().level(&[(1, 1)]).keeps(NothingLost);
+    healed.clone().level(&[]).breaks(&[NothingLost]);
+    let images = [image(&[(1, 1)]), image(&[])];
+    healed.ends(Ending::Level { images, new_copies: vec![] }).breaks(&[LevelIsIdentical]);
+}
+
+#[test]
+fn a_full_copy_for_one_block_is_caught() {
+    let healed = story().then(What::Cut).write(A, 1, 1).then(What::Heal).level(&[(1, 1)]);
+    let sent =
+        |bytes| healed.clone().says_with(A, State::Connected, |s| s.resync_bytes_sent = bytes);
+    sent(4096).keeps(CopiesOnlyChanges);
+    sent(u64::from(BLOCKS) * 4096).breaks(&[CopiesOnlyChanges]);
+}
+
+#[test]
+fn divergence_is_required_exactly_when_both_wrote() {
+    let diverged = Ending::Diverged { images: [image(&[]), image(&[])] };
+    both_wrote().ends(diverged.clone()).keeps(BothWroteDiverges);
+    both_wrote().level(&[(1, 2), (2, 3), (3, 4)]).breaks(&[BothWroteDiverges]);
+    both_wrote().then(What::Heal).read(A, 3, 4).breaks(&[DivergedKeptApart]);
+    story().then(What::Cut).write(A, 1, 1).ends(diverged.clone()).breaks(&[NoFalseDivergence]);
+    let rebooted = story().then(What::Kill(B)).write(A, 1, 1).then(What::Start(B)).write(B, 2, 2);
+    rebooted.ends(diverged).breaks(&[NoFalseDivergence]);
+}
+
+#[test]
+fn the_losers_writes_must_be_in_a_copy() {
+    let resolved = both_wrote().then(What::Heal).then(What::Resolve { loser: Some(B) });
+    let ending = |volume: &[(u32, u32)], copy: &[(u32, u32)]| Ending::Level {
+        images: [image(volume), image(volume)],
+        new_copies: vec![image(copy)],
+    };
+    let (winners, losers) = ([(1, 1), (2, 3)], [(1, 2), (3, 4)]);
+    resolved.clone().ends(ending(&winners, &losers)).keeps(CopyKeepsLoser);
+    resolved.clone().ends(ending(&winners, &losers[..1])).breaks(&[CopyKeepsLoser]);
+    resolved.ends(ending(&losers, &losers)).breaks(&[NothingLost]);
+}
+
+#[test]
+fn a_copy_that_changed_is_caught() {
+    for (read_on, promise) in [(B, CopyKeepsLoser), (A, CopyOnWinner)] {
+        let mut story = story();
+        let (expected, found) = (image(&[(1, 2)]), image(&[]));
+        let copy = CopyReading { id: "1".into(), read_on, holds_writes_of: B, expected, found };
+        story.round.copies.push(copy);
+        story.breaks(&[promise]);
+    }
+}
+
+#[test]
+fn a_merge_keeps_both_sides_and_the_winner_where_they_overlap() {
+    let images = [image(&[(1, 1), (2, 3)]), image(&[(1, 2), (3, 4)])];
+    let diverged = both_wrote().ends(Ending::Diverged { images: images.clone() }).round;
+    let next = |merge, blocks: &[(u32, u32)]| {
+        let opening = aftermath(&diverged, A, merge, true).unwrap().opening;
+        let mut story = story().level(blocks);
+        story.round.opening = opening;
+        story
+    };
+    next(true, &[(1, 1), (2, 3), (3, 4)]).breaks(&[]);
+    next(true, &[(1, 2), (2, 3), (3, 4)]).breaks(&[NothingLost]);
+    next(true, &[(1, 1), (2, 3)]).breaks(&[NothingLost]);
+    next(false, &[(1, 1), (2, 3)]).breaks(&[]);
+    next(false, &[(1, 1), (2, 3)]).read(B, 3, 4).breaks(&[Resolves]);
+    next(false, &[(1, 1), (2, 3), (3, 4)]).breaks(&[NothingLost]);
+    let kept = aftermath(&diverged, A, true, true).unwrap().losers_blocks;
+    assert_eq!([kept[8], kept[16], kept[24]], [Value(2), Value::UNKNOWN, Value::UNKNOWN]);
+}
+
+#[test]
+fn a_lying_status_is_caught() {
+    let alone = story().then(What::Cut).write(A, 1, 1);
+    alone.clone().says(A, State::Separated).keeps(HonestStatus);
+    alone.clone().says(A, State::Connected).breaks(&[HonestStatus]);
+    alone.says_with(A, State::Separated, |s| s.changed_blocks = 0).breaks(&[MarksCover]);
+    let restarted = story().then(What::Cut).then(What::Kill(A)).then(What::Start(A));
+    restarted.says(A, State::Connected).breaks(&[KnowsSeparated]);
+    story().says_with(A, State::Connected, |s| s.history_len = 5000).breaks(&[HistoryBounded]);
+}
+
+#[test]
+fn only_a_missing_block_or_a_failed_disk_excuses_an_error() {
+    let fails = |story: Story, action| story.request(B, 1, action, Outcome::Refused(5));
+    let (read, write) = (Action::Read(vec![]), Action::Write(Value(1)));
+    let cut_resync = story().then(What::Cut).then(What::Heal).then(What::Cut);
+    fails(story().then(What::Cut), read.clone()).breaks(&[NoUnexplainedErrors]);
+    fails(cut_resync.clone(), read).breaks(&[]);
+    fails(cut_resync, write.clone()).breaks(&[NoUnexplainedErrors]);
+    fails(story().then(What::DiskFault(B)), write).breaks(&[]);
+}

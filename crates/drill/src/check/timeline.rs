@@ -1,0 +1,132 @@
+//! What the faults and status samples prove about the pair at each moment.
+
+use std::ops::Range;
+
+use crate::record::{Event, NEVER, NODES, Node, Round, Sample, State, Time, What, peer};
+
+pub(super) struct Timeline<'a> {
+    events: &'a [Event],
+    /// By node, in order of start.
+    samples: [Vec<&'a Sample>; 2],
+    connected: [Vec<&'a Sample>; 2],
+    /// Periods in which no message can have gone there and back. Disjoint and in order.
+    pub(super) separations: Vec<Range<Time>>,
+}
+
+impl<'a> Timeline<'a> {
+    pub(super) fn new(round: &'a Round) -> Self {
+        let samples = NODES.map(|node| {
+            let mut samples: Vec<_> = round.samples.iter().filter(|s| s.node == node).collect();
+            samples.sort_by_key(|sample| sample.start);
+            samples
+        });
+        let connected = NODES.map(|node| {
+            samples[node].iter().copied().filter(|s| s.state == State::Connected).collect()
+        });
+        Timeline { events: &round.events, samples, connected, separations: separations(round) }
+    }
+
+    pub(super) fn samples(&self, node: Node) -> &[&'a Sample] {
+        &self.samples[node]
+    }
+
+    pub(super) fn separation_around(&self, start: Time, end: Time) -> Option<usize> {
+        self.separations.iter().position(|period| period.start <= start && end <= period.end)
+    }
+
+    /// The first time after `time` at which `node` is known to have said `connected`.
+    pub(super) fn connected_after(&self, node: Node, time: Time) -> Time {
+        let samples = &self.connected[node];
+        samples.get(samples.partition_point(|s| s.start < time)).map_or(NEVER, |s| s.end)
+    }
+
+    /// From when a write that `node` acknowledged is known to be on both disks.
+    ///
+    /// A node stops saying `connected` before it acknowledges alone, and says it again only when
+    /// level. A lone write would also have added to its history. So between two `connected` samples
+    /// with one history, the acknowledgement itself is the proof.
+    pub(super) fn shared_at(&self, node: Node, start: Time, acknowledged: Time) -> Time {
+        let samples = &self.connected[node];
+        let next = samples.partition_point(|s| s.start < acknowledged);
+        let Some(after) = samples.get(next) else { return NEVER };
+        let before = samples[..next].iter().rev().find(|s| s.end <= start);
+        let unbroken = before.is_some_and(|before| {
+            before.history_digest.is_some() && before.history_digest == after.history_digest
+        });
+        if unbroken { acknowledged } else { after.end }
+    }
+
+    /// The time after which a write that got no reply can no longer come into effect: its node has
+    /// died, and the peer has let go of the connection that might still have carried it.
+    pub(super) fn expiry(&self, node: Node, start: Time) -> Time {
+        let Some(death) = self.next(start, |what| stops(what, node)) else { return NEVER };
+        let after_death = |of: Node, state: State| {
+            let mut samples = self.samples[of].iter();
+            samples.find(|s| s.start >= death.end && s.state == state).map_or(NEVER, |s| s.end)
+        };
+        after_death(peer(node), State::Separated).min(after_death(node, State::Connected))
+    }
+
+    pub(super) fn next(&self, time: Time, wanted: impl Fn(What) -> bool) -> Option<&'a Event> {
+        self.events.iter().find(|event| event.start >= time && wanted(event.what))
+    }
+
+    pub(super) fn last(&self, time: Time, wanted: impl Fn(What) -> bool) -> Option<&'a Event> {
+        self.events.iter().rfind(|event| event.start < time && wanted(event.what))
+    }
+
+    pub(super) fn any(&self, wanted: impl Fn(What) -> bool) -> bool {
+        self.next(0, wanted).is_some()
+    }
+
+    pub(super) fn first_resolve(&self) -> Time {
+        self.next(0, |what| matches!(what, What::Resolve { .. })).map_or(NEVER, |e| e.start)
+    }
+
+    /// From each start of `node` at which its peer was there to be found, until the next fault.
+    pub(super) fn returns_to_peer(&self, node: Node) -> Vec<Range<Time>> {
+        let starts = self.events.iter().filter(|event| event.what == What::Start(node));
+        starts
+            .filter(|event| self.link_whole(event.start) && self.serving(peer(node), event.start))
+            .map(|event| event.start..self.next(event.end, |_| true).map_or(NEVER, |e| e.start))
+            .collect()
+    }
+
+    fn link_whole(&self, time: Time) -> bool {
+        self.last(time, |what| matches!(what, What::Cut | What::Lossy | What::Heal))
+            .is_none_or(|event| event.what == What::Heal)
+    }
+
+    fn serving(&self, node: Node, time: Time) -> bool {
+        let changes = [What::Start, What::Pause, What::Resume, What::DiskFault].map(|f| f(node));
+        self.last(time, |what| stops(what, node) || changes.contains(&what)).is_none_or(|event| {
+            [What::Start(node), What::Resume(node)].contains(&event.what)
+                && self.samples[node].iter().any(|s| s.start >= event.end && s.end <= time)
+        })
+    }
+}
+
+pub(super) fn stops(what: What, node: Node) -> bool {
+    what == What::Kill(node) || what == What::PowerLoss(node)
+}
+
+fn separations(round: &Round) -> Vec<Range<Time>> {
+    let mut merged: Vec<Range<Time>> = Vec::new();
+    for (index, event) in round.events.iter().enumerate() {
+        let ends = |later: What| match event.what {
+            What::Kill(node) | What::PowerLoss(node) => later == What::Start(node),
+            What::Pause(node) => later == What::Resume(node) || later == What::Start(node),
+            // Changing one cut for another may let packets through in between.
+            _ => matches!(later, What::Heal | What::Lossy | What::Cut),
+        };
+        if matches!(event.what, What::Cut | What::Kill(_) | What::PowerLoss(_) | What::Pause(_)) {
+            let ending = round.events[index + 1..].iter().find(|later| ends(later.what));
+            let end = ending.map_or(NEVER, |later| later.start);
+            match merged.last_mut() {
+                Some(last) if event.end < last.end => last.end = last.end.max(end),
+                _ => merged.push(event.end..end),
+            }
+        }
+    }
+    merged
+}

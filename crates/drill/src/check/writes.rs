@@ -1,0 +1,114 @@
+//! The round's writes, with what is known about each.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use super::timeline::Timeline;
+use crate::content::Value;
+use crate::record::{Action, NEVER, NODES, Node, Round, Time, What};
+
+/// The opening image counts as written at this time, and outdated images as finished before it.
+pub(super) const OPENING: Time = 2;
+
+#[derive(Debug)]
+pub(super) struct Write {
+    pub(super) node: Node,
+    pub(super) span: Range<u32>,
+    pub(super) start: Time,
+    pub(super) acknowledged: Option<Time>,
+    /// The latest time at which it can have come into effect.
+    pub(super) end: Time,
+    /// From when it is known to be on both disks.
+    pub(super) shared: Time,
+    /// The separation within which it was both sent and acknowledged.
+    pub(super) alone_in: Option<usize>,
+    /// An operator may have moved it from the volume to a copy.
+    pub(super) overruled: bool,
+}
+
+pub(super) struct Writes<'a> {
+    round: &'a Round,
+    pub(super) all: Vec<Write>,
+    by_stamp: HashMap<Value, usize>,
+    zeroings_by_sector: HashMap<u32, Vec<usize>>,
+}
+
+impl<'a> Writes<'a> {
+    pub(super) fn new(round: &'a Round, timeline: &Timeline) -> Self {
+        let (mut all, mut by_stamp) = (Vec::new(), HashMap::new());
+        let mut zeroings_by_sector: HashMap<u32, Vec<usize>> = HashMap::new();
+        for request in &round.requests {
+            let Action::Write(value) = request.action else { continue };
+            if value == Value::ZERO {
+                for sector in request.span() {
+                    zeroings_by_sector.entry(sector).or_default().push(all.len());
+                }
+            } else {
+                by_stamp.insert(value, all.len());
+            }
+            let (node, start) = (request.node, request.start);
+            let acknowledged = request.acknowledged().then_some(request.end);
+            let shared = acknowledged.map_or(NEVER, |end| timeline.shared_at(node, start, end));
+            all.push(Write {
+                node,
+                span: request.span(),
+                start,
+                acknowledged,
+                end: acknowledged.unwrap_or_else(|| timeline.expiry(node, start)),
+                shared,
+                alone_in: acknowledged.and_then(|end| timeline.separation_around(start, end)),
+                overruled: round.events.iter().any(|event| {
+                    let lost = matches!(event.what, What::Resolve { loser } if loser.is_none_or(|l| l == node));
+                    lost && start < event.end && shared > event.start
+                }),
+            });
+        }
+        Writes { round, all, by_stamp, zeroings_by_sector }
+    }
+
+    pub(super) fn with_stamp(&self, value: Value) -> Option<&Write> {
+        self.by_stamp.get(&value).map(|&index| &self.all[index])
+    }
+
+    /// The latest time at which `sector` can have been given `value` by a write sent before
+    /// `seen_by`; `None` if nothing explains the value.
+    pub(super) fn written_by(&self, sector: u32, value: Value, seen_by: Time) -> Option<Time> {
+        if let Some(write) = self.with_stamp(value) {
+            return (write.span.contains(&sector) && write.start <= seen_by).then_some(write.end);
+        }
+        let zeroings = (value == Value::ZERO).then(|| self.zeroings_by_sector.get(&sector));
+        let zeroings = zeroings.flatten().into_iter().flatten().map(|&index| &self.all[index]);
+        let zeroed = zeroings.filter(|write| write.start <= seen_by).map(|write| write.end).max();
+        let opening = &self.round.opening;
+        let holds = |image: &Vec<Value>| image[sector as usize] == value;
+        let opened = holds(&opening.image) || opening.alternative.iter().any(holds);
+        zeroed
+            .or(opened.then_some(OPENING))
+            .or_else(|| opening.outdated.iter().flatten().any(holds).then_some(OPENING - 1))
+    }
+
+    /// For the first separation in which both nodes acknowledged writes, when each first did.
+    pub(super) fn both_wrote_alone(&self) -> Option<[Time; 2]> {
+        let mut first: HashMap<usize, [Time; 2]> = HashMap::new();
+        for write in &self.all {
+            if let Some(separation) = write.alone_in {
+                let time = &mut first.entry(separation).or_insert([NEVER; 2])[write.node];
+                *time = write.end.min(*time);
+            }
+        }
+        first.into_values().filter(|times| NODES.iter().all(|&node| times[node] != NEVER)).min()
+    }
+
+    pub(super) fn describe(&self, value: Value) -> String {
+        match (value, self.with_stamp(value)) {
+            (Value::ZERO, _) => "zeros".into(),
+            (Value::GARBAGE, _) => "garbage".into(),
+            (Value::UNKNOWN, _) => "an error".into(),
+            (_, None) => format!("write #{} of an earlier round", value.0),
+            (_, Some(Write { node, start, acknowledged, .. })) => format!(
+                "write #{} (node {node}, sent {start}, acknowledged {acknowledged:?})",
+                value.0
+            ),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! One pair under test, on forgetful disks, and what the drill remembers of it between rounds.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Mutex;
+
+use anyhow::Result;
+use tempfile::TempDir;
+use twinvol_rig::{Pair, Side};
+
+use crate::area::Area;
+use crate::campaign::Plan;
+use crate::disk::{Disk, Platter};
+use crate::operator::Ledger;
+use crate::record::{Image, NODES, Node, peer};
+
+/// The oldest is kept for good, so that some restores reach beyond the nodes' histories.
+const BACKUPS_KEPT: usize = 3;
+
+pub(crate) struct Depot {
+    // Dropped in this order: the nodes, their disks, the mount points.
+    pub(crate) pair: Pair,
+    pub(crate) disks: [Disk; 2],
+    _scratch: TempDir,
+    pub(crate) area: Area,
+    pub(crate) memory: Mutex<Memory>,
+}
+
+#[derive(Default)]
+pub(crate) struct Memory {
+    keys: [String; 2],
+    pub(crate) backups: Vec<Backup>,
+    pub(crate) ledger: Ledger,
+}
+
+/// Both disks of a level, idle pair.
+pub(crate) struct Backup {
+    pub(crate) platters: [Platter; 2],
+    pub(crate) image: Image,
+}
+
+impl Depot {
+    pub(crate) fn new(plan: &Plan, salt: u64) -> Result<Depot> {
+        let scratch = TempDir::with_prefix("twinvol-drill-")?;
+        let mount_point = |side: Side| scratch.path().join(side.name());
+        let disks = [Disk::new(&mount_point(Side::A))?, Disk::new(&mount_point(Side::B))?];
+        let volume_bytes = plan.volume_gib << 30;
+        let mut builder = Pair::builder(&plan.twinvol).cuttable().size_bytes(volume_bytes);
+        for side in Side::BOTH {
+            builder = builder.dir(side, mount_point(side).join("node"));
+        }
+        for toml in &plan.config {
+            builder = builder.config(toml);
+        }
+        let pair = builder.init();
+        let area = Area::new(plan.area_mib, volume_bytes, salt)?;
+        let depot = Depot { pair, disks, _scratch: scratch, area, memory: Mutex::default() };
+        depot.memory().keys = Side::BOTH.map(|side| depot.pair.key(side).to_owned());
+        NODES.into_iter().for_each(|node| depot.sync_configuration(node));
+        depot.pair.start();
+        depot.pair.wait_for("connected");
+        Ok(depot)
+    }
+
+    pub(crate) fn node(&self, node: Node) -> &twinvol_rig::Node {
+        self.pair.node(Side::BOTH[node])
+    }
+
+    pub(crate) fn memory(&self) -> std::sync::MutexGuard<'_, Memory> {
+        self.memory.lock().expect("one thread plays the operator")
+    }
+
+    /// The rig edits this one file without a sync. What `twinvol` writes, it must sync itself.
+    fn sync_configuration(&self, node: Node) {
+        let node = self.node(node);
+        if !node.settings.config.is_empty() {
+            let file = fs::File::open(node.config_file());
+            file.and_then(|file| file.sync_all()).expect("the disk works");
+        }
+    }
+
+    pub(crate) fn back_up(&self, image: &Image) {
+        let backups = &mut self.memory().backups;
+        if backups.len() == BACKUPS_KEPT {
+            backups.remove(1);
+        }
+        backups.push(Backup {
+            platters: self.disks.each_ref().map(Disk::backup),
+            image: image.clone(),
+        });
+    }
+
+    /// The new node has a new key, so every backup now trusts or is the wrong one.
+    pub(crate) fn replace_with_empty_disk(&self, node: Node) {
+        let (emptied, other) = (self.node(node), self.node(peer(node)));
+        emptied.wipe();
+        let mut memory = self.memory();
+        memory.keys[node] = emptied.init();
+        self.sync_configuration(node);
+        other.trust(&memory.keys[node]);
+        emptied.trust(&memory.keys[peer(node)]);
+        memory.backups.clear();
+        memory.ledger.disk_replaced(node);
+    }
+
+    /// Stops both nodes, and copies their logs and directories to `dir`.
+    pub(crate) fn keep_evidence(&self, dir: &Path) -> Result<()> {
+        for node in self.pair.nodes() {
+            node.kill();
+            let name = &node.settings.name;
+            fs::write(dir.join(format!("{name}.log")), node.log())?;
+            let mut copy = Command::new("cp");
+            copy.args(["-a", "--sparse=always"])
+                .arg(&node.settings.dir)
+                .arg(dir.join(name))
+                .output()?;
+        }
+        Ok(())
+    }
+}

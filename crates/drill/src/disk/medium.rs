@@ -1,0 +1,106 @@
+//! A disk in memory, with a write-back cache that a power loss empties.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use crate::content::SECTOR_BYTES;
+
+const PAGE_BYTES: usize = 4096;
+type Page = Arc<[u8; PAGE_BYTES]>;
+
+/// What is safe on a disk. Clones share their pages, so a backup costs little.
+#[derive(Clone, Default)]
+pub struct Platter(HashMap<usize, Page>);
+
+/// What becomes of the writes that were not flushed when the power fails.
+#[derive(Clone, Copy, Debug)]
+pub enum Unflushed {
+    AllLost,
+    /// Each page of each write is kept with this probability, whatever their order.
+    PagesKept(f64),
+    /// The same by sector, which tears pages.
+    SectorsKept(f64),
+}
+
+#[derive(Default)]
+pub(super) struct Medium {
+    platter: Platter,
+    /// For each page, the versions written since the last flush, oldest first.
+    cache: HashMap<usize, Vec<Page>>,
+    /// What was safe when the power failed. Later flushes do not reach it.
+    after_power_loss: Option<Platter>,
+}
+
+impl Medium {
+    pub(super) fn new(platter: Platter) -> Medium {
+        Medium { platter, ..Medium::default() }
+    }
+
+    pub(super) fn read(&self, offset: usize, length: usize) -> Vec<u8> {
+        let mut data = Vec::with_capacity(length);
+        for (index, within) in pieces(offset, length) {
+            data.extend_from_slice(&self.page(index)[within]);
+        }
+        data
+    }
+
+    pub(super) fn write(&mut self, offset: usize, mut data: &[u8]) {
+        for (index, within) in pieces(offset, data.len()) {
+            let mut page = *self.page(index);
+            let piece;
+            (piece, data) = data.split_at(within.len());
+            page[within].copy_from_slice(piece);
+            self.cache.entry(index).or_default().push(Arc::new(page));
+        }
+    }
+
+    pub(super) fn flush(&mut self) {
+        // Taken, not drained: draining costs the map's largest size ever, on every flush.
+        for (index, mut versions) in std::mem::take(&mut self.cache) {
+            match versions.pop().filter(|page| **page != [0; PAGE_BYTES]) {
+                Some(page) => self.platter.0.insert(index, page),
+                None => self.platter.0.remove(&index),
+            };
+        }
+    }
+
+    /// Returns the number of pages that were written but not flushed.
+    pub(super) fn lose_power(&mut self, unflushed: Unflushed, rng: &mut fastrand::Rng) -> usize {
+        let (unit, kept) = match unflushed {
+            Unflushed::AllLost => (PAGE_BYTES, 0.0),
+            Unflushed::PagesKept(share) => (PAGE_BYTES, share),
+            Unflushed::SectorsKept(share) => (SECTOR_BYTES, share),
+        };
+        let mut platter = self.platter.clone();
+        for (&index, versions) in &self.cache {
+            let page = Arc::make_mut(platter.0.entry(index).or_insert(Arc::new([0; PAGE_BYTES])));
+            for version in versions {
+                for (old, new) in page.chunks_mut(unit).zip(version.chunks(unit)) {
+                    if rng.f64() < kept {
+                        old.copy_from_slice(new);
+                    }
+                }
+            }
+        }
+        self.after_power_loss.get_or_insert(platter);
+        self.cache.len()
+    }
+
+    pub(super) fn safe(&self) -> Platter {
+        self.after_power_loss.as_ref().unwrap_or(&self.platter).clone()
+    }
+
+    fn page(&self, index: usize) -> &[u8; PAGE_BYTES] {
+        let cached = self.cache.get(&index).and_then(|versions| versions.last());
+        cached.or_else(|| self.platter.0.get(&index)).map_or(&[0; PAGE_BYTES], |page| page)
+    }
+}
+
+/// The pages that a byte range touches, each with the part touched.
+fn pieces(offset: usize, length: usize) -> impl Iterator<Item = (usize, std::ops::Range<usize>)> {
+    let end = offset + length;
+    (offset / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |index| {
+        let base = index * PAGE_BYTES;
+        (index, offset.saturating_sub(base)..(end - base).min(PAGE_BYTES))
+    })
+}

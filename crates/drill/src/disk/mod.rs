@@ -1,0 +1,152 @@
+//! A real ext4 on a disk that forgets whatever was not flushed, direct writes included.
+//!
+//! ```text
+//! the node's directory -> ext4 -> loop device -> FUSE file (device) -> memory (medium)
+//! ```
+//!
+//! A power loss takes four steps, in this order: hang the disk, send the node SIGKILL,
+//! [`Disk::lose_power`], and once the node is gone, [`Disk::power_on`]. The hang ensures that the
+//! node is never told of a flush that did not happen. Needs root.
+
+mod device;
+mod medium;
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use nix::mount::{MsFlags, mount};
+use nix::sched::{CloneFlags, unshare};
+
+use device::Device;
+pub use device::Health;
+use medium::Medium;
+pub use medium::{Platter, Unflushed};
+
+pub struct Disk {
+    device: Device,
+    file: PathBuf,
+    mount_point: PathBuf,
+    _session: fuser::BackgroundSession,
+}
+
+impl Disk {
+    /// Formats a new disk and mounts it, using `mount_point.img` as well.
+    pub fn new(mount_point: &Path) -> Result<Disk> {
+        let file = mount_point.with_extension("img");
+        fs::create_dir_all(mount_point)?;
+        fs::write(&file, [])?;
+        let device = Device::default();
+        let session = fuser::spawn_mount(device.clone(), &file, &fuser::Config::default())
+            .context("cannot mount FUSE; the drill needs root and /dev/fuse")?;
+        let mount_point = mount_point.to_owned();
+        let disk = Disk { device, file, mount_point, _session: session };
+        let extended = "nodiscard,lazy_itable_init,lazy_journal_init";
+        let options = ["-qF", "-b4096", "-N1024", "-Jsize=16", "-E", extended];
+        run(Command::new("mkfs.ext4").args(options).arg(&disk.file))?;
+        disk.mount()?;
+        Ok(disk)
+    }
+
+    pub fn set_health(&self, health: Health) {
+        self.device.with(|drive| drive.health = health);
+    }
+
+    /// Hangs the disk in the flush after the next `flushes`, or at `limit` if it does not come.
+    pub fn hang_in_flush(&self, flushes: u32, limit: Duration) {
+        self.set_health(Health::HangsAfterFlushes(flushes));
+        self.wait_until_hung(limit);
+    }
+
+    /// Waits for [`Health::HangsAfterFlushes`] to run out, and hangs the disk at `limit` anyway.
+    pub fn wait_until_hung(&self, limit: Duration) {
+        self.device.wait_until_hung(limit);
+        self.set_health(Health::Hung);
+    }
+
+    /// Returns how many pages were at stake. From now on the disk answers, so that the kernel can
+    /// let go of it, but keeps nothing.
+    pub fn lose_power(&self, unflushed: Unflushed, rng: &mut fastrand::Rng) -> usize {
+        self.device.with(|drive| {
+            drive.health = Health::Working;
+            drive.medium.lose_power(unflushed, rng)
+        })
+    }
+
+    /// Drops all that the kernel remembers of the disk, and mounts what was safe.
+    pub fn power_on(&self) -> Result<()> {
+        self.restore(self.backup())
+    }
+
+    /// What a snapshot of the device would hold at this moment.
+    pub fn backup(&self) -> Platter {
+        self.device.with(|drive| drive.medium.safe())
+    }
+
+    pub fn restore(&self, platter: Platter) -> Result<()> {
+        self.unmount()?;
+        self.device.with(|drive| drive.medium = Medium::new(platter));
+        self.mount()
+    }
+
+    fn mount(&self) -> Result<()> {
+        let options = ["-t", "ext4", "-o", "loop,noinit_itable"];
+        run(Command::new("mount").args(options).arg(&self.file).arg(&self.mount_point))
+    }
+
+    fn unmount(&self) -> Result<()> {
+        self.set_health(Health::Working);
+        // The kernel closes a dead process's io_uring files a little after the process is gone.
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while let Err(error) = run(Command::new("umount").arg(&self.mount_point)) {
+            if Instant::now() > deadline {
+                return Err(error);
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        // A namespace that copied the mount would keep the file system, and its cache, alive.
+        while self.attached()? {
+            ensure!(Instant::now() < deadline, "{} is still in use", self.file.display());
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        Ok(())
+    }
+
+    fn attached(&self) -> Result<bool> {
+        Ok(fs::read_dir("/sys/block")?.flatten().any(|device| {
+            let backing = fs::read_to_string(device.path().join("loop/backing_file"));
+            backing.is_ok_and(|path| Path::new(path.trim_end()) == self.file)
+        }))
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        if let Err(error) = self.unmount() {
+            eprintln!("{error:#}");
+        }
+    }
+}
+
+/// Moves this process's mounts to a namespace of their own, so that they go when it ends, however it
+/// ends. Call it before starting any thread, and keep the result.
+///
+/// The last process to leave a namespace unmounts its ext4, which writes to the FUSE file. If that
+/// were this process it would wait for itself, so a child stays until our end of its pipe closes.
+pub fn make_mounts_private() -> Result<Child> {
+    unshare(CloneFlags::CLONE_NEWNS).context("the drill needs root")?;
+    let none = None::<&str>;
+    mount(none, "/", none, MsFlags::MS_REC | MsFlags::MS_PRIVATE, none)?;
+    let mut keeper = Command::new("cat");
+    keeper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+    Ok(keeper.spawn()?)
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let output = command.output().with_context(|| format!("{command:?}"))?;
+    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}

@@ -1,0 +1,234 @@
+//! What the operator does once the faults are over: wait, resolve, verify, read copies, release.
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use twinvol_rig::nbd::Client;
+use twinvol_rig::{Output, PATIENCE, Side};
+
+use crate::check::aftermath;
+use crate::content::Value;
+use crate::promise::Promise;
+use crate::record::{CopyReading, Ending, Image, NODES, Node, Round, Sample, State, What, peer};
+use crate::stage::{Stage, Stuck};
+
+/// The copies that must exist, and those that must not.
+#[derive(Default)]
+pub(crate) struct Ledger {
+    kept: Vec<KeptCopy>,
+    released: Vec<String>,
+}
+
+struct KeptCopy {
+    id: String,
+    loser: Node,
+    /// What it must show on each node, if that is known.
+    expected: [Option<Image>; 2],
+}
+
+impl Ledger {
+    /// The loser's own blocks are all that a copy promises to keep through the loss of a disk.
+    pub(crate) fn disk_replaced(&mut self, node: Node) {
+        for copy in &mut self.kept {
+            copy.expected[node] = None;
+        }
+        // A backup may be from before a release.
+        self.released.clear();
+    }
+
+    fn knows(&self, id: &str) -> bool {
+        self.kept.iter().any(|copy| copy.id == id)
+    }
+}
+
+/// An entry of `twinvol copies --json`.
+#[derive(Deserialize)]
+struct Listed {
+    id: serde_json::Value,
+    node: String,
+    uri: String,
+}
+
+impl Listed {
+    fn id(&self) -> String {
+        self.id.as_str().map_or_else(|| self.id.to_string(), str::to_owned)
+    }
+
+    fn loser(&self) -> Node {
+        usize::from(self.node == Side::B.name())
+    }
+}
+
+impl Stage<'_> {
+    /// Waits until both nodes say `connected`, or both `diverged`.
+    fn settle(&self) -> Result<[Sample; 2]> {
+        self.insist(Promise::Settles, "both nodes to be connected or both diverged", || {
+            let (a, b) = (self.sample(0)?, self.sample(1)?);
+            let settled =
+                a.state == b.state && matches!(a.state, State::Connected | State::Diverged);
+            settled.then_some([a, b])
+        })
+    }
+
+    /// Settles with the clients still running. A divergence is resolved here if `under_load`, or if
+    /// a node cannot be read whole; otherwise it is left for [`Self::resolve_at_rest`].
+    pub(crate) fn settle_under_load(&self, under_load: bool) -> Result<State> {
+        loop {
+            let samples = self.settle()?;
+            let readable = samples.iter().all(|sample| sample.missing_blocks == 0);
+            let resolved =
+                self.recorder.round().events.iter().any(|e| matches!(e.what, What::Resolve { .. }));
+            if samples[0].state == State::Connected || (readable && !under_load && !resolved) {
+                return Ok(samples[0].state);
+            }
+            let (winner, merge) = (self.below(2), self.one_in(2));
+            let clients = if self.one_in(2) { "--keep-clients" } else { "--disconnect-clients" };
+            self.reach(if merge { "merges under load" } else { "resolutions under load" });
+            let event = What::Resolve { loser: Some(peer(winner)) };
+            self.recorder.event(event, || self.resolve(winner, merge, clients))?;
+            self.linger(0..100);
+        }
+    }
+
+    fn resolve(&self, winner: Node, merge: bool, clients: &str) -> Result<()> {
+        let mut arguments = vec!["--winner", Side::BOTH[winner].name(), "--yes", clients];
+        arguments.extend(merge.then_some("--merge"));
+        let asked = self.depot.node(self.below(2));
+        let mut output = asked.run("resolve", &arguments);
+        if !output.succeeded() && output.stderr.contains("--force") {
+            self.reach("resolutions that needed --force");
+            arguments.push("--force");
+            output = asked.run("resolve", &arguments);
+        }
+        require(Promise::Resolves, &output)?;
+        let following = [State::Resyncing, State::Connected];
+        NODES.into_iter().try_for_each(|node| self.await_state(node, &following).map(drop))
+    }
+
+    /// Reads everything that an auditor would, with the load stopped.
+    pub(crate) fn close(&self) -> Result<Ending> {
+        let state = self.settle_under_load(false)?;
+        let images = [self.image(0)?, self.image(1)?];
+        if state == State::Diverged {
+            return Ok(Ending::Diverged { images });
+        }
+        let verify = self.depot.node(self.below(2)).run("verify", &[]);
+        self.recorder
+            .inspect(Promise::LevelIsIdentical, verify.succeeded(), || format!("{verify:?}"));
+        let new_copies = self.audit_copies()?;
+        Ok(Ending::Level { images, new_copies })
+    }
+
+    fn image(&self, node: Node) -> Result<Image> {
+        self.recorder.read_image(node, &mut self.client(node)?).map_err(|request| {
+            Stuck(Promise::NoUnexplainedErrors, format!("a settled node failed {request:?}")).into()
+        })
+    }
+
+    /// Resolves the divergence in which `last` ended, and opens this round with what must result.
+    pub(crate) fn resolve_at_rest(&self, last: &Round) -> Result<()> {
+        let (winner, merge) = (self.below(2), self.one_in(2));
+        let loser = peer(winner);
+        self.check_guard(winner)?;
+        let before: Vec<String> = self.list(loser)?.iter().map(Listed::id).collect();
+        self.resolve(winner, merge, "--keep-clients")?;
+        let made = self
+            .list(loser)?
+            .into_iter()
+            .rfind(|c| c.loser() == loser && !before.contains(&c.id()));
+        self.reach(match (merge, &made) {
+            (false, _) => "resolutions at rest",
+            (true, Some(_)) => "merges at rest, with overlap",
+            (true, None) => "merges at rest, without overlap",
+        });
+
+        let aftermath = aftermath(last, winner, merge, made.is_some()).context("not diverged")?;
+        let owed = aftermath.losers_blocks.iter().any(|&value| value != Value::UNKNOWN);
+        self.recorder.inspect(Promise::CopyKeepsLoser, made.is_some() || !owed, || {
+            format!("node {loser} lost blocks that it wrote, and lists no new copy")
+        });
+        self.recorder.round().opening = aftermath.opening;
+        if let Some(copy) = made {
+            let mut expected = [None, None];
+            expected[loser] = Some(aftermath.losers_image);
+            expected[winner] = Some(aftermath.losers_blocks);
+            self.depot.memory().ledger.kept.push(KeptCopy { id: copy.id(), loser, expected });
+        }
+        Ok(())
+    }
+
+    fn check_guard(&self, winner: Node) -> Result<()> {
+        let mut client = self.client(peer(winner))?;
+        client.flush()?;
+        let arguments = ["--winner", Side::BOTH[winner].name(), "--yes"];
+        let output = self.depot.node(self.below(2)).run("resolve", &arguments);
+        if output.code != Some(1) {
+            return Err(Stuck(Promise::GuardsClients, format!("{output:?}")).into());
+        }
+        self.recorder.inspect(Promise::GuardsClients, true, String::new);
+        Ok(())
+    }
+
+    /// Reads every copy, and releases all but the newest. Returns those not seen before.
+    fn audit_copies(&self) -> Result<Vec<Image>> {
+        let lists =
+            self.insist(Promise::CopiesUntilReleased, "both lists of copies to agree", || {
+                let lists = [self.list(0).ok()?, self.list(1).ok()?];
+                lists[0].iter().map(Listed::id).eq(lists[1].iter().map(Listed::id)).then_some(lists)
+            })?;
+        let ledger = &mut self.depot.memory().ledger;
+        let find = |node: Node, id: &str| lists[node].iter().find(|copy| copy.id() == id);
+        for id in &ledger.released {
+            let gone = find(0, id).is_none();
+            self.recorder.inspect(Promise::CopiesUntilReleased, gone, || format!("{id} is back"));
+        }
+        for KeptCopy { id, loser, expected } in &ledger.kept {
+            let lost = || Stuck(Promise::CopiesUntilReleased, format!("copy {id} is gone"));
+            for node in NODES {
+                let listed = find(node, id).ok_or_else(lost)?;
+                let Some(expected) = expected[node].clone() else { continue };
+                let found = self.read_copy(listed, |s| expected[s as usize] != Value::UNKNOWN)?;
+                let (id, holds_writes_of) = (id.clone(), *loser);
+                let reading = CopyReading { id, read_on: node, holds_writes_of, expected, found };
+                self.recorder.round().copies.push(reading);
+            }
+        }
+
+        let mut new_copies = Vec::new();
+        for node in NODES {
+            for listed in lists[node].iter().filter(|copy| copy.loser() == node) {
+                if !ledger.knows(&listed.id()) {
+                    let image = self.read_copy(listed, |_| true)?;
+                    let expected = NODES.map(|on| (on == node).then(|| image.clone()));
+                    ledger.kept.push(KeptCopy { id: listed.id(), loser: node, expected });
+                    new_copies.push(image);
+                }
+            }
+        }
+
+        let keep = usize::from(!self.one_in(3));
+        ledger.released.drain(..ledger.released.len().saturating_sub(4));
+        for KeptCopy { id, .. } in ledger.kept.drain(..ledger.kept.len().saturating_sub(keep)) {
+            let output = self.depot.node(self.below(2)).run("release", &[&id, "--yes"]);
+            require(Promise::CopiesUntilReleased, &output)?;
+            self.reach("copies released");
+            ledger.released.push(id);
+        }
+        Ok(new_copies)
+    }
+
+    fn list(&self, node: Node) -> Result<Vec<Listed>> {
+        let output = self.depot.node(node).run("copies", &["--json"]);
+        require(Promise::CopiesUntilReleased, &output)?;
+        Ok(serde_json::from_str(&output.stdout)?)
+    }
+
+    fn read_copy(&self, copy: &Listed, wanted: impl Fn(u32) -> bool) -> Result<Image> {
+        let client = copy.uri.parse().and_then(|uri| Client::connect(&uri, PATIENCE));
+        let image = client.and_then(|mut client| self.depot.area.read_copy(&mut client, wanted));
+        image.map_err(|e| Stuck(Promise::CopyKeepsLoser, format!("{}: {e}", copy.uri)).into())
+    }
+}
+
+fn require(promise: Promise, output: &Output) -> Result<()> {
+    if output.succeeded() { Ok(()) } else { Err(Stuck(promise, format!("{output:?}")).into()) }
+}

@@ -1,0 +1,45 @@
+//! The drill's power losses prove something only if its disk really forgets. Needs root.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use twinvol_drill::disk::{Disk, Health, Unflushed};
+
+const BLOCK: usize = 4096;
+
+/// Overwrites `file` in place with O_DIRECT, so that no page cache is involved.
+fn write_direct(scratch: &Path, file: &Path, data: &[u8], sync: bool) -> bool {
+    let source = scratch.join("source");
+    fs::write(&source, data).unwrap();
+    let mut dd = Command::new("dd");
+    dd.arg(format!("if={}", source.display())).arg(format!("of={}", file.display()));
+    dd.args(["bs=4096", "oflag=direct", "status=none"]);
+    dd.arg(if sync { "conv=notrunc,fsync" } else { "conv=notrunc" }).status().unwrap().success()
+}
+
+#[test]
+fn the_disk_keeps_what_was_synced_and_forgets_the_rest() {
+    let scratch = tempfile::tempdir().unwrap();
+    let disk = Disk::new(&scratch.path().join("disk")).unwrap();
+    let file = scratch.path().join("disk/file");
+    let write = |byte, sync| write_direct(scratch.path(), &file, &[byte; 64 * BLOCK], sync);
+    let after_power_loss = |disk: &Disk, unflushed| {
+        disk.lose_power(unflushed, &mut fastrand::Rng::with_seed(1));
+        disk.power_on().unwrap();
+        fs::read(&file).unwrap()
+    };
+
+    assert!(write(1, true));
+    assert!(after_power_loss(&disk, Unflushed::AllLost) == [1; 64 * BLOCK]);
+
+    assert!(write(2, false));
+    assert!(after_power_loss(&disk, Unflushed::AllLost) == [1; 64 * BLOCK]);
+
+    assert!(write(3, false));
+    let torn = after_power_loss(&disk, Unflushed::SectorsKept(0.5));
+    assert!(torn.chunks(BLOCK).any(|block| block.contains(&1) && block.contains(&3)));
+
+    disk.set_health(Health::Failing);
+    assert!(!write(4, true));
+}
