@@ -1,0 +1,240 @@
+//! The command line's grammar. The comments here are its help text.
+
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand};
+use twinvol_mirror::CopyId;
+
+use crate::keys::PublicKey;
+use crate::settings::{self, HostPort, NbdAddress, Size};
+
+/// Two-node mirrored block storage, served over NBD. Both nodes stay writable when the link is
+/// cut, and what either wrote is never silently discarded.
+#[derive(Parser)]
+#[command(name = "twinvol", version)]
+#[command(after_help = "Exit status: 0 done, 1 failed or refused, 2 bad usage.")]
+pub struct Cli {
+    #[command(subcommand)]
+    pub(super) command: Command,
+}
+
+#[derive(Args)]
+pub(super) struct Node {
+    /// The node's directory: its settings, key, data and control socket
+    pub(super) dir: PathBuf,
+}
+
+#[derive(Subcommand)]
+pub(super) enum Command {
+    /// Create a node, and print its public key
+    Init(Box<Init>),
+    /// Accept the other node's public key
+    Trust {
+        #[command(flatten)]
+        node: Node,
+        /// As `init` or `key` printed it on the other node
+        key: PublicKey,
+    },
+    /// Run the node, in the foreground
+    Serve(Node),
+    /// Show the node's state, what it means and what to do next
+    Status {
+        #[command(flatten)]
+        node: Node,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+        /// Show it again every second; with --json, as one line each time
+        #[arg(long)]
+        watch: bool,
+    },
+    /// Show what each side of a diverged pair wrote, and where that overlaps
+    Diff {
+        #[command(flatten)]
+        node: Node,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+        /// The most ranges in each list [default: 10, or 10000 with --json]
+        #[arg(long, value_name = "COUNT")]
+        ranges: Option<usize>,
+    },
+    /// Choose the winner of a divergence; the loser's writes are kept as a divergence copy
+    Resolve(Resolve),
+    /// List the divergence copies, oldest first
+    Copies {
+        #[command(flatten)]
+        node: Node,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Destroy a divergence copy, on both nodes
+    Release {
+        #[command(flatten)]
+        node: Node,
+        /// As `copies` lists it
+        #[arg(value_parser = copy_id)]
+        id: CopyId,
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Compare the two nodes' contents, online; exit 0 if they are equal
+    Verify(Node),
+    /// Write the volume or a copy as a sparse raw image, with the daemon running or stopped
+    Export(Export),
+    /// Cap, pause or resume this pair's resync, until the daemon restarts
+    Resync {
+        #[command(flatten)]
+        node: Node,
+        #[command(flatten)]
+        pace: Pace,
+    },
+    /// Go back to the last whole image, when the other node was lost for good during a resync
+    Revert {
+        #[command(flatten)]
+        node: Node,
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Print this node's public key
+    Key(Node),
+    /// Stop accepting a key; a link that uses it is closed
+    Untrust {
+        #[command(flatten)]
+        node: Node,
+        /// One of `trusted_keys` in twinvol.toml
+        key: PublicKey,
+    },
+    /// Replace this node's key, without separating the pair
+    ///
+    /// First run it plain, which prints a new key. Trust that key on the other node. Then run it
+    /// with --finish, and untrust the old key on the other node.
+    RotateKey {
+        #[command(flatten)]
+        node: Node,
+        /// Start using the new key
+        #[arg(long)]
+        finish: bool,
+    },
+}
+
+#[derive(Args)]
+pub(super) struct Init {
+    #[command(flatten)]
+    pub(super) directory: Node,
+    /// The volume's name, the same on both nodes
+    #[arg(long, value_name = "NAME", value_parser = settings::check_name)]
+    pub(super) volume: String,
+    /// This node's name, which must differ from the other's
+    #[arg(long, value_name = "NAME", value_parser = settings::check_name)]
+    pub(super) node: String,
+    /// The volume's size, like 4TiB; disk space is taken only as it is written
+    #[arg(long, value_parser = volume_size)]
+    pub(super) size: Size,
+    /// Where this node listens for the other
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(super) listen: HostPort,
+    /// Where the other node listens
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(super) peer: HostPort,
+    /// Where clients connect; beyond loopback this needs TLS or --nbd-insecure
+    #[arg(long, value_name = "HOST:PORT|unix:PATH")]
+    pub(super) nbd: NbdAddress,
+    /// Where to serve /metrics and a read-only status page
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(super) http: Option<HostPort>,
+    /// Require TLS of NBD clients, and show them this certificate
+    #[arg(long, value_name = "PEM", requires_all = ["nbd_tls_key", "nbd_tls_client_ca"])]
+    pub(super) nbd_tls_certificate: Option<PathBuf>,
+    /// That certificate's private key
+    #[arg(long, value_name = "PEM", requires = "nbd_tls_certificate")]
+    pub(super) nbd_tls_key: Option<PathBuf>,
+    /// Admit only NBD clients with a certificate from this authority
+    #[arg(long, value_name = "PEM", requires = "nbd_tls_certificate")]
+    pub(super) nbd_tls_client_ca: Option<PathBuf>,
+    /// Let anyone who can reach the NBD address read and overwrite the volume
+    #[arg(long, conflicts_with = "nbd_tls_certificate")]
+    pub(super) nbd_insecure: bool,
+    /// Merge a divergence without an operator when nothing overlaps. Set it on both nodes, and
+    /// only where each writes its own partition
+    #[arg(long)]
+    pub(super) auto_merge: bool,
+}
+
+#[derive(Args)]
+pub(super) struct Resolve {
+    #[command(flatten)]
+    pub(super) node: Node,
+    /// The node whose version becomes the volume
+    #[arg(long, value_name = "NODE")]
+    pub(super) winner: String,
+    /// Keep both sides' blocks; the winner's stay where they overlap. Never for one file system
+    #[arg(long)]
+    pub(super) merge: bool,
+    /// Leave the loser's clients connected, although the volume changes under them
+    #[arg(long, conflicts_with = "disconnect_clients")]
+    pub(super) keep_clients: bool,
+    /// Close the loser's clients first
+    #[arg(long)]
+    pub(super) disconnect_clients: bool,
+    /// Take from the loser the blocks that the winner never received and the loser overwrote
+    #[arg(long)]
+    pub(super) force: bool,
+    /// Only say what would happen
+    #[arg(long)]
+    pub(super) dry_run: bool,
+    /// Do not ask
+    #[arg(long)]
+    pub(super) yes: bool,
+}
+
+#[derive(Args)]
+pub(super) struct Export {
+    #[command(flatten)]
+    pub(super) node: Node,
+    /// The image to create
+    pub(super) file: PathBuf,
+    /// Export this divergence copy instead of the volume
+    #[arg(long, value_name = "ID", value_parser = copy_id)]
+    pub(super) copy: Option<CopyId>,
+    /// Replace FILE even if it holds something
+    #[arg(long)]
+    pub(super) overwrite: bool,
+    /// Put zeros for blocks that are damaged or not on this node, instead of failing
+    #[arg(long)]
+    pub(super) zero_unreadable: bool,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub(super) struct Pace {
+    /// Move at most this much a second, like 50MiB
+    #[arg(long, value_name = "SIZE")]
+    pub(super) limit: Option<Size>,
+    /// Move only the blocks that a client is waiting for
+    #[arg(long)]
+    pub(super) pause: bool,
+    /// Lift the limit or the pause
+    #[arg(long)]
+    pub(super) resume: bool,
+}
+
+fn volume_size(text: &str) -> Result<Size, String> {
+    settings::check_volume_size(text.parse::<Size>()?.0)
+}
+
+fn copy_id(text: &str) -> Result<CopyId, &'static str> {
+    let digits = text.strip_prefix(settings::COPY_EXPORT_PREFIX).unwrap_or(text);
+    digits.parse().map_err(|_| "this is not a copy's id; `twinvol copies DIR` lists them")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_grammar_is_consistent() {
+        <super::Cli as clap::CommandFactory>::command().debug_assert();
+    }
+}

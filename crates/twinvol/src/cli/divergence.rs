@@ -1,0 +1,160 @@
+//! The decisions that are an operator's to make, and the copies that they leave.
+
+use anyhow::Result;
+use twinvol_mirror::{CopyId, LosersClients, Offline, Refusal, Resolution};
+
+use super::args::Resolve;
+use super::{confirm, print_json};
+use crate::control::client::{self, Connection, unexpected};
+use crate::control::{Changes, CopyReport, Plan, Query, Response};
+use crate::directory::Directory;
+use crate::units::{blocks, date, size};
+
+pub(super) fn diff(directory: &Directory, json: bool, ranges: Option<usize>) -> Result<()> {
+    let max_ranges = ranges.unwrap_or(if json { 10_000 } else { 10 });
+    let Response::Diff(diff) = client::ask(directory, &Query::Diff { max_ranges })? else {
+        return Err(unexpected());
+    };
+    if json {
+        return print_json(&diff);
+    }
+    say!("Diverged: {}", diff.rule);
+    for side in &diff.sides {
+        let since = side.first_write_unix_seconds.map(|time| format!(" since {}", date(time)));
+        let (amount, since) = (blocks(side.changes.changed_blocks), since.unwrap_or_default());
+        say!("\n{} wrote {amount}{since}, and has {} client(s)", side.node, side.clients);
+        print_ranges(&side.changes)?;
+    }
+    say!("\nOverlap: {}", blocks(diff.overlap.changed_blocks));
+    print_ranges(&diff.overlap)
+}
+
+fn print_ranges(changes: &Changes) -> Result<()> {
+    for range in &changes.ranges {
+        say!("  {:>10} at byte {} ({})", size(range.length), range.offset, size(range.offset));
+    }
+    if changes.ranges_truncated {
+        say!("  and more; see --ranges");
+    }
+    Ok(())
+}
+
+pub(super) fn resolve(args: &Resolve) -> Result<()> {
+    let directory = args.node.directory();
+    let clients = match (args.keep_clients, args.disconnect_clients) {
+        (true, _) => LosersClients::Keep,
+        (_, true) => LosersClients::Disconnect,
+        _ => LosersClients::Refuse,
+    };
+    let resolution =
+        Resolution { winner: args.winner.clone(), merge: args.merge, force: args.force, clients };
+    let Response::Plan(plan) = client::ask(&directory, &Query::Preview(resolution.clone()))? else {
+        return Err(unexpected());
+    };
+    if args.dry_run {
+        say!("{}\nThis was a dry run: nothing was changed.", describe(&plan, &resolution));
+        return Ok(());
+    }
+    confirm(&describe(&plan, &resolution), args.yes)?;
+    let response = client::ask(&directory, &Query::Resolve(resolution))?;
+    say!("Resolved: both nodes have the decision. `twinvol status` shows the resync.");
+    print_new_copy(&directory, &response)
+}
+
+fn describe(plan: &Plan, resolution: &Resolution) -> String {
+    let Plan { winner, loser, losers_clients, .. } = plan;
+    let mut lines = vec![if resolution.merge {
+        format!("Both sides' writes are merged. Where they overlap, {winner} wins.")
+    } else {
+        format!("The volume becomes what {winner} has.")
+    }];
+    lines.push(format!("{loser} receives {} from {winner}.", blocks(plan.to_loser_blocks)));
+    if plan.to_winner_blocks > 0 {
+        lines.push(format!("{winner} receives {} from {loser}.", blocks(plan.to_winner_blocks)));
+    }
+    lines.push(match plan.copy_blocks {
+        0 => format!("Nothing that {loser} has written so far is replaced."),
+        count => format!("A divergence copy keeps {} that {loser} wrote.", blocks(count)),
+    });
+    match (losers_clients, resolution.clients) {
+        (0, _) | (_, LosersClients::Refuse) => {}
+        (count, LosersClients::Keep) => {
+            lines.push(format!("{count} client(s) of {loser} stay, and see the volume change."));
+        }
+        (count, LosersClients::Disconnect) => {
+            lines.push(format!("{count} client(s) of {loser} are disconnected."));
+        }
+    }
+    lines.join("\n  ")
+}
+
+fn print_new_copy(directory: &Directory, response: &Response) -> Result<()> {
+    let &Response::Decided { copy } = response else { return Err(unexpected()) };
+    if let Some(id) = copy {
+        say!("Divergence copy {id} is at {}", directory.settings()?.nbd_uri(copy));
+    }
+    Ok(())
+}
+
+pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
+    let copies = match Connection::open(directory)? {
+        Some(daemon) => daemon.report()?.copies,
+        None => {
+            let settings = directory.settings()?;
+            let lock = directory.lock()?;
+            let store = Offline::open(&mut directory.open_store(&lock, false)?)?;
+            store.copies().into_iter().map(|copy| CopyReport::new(copy, &settings)).collect()
+        }
+    };
+    if json {
+        return print_json(&copies);
+    }
+    if copies.is_empty() {
+        eprintln!("There are no divergence copies.");
+    }
+    for copy in copies {
+        say!("{}  {}\n          {}", copy.id, describe_copy(&copy), copy.uri);
+        if !copy.complete {
+            say!("          still being copied to this node");
+        }
+        if copy.unreadable_blocks > 0 {
+            say!("          unreadable on this node: {}", blocks(copy.unreadable_blocks));
+        }
+    }
+    Ok(())
+}
+
+fn describe_copy(copy: &CopyReport) -> String {
+    let (amount, date) = (blocks(copy.changed_blocks), date(copy.created_unix_seconds));
+    format!("{amount} that {} wrote, set aside at {date}", copy.node)
+}
+
+pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()> {
+    let copies = Connection::require(directory)?.report()?.copies;
+    let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+    let consequences = format!(
+        "Divergence copy {id} is destroyed on both nodes, for good.\n  It holds {}.\n  \
+         `twinvol export --copy {id}` can save it first.",
+        describe_copy(copy)
+    );
+    confirm(&consequences, yes)?;
+    client::ask(directory, &Query::Release(id))?;
+    say!("Released divergence copy {id} on both nodes.");
+    Ok(())
+}
+
+pub(super) fn revert(directory: &Directory, yes: bool) -> Result<()> {
+    let status = Connection::require(directory)?.report()?.status;
+    if !status.has_whole_image {
+        return Err(Refusal::NoWholeImage.into());
+    }
+    let consequences = format!(
+        "The volume on {} goes back to how it was before the unfinished resync.\n  What it has \
+         received or written since is kept as a divergence copy.\n  {} client(s) are disconnected.",
+        status.node, status.clients
+    );
+    confirm(&consequences, yes)?;
+    let response = client::ask(directory, &Query::Revert)?;
+    say!("The volume is back at its last whole image.");
+    print_new_copy(directory, &response)
+}

@@ -1,0 +1,163 @@
+//! `twinvol export`: a sparse raw image, which gets its name only once it is whole and durable.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use twinvol_mirror::{Export, Offline, Refusal};
+use twinvol_store::BLOCK_BYTES;
+
+use super::args;
+use crate::control::client::{Connection, unexpected};
+use crate::control::{Query, Response};
+use crate::directory::{Directory, sync_directory};
+use crate::units::{blocks, size};
+
+/// Neighbouring blocks are gathered into writes of this size.
+const RUN_BYTES: usize = 1 << 20;
+
+pub(super) fn export(args: &args::Export) -> Result<()> {
+    let directory = args.node.directory();
+    directory.settings()?;
+    let mut image = Image::begin(args)?;
+    let size_bytes = match Connection::open(&directory)? {
+        Some(daemon) => {
+            let size_bytes = daemon.report()?.status.size_bytes;
+            read_from_daemon(&directory, &mut image)?;
+            size_bytes
+        }
+        None => read_from_disk(&directory, &mut image)?,
+    };
+    image.finish(size_bytes)?;
+    if image.unreadable_blocks > 0 {
+        eprintln!(
+            "WARNING: zeros stand in for unreadable data: {}.",
+            blocks(image.unreadable_blocks)
+        );
+    }
+    say!(
+        "Wrote {}: {}, holding {}.",
+        args.file.display(),
+        size(size_bytes),
+        size(image.data_bytes)
+    );
+    Ok(())
+}
+
+fn read_from_daemon(directory: &Directory, image: &mut Image<'_>) -> Result<()> {
+    let mut daemon = Connection::require(directory)?;
+    let mut response = daemon.ask(&Query::Export { copy: image.args.copy })?;
+    let mut data = Vec::new();
+    loop {
+        match response {
+            Response::Data(range) => {
+                data.resize(usize::try_from(range.length)?, 0);
+                daemon.read_data(&mut data)?;
+                image.put(range.offset, &data)?;
+            }
+            Response::Unreadable(range) => image.lack(range.length.div_ceil(BLOCK_BYTES as u64))?,
+            Response::Done => return Ok(()),
+            _ => return Err(unexpected()),
+        }
+        response = daemon.next_response()?;
+    }
+}
+
+/// Returns the volume's size.
+fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<u64> {
+    let lock = directory.lock()?;
+    let mut files = directory.open_store(&lock, false)?;
+    let store = Offline::open(&mut files)?;
+    let export = image.args.copy.map_or(Export::Volume, Export::Copy);
+    image.lack(store.unreadable_blocks(export).ok_or(Refusal::NoSuchCopy)?)?;
+    store.read_all(&mut files, export, &mut |offset, block| {
+        let taken = match block {
+            Some(data) => image.put(offset, data),
+            None => image.lack(1),
+        };
+        taken.map_err(|error| io::Error::other(format!("{error:#}")))
+    })?;
+    Ok(store.identity().size_bytes)
+}
+
+struct Image<'a> {
+    args: &'a args::Export,
+    draft_path: PathBuf,
+    draft: File,
+    run_offset: u64,
+    run: Vec<u8>,
+    data_bytes: u64,
+    unreadable_blocks: u64,
+}
+
+impl<'a> Image<'a> {
+    fn begin(args: &'a args::Export) -> Result<Image<'a>> {
+        check_destination(args)?;
+        let draft_path = args.file.with_extension(format!("partial-{:08x}", fastrand::u32(..)));
+        let draft = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft_path);
+        let draft = draft.with_context(|| cannot_write(args))?;
+        let (run_offset, run, data_bytes, unreadable_blocks) = Default::default();
+        Ok(Image { args, draft_path, draft, run_offset, run, data_bytes, unreadable_blocks })
+    }
+
+    fn put(&mut self, offset: u64, data: &[u8]) -> Result<()> {
+        if offset != self.run_offset + self.run.len() as u64 || self.run.len() >= RUN_BYTES {
+            self.write_run()?;
+            self.run_offset = offset;
+        }
+        self.run.extend_from_slice(data);
+        self.data_bytes += data.len() as u64;
+        Ok(())
+    }
+
+    fn lack(&mut self, blocks: u64) -> Result<()> {
+        ensure!(
+            blocks == 0 || self.args.zero_unreadable,
+            "some blocks are damaged or are not on this node, so no image was written; export on \
+             the other node, or pass --zero-unreadable to put zeros in their place"
+        );
+        self.unreadable_blocks += blocks;
+        Ok(())
+    }
+
+    fn write_run(&mut self) -> Result<()> {
+        self.draft
+            .write_all_at(&self.run, self.run_offset)
+            .with_context(|| cannot_write(self.args))?;
+        self.run.clear();
+        Ok(())
+    }
+
+    fn finish(&mut self, size_bytes: u64) -> Result<()> {
+        self.write_run()?;
+        let sealed = self.draft.set_len(size_bytes).and_then(|()| self.draft.sync_all());
+        sealed.with_context(|| cannot_write(self.args))?;
+        // An export can take hours, in which something else may have taken the name.
+        check_destination(self.args)?;
+        fs::rename(&self.draft_path, &self.args.file).with_context(|| cannot_write(self.args))?;
+        sync_directory(&self.args.file.with_file_name("."))
+    }
+}
+
+impl Drop for Image<'_> {
+    fn drop(&mut self) {
+        let _gone_if_finished = fs::remove_file(&self.draft_path);
+    }
+}
+
+fn check_destination(args: &args::Export) -> Result<()> {
+    let Ok(existing) = args.file.symlink_metadata() else { return Ok(()) };
+    let path = args.file.display();
+    ensure!(existing.is_file(), "{path} is not a regular file; name a new file for the image");
+    ensure!(
+        existing.len() == 0 || args.overwrite,
+        "{path} already holds something; choose another name, or pass --overwrite"
+    );
+    Ok(())
+}
+
+fn cannot_write(args: &args::Export) -> String {
+    format!("cannot write {}; check its directory and the free space there", args.file.display())
+}

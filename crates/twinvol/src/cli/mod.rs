@@ -1,0 +1,82 @@
+//! The `twinvol` command. Results go to standard output, and all else to standard error.
+
+/// `println!`, but a closed pipe is an error instead of a panic.
+macro_rules! say {
+    ($($format:tt)*) => {
+        std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($format)*)))?
+    };
+}
+
+mod args;
+mod divergence;
+mod export;
+mod inspect;
+mod setup;
+
+use std::io::{self, ErrorKind, IsTerminal};
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+
+pub use self::args::Cli;
+use self::args::Command;
+use crate::daemon;
+use crate::directory::Directory;
+
+pub fn main() -> ExitCode {
+    let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
+    // Output that is piped into `head` ends this way, and there is nothing to explain.
+    let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
+    if outermost.is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {
+        eprintln!("twinvol: {}", format!("{error:#}").trim_end());
+    }
+    ExitCode::FAILURE
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Init(args) => setup::init(*args),
+        Command::Trust { node, key } => setup::trust(&node.directory(), key),
+        Command::Untrust { node, key } => setup::untrust(&node.directory(), key),
+        Command::Key(node) => setup::key(&node.directory()),
+        Command::RotateKey { node, finish: false } => setup::begin_rotation(&node.directory()),
+        Command::RotateKey { node, finish: true } => setup::finish_rotation(&node.directory()),
+        Command::Serve(node) => daemon::serve(&node.directory()),
+        Command::Status { node, json, watch: false } => inspect::status(&node.directory(), json),
+        Command::Status { node, json, watch: true } => inspect::watch(&node.directory(), json),
+        Command::Verify(node) => inspect::verify(&node.directory()),
+        Command::Resync { node, pace } => inspect::pace_resync(&node.directory(), &pace),
+        Command::Diff { node, json, ranges } => divergence::diff(&node.directory(), json, ranges),
+        Command::Resolve(args) => divergence::resolve(&args),
+        Command::Copies { node, json } => divergence::copies(&node.directory(), json),
+        Command::Release { node, id, yes } => divergence::release(&node.directory(), id, yes),
+        Command::Revert { node, yes } => divergence::revert(&node.directory(), yes),
+        Command::Export(args) => export::export(&args),
+    }
+}
+
+impl args::Node {
+    fn directory(&self) -> Directory {
+        Directory::new(&self.dir)
+    }
+}
+
+/// Says what will happen, and goes on only with the operator's consent.
+fn confirm(consequences: &str, yes: bool) -> Result<()> {
+    eprintln!("{consequences}");
+    if yes {
+        return Ok(());
+    }
+    ensure!(io::stdin().is_terminal(), "nothing was changed; pass --yes to go ahead unasked");
+    eprint!("Go ahead? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was changed");
+    Ok(())
+}
+
+fn print_json(value: &impl serde::Serialize) -> Result<()> {
+    say!("{}", serde_json::to_string_pretty(value)?);
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! The control socket, through which the command line reaches a running daemon.
+//!
+//! A connection carries one [`Query`] and its [`Response`], each a line of JSON. Only an export
+//! has more than one response.
+
+pub mod client;
+mod export;
+mod report;
+pub(crate) mod server;
+
+use std::io::{self, BufRead, Write};
+
+use serde::{Deserialize, Serialize};
+use twinvol_mirror::{CopyId, Resolution, Verification};
+
+pub use self::report::{Changes, CopyReport, Diff, Plan, Range, Report, SideReport};
+
+/// The longest real query is a resolution, of a few hundred bytes.
+const MAX_QUERY_BYTES: u64 = 4096;
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Query {
+    Status,
+    Diff {
+        max_ranges: usize,
+    },
+    /// What `Resolve` would do.
+    Preview(Resolution),
+    Resolve(Resolution),
+    Release(CopyId),
+    Verify,
+    Revert,
+    LimitResync {
+        bytes_per_second: Option<u64>,
+    },
+    /// Answered by any number of `Data` and `Unreadable`, and then `Done`. The rest is zeros.
+    Export {
+        copy: Option<CopyId>,
+    },
+    ReloadKeys,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Response {
+    Done,
+    /// A sentence for the operator.
+    Error(String),
+    Status(Box<Report>),
+    Diff(Box<Diff>),
+    Plan(Plan),
+    /// A resolve or revert is done, and this copy keeps what it set aside.
+    Decided {
+        copy: Option<CopyId>,
+    },
+    Verified(Verification),
+    /// The bytes themselves follow the line.
+    Data(Range),
+    Unreadable(Range),
+}
+
+pub fn read_query(input: impl BufRead) -> io::Result<Query> {
+    let mut line = Vec::new();
+    input.take(MAX_QUERY_BYTES).read_until(b'\n', &mut line)?;
+    Ok(serde_json::from_slice(&line)?)
+}
+
+fn write_line(output: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    output.write_all(&line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_without_end_is_refused() {
+        assert!(matches!(read_query(&b"\"status\"\n"[..]), Ok(Query::Status)));
+        assert!(read_query(io::BufReader::new(io::repeat(b' '))).is_err());
+    }
+}

@@ -1,0 +1,89 @@
+//! The daemon's end of the control socket. All that is slow happens here, off the event loop.
+
+use std::io::{self, BufReader};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use socket2::Socket;
+use twinvol_mirror::{Answer, Command, Comparison, Resolution};
+
+use super::{Diff, Plan, Query, Response, export, read_query, write_line};
+use crate::daemon::Handle;
+use crate::directory::Directory;
+use crate::link::Credentials;
+use crate::net;
+
+const MAX_CONNECTIONS: usize = 64;
+const QUERY_LIMIT: Duration = Duration::from_secs(5);
+/// An export that nobody reads would otherwise hold its frozen image for ever.
+const SEND_LIMIT: Duration = Duration::from_secs(600);
+
+pub(crate) fn start(listener: Socket, handle: Handle, directory: Directory) -> io::Result<()> {
+    net::serve_on_threads("control", listener, MAX_CONNECTIONS, move |socket| {
+        let response = respond(&socket, &handle, &directory)
+            .unwrap_or_else(|error| Response::Error(format!("{error:#}")));
+        let _nobody_left_to_tell = write_line(&mut &socket, &response);
+    })
+}
+
+fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Response> {
+    // The socket's mode says the same, but is set only after it has begun to listen.
+    let caller = rustix::net::sockopt::socket_peercred(socket)?.uid;
+    ensure!(
+        caller.is_root() || caller == rustix::process::geteuid(),
+        "only the daemon's own user may control it; run this as that user or as root"
+    );
+    socket.set_read_timeout(Some(QUERY_LIMIT))?;
+    socket.set_write_timeout(Some(SEND_LIMIT))?;
+    let query = read_query(BufReader::new(socket))
+        .context("the daemon did not understand; use the twinvol version that it runs")?;
+
+    let command = match query {
+        Query::Status => return Ok(Response::Status(handle.report()?.into())),
+        Query::Diff { max_ranges } => {
+            return Ok(Response::Diff(Diff::new(&compare(handle)?, max_ranges).into()));
+        }
+        Query::Preview(resolution) => return preview(handle, &resolution).map(Response::Plan),
+        Query::Export { copy } => {
+            return export::send(handle, copy, socket).map(|()| Response::Done);
+        }
+        Query::ReloadKeys => {
+            let trusted = directory.settings()?.trusted_keys;
+            handle.set_credentials(Credentials::new(&directory.key()?, &trusted)?)?;
+            return Ok(Response::Done);
+        }
+        Query::Resolve(resolution) => Command::Resolve(resolution),
+        Query::Release(copy) => Command::Release(copy),
+        Query::Verify => Command::Verify,
+        Query::Revert => Command::Revert,
+        Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },
+    };
+    log!("user {} asks for {command:?}", caller.as_raw());
+    Ok(match handle.command(command)? {
+        Answer::Done => Response::Done,
+        Answer::Resolved { copy } | Answer::Reverted { copy } => Response::Decided { copy },
+        Answer::Verified(verification) => Response::Verified(verification),
+        Answer::Compared(_) | Answer::Frozen(_) => unreachable!("neither was asked for"),
+    })
+}
+
+fn compare(handle: &Handle) -> Result<Comparison> {
+    match handle.command(Command::Compare)? {
+        Answer::Compared(comparison) => Ok(*comparison),
+        other => unreachable!("{other:?} is no comparison"),
+    }
+}
+
+fn preview(handle: &Handle, resolution: &Resolution) -> Result<Plan> {
+    let comparison = compare(handle)?;
+    let preview = comparison.preview(resolution)?;
+    let loser = comparison.sides.iter().find(|side| side.node == preview.loser);
+    Ok(Plan {
+        losers_clients: loser.map_or(0, |side| side.clients),
+        winner: preview.winner,
+        loser: preview.loser,
+        to_loser_blocks: preview.to_loser_blocks,
+        to_winner_blocks: preview.to_winner_blocks,
+        copy_blocks: preview.copy_blocks,
+    })
+}

@@ -1,0 +1,317 @@
+//! The one thread that owns the node and all that it talks to.
+//!
+//! A turn waits for events, gives the node all that has arrived, polls it once, and carries out
+//! what it decided. A busier node has longer turns, and so larger batches, with no timer involved.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use mio::{Events, Interest, Poll, Waker};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook_mio::v1_0::Signals;
+use socket2::Socket;
+use twinvol_mirror::{
+    Answer, Command, CommandId, Config, Effect, Event, Node, Refusal, Reply, RequestError,
+    RequestId, State,
+};
+use twinvol_store::disk::{Op, OpId};
+
+use super::handle::{Call, Handle};
+use super::{notices, token};
+use crate::clients::Clients;
+use crate::control::{CopyReport, Report};
+use crate::disk::{self, Engine, Files};
+use crate::link::{Credentials, Link};
+use crate::settings::Settings;
+use crate::units;
+
+/// The most that one read of a socket takes: some sixty 4 KiB writes.
+const SCRATCH_BYTES: usize = 256 << 10;
+const TIDY_INTERVAL: Duration = Duration::from_secs(1);
+const RESUBMIT_DELAY: Duration = Duration::from_millis(1);
+/// Once the node has stopped, clients have this long to take their last replies.
+const FAREWELL: Duration = Duration::from_millis(500);
+
+const STOP: CommandId = 0;
+/// Operators' commands and requests count up from here, far above those of NBD clients.
+const FIRST_CALL: u64 = 1 << 63;
+
+pub(super) struct Parts {
+    pub(super) node: Node,
+    pub(super) files: Files,
+    pub(super) credentials: Credentials,
+    pub(super) link_listener: Socket,
+    pub(super) nbd_listener: Socket,
+    pub(super) nbd_tls: Option<Arc<rustls::ServerConfig>>,
+    /// The moment that the node's `now` counts from.
+    pub(super) origin: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Running,
+    Stopping { until: Duration },
+    Stopped { until: Duration },
+}
+
+pub(super) struct EventLoop {
+    node: Node,
+    link: Link,
+    clients: Clients,
+    disk: Box<dyn Engine>,
+    settings: Settings,
+
+    poll: Poll,
+    signals: Signals,
+    origin: Instant,
+    phase: Phase,
+    stop_limit: Duration,
+    next_tidy: Duration,
+    resync_rate: ResyncRate,
+
+    calls: Receiver<Call>,
+    next_call: u64,
+    commands: HashMap<CommandId, Sender<Result<Answer, Refusal>>>,
+    requests: HashMap<RequestId, Sender<Result<Reply, RequestError>>>,
+
+    // Kept from turn to turn only to spare allocations.
+    scratch: Vec<u8>,
+    effects: Vec<Effect>,
+    disk_ops: Vec<(OpId, Op)>,
+}
+
+impl EventLoop {
+    pub(super) fn new(
+        parts: Parts,
+        settings: &Settings,
+        config: &Config,
+    ) -> io::Result<(EventLoop, Handle)> {
+        let poll = Poll::new()?;
+        let registry = poll.registry();
+        let waker = Arc::new(Waker::new(registry, token::WAKER)?);
+        let mut signals = Signals::new([SIGTERM, SIGINT])?;
+        registry.register(&mut signals, token::SIGNALS, Interest::READABLE)?;
+        let engine = settings.disk_engine.unwrap_or_default();
+        let (sender, calls) = mpsc::channel();
+        let event_loop = EventLoop {
+            node: parts.node,
+            link: Link::new(
+                parts.link_listener,
+                &settings.peer,
+                parts.credentials,
+                config.link_timeout,
+                registry,
+                waker.clone(),
+            )?,
+            clients: Clients::new(parts.nbd_listener, parts.nbd_tls, registry)?,
+            disk: disk::engine(engine, parts.files, registry, token::DISK, waker.clone())?,
+            settings: settings.clone(),
+            poll,
+            signals,
+            origin: parts.origin,
+            phase: Phase::Running,
+            // Long enough to find that the disk is hung or the link is cut, and to act on it.
+            stop_limit: config.disk_timeout + config.link_timeout + Duration::from_secs(2),
+            next_tidy: Duration::ZERO,
+            resync_rate: ResyncRate::default(),
+            calls,
+            next_call: FIRST_CALL,
+            commands: HashMap::new(),
+            requests: HashMap::new(),
+            scratch: vec![0; SCRATCH_BYTES],
+            effects: Vec::new(),
+            disk_ops: Vec::new(),
+        };
+        Ok((event_loop, Handle { calls: sender, waker }))
+    }
+
+    pub(super) fn run(mut self) -> Result<()> {
+        let mut events = Events::with_capacity(256);
+        let mut deadline = Duration::ZERO;
+        loop {
+            // The wait is rounded up to whole milliseconds, so a near deadline does not spin.
+            match self.poll.poll(&mut events, Some(deadline.saturating_sub(self.now()))) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
+                waited => waited.context("cannot wait for events")?,
+            }
+            self.notice(&events);
+            let now = self.gather();
+            self.node.poll(now, &mut self.effects);
+            deadline = self.carry_out(now);
+            match self.phase {
+                Phase::Running => {}
+                Phase::Stopping { until } if now >= until => {
+                    bail!(
+                        "gave up on a clean stop; the next start recovers every acknowledged write"
+                    )
+                }
+                Phase::Stopped { until } if now >= until || self.clients.is_empty() => {
+                    log!("stopped");
+                    return Ok(());
+                }
+                Phase::Stopping { until } | Phase::Stopped { until } => {
+                    deadline = deadline.min(until)
+                }
+            }
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    fn notice(&mut self, events: &Events) {
+        for event in events {
+            match event.token() {
+                // Calls and completions are looked for in every turn.
+                token::WAKER | token::DISK => {}
+                token::SIGNALS => {
+                    if self.signals.pending().count() > 0 {
+                        self.stop();
+                    }
+                }
+                token if token >= token::LINK_LISTENER => self.link.notice(event),
+                _ => self.clients.notice(event),
+            }
+        }
+    }
+
+    /// Gives the node all that has arrived. Returns the time at which the link was read.
+    fn gather(&mut self) -> Duration {
+        // Clients come first. Anything else may make the node disconnect them, and no request may
+        // slip in between that decision and its effect.
+        let now = self.now();
+        self.clients.receive(now, &mut self.node, self.poll.registry(), &mut self.scratch);
+        self.disk.reap(&mut |id, outcome| self.node.handle(now, Event::Disk { id, outcome }));
+        while let Ok(call) = self.calls.try_recv() {
+            self.take_call(now, call);
+        }
+        // The link comes last, so that the node's timers never run ahead of what has been heard.
+        let now = self.now();
+        self.link.receive(now, &mut self.scratch, |event| self.node.handle(now, event));
+        now
+    }
+
+    /// Returns when the next turn is due.
+    fn carry_out(&mut self, now: Duration) -> Duration {
+        let mut effects = std::mem::take(&mut self.effects);
+        effects.drain(..).for_each(|effect| self.route(now, effect));
+        self.effects = effects;
+
+        // The peer has further to go with a write than our own disk has, so it gets it first.
+        self.link.send();
+        self.disk_ops.drain(..).for_each(|(id, op)| self.disk.queue(id, op));
+        let resubmit = if self.disk.submit() { now + RESUBMIT_DELAY } else { Duration::MAX };
+        self.clients.send(now);
+
+        if now >= self.next_tidy {
+            self.tidy(now);
+        }
+        let wanted = self.node.wants_link();
+        if let Some(up) = self.link.connect(now, wanted, self.poll.registry(), &mut self.scratch) {
+            self.node.handle(now, up);
+            return now;
+        }
+        [self.node.next_deadline(), self.link.deadline(wanted), self.clients.deadline(), resubmit]
+            .into_iter()
+            .fold(self.next_tidy, Duration::min)
+    }
+
+    fn route(&mut self, now: Duration, effect: Effect) {
+        // An operator who has gone away needs no answer.
+        match effect {
+            Effect::Reply { id, result } if id < FIRST_CALL => self.clients.reply(id, result),
+            Effect::Reply { id, result } => {
+                let _ = self.requests.remove(&id).expect("one reply each").send(result);
+            }
+            Effect::Answer { id: STOP, .. } => {
+                self.phase = Phase::Stopped { until: now + FAREWELL }
+            }
+            Effect::Answer { id, result } => {
+                let _ = self.commands.remove(&id).expect("one answer each").send(result);
+            }
+            Effect::Disk { id, op } => self.disk_ops.push((id, op)),
+            Effect::Send { link, lane, parts } => self.link.queue(link, lane, parts),
+            Effect::DropLink(link) => self.link.reset(now, link),
+            Effect::DisconnectClients => self.clients.disconnect_from_volume(now),
+            Effect::Notice(notice) => log!("{}", notices::describe(&notice)),
+        }
+    }
+
+    fn take_call(&mut self, now: Duration, call: Call) {
+        let id = self.next_call;
+        self.next_call += 1;
+        match call {
+            Call::Report(answer) => drop(answer.send(self.report(now))),
+            Call::Command(command, answer) => {
+                self.commands.insert(id, answer);
+                self.node.handle(now, Event::Command { id, command });
+            }
+            Call::Request(request, answer) => {
+                self.requests.insert(id, answer);
+                self.node.handle(now, Event::Request { id, request });
+            }
+            Call::SetCredentials(credentials, answer) => {
+                log!("reloaded the keys");
+                self.link.set_credentials(credentials);
+                let _ = answer.send(());
+            }
+        }
+    }
+
+    fn stop(&mut self) {
+        if let Phase::Running = self.phase {
+            log!("stopping");
+            let now = self.now();
+            self.phase = Phase::Stopping { until: now + self.stop_limit };
+            self.clients.stop();
+            self.node.handle(now, Event::Command { id: STOP, command: Command::Stop });
+        }
+    }
+
+    fn tidy(&mut self, now: Duration) {
+        self.next_tidy = now + TIDY_INTERVAL;
+        self.clients.tidy(now);
+        self.disk.shrink();
+        let resyncing = self.node.state() == State::Resyncing;
+        self.resync_rate.sample(now, resyncing.then(|| self.node.status().resync_remaining_blocks));
+    }
+
+    fn report(&self, now: Duration) -> Report {
+        let mut status = self.node.status();
+        status.problems.extend(self.link.problem(now));
+        let copies = self.node.copies().into_iter();
+        Report {
+            status,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            key: self.link.own_key(),
+            uri: self.settings.nbd_uri(None),
+            dial_error: self.link.dial_error(),
+            resync_bytes_per_second: self.resync_rate.bytes_per_second,
+            copies: copies.map(|copy| CopyReport::new(copy, &self.settings)).collect(),
+        }
+    }
+}
+
+/// How fast the remainder of a resync shrinks, smoothed over a few seconds.
+#[derive(Default)]
+struct ResyncRate {
+    last: Option<(Duration, u64)>,
+    bytes_per_second: Option<u64>,
+}
+
+impl ResyncRate {
+    fn sample(&mut self, now: Duration, remaining_blocks: Option<u64>) {
+        let rate = self.last.zip(remaining_blocks).map(|((then, before), remaining)| {
+            let millis = u64::try_from((now - then).as_millis()).unwrap_or(u64::MAX);
+            let rate = units::block_bytes(before.saturating_sub(remaining)) * 1000 / millis.max(1);
+            rate.midpoint(self.bytes_per_second.unwrap_or(rate))
+        });
+        self.bytes_per_second = rate;
+        self.last = remaining_blocks.map(|remaining| (now, remaining));
+    }
+}

@@ -1,0 +1,120 @@
+//! `twinvol serve`: starts a node, and runs it until it is told to stop.
+
+mod event_loop;
+mod handle;
+mod notices;
+pub(crate) mod token;
+
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::Socket;
+use twinvol_mirror::Node;
+
+use self::event_loop::{EventLoop, Parts};
+pub use self::handle::{Handle, Pending};
+use crate::directory::Directory;
+use crate::link::Credentials;
+use crate::settings::{HostPort, NbdAddress, Settings};
+use crate::{clients, control, http, keys, net, units};
+
+pub fn serve(directory: &Directory) -> Result<()> {
+    let settings = directory.settings()?;
+    let lock = directory.lock()?;
+    let credentials = Credentials::new(&directory.key()?, &settings.trusted_keys)?;
+    let nbd_tls = settings.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
+    raise_open_file_limit();
+
+    if !directory.has_store()? {
+        log!("this node holds no data: making an empty store, to be filled from the other node");
+        directory.create_store(&lock, &settings.identity())?;
+    }
+    let mut files = directory.open_store(&lock, true)?;
+    if !files.is_direct() {
+        log!("this file system refuses direct I/O; using the page cache");
+    }
+
+    // Listening comes before recovery, so that a bad address is reported at once and whoever
+    // connects meanwhile waits instead of being refused.
+    let mut socket_files = SocketFiles::default();
+    let link_listener = listen_tcp(&settings.listen, "listen")?;
+    let nbd_listener = listen_nbd(&settings, &mut socket_files)?;
+    let http_listener = settings.http.as_ref().map(|at| listen_tcp(at, "http")).transpose()?;
+    let control_listener = socket_files.listen(&directory.control_socket())?;
+    std::fs::set_permissions(directory.control_socket(), Permissions::from_mode(0o600))?;
+
+    let origin = Instant::now();
+    let config =
+        settings.node_config(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
+    let node = Node::open(&mut files, config.clone(), keys::random_seed()?)
+        .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
+    directory.check_identity(&settings, node.identity())?;
+
+    let parts = Parts { node, files, credentials, link_listener, nbd_listener, nbd_tls, origin };
+    let (event_loop, handle) = EventLoop::new(parts, &settings, &config)?;
+    if let Some(listener) = http_listener {
+        http::start(listener, handle.clone())?;
+    }
+    control::server::start(control_listener, handle, directory.clone())?;
+    log!(
+        "node {} of volume {} ({}) is at {}; listening on {}, peer at {}",
+        settings.node,
+        settings.volume,
+        units::size(settings.size.0),
+        settings.nbd_uri(None),
+        settings.listen,
+        settings.peer
+    );
+    event_loop.run()
+}
+
+fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    // If it stays low, clients beyond it wait, and the listener says why.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+fn listen_tcp(address: &HostPort, setting: &str) -> Result<Socket> {
+    net::listen_tcp(address.resolve()?[0]).with_context(|| {
+        format!("cannot listen on {address}; free it, or change `{setting}` in twinvol.toml")
+    })
+}
+
+fn listen_nbd(settings: &Settings, socket_files: &mut SocketFiles) -> Result<Socket> {
+    match &settings.nbd {
+        NbdAddress::Unix(path) => socket_files.listen(path),
+        NbdAddress::Tcp(address) => {
+            let socket = listen_tcp(address, "nbd")?;
+            let bound = socket.local_addr()?.as_socket().expect("it is a TCP socket");
+            settings.check_nbd_exposure(bound)?;
+            Ok(socket)
+        }
+    }
+}
+
+/// Removed when the daemon ends.
+#[derive(Default)]
+struct SocketFiles(Vec<PathBuf>);
+
+impl SocketFiles {
+    fn listen(&mut self, path: &Path) -> Result<Socket> {
+        let socket = net::listen_unix(path).with_context(|| {
+            let path = path.display();
+            format!("cannot listen on {path}; check that its directory exists and it is not in use")
+        })?;
+        self.0.push(path.to_owned());
+        Ok(socket)
+    }
+}
+
+impl Drop for SocketFiles {
+    fn drop(&mut self) {
+        for path in &self.0 {
+            let _ = std::fs::remove_file(path);
+        }
+    }
+}

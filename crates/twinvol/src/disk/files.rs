@@ -1,0 +1,82 @@
+//! The store's open files, and blocking access to them.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use rustix::fs::{FallocateFlags, OFlags};
+use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
+
+use super::buffer::Pool;
+use super::job::{Call, Job, Progress, disk_error};
+
+pub struct Files {
+    /// In the order of [`File::ALL`].
+    files: Vec<fs::File>,
+    direct: bool,
+    pub(super) pool: Pool,
+}
+
+impl Files {
+    /// Makes all the files empty.
+    pub fn create(directory: &Path) -> io::Result<Files> {
+        let mut options = OpenOptions::new();
+        Files::with(directory, options.read(true).write(true).create(true).truncate(true))
+    }
+
+    pub fn open(directory: &Path, writable: bool) -> io::Result<Files> {
+        Files::with(directory, OpenOptions::new().read(true).write(writable))
+    }
+
+    fn with(directory: &Path, options: &mut OpenOptions) -> io::Result<Files> {
+        let mut files = Vec::new();
+        let mut direct = true;
+        for file in File::ALL {
+            let file = options.mode(0o600).open(directory.join(file.name()))?;
+            direct &= rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+            files.push(file);
+        }
+        Ok(Files { files, direct, pool: Pool::default() })
+    }
+
+    /// False where the file system refuses direct I/O, so that the page cache is used.
+    pub fn is_direct(&self) -> bool {
+        self.direct
+    }
+
+    pub fn get(&self, file: File) -> &fs::File {
+        &self.files[file as usize]
+    }
+
+    pub(super) fn finish(&self, mut job: Job) -> Outcome {
+        loop {
+            let file = self.get(job.file);
+            let result = match job.next_call() {
+                Call::Read { offset, into } => file.read_at(into, offset),
+                Call::Write { offset, from } => file.write_at(from, offset),
+                Call::Sync => file.sync_data().map(|()| 0),
+                Call::Reserve { offset, bytes } => {
+                    let reserved =
+                        rustix::fs::fallocate(file, FallocateFlags::empty(), offset, bytes);
+                    reserved.map(|()| 0).map_err(Into::into)
+                }
+                Call::Clear => file.set_len(0).map(|()| 0),
+            };
+            match job.advance(result) {
+                Progress::Unfinished(rest) => job = rest,
+                Progress::Finished(outcome) => return outcome,
+            }
+        }
+    }
+}
+
+impl Disk for Files {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        Ok(self.get(file).metadata().map_err(|error| disk_error(file, &error))?.len())
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        self.finish(Job::new(op, &self.pool))
+    }
+}

@@ -1,0 +1,131 @@
+//! An operation in progress. Short transfers and errors are judged here, whoever makes the call.
+
+use std::io::{self, ErrorKind};
+
+use bytes::Bytes;
+use twinvol_store::BLOCK_BYTES;
+use twinvol_store::disk::{DiskError, File, Op, Outcome};
+
+use super::buffer::{Buffer, Pool};
+
+pub(super) struct Job {
+    pub(super) file: File,
+    action: Action,
+    /// Bytes transferred so far.
+    done: usize,
+}
+
+enum Action {
+    Read { offset: u64, buffer: Buffer },
+    Write { offset: u64, buffer: Buffer },
+    Sync,
+    Reserve { offset: u64, bytes: u64 },
+    Clear,
+}
+
+/// The system call that a job needs next.
+pub(super) enum Call<'a> {
+    Read { offset: u64, into: &'a mut [u8] },
+    Write { offset: u64, from: &'a [u8] },
+    Sync,
+    Reserve { offset: u64, bytes: u64 },
+    Clear,
+}
+
+pub(super) enum Progress {
+    Unfinished(Job),
+    Finished(Outcome),
+}
+
+impl Job {
+    pub(super) fn new(op: Op, pool: &Pool) -> Job {
+        let (file, action) = match op {
+            Op::Read { file, offset, bytes } => {
+                (file, Action::Read { offset, buffer: pool.take(bytes) })
+            }
+            Op::Write { file, offset, parts } => {
+                let mut buffer = pool.take(parts.iter().map(Bytes::len).sum());
+                let mut filled = 0;
+                for part in parts {
+                    buffer.as_mut()[filled..][..part.len()].copy_from_slice(&part);
+                    filled += part.len();
+                }
+                (file, Action::Write { offset, buffer })
+            }
+            Op::Sync { file } => (file, Action::Sync),
+            Op::Reserve { file, offset, bytes } => (file, Action::Reserve { offset, bytes }),
+            Op::Clear { file } => (file, Action::Clear),
+        };
+        Job { file, action, done: 0 }
+    }
+
+    pub(super) fn next_call(&mut self) -> Call<'_> {
+        let done = self.done;
+        match &mut self.action {
+            Action::Read { offset, buffer } => {
+                Call::Read { offset: *offset + done as u64, into: &mut buffer.as_mut()[done..] }
+            }
+            Action::Write { offset, buffer } => {
+                Call::Write { offset: *offset + done as u64, from: &buffer.as_mut()[done..] }
+            }
+            Action::Sync => Call::Sync,
+            Action::Reserve { offset, bytes } => Call::Reserve { offset: *offset, bytes: *bytes },
+            Action::Clear => Call::Clear,
+        }
+    }
+
+    /// Takes the result of the [call](Self::next_call).
+    pub(super) fn advance(mut self, result: io::Result<usize>) -> Progress {
+        let count = match result {
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {
+                return Progress::Unfinished(self);
+            }
+            Err(error) => return Progress::Finished(Err(disk_error(self.file, &error))),
+        };
+        let reached = self.done + count;
+        // Direct I/O can only go on from a block boundary.
+        let whole = count - count % BLOCK_BYTES;
+        self.done += whole;
+        match self.action {
+            Action::Read { ref buffer, .. } | Action::Write { ref buffer, .. }
+                if whole > 0 && reached < buffer.as_ref().len() =>
+            {
+                Progress::Unfinished(self)
+            }
+            Action::Read { mut buffer, .. } => {
+                buffer.as_mut()[reached..].fill(0);
+                Progress::Finished(Ok(Bytes::from_owner(buffer)))
+            }
+            // A file system takes less than a block only when it has run out of room.
+            Action::Write { buffer, .. } if reached < buffer.as_ref().len() => {
+                Progress::Finished(Err(DiskError::NoSpace))
+            }
+            _ => Progress::Finished(Ok(Bytes::new())),
+        }
+    }
+}
+
+pub(super) fn disk_error(file: File, error: &io::Error) -> DiskError {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+            DiskError::NoSpace
+        }
+        _ => DiskError::Io(format!("data/{}: {error}", file.name())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_write_goes_on_from_the_last_whole_block() {
+        let parts = (1..=3).map(|byte| Bytes::from(vec![byte; 4096])).collect();
+        let job = Job::new(Op::Write { file: File::Blocks, offset: 8192, parts }, &Pool::default());
+        let Progress::Unfinished(mut job) = job.advance(Ok(4096 + 512)) else { panic!() };
+        let Call::Write { offset, from } = job.next_call() else { panic!() };
+        assert_eq!((offset, from.len(), from[0]), (12288, 8192, 2));
+        assert!(matches!(job.advance(Ok(512)), Progress::Finished(Err(DiskError::NoSpace))));
+    }
+}

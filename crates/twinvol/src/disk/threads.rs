@@ -1,0 +1,134 @@
+//! The engine that works everywhere: blocking calls on a few threads, started as they are needed.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+use mio::Waker;
+use twinvol_store::disk::{Op, OpId, Outcome};
+
+use super::job::Job;
+use super::{Engine, Files};
+
+const MAX_THREADS: usize = 16;
+/// All threads but one end after this long without work.
+const IDLE_LIMIT: Duration = Duration::from_secs(5);
+const UNPOISONED: &str = "nothing panics while it holds the queue";
+
+pub(super) struct Threads {
+    shared: Arc<Shared>,
+    queued: Vec<(OpId, Job)>,
+    outstanding: usize,
+}
+
+struct Shared {
+    files: Arc<Files>,
+    waker: Arc<Waker>,
+    queue: Mutex<Queue>,
+    work_arrived: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<(OpId, Job)>,
+    finished: Vec<(OpId, Outcome)>,
+    threads: usize,
+    closed: bool,
+}
+
+impl Threads {
+    pub(super) fn new(files: Arc<Files>, waker: Arc<Waker>) -> io::Result<Threads> {
+        let (queue, work_arrived) = Default::default();
+        let shared = Arc::new(Shared { files, waker, queue, work_arrived });
+        shared.add_thread()?;
+        Ok(Threads { shared, queued: Vec::new(), outstanding: 0 })
+    }
+}
+
+impl Engine for Threads {
+    fn queue(&mut self, id: OpId, op: Op) {
+        self.queued.push((id, Job::new(op, &self.shared.files.pool)));
+    }
+
+    fn submit(&mut self) -> bool {
+        let count = self.queued.len();
+        if count == 0 {
+            return false;
+        }
+        self.outstanding += count;
+        let mut queue = self.shared.lock();
+        queue.waiting.extend(self.queued.drain(..));
+        let lacking = self.outstanding.min(MAX_THREADS).saturating_sub(queue.threads);
+        drop(queue);
+        (0..count.min(MAX_THREADS)).for_each(|_| self.shared.work_arrived.notify_one());
+        if lacking > 0 {
+            // If the system refuses another thread, those that exist do the work.
+            let _ = self.shared.add_thread();
+        }
+        false
+    }
+
+    fn reap(&mut self, finished: &mut dyn FnMut(OpId, Outcome)) {
+        if self.outstanding > 0 {
+            let outcomes = std::mem::take(&mut self.shared.lock().finished);
+            self.outstanding -= outcomes.len();
+            outcomes.into_iter().for_each(|(id, outcome)| finished(id, outcome));
+        }
+    }
+
+    fn shrink(&mut self) {
+        self.shared.files.pool.shrink();
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.shared.lock().closed = true;
+        self.shared.work_arrived.notify_all();
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect(UNPOISONED)
+    }
+
+    fn add_thread(self: &Arc<Self>) -> io::Result<()> {
+        let shared = self.clone();
+        std::thread::Builder::new().name("disk".into()).spawn(move || shared.work())?;
+        self.lock().threads += 1;
+        Ok(())
+    }
+
+    fn work(&self) {
+        while let Some((id, job)) = self.next_job() {
+            let outcome = self.files.finish(job);
+            let mut queue = self.lock();
+            queue.finished.push((id, outcome));
+            if queue.finished.len() == 1 {
+                drop(queue);
+                self.waker.wake().expect("an eventfd takes every write");
+            }
+        }
+    }
+
+    fn next_job(&self) -> Option<(OpId, Job)> {
+        let mut queue = self.lock();
+        loop {
+            let idle = |queue: &mut Queue| queue.waiting.is_empty() && !queue.closed;
+            (queue, _) =
+                self.work_arrived.wait_timeout_while(queue, IDLE_LIMIT, idle).expect(UNPOISONED);
+            if let Some(job) = queue.waiting.pop_front() {
+                return Some(job);
+            }
+            if queue.closed {
+                return None;
+            }
+            if queue.threads > 1 {
+                queue.threads -= 1;
+                return None;
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The daemon and the command line: everything that touches a socket, a file or a clock.
+//!
+//! [`twinvol_mirror::Node`] decides; this crate carries its decisions out.
+//!
+//! - [`daemon`] is the event loop. Its one thread owns the node, the [`link`], the NBD
+//!   [`clients`] and the [`disk`] queue, and never waits for any of them.
+//! - [`control`] and [`http`] serve operators from other threads, through a [`daemon::Handle`].
+//! - [`directory`], [`settings`] and [`keys`] are what a node keeps beside its store.
+//! - [`cli`] is the `twinvol` command.
+
+#[macro_use]
+mod log;
+
+pub mod cli;
+pub mod clients;
+pub mod control;
+pub mod daemon;
+pub mod directory;
+pub mod disk;
+pub mod http;
+pub mod keys;
+pub mod link;
+pub mod net;
+pub mod settings;
+pub mod summary;
+pub mod units;

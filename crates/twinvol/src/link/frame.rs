@@ -1,0 +1,212 @@
+//! Frames: how messages of different urgency share one connection.
+//!
+//! ```text
+//! byte 0      0..=2: a piece of a message in that lane; plus 0x80 on its last piece
+//!             0x10: ready, 0x11: confirm (see `rendezvous`); these are empty
+//! bytes 1..4  the length of what follows, big-endian; at most 64 KiB
+//! ```
+//!
+//! A frame of one lane is sent only while all more urgent lanes are empty. So a message can
+//! overtake those of later lanes, and never one of its own or an earlier lane.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, BufMut, Bytes};
+use twinvol_mirror::{Lane, MAX_MESSAGE_BYTES};
+
+pub const MAX_FRAME_BYTES: usize = 64 << 10;
+const HEADER_BYTES: usize = 4;
+const LANES: usize = Lane::Bulk as usize + 1;
+const LAST: u8 = 0x80;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signal {
+    Ready = 0x10,
+    Confirm = 0x11,
+}
+
+impl Signal {
+    pub fn frame(self) -> [u8; HEADER_BYTES] {
+        [self as u8, 0, 0, 0]
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Received {
+    Signal(Signal),
+    Message(Bytes),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("the other node sent a malformed frame ({0:02x?})")]
+    Malformed([u8; HEADER_BYTES]),
+    #[error("the other node sent a message of more than {MAX_MESSAGE_BYTES} bytes")]
+    MessageTooLong,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    lanes: [Queue; LANES],
+}
+
+#[derive(Default)]
+struct Queue {
+    parts: VecDeque<Bytes>,
+    /// How much of each message is still in `parts`.
+    unsent: VecDeque<usize>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, lane: Lane, parts: Vec<Bytes>) {
+        let queue = &mut self.lanes[lane as usize];
+        queue.unsent.push_back(parts.iter().map(Bytes::len).sum());
+        queue.parts.extend(parts.into_iter().filter(|part| !part.is_empty()));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lanes.iter().all(|queue| queue.unsent.is_empty())
+    }
+
+    /// Adds frames to `out` until it has `enough` bytes, which the last frame may overshoot.
+    /// Nothing can overtake them afterwards, so resync is given only one frame's worth.
+    pub fn take(&mut self, out: &mut Vec<u8>, enough: usize) {
+        let limits = [enough, enough, enough.min(MAX_FRAME_BYTES)];
+        for ((queue, limit), lane) in self.lanes.iter_mut().zip(limits).zip(0..) {
+            while out.len() < limit && queue.take_frame(lane, out) {}
+        }
+    }
+}
+
+impl Queue {
+    fn take_frame(&mut self, mut kind: u8, out: &mut Vec<u8>) -> bool {
+        let Some(unsent) = self.unsent.front_mut() else { return false };
+        let mut length = MAX_FRAME_BYTES.min(*unsent);
+        *unsent -= length;
+        if *unsent == 0 {
+            self.unsent.pop_front();
+            kind |= LAST;
+        }
+        out.put_u8(kind);
+        out.put_uint(length as u64, HEADER_BYTES - 1);
+        while length > 0 {
+            let part = self.parts.front_mut().expect("the parts add up to what is unsent");
+            let taken = length.min(part.len());
+            out.extend_from_slice(&part[..taken]);
+            part.advance(taken);
+            length -= taken;
+            if part.is_empty() {
+                self.parts.pop_front();
+            }
+        }
+        true
+    }
+}
+
+/// Holds at most one unfinished message in each lane.
+#[derive(Default)]
+pub struct Inbox {
+    header: [u8; HEADER_BYTES],
+    header_filled: usize,
+    /// Of the frame in `header`, once that is whole.
+    payload_left: usize,
+    unfinished: [Vec<u8>; LANES],
+    received: VecDeque<Received>,
+}
+
+impl Inbox {
+    /// The input may be cut anywhere. After an error, the connection is of no further use.
+    pub fn feed(&mut self, mut input: &[u8]) -> Result<(), FrameError> {
+        while !input.is_empty() {
+            if self.header_filled < HEADER_BYTES {
+                self.header[self.header_filled] = input.get_u8();
+                self.header_filled += 1;
+                if self.header_filled < HEADER_BYTES || !self.begin_frame()? {
+                    continue;
+                }
+            }
+            let (payload, rest) = input.split_at(self.payload_left.min(input.len()));
+            input = rest;
+            let message = &mut self.unfinished[usize::from(self.header[0] & !LAST)];
+            message.extend_from_slice(payload);
+            self.payload_left -= payload.len();
+            if self.payload_left == 0 {
+                self.header_filled = 0;
+                if self.header[0] & LAST != 0 {
+                    self.received.push_back(Received::Message(std::mem::take(message).into()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn pop(&mut self) -> Option<Received> {
+        self.received.pop_front()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.received.is_empty()
+    }
+
+    /// Returns whether the frame is part of a message.
+    fn begin_frame(&mut self) -> Result<bool, FrameError> {
+        let signals = [Signal::Ready, Signal::Confirm];
+        if let Some(signal) = signals.into_iter().find(|signal| signal.frame() == self.header) {
+            self.received.push_back(Received::Signal(signal));
+            self.header_filled = 0;
+            return Ok(false);
+        }
+        let length = (u32::from_be_bytes(self.header) & 0xff_ffff) as usize;
+        let message = self.unfinished.get_mut(usize::from(self.header[0] & !LAST));
+        let message = message.filter(|_| length <= MAX_FRAME_BYTES);
+        let message = message.ok_or(FrameError::Malformed(self.header))?;
+        if message.len() + length > MAX_MESSAGE_BYTES {
+            return Err(FrameError::MessageTooLong);
+        }
+        message.reserve(length);
+        self.payload_left = length;
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_heartbeat_overtakes_resync_that_is_half_sent() {
+        let bulk: Bytes = (0..=250).cycle().take(200_000).collect();
+        let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
+        outbox.push(Lane::Bulk, vec![bulk.slice(..7), Bytes::new(), bulk.slice(7..)]);
+        outbox.push(Lane::Bulk, vec![]);
+        outbox.take(&mut wire, 1 << 20);
+        outbox.push(Lane::Writes, vec!["write".into()]);
+        outbox.push(Lane::Control, vec!["beat".into()]);
+        while !outbox.is_empty() {
+            let mut more = Vec::new();
+            outbox.take(&mut more, 1 << 20);
+            wire.extend(more);
+        }
+        for cut in [1, 3, 4096, wire.len()] {
+            let mut inbox = Inbox::default();
+            wire.chunks(cut).for_each(|piece| inbox.feed(piece).unwrap());
+            let expected = ["beat".into(), "write".into(), bulk.clone(), Bytes::new()];
+            assert!(std::iter::from_fn(|| inbox.pop()).eq(expected.map(Received::Message)));
+        }
+    }
+
+    #[test]
+    fn a_message_that_never_ends_is_refused() {
+        let frame = [&[1, 1, 0, 0][..], &[0; MAX_FRAME_BYTES]].concat();
+        let mut inbox = Inbox::default();
+        (0..MAX_MESSAGE_BYTES / MAX_FRAME_BYTES).for_each(|_| inbox.feed(&frame).unwrap());
+        assert_eq!(inbox.feed(&frame), Err(FrameError::MessageTooLong));
+    }
+
+    #[test]
+    fn unknown_lanes_and_long_frames_are_refused() {
+        for header in [[3, 0, 0, 0], [0, 1, 0, 1], [0x10, 0, 0, 1]] {
+            assert_eq!(Inbox::default().feed(&header), Err(FrameError::Malformed(header)));
+        }
+    }
+}
