@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 pub use link::{Link, Namespace};
 pub use node::{Node, Settings, Usage};
-pub use pair::{Builder, Pair, Side};
+pub use pair::{Builder, Pair, Side, unused_address};
 pub use process::{Output, Process, run, tied_command};
 pub use twinvol_nbd_client as nbd;
 

@@ -95,6 +95,12 @@ impl Node {
         entries.flatten().map(|entry| entry.path()).collect()
     }
 
+    /// The space that the node's files really take.
+    pub fn disk_bytes(&self) -> u64 {
+        let report = run(tied_command("du").args(["-s", "-B1"]).arg(&self.settings.dir)).ok();
+        report.split('\t').next().and_then(|bytes| bytes.parse().ok()).expect("du gives a size")
+    }
+
     /// Empties the directory, as a new disk would be.
     pub fn wipe(&self) {
         assert!(!self.is_running(), "stop {} before wiping it", self.settings.name);

@@ -121,9 +121,11 @@ impl Builder {
     }
 }
 
+/// A loopback `HOST:PORT` that nothing else will use.
+///
 /// Each process owns the loopback address that spells its id (22 bits at most), and hands out its
 /// ports from below the range that the kernel picks from. So no port is ever raced for.
-fn unused_address() -> String {
+pub fn unused_address() -> String {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
     let host = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id());
     format!("{host}:{}", 20_000 + TAKEN.fetch_add(1, Ordering::Relaxed) % 12_000)

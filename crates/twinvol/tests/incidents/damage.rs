@@ -1,0 +1,232 @@
+//! Disks that flip bits, fill up, fail or hang.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use twinvol_rig::nbd::errno;
+use twinvol_rig::{Node, PATIENCE, Side};
+
+use crate::support::*;
+
+const NO_SCRUB: &str = "scrub_per_second = '0'";
+
+fn flip_bit(path: &Path, offset: u64) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
+    file.sync_all().unwrap();
+}
+
+/// The offsets of the 4 KiB pages of a file that satisfy `wanted`.
+fn pages(path: &Path, wanted: impl Fn(&[u8]) -> bool) -> Vec<u64> {
+    let bytes = fs::read(path).unwrap();
+    let pages = (0..).step_by(4096).zip(bytes.chunks(4096));
+    pages.filter(|(_, page)| wanted(page)).map(|(offset, _)| offset).collect()
+}
+
+/// Flips a bit wherever the node's disk holds this block's content.
+fn rot(node: &Node, record: &Record, block: u64) {
+    let (path, content) = (data_dir(node).join("blocks"), record.content(block));
+    let found = pages(&path, |page| page == content);
+    assert!(!found.is_empty(), "block {block} is not on {}'s disk", node.settings.name);
+    found.iter().for_each(|offset| flip_bit(&path, offset + 2000));
+}
+
+#[track_caller]
+fn wait_for_repairs(node: &Node, count: u64) {
+    node.wait_until("blocks are repaired", PATIENCE, |status| {
+        status["repaired_blocks_total"] == count
+    });
+}
+
+#[test]
+fn a_flipped_bit_is_repaired_from_the_peer_when_it_is_read() {
+    let pair = depot().cuttable().config(NO_SCRUB).start();
+    let record = Record::written(&pair.a, 0..1000);
+    rot(&pair.a, &record, 10);
+    rot(&pair.b, &record, 20);
+    for node in pair.nodes() {
+        record.assert_on(node);
+        wait_for_repairs(node, 1);
+    }
+    pair.separate();
+    pair.nodes().iter().for_each(|node| record.assert_on(node));
+}
+
+#[test]
+fn the_scrub_repairs_a_flipped_bit_that_nobody_reads() {
+    let pair = depot().cuttable().start();
+    let record = Record::written(&pair.a, 0..1000);
+    pair.b.stop();
+    rot(&pair.b, &record, 10);
+    rot(&pair.b, &record, 900);
+    pair.b.start();
+    wait_for_repairs(&pair.b, 2);
+    pair.separate();
+    record.assert_on(&pair.b);
+}
+
+#[test]
+fn a_damaged_block_is_eio_if_the_peer_has_no_good_copy_of_that_version() {
+    let pair = depot().cuttable().config(NO_SCRUB).start();
+    let mut on_a = Record::written(&pair.a, 0..100);
+    let assert_eio = |block: u64| {
+        let error = pair.a.client().read(block * BLOCK, 4096).expect_err("damage was served");
+        assert_eq!(error.errno(), Some(errno::EIO));
+    };
+    pair.nodes().iter().for_each(|node| rot(node, &on_a, 10));
+    assert_eio(10);
+    pair.a.run("verify", &[]).refused();
+    on_a.write(&pair.a, [10]);
+    pair.assert_level(&on_a);
+
+    pair.separate();
+    on_a.write(&pair.a, [20]);
+    Record::written(&pair.b, [20]);
+    pair.rejoin("diverged");
+    rot(&pair.a, &on_a, 20);
+    assert_eio(20);
+    on_a.part(0..20).assert_on(&pair.a);
+}
+
+#[test]
+fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
+    let pair = depot().config("peer_search = '100ms'").start();
+    // Two versions of each block, so that a lost record would bring an old one back.
+    let mut record = Record::written(&pair.a, 0..128);
+    pair.b.stop();
+    pair.b.start();
+    pair.wait_for("connected");
+    record.write(&pair.a, 0..128);
+    // Damage to the very last commit cannot be told from a torn write, so it holds nothing we check.
+    (0..3).for_each(|_| drop(Record::written(&pair.a, [999])));
+    pair.b.kill();
+    pair.a.kill();
+
+    let node = &pair.b;
+    let sound = pair.scratch().join("sound");
+    copy_dir(&data_dir(node), &sound);
+    let mut random = fastrand::Rng::with_seed(1);
+    let (mut refused, mut survived) = (0, 0);
+    for name in ["blocks", "checkpoint-a", "checkpoint-b"] {
+        let is_metadata =
+            |page: &[u8]| !page.starts_with(b"block ") && page.iter().any(|&b| b != 0);
+        let (original, path) = (sound.join(name), data_dir(node).join(name));
+        let bytes = fs::read(&original).unwrap();
+        for page in random.choose_multiple(pages(&original, is_metadata), 30) {
+            let in_use = (page..page + BLOCK)
+                .filter(|&at| bytes.get(usize::try_from(at).unwrap()) > Some(&0));
+            let offset = random.choice(Vec::from_iter(in_use)).unwrap();
+            copy_dir(&sound, &data_dir(node));
+            flip_bit(&path, offset);
+            match node.try_start() {
+                Err(exit) => {
+                    assert_eq!(exit.code(), Some(1), "a crash, not a refusal");
+                    refused += 1;
+                }
+                Ok(()) => {
+                    let place = format!("b, with byte {offset} of {} flipped,", path.display());
+                    record.assert_in(&mut node.client(), &place);
+                    node.kill();
+                    survived += 1;
+                }
+            }
+        }
+    }
+    assert!(refused > 0 && survived > 0, "{refused} refused, {survived} survived");
+}
+
+#[test]
+fn a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
+    let mut record = Record::written(&pair.a, 0..3000);
+    let mut lost = record.clone();
+    pair.separate();
+    record.write(&pair.a, 0..100);
+    lost.write(&pair.b, 50..500);
+    pair.rejoin("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    // Now the copy alone holds its surroundings, so giving them up would make room.
+    record.write(&pair.a, 0..3000);
+
+    disk.fill();
+    let error = record.try_write(&mut pair.b.client(), 3000..100_000).unwrap_err();
+    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
+    wait_for_problem(&pair.b, "full");
+    let assert_copy = |node: &Node| {
+        let mut copy = open_copy(node, &node.copies()[0]);
+        lost.part(50..500).assert_in(&mut copy, "the copy's own blocks");
+        // Surroundings are right or an error; `try_read` panics on anything else.
+        let surroundings = lost.try_read(&mut copy, 500..3000, "the copy's surroundings");
+        assert!(surroundings.is_ok() || surroundings.unwrap_err().errno() == Some(errno::EIO));
+    };
+    record.assert_on(&pair.b);
+    assert_copy(&pair.b);
+    pair.b.kill();
+    pair.b.start();
+    record.assert_on(&pair.b);
+    assert_copy(&pair.b);
+
+    disk.make_room();
+    pair.wait_for("connected");
+    record.write(&pair.b, 100_000..105_000);
+    pair.assert_level(&record);
+    pair.nodes().into_iter().for_each(assert_copy);
+}
+
+#[test]
+fn a_peer_whose_disk_is_full_does_not_stop_sales() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().dir(Side::A, disk.join("a")).start();
+    disk.fill();
+    let record = Record::written(&pair.b, 0..20_000);
+    wait_for_problem(&pair.a, "full");
+    assert_ne!(pair.b.state(), "connected");
+    disk.make_room();
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_disk_that_fails_takes_its_node_out_while_the_peer_goes_on() {
+    wait_for_turn();
+    let disk = FaultyDisk::new();
+    let pair = depot().dir(Side::A, disk.join("a")).start();
+    let mut record = Record::written(&pair.a, 0..1000);
+    let load = Load::start(&pair.b, &record, 0..1000);
+    disk.fail();
+    pair.a.wait_for("failed");
+    load.assert_advancing();
+    assert_eq!(pair.b.state(), "separated");
+    if let Ok(mut client) = pair.a.connect(&pair.a.uri(), PATIENCE) {
+        assert!(client.write(0, b"sale").is_err());
+        assert!(client.read(0, 4096).is_err());
+    }
+
+    pair.a.kill();
+    disk.repair();
+    pair.a.start();
+    load.finish(&mut record);
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_disk_that_hangs_takes_its_node_out_until_it_moves_again() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let pair = depot().dir(Side::A, disk.join("a")).start();
+    let mut record = Record::written(&pair.a, 0..1000);
+    let load = Load::start(&pair.b, &record, 0..1000);
+    let hang = disk.hang();
+    pair.b.wait_for("separated");
+    load.assert_advancing();
+    drop(hang);
+    pair.wait_for("connected");
+    load.finish(&mut record);
+    pair.assert_level(&record);
+}

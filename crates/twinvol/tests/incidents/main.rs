@@ -1,0 +1,21 @@
+//! Incidents at a depot, played out on real processes with real clients, firewalls and file
+//! systems. They cover the I/O layer that the simulator replaces, and know twinvol only from
+//! outside. They need root; `make test` sees to that, and to the tools.
+//!
+//! The nodes are called `a` and `b`. Tests wait for conditions, never for a guessed time.
+
+mod support;
+
+mod bad_input;
+mod clients;
+mod damage;
+mod demo;
+mod divergence;
+mod interrupted_resync;
+mod mirroring;
+mod old_disks;
+mod resync;
+mod security;
+mod separation;
+mod store;
+mod ticket_office;

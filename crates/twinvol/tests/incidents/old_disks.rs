@@ -1,0 +1,152 @@
+//! Disks that are empty, restored from a backup, or cloned.
+
+use std::path::PathBuf;
+
+use twinvol_rig::{Node, Pair, Side};
+
+use crate::support::*;
+
+#[test]
+fn an_empty_replacement_never_answers_from_its_own_disk_and_is_filled() {
+    for side in Side::BOTH {
+        let mut pair = depot().size_bytes(4 * TIB).cuttable().start();
+        let mut record = Record::written(&pair.a, (0..5000).map(|n| n * 1009));
+        pair.replace_disk(side);
+        let (new, survivor) = (pair.node(side), pair.node(side.other()));
+        pair.link().cut();
+        new.start();
+        let load = Load::start(survivor, &record, 1 << 28..(1 << 28) + 1000);
+
+        std::thread::scope(|scope| {
+            // This client asks while the node is alone, and would see zeros if it were answered.
+            let early = scope.spawn(|| record.assert_on(new));
+            let longer_than_the_search_for_a_peer = std::time::Duration::from_secs(4);
+            assert!(!twinvol_rig::within(longer_than_the_search_for_a_peer, || early.is_finished()));
+            assert_eq!(new.state(), "joining");
+            pair.link().heal();
+        });
+        load.finish(&mut record);
+        pair.assert_level(&record);
+
+        survivor.kill();
+        record.assert_on(new);
+    }
+}
+
+/// Takes a backup of `b`'s directory, as an administrator would: with the daemon stopped.
+fn back_up(pair: &Pair) -> PathBuf {
+    let backup = pair.scratch().join("backup");
+    pair.b.stop();
+    copy_dir(&pair.b.settings.dir, &backup);
+    pair.b.start();
+    pair.wait_for("connected");
+    backup
+}
+
+fn restore(node: &Node, backup: &std::path::Path) {
+    node.kill();
+    node.wipe();
+    copy_dir(backup, &node.settings.dir);
+    node.start();
+}
+
+/// `age` makes the backup old. Then the restored node must catch up, by comparing contents.
+fn restored_after(take_backup: impl Fn(&Pair) -> PathBuf, age: impl Fn(&Pair, &mut Record)) {
+    let pair = depot().start();
+    let mut record = Record::written(&pair.a, 0..5000);
+    let backup = take_backup(&pair);
+    record.write(&pair.b, 0..200);
+    record.write(&pair.a, 6000..6100);
+    record.trim(&pair.a, 300..400);
+    age(&pair, &mut record);
+
+    let before = pair.a.count("resync_bytes_sent_total");
+    restore(&pair.b, &backup);
+    record.assert_on(&pair.b);
+    pair.assert_level(&record);
+    let sent = pair.a.count("resync_bytes_sent_total") - before;
+    assert!(sent < 1000 * BLOCK, "{sent} bytes were sent for at most 500 blocks that differ");
+    assert_eq!(pair.b.count("resync_bytes_sent_total"), 0);
+}
+
+#[test]
+fn a_snapshot_from_the_same_generation_is_recognised() {
+    // A copy of an idle, running node's files is what a snapshot of its disk would be.
+    let snapshot = |pair: &Pair| {
+        let backup = pair.scratch().join("snapshot");
+        copy_dir(&pair.b.settings.dir, &backup);
+        backup
+    };
+    restored_after(snapshot, |_, _| ());
+}
+
+#[test]
+fn a_backup_from_one_generation_back_is_recognised() {
+    restored_after(back_up, |_, _| ());
+}
+
+#[test]
+fn a_backup_from_beyond_the_history_is_recognised() {
+    restored_after(back_up, |pair, record| {
+        let ids = |node: &Node| -> Vec<_> {
+            node.status()["history"].as_array().unwrap().iter().map(|g| g["id"].clone()).collect()
+        };
+        let known_to_the_backup = ids(&pair.b);
+        for round in 0.. {
+            if !ids(&pair.a).iter().any(|id| known_to_the_backup.contains(id)) {
+                break;
+            }
+            assert!(round < 100, "the history never forgets");
+            pair.b.kill();
+            record.write(&pair.a, [1000 + round]);
+            pair.b.start();
+            pair.wait_for("connected");
+        }
+    });
+}
+
+#[test]
+fn sales_made_on_a_restored_backup_are_kept() {
+    let pair = depot().cuttable().start();
+    let mut current = Record::written(&pair.a, 0..1000);
+    let mut restored = current.clone();
+    let backup = back_up(&pair);
+    current.write(&pair.a, 0..200);
+
+    pair.separate();
+    restore(&pair.b, &backup);
+    restored.write(&pair.b, 900..910);
+    // Only `b` wrote during this split, but making it the source would lose 200 sales.
+    pair.rejoin("diverged");
+    current.assert_on(&pair.a);
+
+    resolve(&pair.b, "a", &[]).ok();
+    pair.assert_level(&current);
+    for node in pair.nodes() {
+        restored.assert_in(&mut open_copy(node, &node.copies()[0]), "the copy");
+    }
+}
+
+#[test]
+fn a_clone_of_a_nodes_directory_is_refused_as_its_peer() {
+    let pair = depot().start();
+    let mut record = Record::written(&pair.a, 0..100);
+    pair.b.stop();
+    pair.a.stop();
+    // Someone "seeds" b with a copy of a's data, keeping b's configuration and key.
+    copy_dir(&data_dir(&pair.a), &data_dir(&pair.b));
+    assert!(pair.b.try_start().is_err(), "a's data was accepted under b's name");
+
+    // So they copy the rest too, and put the addresses right.
+    pair.b.wipe();
+    copy_dir(&pair.a.settings.dir, &pair.b.settings.dir);
+    let twinvol_rig::Settings { listen, peer, nbd, .. } = &pair.b.settings;
+    pair.b.configure(&format!("listen = '{listen}'\npeer = '{peer}'\nnbd = '{nbd}'"));
+    pair.start();
+    record.write(&pair.a, 0..10);
+    for node in pair.nodes() {
+        assert_eq!(wait_for_problem(node, "a copy of this one")["state"], "separated");
+    }
+    record.assert_on(&pair.a);
+    assert_eq!(pair.resync_bytes(), 0);
+}

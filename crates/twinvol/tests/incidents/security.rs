@@ -1,0 +1,208 @@
+//! Strangers, hostile clients, and keys.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use twinvol_rig::nbd::{Address, Request, Stream};
+use twinvol_rig::{Node, PATIENCE, Settings, Side, run, tied_command};
+
+use crate::support::*;
+
+#[test]
+fn hostile_and_slow_connections_neither_starve_a_client_nor_split_the_pair() {
+    let pair = depot().nbd_over_tcp().http().start();
+    let mut record = Record::written(&pair.a, 0..8192);
+    let loads = [Load::start(&pair.a, &record, 0..1000), Load::start(&pair.b, &record, 1000..2000)];
+    let Settings { listen, http, nbd, .. } = pair.a.settings.clone();
+    let doors = [Address::Tcp(listen), Address::Tcp(http.unwrap()), nbd];
+    let dial = |door: &Address| pair.a.dial(door, PATIENCE).unwrap();
+
+    // At every door: some who say nothing, some who start and stall, and many who talk nonsense.
+    let mut loiterers: Vec<Stream> = Vec::new();
+    let mut random = fastrand::Rng::with_seed(1);
+    for door in &doors {
+        loiterers.extend((0..50).map(|_| dial(door)));
+        for (count, length) in [(50, 1), (200, 5000)] {
+            for _ in 0..count {
+                let mut socket = dial(door);
+                let noise = Vec::from_iter((0..length).map(|_| random.u8(..)));
+                // The daemon may already have hung up.
+                let _ = socket.write_all(&noise);
+                loiterers.extend((length == 1).then_some(socket));
+            }
+        }
+    }
+    // Clients who ask for 12 GiB between them, and never read a reply.
+    let hoarders = Vec::from_iter((0..12).map(|_| {
+        let (mut sender, receiver) = pair.a.client().split();
+        for cookie in 0..32 {
+            sender.queue(cookie, Request::Read { offset: 0, length: 32 << 20 }).unwrap();
+        }
+        sender.push().unwrap();
+        (sender, receiver)
+    }));
+
+    loads.iter().for_each(Load::assert_advancing);
+    // A newcomer is served too, even a large request.
+    record.part(2000..8192).assert_on(&pair.a);
+    pair.a.client().write(512 * MIB, &vec![1; 32 << 20]).unwrap();
+    let usage = pair.a.usage();
+    assert!(usage.peak_rss_bytes < 1024 * MIB, "{usage:?}");
+
+    drop((loiterers, hoarders));
+    loads.into_iter().for_each(|load| load.finish(&mut record));
+    pair.assert_level(&record);
+    assert_eq!(pair.nodes().map(|node| node.count("separations_total")), [0, 0]);
+}
+
+#[test]
+fn an_impostor_dialling_a_connected_node_displaces_nothing_and_learns_nothing() {
+    let pair = depot().start();
+    let mut record = Record::default();
+    let load = Load::start(&pair.a, &record, 0..1000);
+    let impostor = Node::new(Settings {
+        dir: pair.scratch().join("impostor"),
+        log: pair.scratch().join("impostor.log"),
+        nbd: Address::Unix(pair.scratch().join("impostor.nbd")),
+        listen: twinvol_rig::unused_address(),
+        ..pair.b.settings.clone()
+    });
+    impostor.init();
+    impostor.trust(pair.key(Side::A));
+    impostor.start();
+    let status = wait_for_problem(&impostor, "does not trust");
+    assert_eq!((&status["state"], &status["used_bytes"]), (&"joining".into(), &0.into()));
+    load.finish(&mut record);
+    pair.assert_level(&record);
+    assert_eq!(pair.a.count("separations_total"), 0);
+}
+
+#[test]
+fn the_link_speaks_only_tls_1_3() {
+    let pair = depot().start();
+    let listen = &pair.a.settings.listen;
+    let old = run(tied_command("openssl").args(["s_client", "-tls1_2", "-connect", listen]));
+    assert_mentions(&old.refused(), "alert");
+}
+
+#[test]
+fn plain_nbd_beyond_loopback_is_refused_unless_the_operator_opts_out() {
+    let pair = depot().cuttable().init();
+    let everywhere = Address::Tcp("0.0.0.0:10809".into());
+    let dir = pair.scratch().join("exposed");
+    let exposed = Node::new(Settings { dir, nbd: everywhere.clone(), ..pair.a.settings.clone() });
+    assert_mentions(&exposed.try_init().refused(), "--nbd-insecure");
+
+    pair.a.configure(&format!("nbd = '{everywhere}'"));
+    assert_mentions(&pair.a.run("serve", &[]).refused(), "nbd_insecure");
+
+    pair.a.configure("nbd_insecure = true");
+    pair.start();
+    pair.wait_for("connected");
+    let from_afar = Address::Tcp(format!("{}:10809", twinvol_rig::Link::HOSTS[0])).export("");
+    pair.b.connect(&from_afar, PATIENCE).unwrap().write(0, b"sale").unwrap();
+}
+
+/// Makes `NAME-key.pem` and `NAME-cert.pem` in `dir`, which is where libnbd looks for them.
+fn certify(dir: &Path, name: &str, signed_by: Option<&Path>, extensions: &[&str]) {
+    fs::create_dir_all(dir).unwrap();
+    let mut openssl = tied_command("openssl");
+    openssl.args("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2".split(' '));
+    openssl.args(["-subj", &format!("/CN={name}")]);
+    openssl.arg("-keyout").arg(dir.join(format!("{name}-key.pem")));
+    openssl.arg("-out").arg(dir.join(format!("{name}-cert.pem")));
+    if let Some(ca) = signed_by {
+        openssl.arg("-CA").arg(ca.join("ca-cert.pem")).arg("-CAkey").arg(ca.join("ca-key.pem"));
+        openssl.args(["-addext", "basicConstraints=CA:FALSE"]);
+    }
+    run(openssl.args(extensions.iter().flat_map(|extension| ["-addext", extension]))).ok();
+}
+
+#[test]
+fn nbd_over_tls_admits_only_clients_with_a_certificate_from_the_depots_authority() {
+    let pair = depot().cuttable().init();
+    let [depots, rogue, stranger, anonymous] =
+        ["depot", "rogue", "stranger", "anonymous"].map(|name| pair.scratch().join(name));
+    let host = twinvol_rig::Link::HOSTS[0];
+    certify(&depots, "ca", None, &[]);
+    certify(&depots, "server", Some(&depots), &[&format!("subjectAltName=IP:{host}")]);
+    certify(&depots, "client", Some(&depots), &[]);
+    certify(&rogue, "ca", None, &[]);
+    certify(&stranger, "client", Some(&rogue), &[]);
+    for dir in [&stranger, &anonymous] {
+        fs::create_dir_all(dir).unwrap();
+        fs::copy(depots.join("ca-cert.pem"), dir.join("ca-cert.pem")).unwrap();
+    }
+    pair.a.configure(&format!(
+        "nbd = '{host}:10809'\n[nbd_tls]\ncertificate = '{0}/server-cert.pem'\n\
+         key = '{0}/server-key.pem'\nclient_ca = '{0}/ca-cert.pem'",
+        text(&depots)
+    ));
+    pair.start();
+    pair.wait_for("connected");
+
+    let sales = pair.scratch().join("sales");
+    fs::write(&sales, vec![7; 4 << 20]).unwrap();
+    let copy_from_afar = |uri: &str| run(pair.b.command("nbdcopy").args([text(&sales), uri]));
+    let with = |dir: &Path| format!("nbds://{host}/?tls-certificates={}", text(dir));
+    for uri in [format!("nbd://{host}"), with(&anonymous), with(&stranger)] {
+        copy_from_afar(&uri).refused();
+    }
+    assert_eq!(pair.a.count("client_writes_total"), 0);
+    copy_from_afar(&with(&depots)).ok();
+    assert!(pair.b.client().read(0, 4 << 20).unwrap() == fs::read(&sales).unwrap());
+}
+
+#[test]
+fn keys_data_and_the_control_socket_are_the_owners_alone() {
+    let pair = depot().init();
+    // Even for a daemon started with the laxest umask.
+    let mut serve = tied_command("sh");
+    serve.args(["-c", "umask 0 && exec \"$0\" serve \"$1\" 2>/dev/null", BINARY]);
+    serve.arg(&pair.a.settings.dir);
+    let _daemon = twinvol_rig::Process::spawn(serve);
+    pair.a.wait_for("joining");
+
+    let dir = &pair.a.settings.dir;
+    for path in [dir.clone(), dir.join("key"), dir.join("control"), dir.join("data")] {
+        let mode = fs::metadata(&path).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", path.display());
+    }
+
+    // Nonsense on the control socket ends only that connection.
+    let mut control = pair.a.dial(&Address::Unix(dir.join("control")), PATIENCE).unwrap();
+    control.write_all(b"\xff\xff\xff\xff{]\n").unwrap();
+    let _ = control.read_to_end(&mut Vec::new());
+    assert_eq!(pair.a.state(), "joining");
+
+    let key = pair.b.settings.dir.join("key");
+    fs::set_permissions(key, fs::Permissions::from_mode(0o644)).unwrap();
+    assert_mentions(&pair.b.run("serve", &[]).refused(), "chmod");
+}
+
+#[test]
+fn keys_are_rotated_under_load_and_the_old_ones_stop_working() {
+    let pair = depot().start();
+    let old_key_file = fs::read(pair.b.settings.dir.join("key")).unwrap();
+    let mut record = Record::default();
+    let loads = [Load::start(&pair.a, &record, 0..1000), Load::start(&pair.b, &record, 1000..2000)];
+    for side in Side::BOTH {
+        let (node, peer) = (pair.node(side), pair.node(side.other()));
+        let new_key = node.run("rotate-key", &[]).ok();
+        peer.trust(new_key.trim());
+        node.run("rotate-key", &["--finish"]).ok();
+        peer.run("untrust", &[pair.key(side)]).ok();
+        assert_eq!(node.run("key", &[]).ok(), new_key);
+        loads.iter().for_each(Load::assert_advancing);
+    }
+    loads.into_iter().for_each(|load| load.finish(&mut record));
+    // Both nodes were writing all along, so any separation could have been a divergence.
+    pair.assert_level(&record);
+
+    pair.b.stop();
+    fs::write(pair.b.settings.dir.join("key"), old_key_file).unwrap();
+    pair.b.start();
+    assert_eq!(wait_for_problem(&pair.b, "does not trust")["state"], "separated");
+}

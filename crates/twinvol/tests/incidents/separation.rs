@@ -1,0 +1,182 @@
+//! Losing the peer: every way is noticed, and writes go on.
+
+use twinvol_rig::{Pair, Side};
+
+use crate::support::*;
+
+/// `writer` is under load from before the fault until after the repair, and sees no error.
+fn ride_out(pair: &Pair, writer: Side, fault: impl Fn(), repair: impl Fn()) {
+    let node = pair.node(writer);
+    let mut record = Record::written(node, 0..2000);
+    let load = Load::start(node, &record, 0..2000);
+    fault();
+    load.assert_advancing();
+    // Those writes were acknowledged alone, so it has already stopped saying "connected".
+    assert_eq!(node.state(), "separated");
+    assert!(node.count("changed_blocks") > 0);
+    repair();
+    pair.wait_for("connected");
+    load.finish(&mut record);
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_silent_cut_does_not_stop_sales() {
+    let pair = depot().cuttable().start();
+    for writer in Side::BOTH {
+        ride_out(&pair, writer, || pair.link().cut(), || pair.link().heal());
+    }
+}
+
+#[test]
+fn a_cut_in_one_direction_does_not_stop_sales() {
+    let pair = depot().cuttable().start();
+    for writer in Side::BOTH {
+        for mute in Side::BOTH {
+            ride_out(&pair, writer, || pair.link().cut_from(mute), || pair.link().heal());
+        }
+    }
+}
+
+#[test]
+fn a_frozen_peer_does_not_stop_sales() {
+    let pair = depot().start();
+    for writer in Side::BOTH {
+        let peer = pair.node(writer.other());
+        ride_out(&pair, writer, || peer.pause(), || peer.resume());
+    }
+}
+
+#[test]
+fn a_dead_peer_does_not_stop_sales() {
+    let pair = depot().start();
+    for writer in Side::BOTH {
+        let peer = pair.node(writer.other());
+        ride_out(&pair, writer, || peer.kill(), || peer.start());
+    }
+}
+
+#[test]
+fn a_lossy_link_costs_time_but_no_write() {
+    let pair = depot().cuttable().start();
+    let mut record = Record::default();
+    let load = Load::start(&pair.b, &record, 0..2000);
+    for percent in [2, 10, 30] {
+        pair.link().lose(percent);
+        load.assert_advancing();
+    }
+    pair.link().heal();
+    load.finish(&mut record);
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_node_that_thaws_or_restarts_catches_up_before_it_answers() {
+    let pair = depot().start();
+    let mut record = Record::written(&pair.a, 0..500);
+    for side in Side::BOTH {
+        let (stale, current) = (pair.node(side), pair.node(side.other()));
+        let mut waiting = stale.client();
+        stale.pause();
+        record.write(current, 0..500);
+        stale.resume();
+        record.assert_in(&mut waiting, "the thawed node");
+        pair.assert_level(&record);
+
+        stale.kill();
+        record.write(current, 0..500);
+        stale.start();
+        record.assert_on(stale);
+        pair.assert_level(&record);
+    }
+}
+
+#[test]
+fn each_side_of_a_cut_reads_its_own_latest_writes() {
+    let pair = depot().cuttable().start();
+    let mut on_a = Record::written(&pair.a, 0..300);
+    let mut on_b = on_a.clone();
+    pair.separate();
+    for _ in 0..3 {
+        on_a.write(&pair.a, 0..200);
+        on_b.write(&pair.b, 150..300);
+        on_a.assert_on(&pair.a);
+        on_b.assert_on(&pair.b);
+    }
+    assert_eq!(pair.nodes().map(|node| node.count("changed_blocks")), [200, 150]);
+}
+
+#[test]
+fn a_node_restarted_while_separated_still_knows_and_mirrors_nothing() {
+    let pair = depot().cuttable().start();
+    let mut on_a = Record::written(&pair.a, 0..300);
+    let mut on_b = on_a.clone();
+    pair.separate();
+    on_a.write(&pair.a, 0..100);
+    on_b.write(&pair.b, 290..300);
+
+    pair.a.kill();
+    pair.b.stop();
+    pair.start();
+    assert_eq!(pair.nodes().map(|node| node.state()), ["separated"; 2]);
+    assert_eq!(pair.nodes().map(|node| node.count("changed_blocks")), [100, 10]);
+    on_a.write(&pair.a, 100..120);
+
+    // Even with the link back, a write stays on its own side until there is a direction.
+    pair.link().heal();
+    on_a.write(&pair.a, 120..140);
+    pair.wait_for("diverged");
+    on_a.write(&pair.a, 140..160);
+    on_a.assert_on(&pair.a);
+    on_b.assert_on(&pair.b);
+    assert_eq!(pair.resync_bytes(), 0);
+}
+
+#[test]
+fn forty_flaps_under_load_leave_a_short_history_and_need_no_operator() {
+    let pair = depot().cuttable().start();
+    // Most of the volume is never written again, so a full copy would stand out.
+    let mut record = Record::written(&pair.a, 0..20_000);
+    let load = Load::start(&pair.a, &record, 0..200);
+    let history = || pair.nodes().map(|node| node.status()["history"].as_array().unwrap().len());
+    for flap in 0..40 {
+        pair.link().cut();
+        pair.a.wait_for("separated");
+        load.assert_advancing();
+        pair.link().heal();
+        // Some flaps reach level; the others strike as soon as the nodes can hear each other.
+        let patience = twinvol_rig::PATIENCE;
+        let status = pair.a.wait_until("the link is back", patience, |status| {
+            status["state"] == "connected" || (flap % 4 != 0 && status["linked"] == true)
+        });
+        assert_ne!(status["state"], "diverged");
+    }
+    load.finish(&mut record);
+    pair.assert_level(&record);
+    assert!(pair.a.count("separations_total") >= 40);
+    assert!(history().iter().all(|&length| length <= MAX_HISTORY), "{:?}", history());
+    assert!(pair.resync_bytes() < 20_000 * BLOCK, "{} bytes copied", pair.resync_bytes());
+    assert!(pair.a.copies().is_empty());
+}
+
+/// The bound in the documents. Forty flaps make up to eighty generations.
+const MAX_HISTORY: usize = 64;
+
+#[test]
+fn one_sale_on_the_quiet_side_survives_the_flaps_that_follow() {
+    let pair = depot().cuttable().start();
+    let mut busy = Record::written(&pair.a, 0..1000);
+    let mut quiet = busy.clone();
+    pair.separate();
+    quiet.write(&pair.b, [5]);
+    let load = Load::start(&pair.a, &busy, 0..1000);
+    for _ in 0..5 {
+        pair.rejoin("diverged");
+        pair.separate();
+    }
+    load.finish(&mut busy);
+    pair.rejoin("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.assert_level(&busy);
+    quiet.assert_in(&mut open_copy(&pair.a, &pair.a.copies()[0]), "the copy");
+}

@@ -1,0 +1,140 @@
+//! File systems on loop devices: on an NBD export, on a small file, or on a disk that misbehaves.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tempfile::TempDir;
+use twinvol_rig::{Process, run, tied_command, wait_until};
+
+use super::{text, tool};
+
+/// An NBD export as a file, through nbdfuse. This needs no NBD driver in the kernel.
+pub(crate) struct FuseFile {
+    nbdfuse: Process,
+    mount_point: TempDir,
+}
+
+impl FuseFile {
+    /// `source` is what nbdfuse takes after the path: a URI, or `--command` and a server.
+    pub(crate) fn new(source: &[&str]) -> FuseFile {
+        let mount_point = TempDir::with_prefix("twinvol-fuse-").unwrap();
+        let mut command = tied_command("nbdfuse");
+        command.arg(mount_point.path().join("disk")).args(source);
+        let file = FuseFile { nbdfuse: Process::spawn(command), mount_point };
+        wait_until("nbdfuse has mounted", || file.path().exists());
+        file
+    }
+
+    pub(crate) fn path(&self) -> PathBuf {
+        self.mount_point.path().join("disk")
+    }
+}
+
+impl Drop for FuseFile {
+    fn drop(&mut self) {
+        self.nbdfuse.resume();
+        run(tied_command("umount").arg("--lazy").arg(self.mount_point.path()));
+        // It exits, and so stops being a client, once the loop device has let go.
+        self.nbdfuse.wait(Duration::from_secs(10));
+    }
+}
+
+/// An ext4 image, mounted through a loop device that goes away with the mount.
+pub(crate) struct Mount {
+    mount_point: TempDir,
+}
+
+impl Mount {
+    pub(crate) fn format(image: &Path) {
+        // No reserve for root, who runs the tests; and no background writes to disturb them.
+        let options = "lazy_itable_init=0,lazy_journal_init=0";
+        tool("mkfs.ext4", &["-q", "-b", "4096", "-m", "0", "-E", options, text(image)]);
+    }
+
+    pub(crate) fn new(image: &Path) -> Mount {
+        let mount_point = TempDir::with_prefix("twinvol-mount-").unwrap();
+        tool("mount", &["-t", "ext4", "-o", "loop", text(image), text(mount_point.path())]);
+        Mount { mount_point }
+    }
+
+    /// A file system of its own, small enough to fill.
+    pub(crate) fn small(size_bytes: u64) -> Mount {
+        let image = tempfile::NamedTempFile::with_prefix("twinvol-image-").unwrap();
+        image.as_file().set_len(size_bytes).unwrap();
+        Mount::format(image.path());
+        Mount::new(image.path())
+    }
+
+    pub(crate) fn join(&self, name: &str) -> PathBuf {
+        self.mount_point.path().join(name)
+    }
+
+    /// Takes all the free space, until [`make_room`](Self::make_room).
+    pub(crate) fn fill(&self) {
+        // It keeps what it got when it runs out of space.
+        run(tied_command("fallocate").args(["--length", "1TiB"]).arg(self.join("ballast")))
+            .refused();
+    }
+
+    pub(crate) fn make_room(&self) {
+        fs::remove_file(self.join("ballast")).unwrap();
+        tool("sync", &["--file-system", text(self.mount_point.path())]);
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        if !run(tied_command("umount").arg(self.mount_point.path())).succeeded() {
+            run(tied_command("umount").arg("--lazy").arg(self.mount_point.path()));
+            assert!(std::thread::panicking(), "a file system was still in use");
+        }
+    }
+}
+
+/// A file system whose device can fail or hang: ext4, loop, nbdfuse, and nbdkit's memory.
+pub(crate) struct FaultyDisk {
+    mount: Mount,
+    device: FuseFile,
+    /// Writes fail while the file `fail` exists here.
+    control: TempDir,
+}
+
+impl FaultyDisk {
+    pub(crate) fn new() -> FaultyDisk {
+        let control = TempDir::with_prefix("twinvol-fault-").unwrap();
+        let trigger = format!("error-pwrite-file={}/fail", text(control.path()));
+        let server = ["--command", "nbdkit", "-s", "--log=null", "--filter=error", "memory", "1G"];
+        let device = FuseFile::new(&[&server[..], &["error-pwrite-rate=100%", &trigger]].concat());
+        Mount::format(&device.path());
+        FaultyDisk { mount: Mount::new(&device.path()), device, control }
+    }
+
+    pub(crate) fn join(&self, name: &str) -> PathBuf {
+        self.mount.join(name)
+    }
+
+    pub(crate) fn fail(&self) {
+        File::create(self.control.path().join("fail")).unwrap();
+    }
+
+    /// Ends the failure and mounts afresh, in the same place, as after a reboot.
+    pub(crate) fn repair(&self) {
+        fs::remove_file(self.control.path().join("fail")).unwrap();
+        let (mount_point, device) = (self.join(""), self.device.path());
+        tool("umount", &[text(&mount_point)]);
+        tool("mount", &["-t", "ext4", "-o", "loop", text(&device), text(&mount_point)]);
+    }
+
+    /// Nothing completes until the guard is dropped.
+    pub(crate) fn hang(&mut self) -> impl Drop {
+        struct Hung<'a>(&'a mut Process);
+        impl Drop for Hung<'_> {
+            fn drop(&mut self) {
+                self.0.resume();
+            }
+        }
+        self.device.nbdfuse.pause();
+        Hung(&mut self.device.nbdfuse)
+    }
+}
