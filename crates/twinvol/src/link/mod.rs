@@ -5,6 +5,8 @@
 mod dialler;
 pub mod frame;
 mod rendezvous;
+#[cfg(test)]
+mod tests;
 pub(crate) mod tls;
 
 use std::io::{self, ErrorKind};
