@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs the whole comparison (about 12 minutes, 11 GB of disk) and prints one line per run.
+# Runs the whole comparison (about 13 minutes, 11 GB of disk) and prints one line per run.
 # usage: run.sh SCRATCH_DIR > results.txt
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -46,5 +46,14 @@ for _ in 1 2 3; do
             measure "fresh $traffic" $layout 4096 write $traffic
             remove "$work/$layout"
         done
+    done
+done
+
+# The mapped store again, away from the deletion of a sparse image, and in space already written.
+for _ in 1 2 3; do
+    for slots in 0 557056; do
+        sleep 3
+        WRITTEN_SLOTS=$slots measure "fresh-written-$slots uniform" mapped 4096 write uniform
+        remove "$work/mapped"
     done
 done

@@ -108,8 +108,10 @@ pub struct Mapped {
 
 impl Mapped {
     pub fn open(dir: &Path, blocks: u64) -> io::Result<Mapped> {
+        // Shows the best that writing zeros ahead of need could do, with its cost left out.
+        let written_slots = crate::setting("WRITTEN_SLOTS", 0);
         let mut store = Mapped {
-            file: disk::open_direct(&dir.join("slots"), LOG_PAGES)?,
+            file: disk::open_direct(&dir.join("slots"), LOG_PAGES + written_slots)?,
             ring: Ring::new()?,
             map: Map(vec![Arc::default(); blocks.div_ceil(GROUP_BLOCKS.into()) as usize]),
             marks: RoaringBitmap::new(),
