@@ -1,2 +1,109 @@
+//! A crash-safe mapped block store. It performs no I/O while running: it hands out [`disk::Op`]s
+//! and is told their outcomes.
+//!
+//! A write goes to a free slot, and a [`Record`] says which block that slot now holds and how the
+//! block is marked. One sync covers a batch's data and records, so a mark cannot be missing from
+//! a write that survived.
+//!
+//! ```text
+//! record ─► contents (memory) ─► commit (ring) ─► journal ─► snapshot   (checkpoint files)
+//! ```
+//!
+//! Everything logged between two calls of [`Store::poll`] survives a crash together or not at
+//! all, and never without what was logged before it.
+
+mod block_map;
+mod block_set;
+mod checkpoint;
+mod commit;
+mod contents;
 pub mod disk;
+mod format;
+mod io;
+mod read;
+mod record;
+mod recovery;
+mod slots;
+mod space;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+pub use block_map::Entry;
+pub use block_set::{BlockSet, CHUNK_BLOCKS};
+pub use commit::Ticket;
+pub use contents::{Contents, Place};
+pub use format::checksum;
+pub use read::{Block, ReadId};
+pub use record::{ImageId, Mark, Record, Set, SetOp, View};
+pub use recovery::{OpenError, Recovered, create, recover};
+pub use store::{Room, Store};
+
 pub const BLOCK_BYTES: usize = 4096;
+/// Slots are numbered in 32 bits, which leaves as much again for frozen images.
+pub const MAX_VOLUME_BYTES: u64 = 8 << 40;
+
+/// The byte at which a block or a slot starts.
+pub fn offset_of(block: u32) -> u64 {
+    u64::from(block) * BLOCK_BYTES as u64
+}
+
+/// `blocks` blocks of zeros, in pieces that cost no memory.
+pub fn zeros(blocks: usize) -> impl Iterator<Item = bytes::Bytes> {
+    const PIECE_BLOCKS: usize = 16;
+    static ZEROS: [u8; PIECE_BLOCKS * BLOCK_BYTES] = [0; PIECE_BLOCKS * BLOCK_BYTES];
+    (0..blocks).step_by(PIECE_BLOCKS).map(move |done| {
+        bytes::Bytes::from_static(&ZEROS[..(blocks - done).min(PIECE_BLOCKS) * BLOCK_BYTES])
+    })
+}
+
+/// Sizes that trade speed against space. None of them affects what survives a crash.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// The length of the commit ring. Fixed when the store is created.
+    pub ring_blocks: u32,
+    /// How many commits may be on their way to the disk at once.
+    pub commits_in_flight: usize,
+    /// After this long without a commit, an empty one vouches for the last.
+    pub idle_commit_after: Duration,
+    /// A journal shorter than this is not worth a snapshot.
+    pub min_journal_bytes: u64,
+    /// A snapshot is written in frames of about this size, one every `snapshot_pause`.
+    pub snapshot_frame_bytes: usize,
+    pub snapshot_pause: Duration,
+    /// The least that the file grows by.
+    pub growth_blocks: u32,
+    /// Fresh space is written with zeros ahead of use, this much at a time.
+    pub warm_blocks: u32,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Tuning {
+            ring_blocks: 2048,
+            commits_in_flight: 2,
+            idle_commit_after: Duration::from_millis(50),
+            min_journal_bytes: 2 << 20,
+            snapshot_frame_bytes: 256 << 10,
+            snapshot_pause: Duration::from_millis(2),
+            growth_blocks: 2048,
+            warm_blocks: 64,
+        }
+    }
+}
+
+impl Tuning {
+    /// For tests: wraps, checkpoints and grows all the time.
+    pub fn tiny() -> Self {
+        Tuning {
+            ring_blocks: 24,
+            min_journal_bytes: 12 << 10,
+            snapshot_frame_bytes: 64,
+            growth_blocks: 16,
+            warm_blocks: 4,
+            ..Tuning::default()
+        }
+    }
+}

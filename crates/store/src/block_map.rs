@@ -1,0 +1,327 @@
+//! Which slot holds each block: 10 bytes a block while sparse, 8 once dense.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// Where a block's data is, and what it must look like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Never zero, because the file starts with the superblocks.
+    pub(crate) slot: NonZeroU32,
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+}
+
+impl Entry {
+    /// Reading in this order suits the disk.
+    pub fn slot(self) -> u32 {
+        self.slot.get()
+    }
+}
+
+/// An `Option<Entry>`, the same in memory and in a snapshot.
+type Packed = [u8; 8];
+/// A block's place in its leaf, then its entry.
+type Keyed = [u8; 10];
+
+fn pack(entry: Option<Entry>) -> Packed {
+    entry.map_or(0, |e| u64::from(e.slot()) | u64::from(e.checksum) << 32).to_le_bytes()
+}
+
+fn unpack([a, b, c, d, checksum @ ..]: Packed) -> Option<Entry> {
+    let slot = NonZeroU32::new(u32::from_le_bytes([a, b, c, d]))?;
+    Some(Entry { slot, checksum: u32::from_le_bytes(checksum) })
+}
+
+fn key_of(keyed: &Keyed) -> usize {
+    usize::from(u16::from_le_bytes([keyed[0], keyed[1]]))
+}
+
+fn entry_of([_, _, packed @ ..]: Keyed) -> Option<Entry> {
+    unpack(packed)
+}
+
+const LEAF_BLOCKS: u32 = 4096;
+const GROUP_LEAVES: usize = 256;
+const DENSE_BYTES: usize = LEAF_BLOCKS as usize * size_of::<Packed>();
+/// Beyond this a sparse leaf would be larger than a dense one.
+const MAX_SPARSE: usize = DENSE_BYTES / size_of::<Keyed>();
+
+#[derive(Clone)]
+enum Leaf {
+    /// Sorted by key.
+    Sparse(Vec<Keyed>),
+    Dense(Box<[Packed]>),
+}
+
+impl Leaf {
+    const EMPTY: Leaf = Leaf::Sparse(Vec::new());
+
+    fn is_empty(&self) -> bool {
+        matches!(self, Leaf::Sparse(list) if list.is_empty())
+    }
+
+    fn get(&self, key: usize) -> Option<Entry> {
+        match self {
+            Leaf::Sparse(list) => entry_of(list[list.binary_search_by_key(&key, key_of).ok()?]),
+            Leaf::Dense(table) => unpack(table[key]),
+        }
+    }
+
+    fn set(&mut self, key: usize, entry: Option<Entry>) -> Option<Entry> {
+        let list = match self {
+            Leaf::Dense(table) => return unpack(std::mem::replace(&mut table[key], pack(entry))),
+            Leaf::Sparse(list) => list,
+        };
+        let mut keyed = [0; 10];
+        keyed[..2].copy_from_slice(&key.to_le_bytes()[..2]);
+        keyed[2..].copy_from_slice(&pack(entry));
+        match (list.binary_search_by_key(&key, key_of), entry) {
+            (Ok(at), Some(_)) => entry_of(std::mem::replace(&mut list[at], keyed)),
+            (Ok(at), None) => {
+                let old = list.remove(at);
+                if list.is_empty() {
+                    *self = Leaf::EMPTY;
+                }
+                entry_of(old)
+            }
+            (Err(_), None) => None,
+            (Err(at), Some(_)) if list.len() < MAX_SPARSE => {
+                if list.len() == list.capacity() {
+                    // Doubling would waste a third of the map.
+                    list.reserve_exact((list.len() / 8).max(6));
+                }
+                list.insert(at, keyed);
+                None
+            }
+            (Err(_), Some(_)) => {
+                let mut table = vec![pack(None); LEAF_BLOCKS as usize].into_boxed_slice();
+                list.iter().for_each(|keyed| table[key_of(keyed)] = pack(entry_of(*keyed)));
+                *self = Leaf::Dense(table);
+                self.set(key, entry)
+            }
+        }
+    }
+
+    fn visit(&self, keys: Range<usize>, mut visit: impl FnMut(usize, Entry)) {
+        match self {
+            Leaf::Sparse(list) => {
+                let from = list.partition_point(|keyed| key_of(keyed) < keys.start);
+                for keyed in list[from..].iter().take_while(|keyed| key_of(keyed) < keys.end) {
+                    entry_of(*keyed).into_iter().for_each(|entry| visit(key_of(keyed), entry));
+                }
+            }
+            Leaf::Dense(table) => {
+                for (packed, key) in table[keys.clone()].iter().zip(keys) {
+                    unpack(*packed).into_iter().for_each(|entry| visit(key, entry));
+                }
+            }
+        }
+    }
+
+    /// The two forms are told apart by their length.
+    fn as_bytes(&self) -> &[u8] {
+        match self {
+            Leaf::Sparse(list) => list.as_flattened(),
+            Leaf::Dense(table) => table.as_flattened(),
+        }
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Leaf> {
+        if bytes.len() == DENSE_BYTES {
+            return Some(Leaf::Dense(bytes.as_chunks().0.into()));
+        }
+        let (list, rest): (&[Keyed], _) = bytes.as_chunks();
+        let valid = rest.is_empty()
+            && list.is_sorted_by(|a, b| key_of(a) < key_of(b))
+            && list.last().is_none_or(|last| key_of(last) < LEAF_BLOCKS as usize);
+        valid.then(|| Leaf::Sparse(list.to_vec()))
+    }
+}
+
+/// A pass over the map as it was when the pass began, while it goes on changing.
+struct Scan {
+    next_leaf: u32,
+    /// What changed blocks ahead of the pass used to hold.
+    before: BTreeMap<u32, Option<Entry>>,
+}
+
+#[derive(Default)]
+pub(crate) struct BlockMap {
+    groups: Vec<Option<Box<[Leaf]>>>,
+    scan: Option<Scan>,
+}
+
+fn key_in_leaf(block: u32) -> usize {
+    (block % LEAF_BLOCKS) as usize
+}
+
+impl BlockMap {
+    pub(crate) fn get(&self, block: u32) -> Option<Entry> {
+        self.leaf(block / LEAF_BLOCKS)?.get(key_in_leaf(block))
+    }
+
+    /// Returns what the block held.
+    pub(crate) fn set(&mut self, block: u32, entry: Option<Entry>) -> Option<Entry> {
+        let index = block / LEAF_BLOCKS;
+        let old = self.leaf_mut(index).set(key_in_leaf(block), entry);
+        if let Some(scan) = self.scan.as_mut().filter(|scan| index >= scan.next_leaf) {
+            scan.before.entry(block).or_insert(old);
+        }
+        old
+    }
+
+    /// Visits the entries of `range` in order.
+    pub(crate) fn visit(&self, range: Range<u32>, mut visit: impl FnMut(u32, Entry)) {
+        let mut leaves = range.start / LEAF_BLOCKS..range.end.div_ceil(LEAF_BLOCKS);
+        while let Some((index, leaf)) = self.first_leaf(leaves.clone()) {
+            let base = index * LEAF_BLOCKS;
+            let end = (range.end - base).min(LEAF_BLOCKS);
+            #[expect(clippy::cast_possible_truncation, reason = "keys are below LEAF_BLOCKS")]
+            leaf.visit(range.start.saturating_sub(base) as usize..end as usize, |key, entry| {
+                visit(base + key as u32, entry);
+            });
+            leaves.start = index + 1;
+        }
+    }
+
+    /// The entries at and after `from`, whole leaves at a time, until there are `enough`.
+    /// Returns the block to go on from, or `None` at the end.
+    pub(crate) fn page(
+        &self,
+        from: u32,
+        enough: usize,
+        out: &mut Vec<(u32, Entry)>,
+    ) -> Option<u32> {
+        let mut from = from;
+        while out.len() < enough {
+            let (index, _) = self.first_leaf(from / LEAF_BLOCKS..u32::MAX)?;
+            let end = (index + 1) * LEAF_BLOCKS;
+            self.visit(from.max(index * LEAF_BLOCKS)..end, |block, entry| out.push((block, entry)));
+            from = end;
+        }
+        Some(from)
+    }
+
+    /// Removes the first leaf, so that a large map can be taken apart in slices.
+    pub(crate) fn pop_leaf(&mut self, from: u32, out: &mut Vec<(u32, Entry)>) -> Option<u32> {
+        assert!(self.scan.is_none());
+        let (index, _) = self.first_leaf(from / LEAF_BLOCKS..u32::MAX)?;
+        let blocks = index * LEAF_BLOCKS..(index + 1) * LEAF_BLOCKS;
+        self.visit(blocks.clone(), |block, entry| out.push((block, entry)));
+        *self.leaf_mut(index) = Leaf::EMPTY;
+        Some(blocks.end)
+    }
+
+    pub(crate) fn begin_scan(&mut self) {
+        self.scan = Some(Scan { next_leaf: 0, before: BTreeMap::new() });
+    }
+
+    pub(crate) fn end_scan(&mut self) {
+        self.scan = None;
+    }
+
+    pub(crate) fn is_scanning(&self) -> bool {
+        self.scan.is_some()
+    }
+
+    /// Hands the scan's next leaf to `save`. Returns false, and ends the scan, if there is none.
+    pub(crate) fn scan_leaf(&mut self, save: impl FnOnce(u32, &[u8])) -> bool {
+        let Some(mut scan) = self.scan.take() else { return false };
+        let changed = scan.before.keys().next().map(|block| block / LEAF_BLOCKS);
+        let unchanged = self.first_leaf(scan.next_leaf..changed.unwrap_or(u32::MAX));
+        let index = match (unchanged, changed) {
+            (Some((index, leaf)), _) => {
+                save(index, leaf.as_bytes());
+                index
+            }
+            (None, Some(index)) => {
+                let mut leaf = self.leaf(index).cloned().unwrap_or(Leaf::EMPTY);
+                while let Some(first) = scan.before.first_entry()
+                    && first.key() / LEAF_BLOCKS == index
+                {
+                    let (block, entry) = first.remove_entry();
+                    leaf.set(key_in_leaf(block), entry);
+                }
+                save(index, leaf.as_bytes());
+                index
+            }
+            (None, None) => return false,
+        };
+        scan.next_leaf = index + 1;
+        self.scan = Some(scan);
+        true
+    }
+
+    /// The reverse of [`Self::scan_leaf`]. Returns false if the bytes are no leaf.
+    pub(crate) fn load_leaf(&mut self, index: u32, bytes: &[u8], volume_blocks: u32) -> bool {
+        let leaf = Leaf::from_bytes(bytes).filter(|_| index < volume_blocks.div_ceil(LEAF_BLOCKS));
+        leaf.map(|leaf| *self.leaf_mut(index) = leaf).is_some()
+    }
+
+    fn leaf(&self, index: u32) -> Option<&Leaf> {
+        let index = index as usize;
+        Some(&self.groups.get(index / GROUP_LEAVES)?.as_ref()?[index % GROUP_LEAVES])
+    }
+
+    fn leaf_mut(&mut self, index: u32) -> &mut Leaf {
+        let (group, leaf) = (index as usize / GROUP_LEAVES, index as usize % GROUP_LEAVES);
+        if self.groups.len() <= group {
+            self.groups.resize(group + 1, None);
+        }
+        &mut self.groups[group].get_or_insert_with(|| vec![Leaf::EMPTY; GROUP_LEAVES].into())[leaf]
+    }
+
+    fn first_leaf(&self, mut among: Range<u32>) -> Option<(u32, &Leaf)> {
+        #[expect(clippy::cast_possible_truncation, reason = "a small constant")]
+        const STRIDE: u32 = GROUP_LEAVES as u32;
+        while !among.is_empty() {
+            match self.groups.get(among.start as usize / GROUP_LEAVES)? {
+                None => among.start = (among.start / STRIDE + 1) * STRIDE,
+                Some(group) => match &group[among.start as usize % GROUP_LEAVES] {
+                    leaf if leaf.is_empty() => among.start += 1,
+                    leaf => return Some((among.start, leaf)),
+                },
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entries(map: &BlockMap) -> BTreeMap<u32, Entry> {
+        let mut all = BTreeMap::new();
+        map.visit(0..1 << 30, |block, entry| assert!(all.insert(block, entry).is_none()));
+        all
+    }
+
+    #[test]
+    fn a_scan_sees_the_map_as_it_was_while_it_changes() {
+        let mut rng = fastrand::Rng::with_seed(2);
+        let (mut map, mut model) = (BlockMap::default(), BTreeMap::new());
+        let mut change = |map: &mut BlockMap, model: &mut BTreeMap<u32, Entry>| {
+            let block = if rng.bool() { rng.u32(4000..8300) } else { rng.u32(..300) << 21 };
+            let entry = NonZeroU32::new(rng.u32(..8)).map(|slot| Entry { slot, checksum: block });
+            let old = match entry {
+                Some(entry) => model.insert(block, entry),
+                None => model.remove(&block),
+            };
+            assert_eq!(map.set(block, entry), old);
+        };
+        (0..40_000).for_each(|_| change(&mut map, &mut model));
+        assert!(matches!(map.leaf(1), Some(Leaf::Dense(_))));
+        let (at_start, mut loaded) = (model.clone(), BlockMap::default());
+        map.begin_scan();
+        while map.scan_leaf(|index, bytes| assert!(loaded.load_leaf(index, bytes, 1 << 30))) {
+            (0..20).for_each(|_| change(&mut map, &mut model));
+        }
+        assert_eq!(entries(&loaded), at_start);
+        assert_eq!(entries(&map), model);
+    }
+}

@@ -1,0 +1,340 @@
+//! Exact sets of blocks that are cheap to clone and to handle a slice at a time.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+/// The unit in which large sets are shared, sent and saved: 4 GiB of volume, 128 KiB at worst.
+pub const CHUNK_BLOCKS: u32 = 1 << 20;
+
+/// Clones share their chunks until one is changed. No chunk is empty.
+#[derive(Clone, Default, PartialEq)]
+pub struct BlockSet {
+    chunks: BTreeMap<u32, Arc<RoaringBitmap>>,
+    len: u64,
+}
+
+/// The parts of `range`, each with the number of its chunk.
+fn split(range: Range<u32>) -> impl Iterator<Item = (u32, Range<u32>)> {
+    let end = if range.is_empty() { 0 } else { range.end.div_ceil(CHUNK_BLOCKS) };
+    (range.start / CHUNK_BLOCKS..end).map(move |index| {
+        let start = index * CHUNK_BLOCKS;
+        (index, start.max(range.start)..start.saturating_add(CHUNK_BLOCKS).min(range.end))
+    })
+}
+
+fn is_full(chunk: &RoaringBitmap) -> bool {
+    chunk.len() == u64::from(CHUNK_BLOCKS)
+}
+
+impl BlockSet {
+    pub const fn new() -> Self {
+        BlockSet { chunks: BTreeMap::new(), len: 0 }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn first(&self) -> Option<u32> {
+        self.chunks.values().next()?.min()
+    }
+
+    pub fn last(&self) -> Option<u32> {
+        self.chunks.values().next_back()?.max()
+    }
+
+    pub fn contains(&self, block: u32) -> bool {
+        self.chunks.get(&(block / CHUNK_BLOCKS)).is_some_and(|chunk| chunk.contains(block))
+    }
+
+    pub fn insert(&mut self, block: u32) {
+        let chunk = self.chunks.entry(block / CHUNK_BLOCKS).or_default();
+        self.len += u64::from(Arc::make_mut(chunk).insert(block));
+    }
+
+    /// Says whether the block was there.
+    pub fn remove(&mut self, block: u32) -> bool {
+        let Entry::Occupied(mut chunk) = self.chunks.entry(block / CHUNK_BLOCKS) else {
+            return false;
+        };
+        if !chunk.get().contains(block) {
+            return false;
+        }
+        Arc::make_mut(chunk.get_mut()).remove(block);
+        if chunk.get().is_empty() {
+            chunk.remove();
+        }
+        self.len -= 1;
+        true
+    }
+
+    pub fn insert_range(&mut self, range: Range<u32>) {
+        // A range starts a list of runs, which is twice the size once lone blocks join it.
+        if range.len() <= 16 {
+            return range.for_each(|block| self.insert(block));
+        }
+        for (index, part) in split(range) {
+            self.len += Arc::make_mut(self.chunks.entry(index).or_default()).insert_range(part);
+        }
+    }
+
+    pub fn remove_range(&mut self, range: Range<u32>) {
+        if range.len() == 1 {
+            self.remove(range.start);
+            return;
+        }
+        for (index, part) in split(range) {
+            if let Some(mut chunk) = self.take(index).filter(|_| part.len() < CHUNK_BLOCKS as usize)
+            {
+                Arc::make_mut(&mut chunk).remove_range(part);
+                self.put(index, chunk);
+            }
+        }
+    }
+
+    pub fn intersects(&self, range: Range<u32>) -> bool {
+        !self.is_empty()
+            && split(range).any(|(index, part)| {
+                self.chunks.get(&index).is_some_and(|chunk| chunk.range_cardinality(part) > 0)
+            })
+    }
+
+    pub fn union_with(&mut self, other: &BlockSet) {
+        for (&index, theirs) in &other.chunks {
+            let union = match self.take(index) {
+                Some(mut ours) if !Arc::ptr_eq(&ours, theirs) => {
+                    *Arc::make_mut(&mut ours) |= &**theirs;
+                    ours
+                }
+                _ => theirs.clone(),
+            };
+            self.put(index, union);
+        }
+    }
+
+    pub fn subtract(&mut self, other: &BlockSet) {
+        for (&index, theirs) in &other.chunks {
+            let Some(mut ours) = self.take(index) else { continue };
+            if !Arc::ptr_eq(&ours, theirs) && !is_full(theirs) {
+                *Arc::make_mut(&mut ours) -= &**theirs;
+                self.put(index, ours);
+            }
+        }
+    }
+
+    pub fn intersection(&self, other: &BlockSet) -> BlockSet {
+        let (few, many) =
+            if self.chunks.len() < other.chunks.len() { (self, other) } else { (other, self) };
+        let mut both = BlockSet::new();
+        for (&index, a) in &few.chunks {
+            match many.chunks.get(&index) {
+                Some(b) if is_full(a) => both.put(index, b.clone()),
+                Some(b) if is_full(b) || Arc::ptr_eq(a, b) => both.put(index, a.clone()),
+                Some(b) => both.put(index, Arc::new(&**a & &**b)),
+                None => {}
+            }
+        }
+        both
+    }
+
+    pub fn union(mut self, other: &BlockSet) -> BlockSet {
+        self.union_with(other);
+        self
+    }
+
+    pub fn without(mut self, other: &BlockSet) -> BlockSet {
+        self.subtract(other);
+        self
+    }
+
+    pub fn within(&self, range: Range<u32>) -> BlockSet {
+        let mut inside = BlockSet::new();
+        for (index, part) in split(range) {
+            match self.chunks.get(&index) {
+                Some(chunk) if part.len() == CHUNK_BLOCKS as usize => {
+                    inside.put(index, chunk.clone())
+                }
+                Some(chunk) => {
+                    let mut window = RoaringBitmap::new();
+                    window.insert_range(part);
+                    inside.put(index, Arc::new(&**chunk & &window));
+                }
+                None => {}
+            }
+        }
+        inside
+    }
+
+    /// Makes this set equal to `with` inside `window`, and leaves the rest alone.
+    pub fn replace(&mut self, window: &BlockSet, with: &BlockSet) {
+        self.subtract(window);
+        self.union_with(with);
+    }
+
+    /// Removes and returns whole chunks from the front: at least one, and no more once they
+    /// hold `blocks` blocks. This is how large sets are worked through in slices.
+    pub fn take_front(&mut self, blocks: u64) -> BlockSet {
+        let mut front = BlockSet::new();
+        while let Some(&index) = self.chunks.keys().next() {
+            let chunk = self.take(index).expect("the key was just seen");
+            front.put(index, chunk);
+            if front.len >= blocks {
+                break;
+            }
+        }
+        front
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
+        self.chunks.values().flat_map(|chunk| chunk.iter())
+    }
+
+    /// The longest runs of consecutive blocks, in order.
+    pub fn ranges(&self) -> impl Iterator<Item = Range<u32>> + '_ {
+        let mut runs = (self.chunks.values())
+            .flat_map(|chunk| {
+                let mut blocks = chunk.iter();
+                std::iter::from_fn(move || blocks.next_range())
+            })
+            .map(|run| *run.start()..*run.end() + 1)
+            .peekable();
+        std::iter::from_fn(move || {
+            let mut run = runs.next()?;
+            while let Some(next) = runs.next_if(|next| next.start == run.end) {
+                run.end = next.end;
+            }
+            Some(run)
+        })
+    }
+
+    fn take(&mut self, index: u32) -> Option<Arc<RoaringBitmap>> {
+        let chunk = self.chunks.remove(&index)?;
+        self.len -= chunk.len();
+        Some(chunk)
+    }
+
+    fn put(&mut self, index: u32, chunk: Arc<RoaringBitmap>) {
+        if !chunk.is_empty() {
+            self.len += chunk.len();
+            self.chunks.insert(index, chunk);
+        }
+    }
+}
+
+impl From<Range<u32>> for BlockSet {
+    fn from(range: Range<u32>) -> Self {
+        let mut set = BlockSet::new();
+        set.insert_range(range);
+        set
+    }
+}
+
+impl FromIterator<u32> for BlockSet {
+    fn from_iter<I: IntoIterator<Item = u32>>(blocks: I) -> Self {
+        let mut set = BlockSet::new();
+        blocks.into_iter().for_each(|block| set.insert(block));
+        set
+    }
+}
+
+impl std::fmt::Debug for BlockSet {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} blocks ", self.len)?;
+        f.debug_list().entries(self.ranges().take(16)).finish()
+    }
+}
+
+/// A list of chunks, each in the portable Roaring format.
+impl Serialize for BlockSet {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.chunks.values().map(|chunk| {
+            let mut chunk = chunk.clone();
+            // Runs that have been shot through with holes can outgrow a plain bitmap.
+            if chunk.serialized_size() > CHUNK_BLOCKS as usize / 8 {
+                Arc::make_mut(&mut chunk).optimize();
+            }
+            let mut bytes = Vec::with_capacity(chunk.serialized_size());
+            chunk.serialize_into(&mut bytes).expect("writing to memory cannot fail");
+            Bytes::from(bytes)
+        }))
+    }
+}
+
+impl<'de> Deserialize<'de> for BlockSet {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        use serde::de::Error;
+        const CHUNKS: u64 =
+            crate::MAX_VOLUME_BYTES / crate::BLOCK_BYTES as u64 / CHUNK_BLOCKS as u64;
+        let mut set = BlockSet::new();
+        for bytes in Vec::<&[u8]>::deserialize(deserializer)? {
+            let chunk = RoaringBitmap::deserialize_from(bytes).map_err(D::Error::custom)?;
+            match (chunk.min().map(|b| b / CHUNK_BLOCKS), chunk.max().map(|b| b / CHUNK_BLOCKS)) {
+                (Some(index), Some(last))
+                    if index == last
+                        && u64::from(index) < CHUNKS
+                        && !set.chunks.contains_key(&index) =>
+                {
+                    set.put(index, Arc::new(chunk));
+                }
+                _ => return Err(D::Error::custom("not a chunk of blocks")),
+            }
+        }
+        Ok(set)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn random(rng: &mut fastrand::Rng) -> (BlockSet, BTreeSet<u32>) {
+        let (mut set, mut model) = (BlockSet::new(), BTreeSet::new());
+        for _ in 0..rng.usize(..12) {
+            let start = rng.u32(1..3) * CHUNK_BLOCKS - rng.u32(..200);
+            let range = start..start + rng.choice([1, 1, 5, 150, 6000]).unwrap();
+            if rng.u8(..4) == 0 {
+                set.remove_range(range.clone());
+                model.retain(|block| !range.contains(block));
+            } else {
+                set.insert_range(range.clone());
+                model.extend(range);
+            }
+        }
+        (set, model)
+    }
+
+    fn assert_same(set: &BlockSet, model: &BTreeSet<u32>) {
+        assert_eq!(set.len(), model.len() as u64);
+        assert!(set.iter().eq(model.iter().copied()));
+        assert!(set.ranges().flatten().eq(model.iter().copied()));
+        let bytes = postcard::to_stdvec(set).unwrap();
+        assert!(postcard::from_bytes::<BlockSet>(&bytes).unwrap().iter().eq(set.iter()));
+    }
+
+    #[test]
+    fn agrees_with_a_plain_set_across_chunk_edges() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..500 {
+            let ((a, model_a), (b, model_b)) = (random(&mut rng), random(&mut rng));
+            assert_same(&a.clone().union(&b), &(&model_a | &model_b));
+            assert_same(&a.clone().without(&b), &(&model_a - &model_b));
+            assert_same(&a.intersection(&b), &(&model_a & &model_b));
+            assert_same(&a.intersection(&(0..4 * CHUNK_BLOCKS).into()), &model_a);
+            let probe = CHUNK_BLOCKS - rng.u32(..200)..CHUNK_BLOCKS + rng.u32(..2);
+            assert_same(&a.within(probe.clone()), &model_a.range(probe.clone()).copied().collect());
+            assert_eq!(a.intersects(probe.clone()), model_a.range(probe).next().is_some());
+        }
+    }
+}

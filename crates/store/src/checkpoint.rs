@@ -1,0 +1,233 @@
+//! Moving what the ring knows into a checkpoint, so that the ring can be reused.
+//!
+//! The *journal* is the ring's records without their padding: cheap, and appended often. A
+//! *snapshot* is the whole contents, written to the other file, in slices, once the journal has
+//! grown long enough to slow recovery. Neither counts until both superblocks name it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::commit::{Commit, Commits};
+use crate::disk::Op;
+use crate::format::{self, Checkpoint, Part, Superblock};
+use crate::io::{Io, Purpose};
+use crate::{BlockSet, Contents, Record, Set, SetOp, Ticket, Tuning, View};
+
+/// About 30 million writes, which take a few seconds to replay.
+const MAX_JOURNAL_BYTES: u64 = 512 << 20;
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+struct Snapshot {
+    checkpoint: Checkpoint,
+    /// It shows the contents as of this commit.
+    as_of: Ticket,
+    maps_left: Vec<View>,
+    sets_left: Vec<(Set, BlockSet)>,
+    /// Durable records since `as_of`, which start its journal.
+    records: Vec<u8>,
+    /// `None` while a frame is being written.
+    next_frame: Option<Duration>,
+}
+
+/// A journal append, or the switch to a new snapshot, with the superblocks that follow it.
+struct Update {
+    steps: VecDeque<Op>,
+    superblock: Superblock,
+    /// How much of `unjournaled` it covers.
+    covers: usize,
+}
+
+pub(crate) struct Checkpoints {
+    /// What both copies on the disk say.
+    pub(crate) superblock: Superblock,
+    /// Durable records that only the ring holds.
+    unjournaled: Vec<u8>,
+    update: Option<Update>,
+    snapshot: Option<Snapshot>,
+    /// The journal ran out of space. Holds the time of the next attempt.
+    refused: Option<Duration>,
+    next_snapshot: Duration,
+    pub(crate) snapshots_made: u64,
+}
+
+impl Checkpoints {
+    pub(crate) fn new(superblock: Superblock, unjournaled: Vec<u8>) -> Checkpoints {
+        Checkpoints {
+            superblock,
+            unjournaled,
+            update: None,
+            snapshot: None,
+            refused: None,
+            next_snapshot: Duration::ZERO,
+            snapshots_made: 0,
+        }
+    }
+
+    pub(crate) fn is_refused(&self) -> bool {
+        self.refused.is_some()
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        let snapshot = self.snapshot.as_ref().filter(|snapshot| !snapshot.is_written());
+        let retry = self.refused.filter(|_| self.update.is_none());
+        snapshot.and_then(|snapshot| snapshot.next_frame).into_iter().chain(retry).min()
+    }
+
+    pub(crate) fn add(&mut self, commit: &Commit) {
+        self.unjournaled.extend_from_slice(&commit.batch.records);
+        if let Some(snapshot) = self.snapshot.as_mut().filter(|s| commit.ticket > s.as_of) {
+            snapshot.records.extend_from_slice(&commit.batch.records);
+        }
+    }
+
+    pub(crate) fn poll(
+        &mut self,
+        now: Duration,
+        contents: &mut Contents,
+        commits: &Commits,
+        tuning: &Tuning,
+        io: &mut Io,
+    ) {
+        let store_id = self.superblock.store_id;
+        let wants_snapshot = self.wants_snapshot(now, tuning);
+        match &mut self.snapshot {
+            Some(snapshot) if snapshot.next_frame.is_some_and(|due| now >= due) => {
+                snapshot.write_frame(store_id, contents, tuning, io);
+            }
+            Some(_) => {}
+            // With nothing in the open batch, the contents are exactly those of a commit.
+            None if commits.open.is_empty() && wants_snapshot => {
+                let (head, maps_left, sets_left) = contents.begin_snapshot();
+                let number = self.superblock.checkpoint.number + 1;
+                let mut checkpoint = Checkpoint { number, ..Checkpoint::default() };
+                io.submit(Purpose::Snapshot, checkpoint.append(store_id, &Part::Head(head), &[]));
+                let (as_of, records, next_frame) = (commits.ticket(), Vec::new(), None);
+                self.snapshot =
+                    Some(Snapshot { checkpoint, as_of, maps_left, sets_left, records, next_frame });
+            }
+            None => {}
+        }
+        if self.update.is_some() {
+            return;
+        }
+        let is_ready = |s: &mut Snapshot| s.is_written() && commits.durable >= s.as_of;
+        if let Some(Snapshot { mut checkpoint, records, .. }) = self.snapshot.take_if(is_ready) {
+            checkpoint.snapshot_bytes = checkpoint.bytes;
+            self.start_update(checkpoint, Some(&records), commits, io);
+        } else if self.wants_journal(now, commits) {
+            self.start_update(self.superblock.checkpoint, None, commits, io);
+        }
+    }
+
+    fn wants_snapshot(&self, now: Duration, tuning: &Tuning) -> bool {
+        let Checkpoint { bytes, snapshot_bytes, .. } = self.superblock.checkpoint;
+        let limit = (snapshot_bytes / 2).min(MAX_JOURNAL_BYTES).max(tuning.min_journal_bytes);
+        // During an update, the other file may be the one that the superblocks are leaving.
+        self.update.is_none()
+            && now >= self.next_snapshot
+            && (bytes - snapshot_bytes >= limit || self.is_refused())
+    }
+
+    fn wants_journal(&self, now: Duration, commits: &Commits) -> bool {
+        let held = commits.durable_end.block - self.superblock.checkpoint.through.block;
+        match self.refused {
+            Some(retry) => now >= retry,
+            None => {
+                held * 2 >= u64::from(self.superblock.ring_blocks)
+                    || (held > 0 && commits.wants_ring)
+            }
+        }
+    }
+
+    fn start_update(
+        &mut self,
+        mut checkpoint: Checkpoint,
+        records: Option<&[u8]>,
+        commits: &Commits,
+        io: &mut Io,
+    ) {
+        let records = records.unwrap_or(&self.unjournaled);
+        let append = checkpoint.append(self.superblock.store_id, &Part::Records, records);
+        checkpoint.through = commits.durable_end;
+        let synced = commits.durable_end.block;
+        let mut superblock = Superblock { checkpoint, synced, ..self.superblock.clone() };
+        let mut steps = VecDeque::from([append, Op::Sync { file: checkpoint.file() }]);
+        steps.extend(superblock.rewrite());
+        io.step(Purpose::Journal, &mut steps);
+        self.update = Some(Update { steps, superblock, covers: self.unjournaled.len() });
+    }
+
+    pub(crate) fn update_stepped(&mut self, io: &mut Io) {
+        let update = self.update.as_mut().expect("a step was outstanding");
+        if !io.step(Purpose::Journal, &mut update.steps) {
+            let (old, new) = (self.superblock.checkpoint, update.superblock.checkpoint);
+            self.snapshots_made += new.number - old.number;
+            self.unjournaled.drain(..update.covers);
+            self.superblock = update.superblock.clone();
+            (self.update, self.refused) = (None, None);
+        }
+    }
+
+    /// Only the append, the first step, can be given up safely. Returns false for any other.
+    pub(crate) fn update_found_no_space(&mut self, now: Duration) -> bool {
+        const STEPS_AFTER_APPEND: usize = 5;
+        self.refused = Some(now + RETRY_AFTER);
+        self.update.take_if(|update| update.steps.len() == STEPS_AFTER_APPEND).is_some()
+    }
+
+    pub(crate) fn frame_written(&mut self, now: Duration, tuning: &Tuning) {
+        let snapshot = self.snapshot.as_mut().expect("a frame was outstanding");
+        snapshot.next_frame = Some(now + tuning.snapshot_pause);
+    }
+
+    pub(crate) fn snapshot_found_no_space(&mut self, now: Duration, contents: &mut Contents) {
+        let snapshot = self.snapshot.take().expect("a frame was outstanding");
+        for view in snapshot.maps_left {
+            contents.map_mut(view).expect("a map outlives its scan").end_scan();
+        }
+        self.next_snapshot = now + 4 * RETRY_AFTER;
+    }
+}
+
+impl Snapshot {
+    fn is_written(&self) -> bool {
+        self.maps_left.is_empty() && self.sets_left.is_empty() && self.next_frame.is_some()
+    }
+
+    fn write_frame(
+        &mut self,
+        store_id: u64,
+        contents: &mut Contents,
+        tuning: &Tuning,
+        io: &mut Io,
+    ) {
+        let mut body = Vec::new();
+        let part = if let Some(&view) = self.maps_left.last() {
+            let map = contents.map_mut(view).expect("a map outlives its scan");
+            while body.len() < tuning.snapshot_frame_bytes {
+                let saved = map.scan_leaf(|index, leaf| {
+                    format::encode(&(index, leaf.len()), &mut body);
+                    body.extend_from_slice(leaf);
+                });
+                if !saved {
+                    self.maps_left.pop();
+                    break;
+                }
+            }
+            Part::Leaves(view)
+        } else if !self.sets_left.is_empty() {
+            while let Some((set, left)) = self.sets_left.last_mut()
+                && body.len() < tuning.snapshot_frame_bytes
+            {
+                let blocks = left.take_front(1);
+                format::encode(&Record::Edit { set: *set, op: SetOp::Union, blocks }, &mut body);
+                self.sets_left.pop_if(|(_, left)| left.is_empty());
+            }
+            Part::Records
+        } else {
+            return;
+        };
+        self.next_frame = None;
+        io.submit(Purpose::Snapshot, self.checkpoint.append(store_id, &part, &body));
+    }
+}

@@ -1,0 +1,401 @@
+//! What a store holds: the map, the frozen images and the sets, as the records have made them.
+//!
+//! An image is the volume, except for the entries that it has kept from before an overwrite. So a
+//! slot is shared only by views of the same block, and is free once none of them refers to it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::block_map::BlockMap;
+use crate::{BlockSet, Entry, ImageId, Mark, Record, Set, SetOp, View};
+
+/// What a view has for one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    Zero,
+    Slot(Entry),
+    /// The peer still owes it.
+    Missing,
+    Lost,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Keeps {
+    Everything,
+    OwnBlocks,
+    /// Dropped, and being swept from this block on. Until then it still holds its slots.
+    Nothing(u32),
+}
+
+struct Image {
+    kept: BlockMap,
+    keeps: Keeps,
+}
+
+/// All that is not a map or a set. A snapshot starts with it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Scalars {
+    ledger: Bytes,
+    images_made: u64,
+    last_write: u64,
+    confirmed: u64,
+    /// The blocks of each write after `confirmed`, oldest first.
+    unconfirmed: VecDeque<(u64, Range<u32>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Head {
+    scalars: Scalars,
+    images: Vec<(ImageId, Keeps)>,
+}
+
+#[derive(Default)]
+pub struct Contents {
+    volume: BlockMap,
+    images: BTreeMap<ImageId, Image>,
+    sets: BTreeMap<Set, BlockSet>,
+    scalars: Scalars,
+    /// Slots that nothing refers to any more, for the store to collect.
+    pub(crate) freed: Vec<u32>,
+}
+
+const ALL_BLOCKS: Range<u32> = 0..1 << 31;
+
+fn set_in(sets: &BTreeMap<Set, BlockSet>, set: Set) -> &BlockSet {
+    static EMPTY: BlockSet = BlockSet::new();
+    sets.get(&set).unwrap_or(&EMPTY)
+}
+
+impl Contents {
+    pub fn set(&self, set: Set) -> &BlockSet {
+        set_in(&self.sets, set)
+    }
+
+    pub fn ledger(&self) -> &[u8] {
+        &self.scalars.ledger
+    }
+
+    /// The number of the last mirrored write.
+    pub fn last_write(&self) -> u64 {
+        self.scalars.last_write
+    }
+
+    /// The number up to which the peer is known to have every write. Never past `last_write`.
+    pub fn confirmed(&self) -> u64 {
+        self.scalars.confirmed
+    }
+
+    pub fn unconfirmed(&self) -> impl Iterator<Item = Range<u32>> + '_ {
+        self.scalars.unconfirmed.iter().map(|(_, blocks)| blocks.clone())
+    }
+
+    pub fn images(&self) -> impl Iterator<Item = ImageId> + '_ {
+        let held = |image: &Image| !matches!(image.keeps, Keeps::Nothing(_));
+        self.images.iter().filter(move |(_, image)| held(image)).map(|(&id, _)| id)
+    }
+
+    pub fn has_surrendered(&self, image: ImageId) -> bool {
+        self.images.get(&image).is_some_and(|image| image.keeps == Keeps::OwnBlocks)
+    }
+
+    pub(crate) fn newest_image(&self) -> ImageId {
+        ImageId(self.scalars.images_made)
+    }
+
+    pub fn place(&self, view: View, block: u32) -> Place {
+        if self.set(Set::Missing(view)).contains(block) {
+            return Place::Missing;
+        }
+        if let View::Image(id) = view {
+            match self.images.get(&id) {
+                Some(Image { keeps: Keeps::Nothing(_), .. }) | None => return Place::Lost,
+                Some(_) if self.set(Set::Lost(id)).contains(block) => return Place::Lost,
+                Some(image) => match image.kept.get(block) {
+                    Some(entry) => return Place::Slot(entry),
+                    None if self.set(Set::Blank(id)).contains(block) => return Place::Zero,
+                    None => {}
+                },
+            }
+        }
+        self.volume.get(block).map_or(Place::Zero, Place::Slot)
+    }
+
+    /// The blocks of `range` for which [`Self::place`] is a slot, in order.
+    pub fn slots_in(&self, view: View, range: Range<u32>, out: &mut Vec<(u32, Entry)>) {
+        let start = out.len();
+        let mut push_if_current = |block, entry| {
+            if self.place(view, block) == Place::Slot(entry) {
+                out.push((block, entry));
+            }
+        };
+        self.volume.visit(range.clone(), &mut push_if_current);
+        if let Some(kept) = self.kept(view) {
+            kept.visit(range, |block, entry| {
+                if self.volume.get(block) != Some(entry) {
+                    push_if_current(block, entry);
+                }
+            });
+            out[start..].sort_unstable_by_key(|&(block, _)| block);
+        }
+    }
+
+    /// Like [`Self::slots_in`] from `from` on, but stops at about `enough` entries. Returns the
+    /// block to go on from, or `None` at the end.
+    pub fn page(&self, view: View, from: u32, enough: usize) -> (Vec<(u32, Entry)>, Option<u32>) {
+        let end_of = |map: &BlockMap| {
+            let mut entries = Vec::new();
+            let next = map.page(from, enough, &mut entries);
+            entries.get(enough).map(|&(block, _)| block).or(next)
+        };
+        let next = end_of(&self.volume).into_iter().chain(self.kept(view).and_then(end_of)).min();
+        let mut entries = Vec::new();
+        self.slots_in(view, from..next.unwrap_or(ALL_BLOCKS.end), &mut entries);
+        (entries, next)
+    }
+
+    /// The blocks of `range` that the volume has a slot for, be they missing or not.
+    pub fn mapped(&self, range: Range<u32>) -> BlockSet {
+        let mut mapped = BlockSet::new();
+        self.volume.visit(range, |block, _| mapped.insert(block));
+        mapped
+    }
+
+    /// What the volume has for a block, even if that is outdated because the block is missing.
+    pub fn underlying(&self, block: u32) -> Option<Entry> {
+        self.volume.get(block)
+    }
+
+    /// The blocks of `range` in which the volume has moved on from the image.
+    pub fn replaced(&self, image: ImageId, range: Range<u32>) -> BlockSet {
+        let mut replaced = self.set(Set::Blank(image)).within(range.clone());
+        if let Some(kept) = self.kept(View::Image(image)) {
+            kept.visit(range, |block, _| replaced.insert(block));
+        }
+        replaced
+    }
+
+    /// Any version of `block` that this store has with that checksum.
+    pub fn find(&self, block: u32, checksum: u32) -> Option<Entry> {
+        self.maps().filter_map(|map| map.get(block)).find(|entry| entry.checksum == checksum)
+    }
+
+    pub(crate) fn refers_to(&self, block: u32, entry: Entry) -> bool {
+        self.maps().any(|map| map.get(block) == Some(entry))
+    }
+
+    pub(crate) fn maps(&self) -> impl Iterator<Item = &BlockMap> {
+        std::iter::once(&self.volume).chain(self.images.values().map(|image| &image.kept))
+    }
+
+    fn kept(&self, view: View) -> Option<&BlockMap> {
+        let View::Image(id) = view else { return None };
+        self.images.get(&id).map(|image| &image.kept)
+    }
+
+    fn set_mut(&mut self, set: Set) -> &mut BlockSet {
+        self.sets.entry(set).or_default()
+    }
+
+    pub(crate) fn apply(&mut self, record: &Record) {
+        match record {
+            &Record::Put { block, entry, mark } => {
+                let view = self.mark(block..block + 1, mark);
+                self.replace(view, block, Some(entry));
+            }
+            Record::Zero { blocks, mark } => blocks.ranges().for_each(|run| self.zero(run, *mark)),
+            Record::NextWrite => self.scalars.last_write += 1,
+            &Record::Confirm(number) => {
+                let scalars = &mut self.scalars;
+                scalars.confirmed = number.min(scalars.last_write);
+                let confirmed = scalars.unconfirmed.partition_point(|(write, _)| *write <= number);
+                scalars.unconfirmed.drain(..confirmed);
+            }
+            Record::DoubtUnconfirmed => {
+                for (_, blocks) in std::mem::take(&mut self.scalars.unconfirmed) {
+                    self.set_mut(Set::Doubt).insert_range(blocks);
+                }
+            }
+            &Record::Renumber { last_write, confirmed } => {
+                (self.scalars.last_write, self.scalars.confirmed) = (last_write, confirmed);
+            }
+            Record::Edit { set, op, blocks } => self.combine(*set, *op, blocks),
+            &Record::Combine { set, op, with } => self.combine(set, op, &self.set(with).clone()),
+            Record::Freeze => {
+                self.scalars.images_made += 1;
+                let id = self.newest_image();
+                self.images
+                    .insert(id, Image { kept: BlockMap::default(), keeps: Keeps::Everything });
+                *self.set_mut(Set::Lost(id)) = self.set(Set::Missing(View::Volume)).clone();
+            }
+            &Record::Drop(id) => {
+                self.images.entry(id).and_modify(|image| image.keeps = Keeps::Nothing(0));
+                for set in
+                    [Set::Missing(View::Image(id)), Set::Own(id), Set::Lost(id), Set::Blank(id)]
+                {
+                    self.sets.remove(&set);
+                }
+            }
+            &Record::Surrender(id) => self.surrender(id),
+            &Record::Revert { image, changed } => {
+                let replaced = self.replaced(image, ALL_BLOCKS);
+                for block in replaced.iter() {
+                    let entry = self.kept(View::Image(image)).and_then(|kept| kept.get(block));
+                    self.replace(View::Volume, block, entry);
+                }
+                *self.set_mut(changed) = replaced;
+            }
+            Record::Ledger(ledger) => self.scalars.ledger = ledger.clone(),
+        }
+    }
+
+    /// Returns the view that the write goes to.
+    fn mark(&mut self, blocks: Range<u32>, mark: Mark) -> View {
+        let view = match mark {
+            Mark::Mirrored => {
+                self.scalars.unconfirmed.push_back((self.scalars.last_write, blocks.clone()));
+                View::Volume
+            }
+            Mark::Alone => {
+                self.set_mut(Set::Changed).insert_range(blocks.clone());
+                View::Volume
+            }
+            Mark::Resync(view) => view,
+        };
+        self.sets.entry(Set::Missing(view)).and_modify(|missing| missing.remove_range(blocks));
+        view
+    }
+
+    fn zero(&mut self, blocks: Range<u32>, mark: Mark) {
+        let view = self.mark(blocks.clone(), mark);
+        let mut mapped = Vec::new();
+        let map = self.kept(view).unwrap_or(&self.volume);
+        map.visit(blocks.clone(), |block, _| mapped.push(block));
+        mapped.into_iter().for_each(|block| self.replace(view, block, None));
+        if let View::Image(id) = view {
+            self.set_mut(Set::Blank(id)).insert_range(blocks);
+        }
+    }
+
+    fn replace(&mut self, view: View, block: u32, entry: Option<Entry>) {
+        let Some(map) = self.map_mut(view) else { return };
+        let old = map.set(block, entry);
+        match view {
+            View::Volume => self.keep_for_images(block, old),
+            View::Image(id) => _ = self.set_mut(Set::Blank(id)).remove(block),
+        }
+        self.free_if_unused(block, old);
+    }
+
+    fn keep_for_images(&mut self, block: u32, old: Option<Entry>) {
+        for (&id, image) in &mut self.images {
+            let is_in = |set| set_in(&self.sets, set).contains(block);
+            if matches!(image.keeps, Keeps::Nothing(_))
+                || [Set::Missing(View::Image(id)), Set::Lost(id), Set::Blank(id)]
+                    .into_iter()
+                    .any(is_in)
+                || image.kept.get(block).is_some()
+            {
+                continue;
+            }
+            if old.is_none() {
+                self.sets.entry(Set::Blank(id)).or_default().insert(block);
+            } else if image.keeps == Keeps::Everything || is_in(Set::Own(id)) {
+                image.kept.set(block, old);
+            } else {
+                self.sets.entry(Set::Lost(id)).or_default().insert(block);
+            }
+        }
+    }
+
+    fn free_if_unused(&mut self, block: u32, old: Option<Entry>) {
+        if let Some(old) = old.filter(|&old| !self.refers_to(block, old)) {
+            self.freed.push(old.slot());
+        }
+    }
+
+    fn combine(&mut self, set: Set, op: SetOp, with: &BlockSet) {
+        let set = self.set_mut(set);
+        match op {
+            SetOp::Assign => *set = with.clone(),
+            SetOp::Union => set.union_with(with),
+            SetOp::Subtract => set.subtract(with),
+            SetOp::Intersect => *set = set.intersection(with),
+        }
+    }
+
+    fn surrender(&mut self, id: ImageId) {
+        let Some(image) = self.images.get_mut(&id) else { return };
+        image.keeps = Keeps::OwnBlocks;
+        let view = View::Image(id);
+        let mut given_up = self.set(Set::Missing(view)).clone();
+        self.images[&id].kept.visit(ALL_BLOCKS, |block, _| given_up.insert(block));
+        given_up.subtract(self.set(Set::Own(id)));
+        self.set_mut(Set::Missing(view)).subtract(&given_up);
+        self.set_mut(Set::Lost(id)).union_with(&given_up);
+        given_up.iter().for_each(|block| self.replace(view, block, None));
+    }
+
+    pub(crate) fn can_sweep(&self) -> bool {
+        self.images.values().any(Image::can_sweep)
+    }
+
+    /// Frees one slice of what dropped images kept.
+    pub(crate) fn sweep(&mut self) {
+        const SLICE_BLOCKS: usize = 1024;
+        let Some((&id, image)) = self.images.iter_mut().find(|(_, image)| image.can_sweep()) else {
+            return;
+        };
+        let mut entries = Vec::new();
+        while let Keeps::Nothing(from) = image.keeps
+            && entries.len() < SLICE_BLOCKS
+        {
+            let Some(next) = image.kept.pop_leaf(from, &mut entries) else {
+                self.images.remove(&id);
+                break;
+            };
+            image.keeps = Keeps::Nothing(next);
+        }
+        entries.into_iter().for_each(|(block, entry)| self.free_if_unused(block, Some(entry)));
+    }
+
+    /// After recovery, free slots are worked out from what is left, so no sweep is needed.
+    pub(crate) fn forget_dropped(&mut self) {
+        self.images.retain(|_, image| !matches!(image.keeps, Keeps::Nothing(_)));
+        self.freed.clear();
+    }
+
+    /// Starts a scan of every map. With what is returned, the scans make a snapshot.
+    pub(crate) fn begin_snapshot(&mut self) -> (Head, Vec<View>, Vec<(Set, BlockSet)>) {
+        let images: Vec<_> = self.images().map(|id| (id, self.images[&id].keeps)).collect();
+        let views: Vec<_> =
+            images.iter().map(|&(id, _)| View::Image(id)).chain([View::Volume]).collect();
+        for &view in &views {
+            self.map_mut(view).expect("it was just listed").begin_scan();
+        }
+        let sets = self.sets.iter().filter(|(_, blocks)| !blocks.is_empty());
+        let sets = sets.map(|(&set, blocks)| (set, blocks.clone())).collect();
+        (Head { scalars: self.scalars.clone(), images }, views, sets)
+    }
+
+    pub(crate) fn from_head(head: Head) -> Contents {
+        let image = |(id, keeps)| (id, Image { kept: BlockMap::default(), keeps });
+        let images = head.images.into_iter().map(image).collect();
+        Contents { images, scalars: head.scalars, ..Contents::default() }
+    }
+
+    pub(crate) fn map_mut(&mut self, view: View) -> Option<&mut BlockMap> {
+        match view {
+            View::Volume => Some(&mut self.volume),
+            View::Image(id) => self.images.get_mut(&id).map(|image| &mut image.kept),
+        }
+    }
+}
+
+impl Image {
+    fn can_sweep(&self) -> bool {
+        matches!(self.keeps, Keeps::Nothing(_)) && !self.kept.is_scanning()
+    }
+}

@@ -1,0 +1,165 @@
+//! The bytes on disk.
+//!
+//! ```text
+//! blocks:        | superblock | superblock | commit ring ... | slots ...
+//! checkpoint-*:  | head | leaves and sets ... | journal ... |      (one of the two is current)
+//! frame:         | magic 4 | length 4 | xxh3 8 | payload | zeros up to a whole block |
+//! ```
+//!
+//! Superblocks, commits and the parts of a checkpoint are all frames. A frame's hash is seeded
+//! with where it belongs, so a stale or misplaced one is as invalid as a damaged one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::contents::Head;
+use crate::disk::{File, Op};
+use crate::{BLOCK_BYTES, View, offset_of};
+
+/// Covers the frames, the records and the ledger.
+pub(crate) const VERSION: u32 = 1;
+pub(crate) const RING_START: u32 = 2;
+pub(crate) const SUPERBLOCK_SEED: u64 = 0;
+const MAGIC: [u8; 4] = *b"twnV";
+const FRAME_HEAD_BYTES: usize = 16;
+
+/// Not a CRC: a block that ends in its own CRC, as file system metadata does, always has the same
+/// one, so an old version of it would pass for the new.
+#[expect(clippy::cast_possible_truncation, reason = "the map has room for 32 bits")]
+pub fn checksum(block: u32, data: &[u8]) -> u32 {
+    XxHash3_64::oneshot(data) as u32 ^ block
+}
+
+pub(crate) fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
+    *out = postcard::to_extend(value, std::mem::take(out)).expect("writing to memory cannot fail");
+}
+
+/// Returns the frame and its hash. The payload is `head`, then `body`.
+pub(crate) fn frame(seed: u64, head: &impl Serialize, body: &[u8]) -> (Bytes, u64) {
+    let mut frame = Vec::with_capacity((body.len() + 128).next_multiple_of(BLOCK_BYTES));
+    frame.resize(FRAME_HEAD_BYTES, 0);
+    encode(head, &mut frame);
+    frame.extend_from_slice(body);
+    let payload = &frame[FRAME_HEAD_BYTES..];
+    let length = u32::try_from(payload.len()).expect("frames are far below 4 GiB");
+    let hash = XxHash3_64::oneshot(payload) ^ seed;
+    frame[..4].copy_from_slice(&MAGIC);
+    frame[4..8].copy_from_slice(&length.to_le_bytes());
+    frame[8..16].copy_from_slice(&hash.to_le_bytes());
+    frame.resize(frame.len().next_multiple_of(BLOCK_BYTES), 0);
+    (frame.into(), hash)
+}
+
+fn payload_bytes(bytes: &[u8]) -> Option<usize> {
+    Some(u32::from_le_bytes(*bytes.strip_prefix(&MAGIC)?.first_chunk()?) as usize)
+}
+
+/// How long the frame that starts here claims to be, padding included.
+pub(crate) fn frame_bytes(bytes: &[u8]) -> Option<usize> {
+    Some((FRAME_HEAD_BYTES + payload_bytes(bytes)?).next_multiple_of(BLOCK_BYTES))
+}
+
+/// Returns the head, the body and the hash of an intact frame.
+pub(crate) fn unframe<'a, T: Deserialize<'a>>(
+    seed: u64,
+    bytes: &'a [u8],
+) -> Option<(T, &'a [u8], u64)> {
+    let payload = bytes.get(FRAME_HEAD_BYTES..FRAME_HEAD_BYTES + payload_bytes(bytes)?)?;
+    let hash = u64::from_le_bytes(*bytes[8..].first_chunk()?);
+    if XxHash3_64::oneshot(payload) ^ seed != hash {
+        return None;
+    }
+    let (head, body) = postcard::take_from_bytes(payload).ok()?;
+    Some((head, body, hash))
+}
+
+/// A point in the chain of commits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    /// Counts the ring's blocks, and never wraps.
+    pub(crate) block: u64,
+    /// The hash of the commit that ends here.
+    pub(crate) hash: u64,
+}
+
+/// Both copies are rewritten, one after the other, before anything relies on a change. So
+/// either alone is enough.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Superblock {
+    /// First, so that any later format can be recognised.
+    pub(crate) version: u32,
+    pub(crate) store_id: u64,
+    pub(crate) volume_blocks: u32,
+    pub(crate) ring_blocks: u32,
+    /// Counts rewrites. The higher of two intact copies is the newer.
+    pub(crate) revision: u64,
+    pub(crate) checkpoint: Checkpoint,
+    /// Commits before this ring block were synced.
+    pub(crate) synced: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    /// Counts snapshots, which alternate between the two files.
+    pub(crate) number: u64,
+    pub(crate) snapshot_bytes: u64,
+    /// The snapshot and the journal after it.
+    pub(crate) bytes: u64,
+    /// It holds every commit before this.
+    pub(crate) through: Position,
+}
+
+impl Checkpoint {
+    pub(crate) fn file(&self) -> File {
+        if self.number.is_multiple_of(2) { File::CheckpointA } else { File::CheckpointB }
+    }
+
+    pub(crate) fn seed(&self, store_id: u64, offset: u64) -> u64 {
+        store_id ^ self.number.rotate_left(44) ^ offset
+    }
+
+    /// The write that adds a frame at the end.
+    pub(crate) fn append(&mut self, store_id: u64, part: &Part, body: &[u8]) -> Op {
+        let offset = self.bytes;
+        let (frame, _) = frame(self.seed(store_id, offset), part, body);
+        self.bytes += frame.len() as u64;
+        Op::Write { file: self.file(), offset, parts: vec![frame] }
+    }
+}
+
+impl Superblock {
+    pub(crate) fn first_slot(&self) -> u32 {
+        RING_START + self.ring_blocks
+    }
+
+    /// The steps, to be run strictly in turn, that make this the superblock.
+    pub(crate) fn rewrite(&mut self) -> [Op; 4] {
+        self.revision += 1;
+        let (frame, _) = frame(SUPERBLOCK_SEED, self, &[]);
+        let file = File::Blocks;
+        let write = |copy| Op::Write { file, offset: offset_of(copy), parts: vec![frame.clone()] };
+        [write(0), Op::Sync { file }, write(1), Op::Sync { file }]
+    }
+}
+
+/// Followed by the commit's records.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CommitHead {
+    pub(crate) start: Position,
+    /// Commits before this ring block were synced when this one was made.
+    pub(crate) synced: u64,
+    /// The superblock's revision at start-up. With the chain of hashes, it keeps a commit that
+    /// outlived a torn one from being taken for the successor of that one's replacement.
+    pub(crate) boot: u64,
+}
+
+/// A frame of a checkpoint.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Part {
+    Head(Head),
+    /// Followed by `(index, bytes)` for each leaf.
+    Leaves(View),
+    /// Followed by records: a snapshot's sets, or the journal.
+    Records,
+}

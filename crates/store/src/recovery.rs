@@ -1,0 +1,271 @@
+//! Creating a store, and reading one back after a stop or a crash.
+//!
+//! | What is wrong | Vouched for as synced | Not vouched for |
+//! |---|---|---|
+//! | A commit's frame | Refuse to open | A torn tail: dropped with all after it |
+//! | A commit's data | Found when read, and repaired | The same |
+//! | The checkpoint, or both superblocks | Refuse to open | (never named until synced) |
+
+use bytes::Bytes;
+
+use crate::disk::{Disk, DiskError, File, Op};
+use crate::format::{
+    self, Checkpoint, CommitHead, Part, Position, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
+};
+use crate::slots::Slots;
+use crate::{
+    BLOCK_BYTES, Block, Contents, MAX_VOLUME_BYTES, Record, Store, Tuning, offset_of, space, zeros,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("cannot use the store: {0}; check the disk")]
+    Disk(#[from] DiskError),
+    #[error("the store has format {0}, and this program reads format {VERSION}; upgrade twinvol")]
+    Version(u32),
+    #[error(
+        "the store's {0} is damaged; keep these files, since they may hold writes that the other \
+         node lacks, and start this node with an empty data directory to refill it"
+    )]
+    Damaged(&'static str),
+    #[error("a volume's size must be a multiple of 4 KiB, from 4 KiB to 8 TiB")]
+    Size,
+}
+
+/// Formats three empty files.
+pub fn create(
+    disk: &mut dyn Disk,
+    volume_bytes: u64,
+    ledger: Bytes,
+    tuning: &Tuning,
+    store_id: u64,
+) -> Result<(), OpenError> {
+    if !(1..=MAX_VOLUME_BYTES).contains(&volume_bytes)
+        || !volume_bytes.is_multiple_of(BLOCK_BYTES as u64)
+    {
+        return Err(OpenError::Size);
+    }
+    let volume_blocks =
+        u32::try_from(volume_bytes / BLOCK_BYTES as u64).map_err(|_| OpenError::Size)?;
+    let ring_blocks = tuning.ring_blocks;
+    let parts = zeros((RING_START + ring_blocks) as usize).collect();
+    disk.run(Op::Write { file: File::Blocks, offset: 0, parts })?;
+
+    let mut contents = Contents::default();
+    contents.apply(&Record::Ledger(ledger));
+    let mut checkpoint = Checkpoint::default();
+    disk.run(checkpoint.append(store_id, &Part::Head(contents.begin_snapshot().0), &[]))?;
+    checkpoint.snapshot_bytes = checkpoint.bytes;
+    for file in [File::CheckpointA, File::CheckpointB] {
+        let bytes = space::checkpoint_bytes(RING_START + ring_blocks, tuning);
+        disk.run(Op::Reserve { file, offset: 0, bytes })?;
+        disk.run(Op::Sync { file })?;
+    }
+    let mut superblock = Superblock {
+        version: VERSION,
+        store_id,
+        volume_blocks,
+        ring_blocks,
+        revision: 0,
+        checkpoint,
+        synced: 0,
+    };
+    run_all(disk, superblock.rewrite())
+}
+
+/// A store as it was found. Nothing has been written to it yet.
+pub struct Recovered {
+    pub contents: Contents,
+    /// Commits replayed from the ring, and those dropped from its end.
+    pub commits: u64,
+    pub torn_commits: u64,
+    superblock: Superblock,
+    end: Position,
+    unjournaled: Vec<u8>,
+}
+
+pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
+    let superblock = read_superblock(disk)?;
+    let contents = read_checkpoint(disk, &superblock)?;
+    let end = superblock.checkpoint.through;
+    let mut recovered = Recovered {
+        contents,
+        commits: 0,
+        torn_commits: 0,
+        superblock,
+        end,
+        unjournaled: Vec::new(),
+    };
+    recovered.replay_ring(disk)?;
+    recovered.contents.forget_dropped();
+    Ok(recovered)
+}
+
+impl Recovered {
+    pub fn volume_blocks(&self) -> u32 {
+        self.superblock.volume_blocks
+    }
+
+    pub fn start(mut self, disk: &mut dyn Disk, tuning: Tuning) -> Result<Store, OpenError> {
+        // A killed process may have left intact commits unsynced. They count from now on, and
+        // must be vouched for before any slot that they freed is reused.
+        disk.run(Op::Sync { file: File::Blocks })?;
+        self.superblock.synced = self.end.block;
+        run_all(disk, self.superblock.rewrite())?;
+        let end =
+            u32::try_from(disk.length(File::Blocks)? / BLOCK_BYTES as u64).unwrap_or(u32::MAX);
+        let slots = Slots::rebuild(&self.contents, self.superblock.first_slot()..end);
+        Ok(Store::new(tuning, self.contents, slots, self.superblock, self.end, self.unjournaled))
+    }
+
+    fn replay_ring(&mut self, disk: &mut dyn Disk) -> Result<(), OpenError> {
+        let Superblock { store_id, ring_blocks, volume_blocks, mut synced, .. } = self.superblock;
+        let bytes = ring_blocks as usize * BLOCK_BYTES;
+        let ring =
+            disk.run(Op::Read { file: File::Blocks, offset: offset_of(RING_START), bytes })?;
+        // Twice over, so that a commit which wraps is in one piece.
+        let ring = [&ring[..], &ring[..]].concat();
+        let commit_at = |block: u64| {
+            let at = usize::try_from(block % u64::from(ring_blocks)).ok()? * BLOCK_BYTES;
+            let (head, body, hash) =
+                format::unframe::<CommitHead>(store_id, &ring[at..at + bytes])?;
+            Some((head, body, hash, (format::frame_bytes(&ring[at..])? / BLOCK_BYTES) as u64))
+        };
+        // Any intact commit can vouch, even one beyond a gap: that is how a gap is told from a tail.
+        let mut intact = 0;
+        for (head, ..) in (0..ring_blocks.into()).filter_map(commit_at) {
+            synced = synced.max(head.synced);
+            intact += u64::from(head.start.block >= self.end.block);
+        }
+        let limit = self.end.block + u64::from(ring_blocks);
+        while let Some((head, body, hash, blocks)) = commit_at(self.end.block)
+            && head.start == self.end
+            && self.end.block + blocks <= limit
+        {
+            let records: Option<Vec<_>> = records(body, volume_blocks).collect();
+            let records = records.ok_or(OpenError::Damaged("commit log"))?;
+            if self.end.block >= synced && !data_is_intact(disk, &records)? {
+                break;
+            }
+            records.iter().for_each(|record| self.contents.apply(record));
+            self.unjournaled.extend_from_slice(body);
+            self.end = Position { block: self.end.block + blocks, hash };
+            self.commits += 1;
+        }
+        self.torn_commits = intact.saturating_sub(self.commits);
+        if self.end.block < synced { Err(OpenError::Damaged("commit log")) } else { Ok(()) }
+    }
+}
+
+fn run_all(disk: &mut dyn Disk, steps: [Op; 4]) -> Result<(), OpenError> {
+    Ok(steps.into_iter().try_for_each(|op| disk.run(op).map(drop))?)
+}
+
+fn read_superblock(disk: &mut dyn Disk) -> Result<Superblock, OpenError> {
+    const MAX_RING_BLOCKS: u32 = 1 << 14;
+    let mut newest: Option<Superblock> = None;
+    let mut error = OpenError::Damaged("superblock");
+    for copy in 0..RING_START {
+        let read =
+            disk.run(Op::Read { file: File::Blocks, offset: offset_of(copy), bytes: BLOCK_BYTES });
+        let bytes = read.unwrap_or_else(|cause| {
+            error = cause.into();
+            Bytes::new()
+        });
+        match format::unframe::<u32>(SUPERBLOCK_SEED, &bytes) {
+            Some((VERSION, ..)) | None => {}
+            Some((version, ..)) => return Err(OpenError::Version(version)),
+        }
+        if let Some((found, ..)) = format::unframe::<Superblock>(SUPERBLOCK_SEED, &bytes)
+            && (1..=MAX_RING_BLOCKS).contains(&found.ring_blocks)
+            && offset_of(found.volume_blocks) <= MAX_VOLUME_BYTES
+            && found.checkpoint.snapshot_bytes <= found.checkpoint.bytes
+            && newest.as_ref().is_none_or(|other| found.revision > other.revision)
+        {
+            newest = Some(found);
+        }
+    }
+    newest.ok_or(error)
+}
+
+fn read_checkpoint(disk: &mut dyn Disk, superblock: &Superblock) -> Result<Contents, OpenError> {
+    const READ_BYTES: usize = 8 << 20;
+    const DAMAGED: OpenError = OpenError::Damaged("checkpoint");
+    let (checkpoint, file) = (superblock.checkpoint, superblock.checkpoint.file());
+    if checkpoint.bytes > disk.length(file)? || !checkpoint.bytes.is_multiple_of(BLOCK_BYTES as u64)
+    {
+        return Err(DAMAGED);
+    }
+    let (mut contents, mut offset, mut ahead) = (None, 0, Bytes::new());
+    while offset < checkpoint.bytes {
+        let left = usize::try_from(checkpoint.bytes - offset).map_err(|_| DAMAGED)?;
+        let needed = if ahead.is_empty() { Some(BLOCK_BYTES) } else { format::frame_bytes(&ahead) };
+        let needed = needed.filter(|&needed| needed <= left).ok_or(DAMAGED)?;
+        if ahead.len() < needed {
+            ahead = disk.run(Op::Read { file, offset, bytes: needed.max(READ_BYTES).min(left) })?;
+            continue;
+        }
+        let frame = ahead.split_to(needed);
+        let seed = checkpoint.seed(superblock.store_id, offset);
+        let (part, body, _) = format::unframe(seed, &frame).ok_or(DAMAGED)?;
+        load(&mut contents, part, body, superblock.volume_blocks).ok_or(DAMAGED)?;
+        offset += needed as u64;
+    }
+    contents.ok_or(DAMAGED)
+}
+
+fn load(
+    contents: &mut Option<Contents>,
+    part: Part,
+    mut body: &[u8],
+    volume_blocks: u32,
+) -> Option<()> {
+    match part {
+        Part::Head(head) => *contents = Some(Contents::from_head(head)),
+        Part::Leaves(view) => {
+            let map = contents.as_mut()?.map_mut(view)?;
+            while !body.is_empty() {
+                let ((index, leaf), rest) = postcard::take_from_bytes(body).ok()?;
+                map.load_leaf(index, leaf, volume_blocks).then_some(())?;
+                body = rest;
+            }
+        }
+        Part::Records => {
+            let contents = contents.as_mut()?;
+            for record in records(body, volume_blocks) {
+                contents.apply(&record?);
+            }
+            contents.forget_dropped();
+        }
+    }
+    Some(())
+}
+
+/// Yields `None` for a record that cannot be decoded, or that reaches outside the volume.
+fn records(mut body: &[u8], volume_blocks: u32) -> impl Iterator<Item = Option<Record>> {
+    std::iter::from_fn(move || {
+        (!body.is_empty()).then(|| {
+            let (record, rest) = postcard::take_from_bytes(std::mem::take(&mut body)).ok()?;
+            body = rest;
+            let last = match &record {
+                Record::Put { block, .. } => Some(*block),
+                Record::Zero { blocks, .. } => blocks.last(),
+                _ => None,
+            };
+            last.is_none_or(|last| last < volume_blocks).then_some(record)
+        })
+    })
+}
+
+fn data_is_intact(disk: &mut dyn Disk, records: &[Record]) -> Result<bool, OpenError> {
+    let entries = records.iter().filter_map(|record| match *record {
+        Record::Put { block, entry, .. } => Some((block, entry)),
+        _ => None,
+    });
+    let (mut blocks, reads) = Block::plan_reads(entries.collect(), |_| None);
+    for (indexes, first_slot, op) in reads {
+        let slots = disk.run(op)?;
+        blocks[indexes].iter_mut().for_each(|block| block.fill_from(&slots, first_slot));
+    }
+    Ok(blocks.iter().all(|block| block.data.is_some()))
+}

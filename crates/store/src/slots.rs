@@ -1,0 +1,133 @@
+//! Which slots may be written.
+//!
+//! A freed slot is reused only when
+//! 1. a durable commit vouches for the one that freed it, or else recovery might check an older
+//!    commit's data in that slot, find the new data, and take it for a torn tail; and
+//! 2. every read that began before then has finished.
+
+use std::collections::VecDeque;
+use std::num::NonZeroU32;
+use std::ops::Range;
+
+use roaring::RoaringBitmap;
+
+use crate::{Contents, ReadId};
+
+pub(crate) struct Slots {
+    /// Free slots that have been written before, so writing them changes no file metadata.
+    free: RoaringBitmap,
+    free_count: u32,
+    /// Taken out of `free`, and being handed out. Runs are taken in rising order, round and round.
+    run: Range<u32>,
+    /// Reserved in the file, and never written.
+    cold: Range<u32>,
+    /// Past rule 1, and waiting for the reads before this one.
+    behind_reads: VecDeque<(ReadId, Vec<u32>)>,
+    pub(crate) used: u32,
+}
+
+fn count(slots: usize) -> u32 {
+    u32::try_from(slots).expect("slots are numbered in 32 bits")
+}
+
+impl Slots {
+    /// Whatever `contents` does not refer to is free.
+    pub(crate) fn rebuild(contents: &Contents, file: Range<u32>) -> Slots {
+        let mut unused = vec![u8::MAX; file.end.div_ceil(8) as usize];
+        let mut last = 0;
+        for map in contents.maps() {
+            map.visit(0..1 << 31, |_, entry| {
+                let slot = entry.slot();
+                if slot as usize / 8 >= unused.len() {
+                    // The file was cut short. Reads of this slot will report the damage.
+                    unused.resize(slot as usize / 8 + 1, u8::MAX);
+                }
+                unused[slot as usize / 8] &= !(1 << (slot % 8));
+                last = last.max(slot);
+            });
+        }
+        let written = file.start..last.saturating_add(1).max(file.start);
+        let mut free = RoaringBitmap::from_lsb0_bytes(0, &unused);
+        free.remove_range(..written.start);
+        free.remove_range(written.end..);
+        let free_count = u32::try_from(free.len()).expect("a subset of `written`");
+        Slots {
+            free,
+            free_count,
+            run: 0..0,
+            cold: written.end..file.end.max(written.end),
+            behind_reads: VecDeque::new(),
+            used: count(written.len()) - free_count,
+        }
+    }
+
+    pub(crate) fn warm(&self) -> u32 {
+        self.free_count + count(self.run.len())
+    }
+
+    pub(crate) fn available(&self) -> u32 {
+        self.warm() + count(self.cold.len())
+    }
+
+    /// The file's length, in blocks.
+    pub(crate) fn end(&self) -> u32 {
+        self.cold.end
+    }
+
+    pub(crate) fn any_behind_reads(&self) -> bool {
+        !self.behind_reads.is_empty()
+    }
+
+    pub(crate) fn allocate(&mut self) -> NonZeroU32 {
+        if self.run.is_empty() {
+            self.take_run();
+        }
+        self.used += 1;
+        let slot = self.run.next().or_else(|| self.cold.next()).and_then(NonZeroU32::new);
+        slot.expect("the caller checked for room")
+    }
+
+    fn take_run(&mut self) {
+        const LONGEST: usize = 256;
+        let first = self.free.range(self.run.end..).next().or_else(|| self.free.min());
+        let Some(first) = first else { return };
+        let length = (first..).take(LONGEST).take_while(|&slot| self.free.contains(slot)).count();
+        self.run = first..first + count(length);
+        self.free.remove_range(self.run.clone());
+        self.free_count -= count(length);
+    }
+
+    pub(crate) fn take_cold(&mut self, most: u32) -> Range<u32> {
+        let taken = self.cold.start..self.cold.end.min(self.cold.start.saturating_add(most));
+        self.cold.start = taken.end;
+        taken
+    }
+
+    pub(crate) fn add_warm(&mut self, slots: impl IntoIterator<Item = u32>) {
+        for slot in slots {
+            assert!(self.free.insert(slot), "slot {slot} was freed twice");
+            self.free_count += 1;
+        }
+    }
+
+    pub(crate) fn grow_to(&mut self, end: u32) {
+        self.cold.end = end;
+    }
+
+    /// Rule 1 holds for `slots`. `next_read` is the first read that cannot know of them.
+    pub(crate) fn retire(&mut self, slots: Vec<u32>, next_read: ReadId) {
+        if !slots.is_empty() {
+            self.behind_reads.push_back((next_read, slots));
+        }
+    }
+
+    /// Every read before `oldest_read` has finished.
+    pub(crate) fn reclaim(&mut self, oldest_read: ReadId) {
+        while let Some((_, slots)) =
+            self.behind_reads.pop_front_if(|(read, _)| *read <= oldest_read)
+        {
+            self.used -= count(slots.len());
+            self.add_warm(slots);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Growing the files ahead of need, so that running out of space refuses a write instead of
+//! failing one.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::disk::{File, Op};
+use crate::io::{Io, Purpose};
+use crate::slots::Slots;
+use crate::{BLOCK_BYTES, Tuning, offset_of, zeros};
+
+/// 256 MiB. Reserving locks the file for a moment, so large stores do it rarely.
+const MAX_GROWTH_BLOCKS: u32 = 1 << 16;
+/// A map entry, a mark or two, and half as much again for the journal.
+const CHECKPOINT_BYTES_PER_SLOT: u64 = 24;
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+struct Growth {
+    steps: VecDeque<Op>,
+    end: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Space {
+    growth: Option<Growth>,
+    /// The last attempt was refused, so the next asks for the least.
+    cautious: bool,
+    /// Even the least was refused. Holds the time of the next attempt.
+    refused: Option<Duration>,
+    /// The most slots that a write has waited for since the last poll.
+    pub(crate) wanted: u32,
+    holding_writes: bool,
+    warming: bool,
+    checkpoint_bytes: u64,
+}
+
+/// What each checkpoint file reserves for a `blocks` file that ends here. Without it, slots
+/// could take the last of the disk, and nothing could be recorded to free them.
+pub(crate) fn checkpoint_bytes(end: u32, tuning: &Tuning) -> u64 {
+    (u64::from(end) * CHECKPOINT_BYTES_PER_SLOT + 2 * tuning.min_journal_bytes)
+        .next_multiple_of(BLOCK_BYTES as u64)
+}
+
+impl Space {
+    pub(crate) fn is_refused(&self) -> bool {
+        self.refused.is_some()
+    }
+
+    /// A write is waiting for a disk operation that has been issued.
+    pub(crate) fn is_holding_writes(&self) -> bool {
+        self.holding_writes
+    }
+
+    pub(crate) fn is_warming(&self) -> bool {
+        self.warming
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.refused.filter(|_| self.growth.is_none())
+    }
+
+    /// `busy`: commits are large, so converting fresh space costs each write little, and writing
+    /// it twice would cost bandwidth.
+    pub(crate) fn poll(
+        &mut self,
+        now: Duration,
+        slots: &mut Slots,
+        busy: bool,
+        tuning: &Tuning,
+        io: &mut Io,
+    ) {
+        let usual = (slots.end() / 8).clamp(tuning.growth_blocks, MAX_GROWTH_BLOCKS);
+        let step = if self.cautious { tuning.growth_blocks } else { usual };
+        let wanted = std::mem::take(&mut self.wanted);
+        let short = slots.available() < wanted.max(step / 2);
+        if self.growth.is_none() && self.refused.is_none_or(|retry| now >= retry) {
+            if short {
+                self.grow(
+                    now,
+                    slots.end(),
+                    step.max(wanted.saturating_sub(slots.available())),
+                    tuning,
+                    io,
+                );
+            } else {
+                self.refused = None;
+            }
+        }
+        if !self.warming && !busy && wanted == 0 && slots.warm() < tuning.growth_blocks / 4 {
+            let cold = slots.take_cold(tuning.warm_blocks);
+            if !cold.is_empty() {
+                self.warming = true;
+                let (offset, parts) = (offset_of(cold.start), zeros(cold.len()).collect());
+                io.submit(Purpose::Warm(cold), Op::Write { file: File::Blocks, offset, parts });
+            }
+        }
+        self.holding_writes = wanted > 0 && (self.growth.is_some() || self.warming);
+    }
+
+    fn grow(&mut self, now: Duration, from: u32, blocks: u32, tuning: &Tuning, io: &mut Io) {
+        let Some(end) = from.checked_add(blocks) else {
+            self.refused = Some(now + RETRY_AFTER);
+            return;
+        };
+        let reserve = |file, bytes: Range<u64>| {
+            (!bytes.is_empty()).then(|| Op::Reserve {
+                file,
+                offset: bytes.start,
+                bytes: bytes.end - bytes.start,
+            })
+        };
+        let checkpoint = self.checkpoint_bytes..checkpoint_bytes(end, tuning);
+        let steps = [
+            reserve(File::CheckpointA, checkpoint.clone()),
+            reserve(File::CheckpointB, checkpoint),
+            reserve(File::Blocks, offset_of(from)..offset_of(end)),
+        ];
+        let mut steps = steps.into_iter().flatten().collect();
+        io.step(Purpose::Growth, &mut steps);
+        self.growth = Some(Growth { steps, end });
+    }
+
+    pub(crate) fn grew(&mut self, slots: &mut Slots, tuning: &Tuning, io: &mut Io) {
+        let growth = self.growth.as_mut().expect("a step was outstanding");
+        if !io.step(Purpose::Growth, &mut growth.steps) {
+            slots.grow_to(growth.end);
+            self.checkpoint_bytes = checkpoint_bytes(growth.end, tuning);
+            (self.growth, self.cautious, self.refused) = (None, false, None);
+        }
+    }
+
+    pub(crate) fn could_not_grow(&mut self, now: Duration) {
+        self.growth = None;
+        if std::mem::replace(&mut self.cautious, true) {
+            self.refused = Some(now + RETRY_AFTER);
+        }
+    }
+
+    pub(crate) fn warmed(&mut self, warm: Range<u32>, slots: &mut Slots) {
+        self.warming = false;
+        slots.add_warm(warm);
+    }
+}

@@ -1,0 +1,316 @@
+//! A running store: the parts, and the order in which they are driven.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::checkpoint::Checkpoints;
+use crate::commit::Commits;
+use crate::disk::{DiskError, File, Op, OpId, Outcome};
+use crate::format::{self, Position, Superblock};
+use crate::io::{Io, Purpose};
+use crate::read::Reads;
+use crate::slots::Slots;
+use crate::space::Space;
+use crate::{
+    BLOCK_BYTES, Block, Contents, Entry, ImageId, Mark, ReadId, Record, Ticket, Tuning, checksum,
+    offset_of,
+};
+
+/// Whether more may be written now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Yes,
+    /// Ask again after the next disk operation completes.
+    Later,
+    /// The disk is full.
+    No,
+}
+
+/// 16 MiB: with this much waiting for the disk, taking more would only lengthen the queue.
+const MAX_UNWRITTEN_BLOCKS: usize = 4096;
+
+pub struct Store {
+    tuning: Tuning,
+    contents: Contents,
+    slots: Slots,
+    space: Space,
+    commits: Commits,
+    checkpoints: Checkpoints,
+    reads: Reads,
+    io: Io,
+    /// Changed since the open batch began. It is logged once, when the batch closes.
+    ledger: Option<Bytes>,
+    /// Once set, nothing more is issued and nothing more becomes durable: after a failed sync, a
+    /// successful one says nothing about the pages that the first one lost.
+    failure: Option<DiskError>,
+    last_commit: Duration,
+    /// When commits, and reads, last moved or had nothing to wait for.
+    commits_moved: Duration,
+    reads_moved: Duration,
+}
+
+impl Store {
+    pub(crate) fn new(
+        tuning: Tuning,
+        contents: Contents,
+        slots: Slots,
+        superblock: Superblock,
+        end: Position,
+        unjournaled: Vec<u8>,
+    ) -> Store {
+        Store {
+            tuning,
+            contents,
+            slots,
+            space: Space::default(),
+            commits: Commits::new(end, superblock.revision),
+            checkpoints: Checkpoints::new(superblock, unjournaled),
+            reads: Reads::default(),
+            io: Io::default(),
+            ledger: None,
+            failure: None,
+            last_commit: Duration::ZERO,
+            commits_moved: Duration::MAX,
+            reads_moved: Duration::MAX,
+        }
+    }
+
+    /// Includes what is logged but not yet durable.
+    pub fn contents(&self) -> &Contents {
+        &self.contents
+    }
+
+    /// Asks for room to write this many blocks, or with 0, to log a large record.
+    pub fn room(&mut self, blocks: usize) -> Room {
+        let blocks = u32::try_from(blocks).unwrap_or(u32::MAX);
+        let ring_bytes = self.checkpoints.superblock.ring_blocks as usize * BLOCK_BYTES;
+        if self.checkpoints.is_refused() {
+            Room::No
+        } else if self.slots.available() < blocks {
+            self.space.wanted = self.space.wanted.max(blocks);
+            if self.is_out_of_space() { Room::No } else { Room::Later }
+        } else if self.commits.open.records.len() > ring_bytes / 16
+            || self.commits.unwritten_blocks() > MAX_UNWRITTEN_BLOCKS
+        {
+            Room::Later
+        } else {
+            Room::Yes
+        }
+    }
+
+    fn is_out_of_space(&self) -> bool {
+        self.space.is_refused()
+            && !self.space.is_warming()
+            && !self.commits.holds_freed_slots()
+            && !self.slots.any_behind_reads()
+            && !self.contents.can_sweep()
+    }
+
+    /// The files cannot grow, and little is left in them.
+    pub fn is_short_of_space(&self) -> bool {
+        self.space.is_refused() || self.checkpoints.is_refused()
+    }
+
+    /// Writes one block, for which there is [`Room`].
+    pub fn write(&mut self, block: u32, data: Bytes, mark: Mark) {
+        assert_eq!(data.len(), BLOCK_BYTES);
+        if data.as_chunks::<16>().0.iter().all(|word| *word == [0; 16]) {
+            return self.log(Record::Zero { blocks: (block..block + 1).into(), mark });
+        }
+        let entry = Entry { slot: self.slots.allocate(), checksum: checksum(block, &data) };
+        self.commits.add_data(entry.slot(), data);
+        self.log(Record::Put { block, entry, mark });
+    }
+
+    /// Applies a record at once. It is durable once [`Self::durable`] reaches [`Self::ticket`].
+    pub fn log(&mut self, record: Record) {
+        self.contents.apply(&record);
+        let open = &mut self.commits.open;
+        open.freed.append(&mut self.contents.freed);
+        // A confirmation that is lost only makes doubt larger.
+        open.urgent |= !matches!(record, Record::Confirm(_));
+        match record {
+            Record::Ledger(ledger) => self.ledger = Some(ledger),
+            record => format::encode(&record, &mut open.records),
+        }
+    }
+
+    pub fn freeze(&mut self) -> ImageId {
+        self.log(Record::Freeze);
+        self.contents.newest_image()
+    }
+
+    /// Reads entries that [`Self::contents`] has now. Later writes do not affect the result, which
+    /// comes from [`Self::finished_reads`] in the order of the blocks' numbers.
+    pub fn read(&mut self, entries: Vec<(u32, Entry)>) -> ReadId {
+        self.reads.start(entries, &self.commits, &mut self.io)
+    }
+
+    /// An entry's data, if it is so new that it is still in memory.
+    pub fn peek(&self, entry: Entry) -> Option<Bytes> {
+        self.commits.unwritten(entry.slot()).cloned()
+    }
+
+    /// Rewrites a damaged block in place, which mends every view that shares it. It finishes like
+    /// a read of nothing. Returns `None` if the data is not that block's, or is no longer needed.
+    pub fn repair(&mut self, block: u32, entry: Entry, data: Bytes) -> Option<ReadId> {
+        let fits = data.len() == BLOCK_BYTES && checksum(block, &data) == entry.checksum;
+        (fits && self.contents.refers_to(block, entry)).then(|| {
+            let id = self.reads.pin();
+            let op = Op::Write {
+                file: File::Blocks,
+                offset: offset_of(entry.slot()),
+                parts: vec![data],
+            };
+            self.io.submit(Purpose::Repair(id), op);
+            id
+        })
+    }
+
+    pub fn finished_reads(&mut self) -> Vec<(ReadId, Vec<Block>)> {
+        std::mem::take(&mut self.reads.finished)
+    }
+
+    pub fn has_finished_reads(&self) -> bool {
+        !self.reads.finished.is_empty()
+    }
+
+    /// Covers everything logged so far.
+    pub fn ticket(&self) -> Ticket {
+        self.commits.ticket()
+    }
+
+    pub fn durable(&self) -> Ticket {
+        self.commits.durable
+    }
+
+    pub fn failure(&self) -> Option<&DiskError> {
+        self.failure.as_ref()
+    }
+
+    /// For how long the disk has had work and completed none of it.
+    pub fn stalled_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.commits_moved.min(self.reads_moved))
+    }
+
+    /// The process was not running, so the wait so far says nothing about the disk.
+    pub fn excuse_stall(&mut self) {
+        (self.commits_moved, self.reads_moved) = (Duration::MAX, Duration::MAX);
+    }
+
+    /// Everything is durable and vouched for.
+    pub fn is_at_rest(&self) -> bool {
+        self.ticket() == self.durable() && !self.commits.has_loose_ends() && self.io.is_idle()
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        offset_of(self.slots.used)
+    }
+
+    /// Syncs, bytes written and snapshots, since the store was opened.
+    pub fn totals(&self) -> (u64, u64, u64) {
+        (self.io.syncs, self.io.written_bytes, self.checkpoints.snapshots_made)
+    }
+
+    pub fn complete(&mut self, now: Duration, id: OpId, outcome: Outcome) {
+        let (io, tuning) = (&mut self.io, &self.tuning);
+        match (io.complete(id), outcome) {
+            (Purpose::Read { id, indexes, first_slot }, outcome) => {
+                self.reads_moved = now;
+                self.reads.complete(id, indexes, first_slot, outcome);
+            }
+            _ if self.failure.is_some() => {}
+            (Purpose::CommitWrite(ticket), Ok(_)) => {
+                self.commits_moved = now;
+                self.commits.written(ticket);
+            }
+            (Purpose::CommitSync(through), Ok(_)) => {
+                self.commits_moved = now;
+                let next_read = self.reads.next();
+                self.commits.synced(
+                    through,
+                    |commit| self.checkpoints.add(commit),
+                    |freed| self.slots.retire(freed, next_read),
+                );
+            }
+            (Purpose::Journal, Ok(_)) => self.checkpoints.update_stepped(io),
+            (Purpose::Snapshot, Ok(_)) => self.checkpoints.frame_written(now, tuning),
+            (Purpose::Growth, Ok(_)) => self.space.grew(&mut self.slots, tuning, io),
+            (Purpose::Warm(slots), Ok(_)) => self.space.warmed(slots, &mut self.slots),
+            (Purpose::Repair(id), Ok(_)) => self.reads.unpin(id),
+            (Purpose::Growth, Err(DiskError::NoSpace)) => self.space.could_not_grow(now),
+            (Purpose::Snapshot, Err(DiskError::NoSpace)) => {
+                self.checkpoints.snapshot_found_no_space(now, &mut self.contents);
+            }
+            (Purpose::Journal, Err(DiskError::NoSpace))
+                if self.checkpoints.update_found_no_space(now) => {}
+            (_, Err(error)) => self.failure = Some(error),
+        }
+        self.slots.reclaim(self.reads.oldest());
+    }
+
+    /// Starts whatever can be started, and returns the operations for the disk.
+    pub fn poll(&mut self, now: Duration) -> impl Iterator<Item = (OpId, Op)> + '_ {
+        if self.failure.is_none() {
+            self.commits.sync(&mut self.io);
+            self.contents.sweep();
+            self.commits.open.freed.append(&mut self.contents.freed);
+            self.commit(now);
+            let (tuning, io) = (&self.tuning, &mut self.io);
+            self.checkpoints.poll(now, &mut self.contents, &self.commits, tuning, io);
+            self.space.poll(now, &mut self.slots, self.commits.is_busy(), tuning, io);
+        }
+        let clock = |moved: Duration, waiting| if waiting { moved.min(now) } else { Duration::MAX };
+        let committing = self.ticket() > self.durable() || self.space.is_holding_writes();
+        self.commits_moved = clock(self.commits_moved, committing);
+        self.reads_moved = clock(self.reads_moved, !self.reads.is_idle());
+        self.io.ready.drain(..)
+    }
+
+    fn commit(&mut self, now: Duration) {
+        let commits = &mut self.commits;
+        let due = if commits.open.urgent {
+            commits.in_flight() < self.tuning.commits_in_flight && !commits.is_writing()
+        } else {
+            let slots_are_wanted = self.space.wanted > 0 && commits.holds_freed_slots();
+            commits.in_flight() == 0
+                && commits.has_loose_ends()
+                && (slots_are_wanted || now >= self.last_commit + self.tuning.idle_commit_after)
+        };
+        if !due {
+            return;
+        }
+        let records = commits.open.records.len();
+        if let Some(ledger) = &self.ledger {
+            format::encode(&Record::Ledger(ledger.clone()), &mut commits.open.records);
+        }
+        let superblock = &self.checkpoints.superblock;
+        let (needed, free) = commits.ring_space(superblock);
+        commits.wants_ring = needed > free;
+        self.last_commit = now;
+        if needed <= free {
+            self.ledger = None;
+            commits.close(superblock, &mut self.io);
+        } else if needed <= u64::from(superblock.ring_blocks) {
+            commits.open.records.truncate(records);
+        } else {
+            self.failure = Some(DiskError::Io("a commit is larger than the ring".into()));
+        }
+    }
+
+    /// When [`Self::poll`] next has work that no completion will announce.
+    pub fn deadline(&self) -> Option<Duration> {
+        if self.failure.is_some() {
+            return None;
+        }
+        let idle_commit = (self.commits.in_flight() == 0 && self.commits.has_loose_ends())
+            .then(|| self.last_commit + self.tuning.idle_commit_after);
+        let at_once =
+            (self.contents.can_sweep() || self.has_finished_reads()).then_some(Duration::ZERO);
+        [idle_commit, at_once, self.checkpoints.deadline(), self.space.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
