@@ -42,8 +42,8 @@ impl Default for Config {
             peer_search: Duration::from_secs(3),
             missing_wait: Duration::from_secs(10),
             auto_merge: false,
-            // A full 4 TiB in about twelve days.
-            scrub_bytes_per_second: 4 << 20,
+            // A full 4 TiB in about three weeks.
+            scrub_bytes_per_second: 2 << 20,
             resync_batch_blocks: 64,
             unix_time_at_zero: Duration::ZERO,
             store: twinvol_store::Tuning::default(),

@@ -20,12 +20,21 @@ pub const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
 #[derive(Debug)]
 pub enum Event {
     /// Every request gets exactly one [`Effect::Reply`]. The driver bounds how many are outstanding.
-    Request { id: RequestId, request: Request },
+    Request {
+        id: RequestId,
+        request: Request,
+    },
     /// Every command gets exactly one [`Effect::Answer`].
-    Command { id: CommandId, command: Command },
+    Command {
+        id: CommandId,
+        command: Command,
+    },
     /// How many clients now have the volume (not a copy) open.
     Clients(u32),
-    Disk { id: OpId, outcome: Outcome },
+    Disk {
+        id: OpId,
+        outcome: Outcome,
+    },
     /// An authenticated connection to the peer is ready. There is one at a time: the driver
     /// offers it only while [`Node::wants_link`](crate::Node::wants_link).
     LinkUp(LinkId),
@@ -34,16 +43,32 @@ pub enum Event {
     /// Bytes arrived, if only part of a message. This is what keeps a busy link alive.
     Heard(LinkId),
     /// One whole message: the concatenated `parts` of one of the peer's [`Effect::Send`].
-    Message { link: LinkId, bytes: Bytes },
+    Message {
+        link: LinkId,
+        bytes: Bytes,
+    },
 }
 
 #[derive(Debug)]
 pub enum Effect {
-    Reply { id: RequestId, result: Result<Reply, RequestError> },
-    Answer { id: CommandId, result: Result<Answer, Refusal> },
-    Disk { id: OpId, op: Op },
+    Reply {
+        id: RequestId,
+        result: Result<Reply, RequestError>,
+    },
+    Answer {
+        id: CommandId,
+        result: Result<Answer, Refusal>,
+    },
+    Disk {
+        id: OpId,
+        op: Op,
+    },
     /// Messages of one lane arrive in order. One may overtake those of a *later* lane.
-    Send { link: LinkId, lane: Lane, parts: Vec<Bytes> },
+    Send {
+        link: LinkId,
+        lane: Lane,
+        parts: Vec<Bytes>,
+    },
     /// Reset the connection, unsent messages and all. No [`Event::LinkDown`] need follow.
     DropLink(LinkId),
     /// Close every client of the volume, and submit nothing more that they sent.
@@ -75,12 +100,26 @@ pub enum Export {
 /// write is durable before its reply.
 #[derive(Clone, Debug)]
 pub enum Request {
-    Read { export: Export, offset: u64, length: u32 },
-    Write { offset: u64, data: Bytes },
+    Read {
+        export: Export,
+        offset: u64,
+        length: u32,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
     /// Trim and write-zeroes alike.
-    Zero { offset: u64, length: u32 },
+    Zero {
+        offset: u64,
+        length: u32,
+    },
     /// Describes a non-empty prefix of the range.
-    Extents { export: Export, offset: u64, length: u32 },
+    Extents {
+        export: Export,
+        offset: u64,
+        length: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

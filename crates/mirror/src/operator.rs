@@ -24,7 +24,9 @@ pub enum Command {
     Thaw(u64),
     /// Caps the resync that this pair runs, until a restart. `Some(0)` pauses it; blocks that a
     /// client is waiting for still move.
-    LimitResync { bytes_per_second: Option<u64> },
+    LimitResync {
+        bytes_per_second: Option<u64>,
+    },
     /// Takes no more requests, finishes the rest, and is answered once the process may exit.
     Stop,
 }
@@ -214,29 +216,63 @@ pub struct CopyInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Notice {
-    Recovered { commits: u64, torn_commits: u64 },
-    LinkLost { cause: LinkLoss, was_mirroring: bool, writes_in_flight: usize },
-    WritingAlone { generation: String },
+    Recovered {
+        commits: u64,
+        torn_commits: u64,
+    },
+    LinkLost {
+        cause: LinkLoss,
+        was_mirroring: bool,
+        writes_in_flight: usize,
+    },
+    WritingAlone {
+        generation: String,
+    },
     /// An adoption that the link interrupted: both nodes had made it, or it is now undone.
-    Settled { undone: bool },
-    Judged { rule: Rule },
+    Settled {
+        undone: bool,
+    },
+    Judged {
+        rule: Rule,
+    },
     /// Writes during the meeting changed the verdict, so the plan was dropped.
     JudgedAgain,
-    Adopted { generation: String, rule: Rule, missing_blocks: u64, peer_missing_blocks: u64 },
+    Adopted {
+        generation: String,
+        rule: Rule,
+        missing_blocks: u64,
+        peer_missing_blocks: u64,
+    },
     Mirroring,
     Level,
     /// A client used the incomplete volume, so it can no longer fall back by itself.
     Used,
     /// Went back to the last whole image. `behind`: the image lacks acknowledged writes.
-    Forked { behind: bool, by_operator: bool },
-    CopyMade { id: String, node: String, changed_blocks: u64 },
-    CopyReleased { id: String },
-    SurroundingsGivenUp { id: String },
+    Forked {
+        behind: bool,
+        by_operator: bool,
+    },
+    CopyMade {
+        id: String,
+        node: String,
+        changed_blocks: u64,
+    },
+    CopyReleased {
+        id: String,
+    },
+    SurroundingsGivenUp {
+        id: String,
+    },
     WholeImageGivenUp,
-    Damaged { block: u32, repaired: bool },
+    Damaged {
+        block: u32,
+        repaired: bool,
+    },
     DiskFull,
     DiskHasRoom,
-    DiskFailed { error: String },
+    DiskFailed {
+        error: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

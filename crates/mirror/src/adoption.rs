@@ -1,0 +1,247 @@
+//! The steps that change a node's generation. Each is logged without a poll in between, so it is
+//! one commit, and a crash leaves all of it or none.
+
+use twinvol_store::{Record, Set, SetOp, View};
+
+use crate::history::{Generation, GenerationId, History, Kind};
+use crate::ledger::{Listing, Seal, WholeImage};
+use crate::local::Local;
+use crate::plan::{Method, Plan};
+use crate::verdict::{Flags, Relation, Seat, Standing, relate};
+use crate::wire::Proposal;
+use crate::{CopyId, LosersClients, Notice};
+
+const MISSING: Set = Set::Missing(View::Volume);
+/// Each of the volume's sets, and where an adoption seals it.
+const SEALED: [(Set, Set); 4] = [
+    (Set::Changed, Set::SealedChanged),
+    (Set::Doubt, Set::SealedDoubt),
+    (Set::Forgone, Set::SealedForgone),
+    (MISSING, Set::SealedMissing),
+];
+
+impl Local {
+    /// Ends what a crash interrupted: mirroring, a plan being saved, a survey or an export.
+    pub(crate) fn recover(&mut self) {
+        self.separate();
+        self.forget_staged();
+        self.drop_whole_image_if_level();
+        let copies = self.ledger.copies.iter().filter_map(|copy| copy.image);
+        let needed: Vec<_> = copies.chain(self.ledger.whole.map(|whole| whole.image)).collect();
+        let stray: Vec<_> =
+            self.contents().images().filter(|image| !needed.contains(image)).collect();
+        stray.into_iter().for_each(|image| self.store.log(Record::Drop(image)));
+    }
+
+    pub(crate) fn forget_staged(&mut self) {
+        self.clear(Set::StagedMissing);
+        self.clear(Set::StagedOwn);
+    }
+
+    /// Mirroring has ended, by a cut or by a crash.
+    pub(crate) fn separate(&mut self) {
+        self.in_lone_generation = false;
+        if self.contents().unconfirmed().next().is_some() {
+            self.store.log(Record::DoubtUnconfirmed);
+        }
+        let mirrored = self.contents().last_write() > 0;
+        if let Some(whole) = self.ledger.whole.as_mut().filter(|whole| mirrored && !whole.behind) {
+            whole.behind = true;
+            self.save_ledger();
+        }
+    }
+
+    /// Comes before every lone write, in the same commit.
+    pub(crate) fn prepare_lone_write(&mut self) {
+        if self.ledger.view_alone() != View::Volume {
+            self.fork(false);
+        }
+        if !std::mem::replace(&mut self.in_lone_generation, true) {
+            let id = GenerationId(self.rng.u64(..));
+            let kind = Kind::Lone { node: self.ledger.identity.node.clone() };
+            let (parent, began_unix_seconds) = (self.ledger.history.tip(), self.unix_seconds());
+            self.ledger.history.push(Generation { id, parent, kind, began_unix_seconds });
+            self.save_ledger();
+            self.notice(Notice::WritingAlone { generation: id.to_string() });
+        }
+    }
+
+    /// Takes the proposal's generation and the staged missing set, and seals what they replace.
+    /// Returns the divergence copy, if the plan has one.
+    pub(crate) fn adopt(
+        &mut self,
+        proposal: &Proposal,
+        plan: &Plan,
+        seat: Seat,
+        nodes: &[Standing; 2],
+        flags: &[Flags; 2],
+    ) -> Option<CopyId> {
+        let Proposal { decision, generation, copy: (copy_id, ordinal), .. } = proposal;
+        let (loser, relation) = (decision.winner.other(), relate(nodes));
+        assert_eq!(self.set(Set::StagedMissing).len(), plan.missing[seat].len());
+
+        // Both images are frozen before anything new is missing, let alone replaced.
+        let copy = (!plan.copy.is_empty()).then(|| {
+            let image = (seat == loser).then(|| self.store.freeze());
+            if let Some(image) = image {
+                self.transfer(Set::StagedOwn, Set::Own(image));
+            }
+            let listing = Listing {
+                ordinal: *ordinal,
+                id: *copy_id,
+                node: nodes[loser].identity.node.clone(),
+                changed_blocks: plan.copy.len(),
+                created_unix_seconds: generation.began_unix_seconds,
+            };
+            self.list_copy(listing, image);
+            *copy_id
+        });
+        let gains = !plan.missing[seat].is_empty();
+        if gains && self.missing().is_empty() && relation != Relation::New(seat) {
+            self.ledger.whole =
+                Some(WholeImage { image: self.store.freeze(), used: false, behind: false });
+        }
+        if let Some(whole) = &mut self.ledger.whole {
+            let is_old = relation == Relation::Old(seat);
+            whole.behind |=
+                is_old || decision.method != Method::Resync || flags[seat.other()].wrote;
+            whole.used |= is_old || decision.merges();
+        }
+
+        SEALED.into_iter().for_each(|(set, sealed)| self.transfer(set, sealed));
+        self.transfer(Set::StagedMissing, MISSING);
+        self.ledger.seal = Some(Seal {
+            history: self.ledger.history.clone(),
+            last_write: self.contents().last_write(),
+            confirmed: self.contents().confirmed(),
+            copy,
+        });
+        self.store.log(Record::Renumber { last_write: 0, confirmed: 0 });
+
+        let peer = &nodes[seat.other()];
+        if relation == Relation::New(seat) || relation == Relation::Old(seat) {
+            let own = std::mem::replace(&mut self.ledger.history, peer.history.clone());
+            self.learn(own.since_base());
+        } else {
+            self.learn(peer.history.since_base());
+        }
+        self.ledger.history.push(generation.clone());
+        self.ledger.peer = Some(peer.identity.node.clone());
+        self.ledger.by_hash =
+            gains && (self.ledger.by_hash || matches!(relation, Relation::Old(_)));
+        self.ledger.outdated = false;
+        self.save_ledger();
+        self.in_lone_generation = false;
+        self.clients_must_go |= seat == loser && decision.clients != LosersClients::Keep;
+        self.notice(Notice::Adopted {
+            generation: generation.id.to_string(),
+            rule: proposal.verdict.rule(),
+            missing_blocks: plan.missing[seat].len(),
+            peer_missing_blocks: plan.missing[seat.other()].len(),
+        });
+        copy
+    }
+
+    fn learn(&mut self, generations: &[Generation]) {
+        for generation in generations {
+            if !self.ledger.history.contains(generation.id) {
+                self.ledger.history.push(generation.clone());
+            }
+        }
+    }
+
+    /// The first step of a meeting: finishes or undoes an adoption that the link interrupted.
+    pub(crate) fn settle(&mut self, peer: &History) {
+        if self.ledger.seal.is_some() {
+            let adopted_too = self.ledger.history.base().is_some_and(|base| peer.contains(base.id));
+            if adopted_too {
+                self.break_seal()
+            } else {
+                self.unseal()
+            }
+            self.notice(Notice::Settled { undone: !adopted_too });
+        }
+    }
+
+    /// Both nodes have adopted. This comes before any data moves, in the same log.
+    pub(crate) fn break_seal(&mut self) {
+        SEALED.into_iter().for_each(|(_, sealed)| self.clear(sealed));
+        self.ledger.seal = None;
+        self.save_ledger();
+    }
+
+    /// No data has moved, so the blocks that the adoption made missing still hold what they did.
+    fn unseal(&mut self) {
+        let Seal { history, last_write, confirmed, copy } =
+            self.ledger.seal.take().expect("sealed");
+        for (set, sealed) in SEALED {
+            self.combine(set, if set == MISSING { SetOp::Intersect } else { SetOp::Union }, sealed);
+        }
+        self.store.log(Record::Renumber { last_write, confirmed });
+        let undone = std::mem::replace(&mut self.ledger.history, history);
+        for lone in undone.since_base() {
+            self.ledger
+                .history
+                .push(Generation { parent: self.ledger.history.tip(), ..lone.clone() });
+        }
+        copy.into_iter().for_each(|copy| self.drop_copy(copy));
+        self.break_seal();
+        self.drop_whole_image_if_level();
+    }
+
+    pub(crate) fn drop_whole_image_if_level(&mut self) {
+        if (self.ledger.whole.is_some() || self.ledger.by_hash) && self.missing().is_empty() {
+            self.ledger.by_hash = false;
+            self.drop_whole_image();
+        }
+    }
+
+    pub(crate) fn drop_whole_image(&mut self) {
+        if let Some(whole) = self.ledger.whole.take() {
+            self.store.log(Record::Drop(whole.image));
+        }
+        self.save_ledger();
+    }
+
+    /// A client is about to depend on data that the last whole image lacks.
+    pub(crate) fn mark_used(&mut self) {
+        if let Some(whole) = self.ledger.whole.as_mut().filter(|whole| !whole.used) {
+            whole.used = true;
+            self.save_ledger();
+            self.notice(Notice::Used);
+        }
+    }
+
+    /// Makes the last whole image the volume again. Returns the copy of what that sets aside.
+    pub(crate) fn fork(&mut self, by_operator: bool) -> Option<CopyId> {
+        let whole = self.ledger.whole.expect("the caller saw an image");
+        let aside = self.store.freeze();
+        let replaced = Set::Own(aside);
+        self.store.log(Record::Revert { image: whole.image, changed: replaced });
+        let may_differ = if whole.behind { Set::Forgone } else { Set::Doubt };
+        self.combine(may_differ, SetOp::Union, replaced);
+        self.combine(may_differ, SetOp::Union, MISSING);
+        self.combine(replaced, SetOp::Subtract, MISSING);
+        self.clear(MISSING);
+        self.drop_whole_image_if_level();
+        self.notice(Notice::Forked { behind: whole.behind, by_operator });
+
+        let changed_blocks = self.set(replaced).len();
+        if changed_blocks == 0 || !(whole.behind || whole.used) {
+            self.store.log(Record::Drop(aside));
+            return None;
+        }
+        let ledger = &self.ledger;
+        let writer = ledger.peer.as_ref().filter(|_| !by_operator).unwrap_or(&ledger.identity.node);
+        let listing = Listing {
+            ordinal: ledger.next_copy_ordinal(),
+            node: writer.clone(),
+            id: CopyId(self.rng.u32(..)),
+            changed_blocks,
+            created_unix_seconds: self.unix_seconds(),
+        };
+        let id = listing.id;
+        self.list_copy(listing, Some(aside));
+        Some(id)
+    }
+}

@@ -1,0 +1,129 @@
+//! Divergence copies: keeping the two nodes' lists the same, and releasing one on both.
+
+mod replicas;
+
+use twinvol_store::{ImageId, Record, Set, Ticket, View};
+
+pub(crate) use self::replicas::Replicas;
+use crate::ledger::{Copy, Listing};
+use crate::local::Local;
+use crate::wire::CopiesMessage;
+use crate::{Answer, CommandId, CopyId, Lane, Notice, Refusal};
+
+impl Local {
+    pub(crate) fn list_copy(&mut self, listing: Listing, image: Option<ImageId>) {
+        let Listing { id, node, changed_blocks, .. } = listing.clone();
+        self.ledger.copies.push(Copy { listing, image });
+        self.ledger.copies.sort_by_key(|copy| (copy.listing.ordinal, copy.listing.id));
+        self.save_ledger();
+        self.notice(Notice::CopyMade { id: id.to_string(), node, changed_blocks });
+    }
+
+    pub(crate) fn drop_copy(&mut self, id: CopyId) {
+        if let Some(at) = self.ledger.copies.iter().position(|copy| copy.listing.id == id) {
+            if let Some(image) = self.ledger.copies.remove(at).image {
+                self.store.log(Record::Drop(image));
+            }
+            self.save_ledger();
+        }
+    }
+
+    /// At the start of a meeting.
+    pub(crate) fn announce_copies(&mut self) {
+        for id in self.ledger.tombstones.clone() {
+            self.send(Lane::Control, CopiesMessage::Release(id));
+        }
+        let listings = self.ledger.copies.iter().map(|copy| copy.listing.clone()).collect();
+        self.send(Lane::Control, CopiesMessage::Listings(listings));
+    }
+
+    pub(crate) fn learn_copies(&mut self, listings: Vec<Listing>) {
+        for listing in listings {
+            if self.ledger.copy(listing.id).is_none()
+                && !self.ledger.tombstones.contains(&listing.id)
+            {
+                self.list_copy(listing, None);
+            }
+        }
+    }
+
+    /// What the peer owes this node, in the volume and in the copies.
+    pub(crate) fn lacking_blocks(&self) -> u64 {
+        let lacking = |copy: &Copy| match copy.image {
+            Some(image) => self.set(Set::Missing(View::Image(image))).len(),
+            None => copy.listing.changed_blocks.max(1),
+        };
+        self.ledger.copies.iter().map(lacking).fold(self.missing().len(), u64::saturating_add)
+    }
+
+    /// The disk is full. Gives up the next thing that holds no acknowledged write of its own: a
+    /// copy's surroundings, then the last whole image if the peer is there to make up for it.
+    pub(crate) fn give_up_something(&mut self, mirroring: bool) -> bool {
+        let images =
+            self.ledger.copies.iter().filter_map(|copy| Some((copy.listing.id, copy.image?)));
+        if let Some((id, image)) =
+            images.into_iter().find(|&(_, image)| !self.contents().has_surrendered(image))
+        {
+            self.store.log(Record::Surrender(image));
+            self.notice(Notice::SurroundingsGivenUp { id: id.to_string() });
+        } else if mirroring && self.ledger.whole.is_some() {
+            self.drop_whole_image();
+            self.notice(Notice::WholeImageGivenUp);
+        } else {
+            return false;
+        }
+        true
+    }
+}
+
+/// Releases under way on the present link.
+#[derive(Default)]
+pub(crate) struct Releases {
+    /// Ours, until the peer confirms.
+    asked: Vec<(CopyId, CommandId)>,
+    /// The peer's, until they are durable here.
+    to_confirm: Vec<(Ticket, CopyId)>,
+}
+
+impl Releases {
+    pub(crate) fn start(&mut self, local: &mut Local, command: CommandId, id: CopyId) {
+        local.ledger.tombstones.push(id);
+        Releases::drop(local, id);
+        local.send(Lane::Control, CopiesMessage::Release(id));
+        self.asked.push((id, command));
+    }
+
+    pub(crate) fn asked_by_peer(&mut self, local: &mut Local, id: CopyId) {
+        Releases::drop(local, id);
+        self.to_confirm.push((local.store.ticket(), id));
+    }
+
+    fn drop(local: &mut Local, id: CopyId) {
+        if local.ledger.copy(id).is_some() {
+            local.drop_copy(id);
+            local.notice(Notice::CopyReleased { id: id.to_string() });
+        }
+    }
+
+    pub(crate) fn confirmed(&mut self, local: &mut Local, id: CopyId) {
+        local.ledger.tombstones.retain(|tombstone| *tombstone != id);
+        local.save_ledger();
+        for (_, command) in self.asked.extract_if(.., |(copy, _)| *copy == id) {
+            local.answer_when_durable(command, Answer::Done);
+        }
+    }
+
+    pub(crate) fn poll(&mut self, local: &mut Local) {
+        let durable = local.store.durable();
+        for (_, id) in self.to_confirm.extract_if(.., |(ticket, _)| *ticket <= durable) {
+            local.send(Lane::Control, CopiesMessage::Released(id));
+        }
+    }
+
+    pub(crate) fn link_lost(&mut self, local: &mut Local) {
+        self.to_confirm.clear();
+        self.asked
+            .drain(..)
+            .for_each(|(_, command)| local.answer(command, Err(Refusal::Interrupted)));
+    }
+}

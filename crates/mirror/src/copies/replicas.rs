@@ -1,0 +1,131 @@
+//! Building this node's own image of a copy that so far only the peer has.
+//!
+//! The node freezes its volume and then asks the peer where the copy differs from *its* volume.
+//! The question travels among the writes, so the peer has by then applied every write that the
+//! frozen volume holds, and any block that it does not name is right already. The others become
+//! missing, and the resync brings them. A survey that a cut interrupts starts again.
+
+use twinvol_store::{BlockSet, CHUNK_BLOCKS, ImageId, Record, Room, Set, SetOp, View};
+
+use crate::local::Local;
+use crate::wire::{CopiesMessage, Survey, require};
+use crate::{CopyId, Lane, LinkLoss};
+
+const SLICE_BLOCKS: u64 = 16 << 10;
+
+struct Surveying {
+    copy: CopyId,
+    image: ImageId,
+    /// The chunk to ask about next; `None` while an answer is awaited.
+    next_chunk: Option<u32>,
+}
+
+pub(crate) struct Replicas {
+    /// Wherever this node's volume was not yet the pair's, a copy may differ from the peer's volume.
+    missing_at_start: BlockSet,
+    surveying: Option<Surveying>,
+    /// What the peer has not yet been told that it owes.
+    unclaimed: Vec<(CopyId, BlockSet)>,
+}
+
+impl Replicas {
+    pub(crate) fn new(local: &Local) -> Replicas {
+        let lacking = local.ledger.copies.iter().filter_map(|copy| {
+            let missing = local.set(Set::Missing(View::Image(copy.image?)));
+            (!missing.is_empty()).then(|| (copy.listing.id, missing.clone()))
+        });
+        let has_copies = !local.ledger.copies.is_empty();
+        let missing_at_start = if has_copies { local.missing().clone() } else { BlockSet::new() };
+        Replicas { missing_at_start, surveying: None, unclaimed: lacking.collect() }
+    }
+
+    pub(crate) fn can_go_on(&self) -> bool {
+        !self.unclaimed.is_empty()
+    }
+
+    pub(crate) fn poll(&mut self, local: &mut Local) {
+        if let Some((copy, blocks)) = self.unclaimed.last_mut() {
+            let (slice, last) = (blocks.take_front(SLICE_BLOCKS), blocks.is_empty());
+            local.send(Lane::Bulk, CopiesMessage::Claim { copy: *copy, blocks: slice, last });
+            self.unclaimed.pop_if(|_| last);
+        }
+        if self.surveying.is_none()
+            && let Some(copy) = local.ledger.copies.iter().find(|copy| copy.image.is_none())
+        {
+            let (copy, image) = (copy.listing.id, local.store.freeze());
+            local.transfer(Set::Lost(image), Set::Missing(View::Image(image)));
+            self.surveying = Some(Surveying { copy, image, next_chunk: Some(0) });
+        }
+        if let Some(Surveying { copy, next_chunk, .. }) = &mut self.surveying
+            && local.store.room(0) == Room::Yes
+            && let Some(from_chunk) = next_chunk.take()
+        {
+            local.send(Lane::Writes, CopiesMessage::Survey { copy: *copy, from_chunk });
+        }
+    }
+
+    /// Answers the peer.
+    pub(crate) fn survey(&self, local: &mut Local, copy: CopyId, from_chunk: u32) {
+        let survey = local.ledger.copy(copy).and_then(|copy| copy.image).map(|image| {
+            let (mut survey, mut chunks) =
+                (Survey::default(), from_chunk..local.volume_blocks.div_ceil(CHUNK_BLOCKS));
+            while survey.differing.len() + survey.own.len() < SLICE_BLOCKS
+                && let Some(chunk) = chunks.next()
+            {
+                let blocks = chunk * CHUNK_BLOCKS..(chunk + 1) * CHUNK_BLOCKS;
+                let absent =
+                    [Set::Missing(View::Image(image)), Set::Lost(image)].map(|set| local.set(set));
+                for set in absent.into_iter().chain([&self.missing_at_start]) {
+                    survey.differing.union_with(&set.within(blocks.clone()));
+                }
+                survey.differing.union_with(&local.contents().replaced(image, blocks.clone()));
+                survey.own.union_with(&local.set(Set::Own(image)).within(blocks));
+            }
+            Survey { next_chunk: chunks.next(), ..survey }
+        });
+        local.send(Lane::Bulk, CopiesMessage::Surveyed { copy, survey });
+    }
+
+    pub(crate) fn surveyed(
+        &mut self,
+        local: &mut Local,
+        id: CopyId,
+        survey: Option<Survey>,
+    ) -> Result<(), LinkLoss> {
+        let awaited = self.surveying.as_mut().filter(|s| s.copy == id && s.next_chunk.is_none());
+        let surveying = awaited.ok_or(LinkLoss::BadMessage)?;
+        let (image, missing) = (surveying.image, Set::Missing(View::Image(surveying.image)));
+        if let Some(Survey { differing, own, next_chunk }) = survey {
+            require(local.is_in_volume(&differing) && local.is_in_volume(&own))?;
+            local.edit(missing, SetOp::Union, differing);
+            local.edit(Set::Own(image), SetOp::Union, own);
+            surveying.next_chunk = next_chunk;
+        } else {
+            // The only disk that had it is gone. It stays listed, so that the loss is seen.
+            local.clear(missing);
+            local.edit(Set::Lost(image), SetOp::Union, (0..local.volume_blocks).into());
+        }
+        if surveying.next_chunk.is_none() {
+            self.surveying = None;
+            match local.ledger.copies.iter_mut().find(|copy| copy.listing.id == id) {
+                Some(copy) => copy.image = Some(image),
+                None => local.store.log(Record::Drop(image)),
+            }
+            local.save_ledger();
+            self.unclaimed.push((id, local.set(missing).clone()));
+        }
+        Ok(())
+    }
+
+    /// The pair is level, so there will be no more questions.
+    pub(crate) fn finish(&mut self) {
+        self.missing_at_start = BlockSet::new();
+        self.unclaimed.clear();
+    }
+
+    pub(crate) fn end(self, local: &mut Local) {
+        self.surveying
+            .into_iter()
+            .for_each(|surveying| local.store.log(Record::Drop(surveying.image)));
+    }
+}

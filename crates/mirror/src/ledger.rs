@@ -1,0 +1,123 @@
+//! What a node remembers besides its blocks and their marks. It is saved in the store's log, so
+//! it changes in the same commit as they do.
+
+use serde::{Deserialize, Serialize};
+use twinvol_store::{Contents, ImageId, OpenError, Set, View};
+
+use crate::history::History;
+use crate::{CopyId, CopyInfo, Identity};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub(crate) identity: Identity,
+    /// Random, so that a copied directory is recognised whatever it has been renamed to.
+    pub(crate) disk_id: u64,
+    pub(crate) peer: Option<String>,
+    pub(crate) history: History,
+    pub(crate) seal: Option<Seal>,
+    /// Present only while blocks are missing.
+    pub(crate) whole: Option<WholeImage>,
+    /// The missing blocks were chosen without bitmaps, so most of them are already right.
+    pub(crate) by_hash: bool,
+    /// The peer has shown this disk to be an old one. It serves nothing until it adopts.
+    pub(crate) outdated: bool,
+    /// Oldest first.
+    pub(crate) copies: Vec<Copy>,
+    /// Copies released here that the peer may still hold.
+    pub(crate) tombstones: Vec<CopyId>,
+}
+
+/// What it takes to undo an adoption, kept until the peer is known to have made it too.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    pub(crate) history: History,
+    pub(crate) last_write: u64,
+    pub(crate) confirmed: u64,
+    pub(crate) copy: Option<CopyId>,
+}
+
+/// The volume as it last was with no block missing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct WholeImage {
+    pub(crate) image: ImageId,
+    /// A client may depend on newer data, so only an operator may go back to the image.
+    pub(crate) used: bool,
+    /// The image lacks acknowledged writes, so going back to it is a divergence.
+    pub(crate) behind: bool,
+}
+
+/// What both nodes know about a divergence copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    /// Copies are ordered by this and then by id, because clocks cannot be trusted to.
+    pub(crate) ordinal: u64,
+    pub(crate) id: CopyId,
+    pub(crate) node: String,
+    pub(crate) changed_blocks: u64,
+    pub(crate) created_unix_seconds: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Copy {
+    pub(crate) listing: Listing,
+    /// `None` until this node has surveyed the peer's.
+    pub(crate) image: Option<ImageId>,
+}
+
+impl Ledger {
+    pub(crate) fn new(identity: Identity, disk_id: u64) -> Ledger {
+        Ledger {
+            identity,
+            disk_id,
+            peer: None,
+            history: History::default(),
+            seal: None,
+            whole: None,
+            by_hash: false,
+            outdated: false,
+            copies: Vec::new(),
+            tombstones: Vec::new(),
+        }
+    }
+
+    pub(crate) fn read(contents: &Contents) -> Result<Ledger, OpenError> {
+        postcard::from_bytes(contents.ledger()).map_err(|_| OpenError::Damaged("ledger"))
+    }
+
+    pub(crate) fn to_bytes(&self) -> bytes::Bytes {
+        postcard::to_stdvec(self).expect("writing to memory cannot fail").into()
+    }
+
+    /// New, or not yet sure that the peer took it in.
+    pub(crate) fn is_joining(&self) -> bool {
+        self.seal.as_ref().map_or(&self.history, |seal| &seal.history).base().is_none()
+    }
+
+    /// What clients see while there is no peer to fetch missing blocks from.
+    pub(crate) fn view_alone(&self) -> View {
+        self.whole
+            .filter(|whole| !whole.used)
+            .map_or(View::Volume, |whole| View::Image(whole.image))
+    }
+
+    pub(crate) fn copy(&self, id: CopyId) -> Option<&Copy> {
+        self.copies.iter().find(|copy| copy.listing.id == id)
+    }
+
+    pub(crate) fn next_copy_ordinal(&self) -> u64 {
+        self.copies.last().map_or(0, |copy| copy.listing.ordinal.saturating_add(1))
+    }
+
+    pub(crate) fn copy_infos(&self, contents: &Contents) -> Vec<CopyInfo> {
+        let info = |Copy { listing, image }: &Copy| CopyInfo {
+            id: listing.id,
+            node: listing.node.clone(),
+            changed_blocks: listing.changed_blocks,
+            created_unix_seconds: listing.created_unix_seconds,
+            complete: image
+                .is_some_and(|id| contents.set(Set::Missing(View::Image(id))).is_empty()),
+            unreadable_blocks: image.map_or(0, |id| contents.set(Set::Lost(id)).len()),
+        };
+        self.copies.iter().map(info).collect()
+    }
+}

@@ -1,0 +1,121 @@
+//! What every phase of a node works with: its store, its ledger, and the way out.
+
+use std::time::Duration;
+
+use twinvol_store::{BlockSet, Contents, Record, Room, Set, SetOp, Store, Ticket, View};
+
+use crate::ledger::Ledger;
+use crate::wire::Message;
+use crate::{Answer, CommandId, Config, Counters, Effect, Lane, LinkId, Notice, Refusal, Rule};
+
+pub(crate) struct Local {
+    pub(crate) config: Config,
+    pub(crate) store: Store,
+    /// Whoever changes it calls [`Self::save_ledger`] before the store is next polled.
+    pub(crate) ledger: Ledger,
+    pub(crate) ledger_saved: Ticket,
+    pub(crate) volume_blocks: u32,
+    pub(crate) now: Duration,
+    pub(crate) rng: fastrand::Rng,
+    pub(crate) link: Option<LinkId>,
+    pub(crate) effects: Vec<Effect>,
+    /// Answers that wait for a commit.
+    pub(crate) deferred: Vec<(Ticket, CommandId, Answer)>,
+    pub(crate) counters: Counters,
+    pub(crate) clients: u32,
+    pub(crate) last_rule: Option<Rule>,
+    pub(crate) resync_limit: Option<u64>,
+    /// A lone generation has been started since the last cut or restart.
+    pub(crate) in_lone_generation: bool,
+    /// A write found no room, and the store is still short of it.
+    pub(crate) disk_full: bool,
+    /// It left the pair for that reason, and does not rejoin until there is room.
+    pub(crate) too_full_to_mirror: bool,
+    /// The volume has been replaced under its clients, who must go before they write again.
+    pub(crate) clients_must_go: bool,
+}
+
+impl Local {
+    pub(crate) fn contents(&self) -> &Contents {
+        self.store.contents()
+    }
+
+    pub(crate) fn set(&self, set: Set) -> &BlockSet {
+        self.contents().set(set)
+    }
+
+    pub(crate) fn missing(&self) -> &BlockSet {
+        self.set(Set::Missing(View::Volume))
+    }
+
+    pub(crate) fn has_written_alone(&self) -> bool {
+        !self.set(Set::Changed).is_empty()
+    }
+
+    pub(crate) fn is_in_volume(&self, blocks: &BlockSet) -> bool {
+        blocks.last().is_none_or(|last| last < self.volume_blocks)
+    }
+
+    pub(crate) fn unix_seconds(&self) -> u64 {
+        (self.config.unix_time_at_zero + self.now).as_secs()
+    }
+
+    pub(crate) fn save_ledger(&mut self) {
+        self.store.log(Record::Ledger(self.ledger.to_bytes()));
+        self.ledger_saved = self.store.ticket();
+    }
+
+    pub(crate) fn combine(&mut self, set: Set, op: SetOp, with: Set) {
+        self.store.log(Record::Combine { set, op, with });
+    }
+
+    pub(crate) fn edit(&mut self, set: Set, op: SetOp, blocks: BlockSet) {
+        if !blocks.is_empty() {
+            self.store.log(Record::Edit { set, op, blocks });
+        }
+    }
+
+    pub(crate) fn clear(&mut self, set: Set) {
+        if !self.set(set).is_empty() {
+            self.store.log(Record::Edit { set, op: SetOp::Assign, blocks: BlockSet::new() });
+        }
+    }
+
+    /// Moves a set's blocks to another, replacing what that held.
+    pub(crate) fn transfer(&mut self, from: Set, to: Set) {
+        self.combine(to, SetOp::Assign, from);
+        self.clear(from);
+    }
+
+    /// Room for `blocks`, at the cost of what can be spared if the disk is full.
+    pub(crate) fn room(&mut self, blocks: usize, mirroring: bool) -> Room {
+        match self.store.room(blocks) {
+            Room::No if self.give_up_something(mirroring) => Room::Later,
+            Room::No if !self.disk_full => {
+                self.disk_full = true;
+                self.notice(Notice::DiskFull);
+                Room::No
+            }
+            room => room,
+        }
+    }
+
+    /// Does nothing without a link.
+    pub(crate) fn send(&mut self, lane: Lane, message: impl Into<Message>) {
+        if let Some(link) = self.link {
+            self.effects.push(Effect::Send { link, lane, parts: vec![message.into().encode()] });
+        }
+    }
+
+    pub(crate) fn answer(&mut self, id: CommandId, result: Result<Answer, Refusal>) {
+        self.effects.push(Effect::Answer { id, result });
+    }
+
+    pub(crate) fn answer_when_durable(&mut self, id: CommandId, answer: Answer) {
+        self.deferred.push((self.store.ticket(), id, answer));
+    }
+
+    pub(crate) fn notice(&mut self, notice: Notice) {
+        self.effects.push(Effect::Notice(notice));
+    }
+}

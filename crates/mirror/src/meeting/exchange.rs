@@ -1,0 +1,185 @@
+//! Keeping the peer informed of our marks, in slices, while lone writes add to them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use twinvol_store::{BlockSet, CHUNK_BLOCKS, Set};
+
+use crate::local::Local;
+use crate::plan::Marks;
+use crate::verdict::{Flags, Relation, Seat, Standing, Verdict, judge, relate};
+use crate::wire::{MarksUpdate, MeetingMessage, require};
+use crate::{Comparison, Lane, LinkLoss, Rule};
+
+/// About 64 KiB on the link, and a fraction of a millisecond of work.
+pub(super) const SLICE_BLOCKS: u64 = 16 << 10;
+const MAX_UNACKNOWLEDGED: u32 = 8;
+/// How long a trickle of new marks is collected before it is sent.
+const TRICKLE: Duration = Duration::from_millis(5);
+
+pub(super) struct Exchange {
+    pub(super) seat: Seat,
+    pub(super) nodes: [Standing; 2],
+    /// Ours as last sent, and the peer's as last received.
+    pub(super) flags: [Flags; 2],
+    theirs: Marks,
+    held: BlockSet,
+    /// The blocks that have yet to be looked through for `held`.
+    unlisted: Range<u32>,
+    unsent: Marks,
+    unacknowledged: u32,
+    last_sent: Option<Duration>,
+    /// The latest questions, and the latest that were answered. The first needs no asking.
+    our_question: (u64, u64),
+    their_question: (u64, u64),
+    question_unsent: bool,
+}
+
+fn current_flags(local: &Local) -> Flags {
+    Flags {
+        wrote: local.has_written_alone(),
+        forked: !local.set(Set::Forgone).is_empty(),
+        incomplete: !local.missing().is_empty(),
+        full: local.too_full_to_mirror,
+        clients: local.clients,
+        tip: local.ledger.history.tip(),
+    }
+}
+
+impl Exchange {
+    pub(super) fn new(local: &Local, ours: Standing, theirs: Standing) -> Exchange {
+        let seat =
+            if ours.identity.node < theirs.identity.node { Seat::First } else { Seat::Second };
+        let nodes = seat.pair(ours, theirs);
+        let held = BlockSet::new();
+        let marks = Marks::of(local.contents(), &held, BlockSet::clone);
+        let (unsent, unlisted) = match relate(&nodes) {
+            Relation::Strangers(_) => (Marks::default(), 0..0),
+            Relation::BothNew | Relation::SameBase => (marks, 0..0),
+            Relation::New(_) | Relation::Old(_) => (marks, 0..local.volume_blocks),
+        };
+        Exchange {
+            seat,
+            nodes,
+            flags: [Flags::default(); 2],
+            theirs: Marks::default(),
+            held,
+            unlisted,
+            unsent,
+            unacknowledged: 0,
+            last_sent: None,
+            our_question: (1, 0),
+            their_question: (1, 0),
+            question_unsent: false,
+        }
+    }
+
+    /// `None` until each node has had all of the other's marks once.
+    pub(super) fn verdict(&self) -> Option<Verdict> {
+        (self.our_question.1 > 0 && self.their_question.1 > 0)
+            .then(|| judge(&self.nodes, &self.flags))
+    }
+
+    pub(super) fn marks(&self, local: &Local, part: impl Fn(&BlockSet) -> BlockSet) -> [Marks; 2] {
+        self.seat.pair(Marks::of(local.contents(), &self.held, &part), self.theirs.part(&part))
+    }
+
+    /// After the adoption, which has sealed ours.
+    pub(super) fn doubt(&self, local: &Local) -> BlockSet {
+        self.theirs.doubt.clone().union(local.set(Set::SealedDoubt))
+    }
+
+    pub(super) fn comparison(&self, local: &Local, rule: Rule) -> Comparison {
+        Comparison::new(rule, self.nodes.clone(), self.flags, self.marks(local, BlockSet::clone))
+    }
+
+    /// Asks for the peer's marks up to now.
+    pub(super) fn ask(&mut self) -> u64 {
+        self.question_unsent = true;
+        self.our_question.0 += 1;
+        self.our_question.0
+    }
+
+    pub(super) fn is_answered(&self, question: u64) -> bool {
+        self.our_question.1 >= question
+    }
+
+    pub(super) fn wrote_alone(&mut self, blocks: Range<u32>) {
+        if !matches!(relate(&self.nodes), Relation::Strangers(_)) {
+            self.unsent.changed.insert_range(blocks);
+        }
+    }
+
+    pub(super) fn has_little_unsent(&self) -> bool {
+        self.unlisted.is_empty() && self.unsent.len() < SLICE_BLOCKS
+    }
+
+    pub(super) fn receive(
+        &mut self,
+        local: &mut Local,
+        update: MarksUpdate,
+    ) -> Result<(), LinkLoss> {
+        require(update.marks.sets().iter().all(|set| local.is_in_volume(set)))?;
+        self.theirs.add(&update.marks);
+        self.flags[self.seat.other()] = update.flags;
+        self.their_question.0 = update.asks;
+        self.our_question.1 = update.answers;
+        local.send(Lane::Control, MeetingMessage::MarksReceived);
+        Ok(())
+    }
+
+    pub(super) fn acknowledged(&mut self) {
+        self.unacknowledged = self.unacknowledged.saturating_sub(1);
+    }
+
+    pub(super) fn deadline(&self, local: &Local) -> Option<Duration> {
+        let is_urgent = !self.has_little_unsent()
+            || self.question_unsent
+            || self.their_question.0 > self.their_question.1
+            || self.flags[self.seat] != current_flags(local);
+        match self.last_sent {
+            _ if self.unacknowledged >= MAX_UNACKNOWLEDGED => None,
+            Some(last) if !is_urgent => (self.unsent.len() > 0).then(|| last + TRICKLE),
+            _ => Some(local.now),
+        }
+    }
+
+    /// Says whether it did work that the meeting was waiting for.
+    pub(super) fn poll(&mut self, local: &mut Local) -> bool {
+        if self.deadline(local).is_none_or(|due| local.now < due) {
+            return false;
+        }
+        while !self.unlisted.is_empty() && self.unsent.held.len() < SLICE_BLOCKS {
+            let end = self.unlisted.end.min(self.unlisted.start + CHUNK_BLOCKS / 16);
+            let held = local.contents().mapped(self.unlisted.start..end);
+            self.held.union_with(&held);
+            self.unsent.held.union_with(&held);
+            self.unlisted.start = end;
+        }
+        let mut slice = Marks::default();
+        for (slice, unsent) in slice.sets_mut().into_iter().zip(self.unsent.sets_mut()) {
+            *slice = unsent.take_front(SLICE_BLOCKS);
+        }
+        let catching_up = self.their_question.1 == 0;
+        self.send(local, slice);
+        catching_up
+    }
+
+    pub(super) fn send_the_rest(&mut self, local: &mut Local) {
+        let rest = std::mem::take(&mut self.unsent);
+        self.send(local, rest);
+    }
+
+    fn send(&mut self, local: &mut Local, marks: Marks) {
+        if self.unlisted.is_empty() && self.unsent.len() == 0 {
+            self.their_question.1 = self.their_question.0;
+        }
+        let flags = current_flags(local);
+        let update =
+            MarksUpdate { marks, flags, asks: self.our_question.0, answers: self.their_question.1 };
+        local.send(Lane::Control, MeetingMessage::Marks(Box::new(update)));
+        self.flags[self.seat] = flags;
+        self.unacknowledged += 1;
+        (self.last_sent, self.question_unsent) = (Some(local.now), false);
+    }
+}

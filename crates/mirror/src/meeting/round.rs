@@ -1,0 +1,130 @@
+//! One attempt to carry out a decision. The plan is worked out and saved while writes go on, so
+//! that the adoption itself is small however many blocks changed.
+
+use twinvol_store::{BlockSet, CHUNK_BLOCKS, Room, Set, SetOp, Ticket};
+
+use super::exchange::{Exchange, SLICE_BLOCKS};
+use crate::CopyId;
+use crate::local::Local;
+use crate::plan::{Marks, Method, Plan};
+use crate::wire::{Adopted, Proposal};
+
+/// Scattered blocks cost far more each than whole chunks do.
+const PATCH_BLOCKS: u64 = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    Saving,
+    /// The second node has told the first that its plan is saved.
+    Prepared,
+    Holding,
+    Adopted,
+    /// The adoption is durable, and the peer has been told.
+    Announced,
+}
+
+pub(super) struct Round {
+    pub(super) proposal: Proposal,
+    pub(super) stage: Stage,
+    pub(super) plan: Plan,
+    /// The first block that the plan has not reached.
+    next_block: Option<u32>,
+    /// Blocks whose marks have changed since the plan passed them.
+    pub(super) outdated: BlockSet,
+    /// Covers the bulk of the plan, and later the adoption.
+    pub(super) logged: Ticket,
+    waits_for_disk: bool,
+    pub(super) peer_prepared: bool,
+    pub(super) peer_adopted: Option<Adopted>,
+    pub(super) copy: Option<CopyId>,
+}
+
+impl Round {
+    pub(super) fn new(proposal: Proposal) -> Round {
+        Round {
+            proposal,
+            stage: Stage::Saving,
+            plan: Plan::default(),
+            next_block: Some(0),
+            outdated: BlockSet::new(),
+            logged: Ticket::default(),
+            waits_for_disk: false,
+            peer_prepared: false,
+            peer_adopted: None,
+            copy: None,
+        }
+    }
+
+    pub(super) fn finds_overlap(&self) -> bool {
+        self.proposal.decision.method == Method::MergeIfDisjoint && !self.plan.obstacles.is_empty()
+    }
+
+    fn has_much_left(&self) -> bool {
+        self.next_block.is_some() || self.outdated.len() > PATCH_BLOCKS
+    }
+
+    pub(super) fn can_go_on(&self) -> bool {
+        self.has_much_left() && !self.waits_for_disk
+    }
+
+    pub(super) fn is_saved(&self, local: &Local) -> bool {
+        !self.has_much_left() && local.store.durable() >= self.logged
+    }
+
+    /// Says whether it got further with the bulk of the plan.
+    pub(super) fn save_slice(&mut self, local: &mut Local, exchange: &Exchange) -> bool {
+        self.waits_for_disk = local.store.room(0) != Room::Yes;
+        if self.waits_for_disk {
+            return false;
+        }
+        let Some(start) = self.next_block else {
+            if self.has_much_left() {
+                let window = self.outdated.take_front(PATCH_BLOCKS);
+                self.patch(local, exchange, &window);
+            }
+            return false;
+        };
+        let (mut marks, mut end) = ([Marks::default(), Marks::default()], start);
+        while end < local.volume_blocks && marks[0].len() + marks[1].len() < SLICE_BLOCKS {
+            let chunk = exchange.marks(local, |set| set.within(end..end + CHUNK_BLOCKS));
+            marks.iter_mut().zip(&chunk).for_each(|(marks, chunk)| marks.add(chunk));
+            end += CHUNK_BLOCKS;
+        }
+        self.save(local, exchange, &BlockSet::new(), &marks);
+        self.outdated.remove_range(start..end);
+        self.next_block = (end < local.volume_blocks).then_some(end);
+        self.logged = local.store.ticket();
+        true
+    }
+
+    pub(super) fn save_the_rest(&mut self, local: &mut Local, exchange: &Exchange) {
+        assert!(self.next_block.is_none());
+        let window = std::mem::take(&mut self.outdated);
+        self.patch(local, exchange, &window);
+    }
+
+    fn patch(&mut self, local: &mut Local, exchange: &Exchange, window: &BlockSet) {
+        let marks = exchange.marks(local, |set| set.intersection(window));
+        self.save(local, exchange, window, &marks);
+    }
+
+    fn save(
+        &mut self,
+        local: &mut Local,
+        exchange: &Exchange,
+        window: &BlockSet,
+        marks: &[Marks; 2],
+    ) {
+        let part = Plan::new(self.proposal.decision, &exchange.nodes, marks);
+        self.plan.replace(window, &part);
+        let mut stage = |set, blocks: &BlockSet| {
+            let unstaged = local.set(set).intersection(window).without(blocks);
+            local.edit(set, SetOp::Subtract, unstaged);
+            local.edit(set, SetOp::Union, blocks.clone());
+        };
+        stage(Set::StagedMissing, &part.missing[exchange.seat]);
+        if exchange.seat != self.proposal.decision.winner {
+            stage(Set::StagedOwn, &part.copy);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The receiving side of a resync.
+
+use std::collections::VecDeque;
+
+use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Mark, Record, Room, Set, SetOp, Ticket, View};
+
+use crate::local::Local;
+use crate::reader::{Job, Reader, SessionJob};
+use crate::wire::{Batch, Hash, ResyncMessage, Target, hash, require};
+use crate::{Lane, LinkLoss};
+
+#[derive(Default)]
+pub(crate) struct Receiver {
+    /// Waiting for room in the store.
+    batches: VecDeque<Batch>,
+    syncing: VecDeque<(Ticket, u64)>,
+    /// Blocks of the volume that the peer could not read. They stay missing until overwritten.
+    pub(crate) unavailable: BlockSet,
+}
+
+impl Receiver {
+    pub(crate) fn receive(&mut self, local: &mut Local, batch: Batch) -> Result<(), LinkLoss> {
+        require(batch.data.iter().all(|(_, data)| data.len() == BLOCK_BYTES))?;
+        if batch.target == Target::Volume {
+            local.counters.resync_bytes_received_total += (batch.data.len() * BLOCK_BYTES) as u64;
+        }
+        self.batches.push_back(batch);
+        Ok(())
+    }
+
+    pub(crate) fn poll(&mut self, local: &mut Local) -> Result<(), LinkLoss> {
+        let durable = local.store.durable();
+        while let Some(next) = self.batches.front_mut() {
+            let view = local.view_of(next.target);
+            next.data.retain(|(block, _)| {
+                view.is_some_and(|view| local.set(Set::Missing(view)).contains(*block))
+            });
+            match local.room(next.data.len(), true) {
+                Room::Yes => {}
+                Room::Later => break,
+                Room::No => return Err(LinkLoss::DiskFull),
+            }
+            let batch = self.batches.pop_front().expect("it was just seen");
+            let id = batch.id;
+            view.into_iter().zip([batch]).for_each(|(view, batch)| self.apply(local, view, batch));
+            self.syncing.push_back((local.store.ticket(), id));
+        }
+        while let Some((_, id)) = self.syncing.pop_front_if(|(ticket, _)| *ticket <= durable) {
+            local.send(Lane::Control, ResyncMessage::Received(id));
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, local: &mut Local, view: View, batch: Batch) {
+        let (missing, mark) = (Set::Missing(view), Mark::Resync(view));
+        batch.data.into_iter().for_each(|(block, data)| local.store.write(block, data, mark));
+        let zeros = batch.zeros.intersection(local.set(missing));
+        if !zeros.is_empty() {
+            local.store.log(Record::Zero { blocks: zeros, mark });
+        }
+        let unavailable = batch.unavailable.intersection(local.set(missing));
+        match view {
+            View::Volume => self.unavailable.union_with(&unavailable),
+            View::Image(image) => {
+                local.edit(Set::Lost(image), SetOp::Union, unavailable.clone());
+                local.edit(missing, SetOp::Subtract, unavailable);
+            }
+        }
+    }
+
+    /// Reads what this disk has for blocks that it is missing, to see if that is right already.
+    pub(crate) fn compare(
+        local: &mut Local,
+        reader: &mut Reader,
+        batch: u64,
+        hashes: Vec<(u32, Hash)>,
+    ) -> Result<(), LinkLoss> {
+        require(
+            hashes.is_sorted_by(|a, b| a.0 < b.0)
+                && hashes.last().is_none_or(|last| last.0 < local.volume_blocks),
+        )?;
+        let missing =
+            hashes.iter().map(|(block, _)| *block).filter(|&block| local.missing().contains(block));
+        let entries = missing
+            .filter_map(|block| Some((block, local.contents().underlying(block)?)))
+            .collect();
+        reader.start(
+            local,
+            entries,
+            Job::Session(local.link, SessionJob::Compare { batch, hashes }),
+        );
+        Ok(())
+    }
+
+    /// A block that is still missing has not been written since it was read.
+    pub(crate) fn compared(local: &mut Local, batch: u64, hashes: &[(u32, Hash)], ours: &[Block]) {
+        let is_right = |block: &&Block| {
+            block
+                .data
+                .as_ref()
+                .is_some_and(|data| hashes.binary_search(&(block.number, hash(data))).is_ok())
+        };
+        let right = ours.iter().filter(is_right).map(|block| block.number).collect();
+        local.edit(Set::Missing(View::Volume), SetOp::Subtract, right);
+        let wanted =
+            hashes.iter().map(|(block, _)| *block).filter(|&block| local.missing().contains(block));
+        local.send(Lane::Control, ResyncMessage::Want { batch, blocks: wanted.collect() });
+    }
+}

@@ -1,0 +1,203 @@
+//! The sending side of a resync.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, View};
+
+use super::pacer::Pacer;
+use super::stream::{Picked, Stream};
+use crate::local::Local;
+use crate::reader::{Job, Reader, SessionJob};
+use crate::wire::{Batch, Hash, ResyncMessage, Target, hash, require};
+use crate::{CopyId, Lane, LinkLoss, MAX_REQUEST_BYTES};
+
+struct UnderWay {
+    /// `None` once it has been sent.
+    batch: Option<Batch>,
+    lane: Lane,
+}
+
+pub(crate) struct Sender {
+    /// The volume comes first, then the copies.
+    streams: BTreeMap<Target, Stream>,
+    under_way: BTreeMap<u64, UnderWay>,
+    batches: u64,
+    by_hash: bool,
+    pub(crate) pacer: Pacer,
+}
+
+impl Sender {
+    pub(crate) fn new(owed: BlockSet, urgent: BlockSet, by_hash: bool) -> Sender {
+        let mut stream = Stream::default();
+        stream.owed = owed;
+        stream.start(urgent);
+        let streams = BTreeMap::from([(Target::Volume, stream)]);
+        Sender { streams, under_way: BTreeMap::new(), batches: 0, by_hash, pacer: Pacer::default() }
+    }
+
+    /// A mirrored write will bring the peer these blocks.
+    pub(crate) fn overwritten(&mut self, blocks: Range<u32>) {
+        if let Some(stream) = self.streams.get_mut(&Target::Volume) {
+            stream.owed.remove_range(blocks);
+        }
+    }
+
+    pub(crate) fn claim(
+        &mut self,
+        local: &Local,
+        copy: CopyId,
+        blocks: &BlockSet,
+        last: bool,
+    ) -> Result<(), LinkLoss> {
+        require(local.is_in_volume(blocks))?;
+        let Some(copy) = local.ledger.copy(copy) else { return Ok(()) };
+        let stream = self.streams.entry(Target::Copy(copy.listing.id)).or_default();
+        stream.owed.union_with(blocks);
+        if last {
+            // The loser's own blocks exist on one disk only, so they go before their surroundings.
+            stream.start(
+                copy.image.map(|image| local.set(Set::Own(image)).clone()).unwrap_or_default(),
+            );
+        }
+        Ok(())
+    }
+
+    pub(crate) fn hurry(
+        &mut self,
+        local: &mut Local,
+        reader: &mut Reader,
+        target: Target,
+        blocks: Range<u32>,
+    ) -> Result<(), LinkLoss> {
+        require(
+            blocks.end <= local.volume_blocks
+                && blocks.len() <= MAX_REQUEST_BYTES / BLOCK_BYTES + 1,
+        )?;
+        let mut wanted = BlockSet::from(blocks.clone());
+        let owed = self.streams.get_mut(&target).map(|stream| &mut stream.owed);
+        if target == Target::Volume {
+            // The rest is on its way already, in a batch or in a write.
+            wanted = owed.as_ref().map(|owed| owed.within(blocks.clone())).unwrap_or_default();
+        }
+        owed.into_iter().for_each(|owed| owed.remove_range(blocks.clone()));
+        let mut picked = Picked::default();
+        match local.view_of(target) {
+            Some(view) => wanted.ranges().for_each(|run| picked.add(local.contents(), view, run)),
+            None => picked.unavailable = wanted,
+        }
+        self.start(local, reader, target, picked, Lane::Control);
+        Ok(())
+    }
+
+    pub(crate) fn deadline(&self, local: &Local) -> Option<Duration> {
+        let has_work = self.streams.values().any(Stream::has_work);
+        let in_bulk = self.under_way.values().filter(|batch| batch.lane == Lane::Bulk).count();
+        self.pacer.next_batch(local.now, in_bulk, local.resync_limit).filter(|_| has_work)
+    }
+
+    pub(crate) fn poll(&mut self, local: &mut Local, reader: &mut Reader) {
+        while self.deadline(local).is_some_and(|due| due <= local.now) {
+            let Some((&target, stream)) = self.streams.iter_mut().find(|(_, s)| s.has_work())
+            else {
+                return;
+            };
+            let picked = match local.view_of(target) {
+                Some(view) => stream.pick(local.contents(), view, local.config.resync_batch_blocks),
+                None => Picked { unavailable: stream.owed.take_front(1), ..Picked::default() },
+            };
+            let blocks = picked.entries.len();
+            self.pacer.started(local.now, blocks, local.resync_limit);
+            self.start(local, reader, target, picked, Lane::Bulk);
+            if blocks == 0 {
+                // That was a slice of sorting. Clients get their turn before the next.
+                return;
+            }
+        }
+    }
+
+    fn start(
+        &mut self,
+        local: &mut Local,
+        reader: &mut Reader,
+        target: Target,
+        picked: Picked,
+        lane: Lane,
+    ) {
+        if picked.is_empty() {
+            return;
+        }
+        self.batches += 1;
+        let (id, Picked { entries, zeros, unavailable }) = (self.batches, picked);
+        let batch = Some(Batch { id, target, data: Vec::new(), zeros, unavailable });
+        self.under_way.insert(id, UnderWay { batch, lane });
+        reader.start(local, entries, Job::Session(local.link, SessionJob::Batch(id)));
+    }
+
+    pub(crate) fn batch_read(&mut self, local: &mut Local, id: u64, blocks: Vec<Block>) {
+        let Some(UnderWay { batch: Some(batch), lane }) = self.under_way.get_mut(&id) else {
+            return;
+        };
+        for block in blocks {
+            match block.data {
+                Some(data) => batch.data.push((block.number, data)),
+                None => batch.unavailable.insert(block.number),
+            }
+        }
+        if self.by_hash
+            && batch.target == Target::Volume
+            && *lane == Lane::Bulk
+            && !batch.data.is_empty()
+        {
+            let hashes: Vec<_> =
+                batch.data.iter().map(|(block, data)| (*block, hash(data))).collect();
+            local.counters.resync_bytes_sent_total +=
+                (hashes.len() * size_of::<(u32, Hash)>()) as u64;
+            local.send(Lane::Bulk, ResyncMessage::Hashes { batch: id, hashes });
+        } else {
+            self.send(local, id);
+        }
+    }
+
+    pub(crate) fn wanted(
+        &mut self,
+        local: &mut Local,
+        id: u64,
+        blocks: &BlockSet,
+    ) -> Result<(), LinkLoss> {
+        let batch = self.under_way.get_mut(&id).and_then(|under_way| under_way.batch.as_mut());
+        batch.ok_or(LinkLoss::BadMessage)?.data.retain(|(block, _)| blocks.contains(*block));
+        self.send(local, id);
+        Ok(())
+    }
+
+    fn send(&mut self, local: &mut Local, id: u64) {
+        let under_way = self.under_way.get_mut(&id).expect("the caller saw it");
+        let batch = under_way.batch.take().expect("the caller saw it");
+        let counter = match batch.target {
+            Target::Volume => &mut local.counters.resync_bytes_sent_total,
+            Target::Copy(_) => &mut local.counters.copy_bytes_sent_total,
+        };
+        *counter += (batch.data.len() * BLOCK_BYTES) as u64;
+        local.send(under_way.lane, ResyncMessage::Batch(Box::new(batch)));
+    }
+
+    pub(crate) fn received(&mut self, _local: &Local, id: u64) -> Result<(), LinkLoss> {
+        require(self.under_way.remove(&id).is_some_and(|under_way| under_way.batch.is_none()))
+    }
+
+    /// The pair is level, so the memory can go.
+    pub(crate) fn finish(&mut self) {
+        self.streams.clear();
+    }
+}
+
+impl Local {
+    pub(super) fn view_of(&self, target: Target) -> Option<View> {
+        match target {
+            Target::Volume => Some(View::Volume),
+            Target::Copy(id) => self.ledger.copy(id)?.image.map(View::Image),
+        }
+    }
+}

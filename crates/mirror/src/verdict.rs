@@ -1,0 +1,299 @@
+//! Which way data may flow. One pure function, which both nodes evaluate on the same facts.
+//!
+//! Clocks and amounts written decide nothing. When the histories make no sense, it refuses.
+
+use std::fmt;
+use std::ops::{Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Identity;
+use crate::history::{GenerationId, History};
+
+/// The nodes in the order of their names. The first leads meetings and numbers writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Seat {
+    First,
+    Second,
+}
+
+impl Seat {
+    pub(crate) fn other(self) -> Seat {
+        match self {
+            Seat::First => Seat::Second,
+            Seat::Second => Seat::First,
+        }
+    }
+
+    /// Seats `ours` here and `theirs` opposite.
+    pub(crate) fn pair<T>(self, ours: T, theirs: T) -> [T; 2] {
+        match self {
+            Seat::First => [ours, theirs],
+            Seat::Second => [theirs, ours],
+        }
+    }
+}
+
+impl<T> Index<Seat> for [T; 2] {
+    type Output = T;
+
+    fn index(&self, seat: Seat) -> &T {
+        &self[seat as usize]
+    }
+}
+
+impl<T> IndexMut<Seat> for [T; 2] {
+    fn index_mut(&mut self, seat: Seat) -> &mut T {
+        &mut self[seat as usize]
+    }
+}
+
+/// What a node says of itself that stays true for a whole meeting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub(crate) identity: Identity,
+    pub(crate) disk_id: u64,
+    pub(crate) history: History,
+    /// How far its log reaches in the base, and how far it knows that the peer's did.
+    pub(crate) last_write: u64,
+    pub(crate) confirmed: u64,
+    pub(crate) auto_merge: bool,
+}
+
+/// What a node says of itself that its clients can change during a meeting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Flags {
+    pub(crate) wrote: bool,
+    /// It went back to an image that lacks acknowledged writes.
+    pub(crate) forked: bool,
+    pub(crate) incomplete: bool,
+    /// It has no room to mirror.
+    pub(crate) full: bool,
+    pub(crate) clients: u32,
+    pub(crate) tip: Option<GenerationId>,
+}
+
+/// How two nodes' histories are related.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Relation {
+    Strangers(Rule),
+    BothNew,
+    New(Seat),
+    Old(Seat),
+    SameBase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    Automatic { rule: Rule, source: Seat },
+    Diverged(Rule),
+    Refuse(Rule),
+}
+
+pub(crate) fn relate(nodes: &[Standing; 2]) -> Relation {
+    let [first, second] = nodes;
+    if first.identity.volume != second.identity.volume {
+        return Relation::Strangers(Rule::OtherVolume);
+    }
+    if first.identity.size_bytes != second.identity.size_bytes {
+        return Relation::Strangers(Rule::OtherSize);
+    }
+    if first.identity.node == second.identity.node || first.disk_id == second.disk_id {
+        return Relation::Strangers(Rule::SameNode);
+    }
+    match (first.history.base(), second.history.base()) {
+        (None, None) => Relation::BothNew,
+        (None, Some(_)) => Relation::New(Seat::First),
+        (Some(_), None) => Relation::New(Seat::Second),
+        (Some(a), Some(b)) if a == b => {
+            match (first.last_write < second.confirmed, second.last_write < first.confirmed) {
+                (false, false) => Relation::SameBase,
+                (true, false) => Relation::Old(Seat::First),
+                (false, true) => Relation::Old(Seat::Second),
+                (true, true) => Relation::Strangers(Rule::NoSharedHistory),
+            }
+        }
+        (Some(a), Some(b)) => match (second.history.has_passed(a), first.history.has_passed(b)) {
+            (true, false) => Relation::Old(Seat::First),
+            (false, true) => Relation::Old(Seat::Second),
+            (false, false) | (true, true) => Relation::Strangers(Rule::NoSharedHistory),
+        },
+    }
+}
+
+/// The node whose log reaches further. Blocks that were only in flight come from it.
+pub(crate) fn further(nodes: &[Standing; 2]) -> Seat {
+    if nodes[1].last_write > nodes[0].last_write { Seat::Second } else { Seat::First }
+}
+
+pub(crate) fn judge(nodes: &[Standing; 2], flags: &[Flags; 2]) -> Verdict {
+    let automatic = |rule, source| Verdict::Automatic { rule, source };
+    match relate(nodes) {
+        Relation::Strangers(rule) => Verdict::Refuse(rule),
+        Relation::BothNew => automatic(Rule::BothNew, Seat::First),
+        Relation::New(seat) | Relation::Old(seat) if flags[seat.other()].incomplete => {
+            Verdict::Refuse(Rule::NoWholeSource)
+        }
+        Relation::New(new) => automatic(Rule::EmptyDisk, new.other()),
+        Relation::Old(old) => {
+            let current = old.other();
+            // A backup may hold lone writes that have long since been reconciled.
+            let known = flags[old].tip.is_some_and(|tip| nodes[current].history.contains(tip));
+            let has_own_writes = flags[old].wrote && !known;
+            if has_own_writes || flags[current].forked {
+                Verdict::Diverged(Rule::OldDiskWrote)
+            } else {
+                automatic(Rule::OldDisk, current)
+            }
+        }
+        Relation::SameBase if flags[0].forked || flags[1].forked => Verdict::Diverged(Rule::Forked),
+        Relation::SameBase => match (flags[0].wrote, flags[1].wrote) {
+            (false, false) => automatic(Rule::NeitherWrote, further(nodes)),
+            (true, false) => automatic(Rule::OneWrote, Seat::First),
+            (false, true) => automatic(Rule::OneWrote, Seat::Second),
+            (true, true) => Verdict::Diverged(Rule::BothWrote),
+        },
+    }
+}
+
+impl Verdict {
+    pub(crate) fn rule(self) -> Rule {
+        match self {
+            Verdict::Automatic { rule, .. } | Verdict::Diverged(rule) | Verdict::Refuse(rule) => {
+                rule
+            }
+        }
+    }
+}
+
+/// The line of the verdict table that applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rule {
+    BothNew,
+    NeitherWrote,
+    OneWrote,
+    EmptyDisk,
+    OldDisk,
+    BothWrote,
+    Forked,
+    OldDiskWrote,
+    NoWholeSource,
+    OtherVolume,
+    OtherSize,
+    SameNode,
+    NoSharedHistory,
+}
+
+impl Rule {
+    pub const ALL: [Rule; 13] = [
+        Rule::BothNew,
+        Rule::NeitherWrote,
+        Rule::OneWrote,
+        Rule::EmptyDisk,
+        Rule::OldDisk,
+        Rule::BothWrote,
+        Rule::Forked,
+        Rule::OldDiskWrote,
+        Rule::NoWholeSource,
+        Rule::OtherVolume,
+        Rule::OtherSize,
+        Rule::SameNode,
+        Rule::NoSharedHistory,
+    ];
+}
+
+impl fmt::Display for Rule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Rule::BothNew => "both nodes are new, so there is nothing to copy",
+            Rule::NeitherWrote => "neither side wrote alone",
+            Rule::OneWrote => "only one side wrote alone, so it is the source",
+            Rule::EmptyDisk => "one node is empty, and is filled from the other",
+            Rule::OldDisk => {
+                "one node's disk is an old one, and is brought level by comparing hashes"
+            }
+            Rule::BothWrote => "both sides wrote alone",
+            Rule::Forked => {
+                "one node went back to its last whole image, which lacks acknowledged writes"
+            }
+            Rule::OldDiskWrote => {
+                "one node's disk is an old one, and may hold writes that the other lacks; every \
+                 block with data counts as written by the newer side"
+            }
+            Rule::NoWholeSource => {
+                "one node is empty or old, and the other is still missing blocks; bring back the \
+                 disk that has them, or run `twinvol revert` on the incomplete node"
+            }
+            Rule::OtherVolume => "the peer serves another volume; check both nodes' peer addresses",
+            Rule::OtherSize => {
+                "the peer's volume has another size; create the new node again with the same size"
+            }
+            Rule::SameNode => {
+                "the peer has this node's name, or is a copy of its directory; create it with \
+                 `twinvol init` under its own name"
+            }
+            Rule::NoSharedHistory => {
+                "the nodes share no history; export whichever is not wanted, then start it with \
+                 an empty data directory"
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::{Base, Generation, Kind};
+
+    fn standing(node: &str, bases: &[(u64, u64)], (last_write, confirmed): (u64, u64)) -> Standing {
+        let mut history = History::default();
+        for &(id, ordinal) in bases {
+            let id = GenerationId(id);
+            let kind = Kind::Shared(Base { id, lineage: GenerationId(1), ordinal });
+            history.push(Generation { id, parent: None, kind, began_unix_seconds: 0 });
+        }
+        let identity = Identity { volume: "v".into(), node: node.into(), size_bytes: 4096 };
+        let disk_id = node.len() as u64;
+        Standing { identity, disk_id, history, last_write, confirmed, auto_merge: false }
+    }
+
+    fn every_state(node: &str) -> Vec<(Standing, Flags)> {
+        let histories: [&[_]; 5] =
+            [&[], &[(1, 0)], &[(1, 0), (2, 1)], &[(1, 0), (3, 1)], &[(9, 40)]];
+        let mut states = Vec::new();
+        for bases in histories {
+            for progress in [(0, 0), (5, 3), (4, 4)] {
+                for bits in 0..8 {
+                    let (wrote, forked, incomplete) = (bits & 1 != 0, bits & 2 != 0, bits & 4 != 0);
+                    let flags = Flags { wrote, forked, incomplete, ..Flags::default() };
+                    states.push((standing(node, bases, progress), flags));
+                }
+            }
+        }
+        states
+    }
+
+    #[test]
+    fn swapping_the_nodes_mirrors_the_verdict_and_no_writer_is_overwritten() {
+        for (a, a_flags) in every_state("a") {
+            for (b, b_flags) in every_state("bb") {
+                let (nodes, flags) = ([a.clone(), b.clone()], [a_flags, b_flags]);
+                let verdict = judge(&nodes, &flags);
+                let swapped = judge(&[b.clone(), a.clone()], &[b_flags, a_flags]);
+                let Verdict::Automatic { rule, source } = verdict else {
+                    assert_eq!(verdict, swapped);
+                    continue;
+                };
+                let tie = rule == Rule::BothNew
+                    || (rule == Rule::NeitherWrote && a.last_write == b.last_write);
+                assert_eq!(
+                    swapped,
+                    Verdict::Automatic { rule, source: if tie { source } else { source.other() } }
+                );
+                let target = source.other();
+                assert!(!flags[target].wrote || nodes[target].history.base().is_none());
+            }
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! What the nodes say to each other, encoded with `postcard`. Any change here needs a new protocol
+//! version in the link's handshake.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinvol_store::{BLOCK_BYTES, BlockSet};
+
+use crate::history::{Generation, History};
+use crate::ledger::Listing;
+use crate::plan::{Decision, Marks};
+use crate::requests::{Change, Span};
+use crate::verdict::{Flags, Seat, Standing, Verdict};
+use crate::{CommandId, CopyId, LinkLoss, Refusal, Resolution, Verification};
+
+/// The first half of a BLAKE3 hash.
+pub(crate) type Hash = [u8; 16];
+
+pub(crate) fn hash(data: &[u8]) -> Hash {
+    *blake3::hash(data).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// For the checks that a message must pass before it is acted on.
+pub(crate) fn require(valid: bool) -> Result<(), LinkLoss> {
+    if valid { Ok(()) } else { Err(LinkLoss::BadMessage) }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The heartbeat of a meeting: a count of the work done.
+    Working(u64),
+    /// The heartbeat of a session: how many blocks the sender still lacks.
+    Lacking(u64),
+    Meeting(MeetingMessage),
+    Write(WriteMessage),
+    Resync(ResyncMessage),
+    Copies(CopiesMessage),
+    Repair(RepairMessage),
+    Verify(VerifyMessage),
+    LimitResync(Option<u64>),
+}
+
+/// In the order in which a meeting goes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum MeetingMessage {
+    /// Sent once everything in it is durable, since the peer settles by it.
+    Hello(History),
+    Standing(Box<Standing>),
+    Marks(Box<MarksUpdate>),
+    MarksReceived,
+    /// An operator's decision, from the second node to the first.
+    Resolve(CommandId, Resolution),
+    Decline(CommandId, Refusal),
+    /// From the first node: save this plan.
+    Prepare(Box<Proposal>),
+    Abandon {
+        overlaps: bool,
+    },
+    /// From the second node: the plan for this generation is saved.
+    Prepared(u64),
+    /// The sender now holds its writes, and has sent all of its marks.
+    Final,
+    /// The adoption is durable.
+    Adopted(Adopted),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MarksUpdate {
+    pub(crate) marks: Marks,
+    pub(crate) flags: Flags,
+    /// The sender wants to hear when it has all of our marks up to now.
+    pub(crate) asks: u64,
+    /// With this update, the receiver has all of the sender's marks as of that question.
+    pub(crate) answers: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    /// It stands only if this is still the verdict once writes are held.
+    pub(crate) verdict: Verdict,
+    pub(crate) decision: Decision,
+    pub(crate) generation: Generation,
+    /// The name and place of the divergence copy, should there be one.
+    pub(crate) copy: (CopyId, u64),
+    pub(crate) asked_by: Option<(Seat, CommandId)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Adopted {
+    pub(crate) lacking_blocks: u64,
+    pub(crate) by_hash: bool,
+    pub(crate) resync_limit: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum WriteMessage {
+    /// From the second node: please number this.
+    Forward { token: u64, span: Span },
+    /// From the first node: the next write in the order. The change is left out where the second
+    /// node forwarded whole blocks, and so has them already.
+    Next { token: Option<u64>, change: Option<Change> },
+    /// A forwarded write needs part of a block that neither node can read.
+    Rejected { token: u64 },
+    /// The sender's disk has every write up to this number.
+    Durable(u64),
+}
+
+/// What a resync fills.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Target {
+    Volume,
+    Copy(CopyId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ResyncMessage {
+    Batch(Box<Batch>),
+    /// Stands in for a batch, where the receiver probably has most of it.
+    Hashes {
+        batch: u64,
+        hashes: Vec<(u32, Hash)>,
+    },
+    /// The blocks whose hashes differed.
+    Want {
+        batch: u64,
+        blocks: BlockSet,
+    },
+    /// The batch is durable.
+    Received(u64),
+    /// A client is waiting for these.
+    Hurry {
+        target: Target,
+        blocks: Range<u32>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub(crate) id: u64,
+    pub(crate) target: Target,
+    pub(crate) data: Vec<(u32, Bytes)>,
+    pub(crate) zeros: BlockSet,
+    /// The sender cannot read these either.
+    pub(crate) unavailable: BlockSet,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum CopiesMessage {
+    /// At the start of a meeting: the copies that the sender knows of.
+    Listings(Vec<Listing>),
+    Release(CopyId),
+    /// The release is durable.
+    Released(CopyId),
+    /// Where does the copy differ from the volume, from this chunk on?
+    Survey {
+        copy: CopyId,
+        from_chunk: u32,
+    },
+    /// `None`: the sender does not have the copy either.
+    Surveyed {
+        copy: CopyId,
+        survey: Option<Survey>,
+    },
+    /// The sender lacks these blocks of the copy.
+    Claim {
+        copy: CopyId,
+        blocks: BlockSet,
+        last: bool,
+    },
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    pub(crate) differing: BlockSet,
+    pub(crate) own: BlockSet,
+    pub(crate) next_chunk: Option<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RepairMessage {
+    /// Send any version of these blocks that has these checksums.
+    Ask {
+        token: u64,
+        blocks: Vec<(u32, u32)>,
+    },
+    Found {
+        token: u64,
+        data: Vec<(u32, Bytes)>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum VerifyMessage {
+    /// From the second node, whose operator asked.
+    Start,
+    /// Travels among the writes, so that both nodes read at the same point in their order.
+    Check(Range<u32>),
+    Checked {
+        start: u32,
+        hashes: Vec<(u32, Option<Hash>)>,
+        repaired: u64,
+    },
+    Finished(Verification),
+}
+
+impl Message {
+    pub(crate) fn encode(&self) -> Bytes {
+        let data_bytes = match self {
+            Message::Write(WriteMessage::Forward { span, .. }) => span.data_bytes(),
+            Message::Write(WriteMessage::Next { change: Some(change), .. }) => {
+                change.data_blocks() * BLOCK_BYTES
+            }
+            Message::Resync(ResyncMessage::Batch(batch)) => batch.data.len() * (BLOCK_BYTES + 8),
+            _ => 0,
+        };
+        let buffer = Vec::with_capacity(data_bytes + 48);
+        postcard::to_extend(self, buffer).expect("writing to memory cannot fail").into()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Message, LinkLoss> {
+        postcard::from_bytes(bytes).map_err(|_| LinkLoss::BadMessage)
+    }
+}
+
+macro_rules! into_message {
+    ($($variant:ident($part:ty)),*) => {$(
+        impl From<$part> for Message {
+            fn from(part: $part) -> Message {
+                Message::$variant(part)
+            }
+        }
+    )*};
+}
+
+into_message!(
+    Meeting(MeetingMessage),
+    Write(WriteMessage),
+    Resync(ResyncMessage),
+    Copies(CopiesMessage),
+    Repair(RepairMessage),
+    Verify(VerifyMessage)
+);
