@@ -30,6 +30,13 @@ test: lint
 	scripts/need-packages $(TEST_PACKAGES)
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 
+# The long simulation. `make test` runs a few thousand of the same seeds.
+SEEDS ?= 1000000
+.PHONY: sim
+sim: toolchain
+	cargo run --profile sim --locked -p twinvol-sim -- run --seeds $(SEEDS)
+	cargo run --profile sim --locked -p twinvol-sim -- search --faults 1
+
 .PHONY: toolchain
 toolchain:
 	@scripts/need-rust

@@ -1,0 +1,92 @@
+//! How often each verdict, notice and error was reached. One that never is marks a gap.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Debug};
+
+use twinvol_mirror::{Answer, Notice, Refusal, RequestError, Rule};
+
+/// What a long run should reach, besides every [`Rule`].
+const EXPECTED: [(&str, &str); 9] = [
+    ("answer", "Compared Done Frozen Resolved Reverted Verified"),
+    ("damaged", "repaired unrepaired"),
+    ("error", "DiskFailed NoSpace NoSuchExport Replaced Unavailable"),
+    ("fork", "behind level reverted"),
+    ("link lost", "Closed DiskFailed DiskFull DiskHung Forked Paused Silent Stopping Stuck"),
+    (
+        "notice",
+        "Adopted CopyMade CopyReleased DiskFailed DiskFull DiskHasRoom JudgedAgain Level Mirroring \
+         SurroundingsGivenUp Used WholeImageGivenUp WritingAlone",
+    ),
+    ("recovery", "clean interrupted refused torn"),
+    (
+        "refusal",
+        "Busy Interrupted LoserHasClients NoLink NoSpace NoSuchCopy NoWholeImage NotDiverged \
+         NotLevel NotServing PeerReachable TooManyCopies WinnerIncomplete",
+    ),
+    ("settled", "kept undone"),
+];
+
+#[derive(Clone, Debug, Default)]
+pub struct Coverage(BTreeMap<String, u64>);
+
+fn variant(value: &dyn Debug) -> String {
+    let mut name = format!("{value:?}");
+    name.truncate(name.find(|c: char| !c.is_alphanumeric()).unwrap_or(name.len()));
+    name
+}
+
+impl Coverage {
+    pub(crate) fn count(&mut self, group: &str, what: &str) {
+        *self.0.entry([group, ": ", what].concat()).or_default() += 1;
+    }
+
+    pub(crate) fn notice(&mut self, notice: &Notice) {
+        let either = |first, names: [&'static str; 2]| if first { names[0] } else { names[1] };
+        match *notice {
+            Notice::Recovered { torn_commits, .. } => {
+                self.count("recovery", either(torn_commits > 0, ["torn", "clean"]));
+            }
+            Notice::LinkLost { cause, .. } => self.count("link lost", &variant(&cause)),
+            Notice::Settled { undone } => self.count("settled", either(undone, ["undone", "kept"])),
+            Notice::Judged { rule } => self.count("rule", &variant(&rule)),
+            Notice::Forked { by_operator: true, .. } => self.count("fork", "reverted"),
+            Notice::Forked { behind, .. } => {
+                self.count("fork", either(behind, ["behind", "level"]))
+            }
+            Notice::Damaged { repaired, .. } => {
+                self.count("damaged", either(repaired, ["repaired", "unrepaired"]));
+            }
+            _ => self.count("notice", &variant(notice)),
+        }
+    }
+
+    pub(crate) fn error(&mut self, error: RequestError) {
+        self.count("error", &variant(&error));
+    }
+
+    pub(crate) fn answer(&mut self, result: &Result<Answer, Refusal>) {
+        match result {
+            Ok(answer) => self.count("answer", &variant(answer)),
+            Err(refusal) => self.count("refusal", &variant(refusal)),
+        }
+    }
+
+    pub fn add(&mut self, other: Coverage) {
+        other.0.into_iter().for_each(|(what, count)| *self.0.entry(what).or_default() += count);
+    }
+
+    pub fn never_reached(&self) -> Vec<String> {
+        let rules = Rule::ALL.iter().map(|rule| format!("rule: {rule:?}"));
+        let others = EXPECTED.iter().flat_map(|(group, names)| {
+            names.split_whitespace().map(move |name| format!("{group}: {name}"))
+        });
+        rules.chain(others).filter(|what| !self.0.contains_key(what)).collect()
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(what, count)| writeln!(f, "{count:>12}  {what}"))?;
+        self.never_reached().iter().try_for_each(|what| writeln!(f, "{:>12}  {what}", "NEVER"))
+    }
+}

@@ -1,0 +1,265 @@
+//! A disk that is as unhelpful as [`twinvol_store::disk`] allows.
+
+use bytes::Bytes;
+use fastrand::Rng;
+use twinvol_store::BLOCK_BYTES;
+use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
+
+use crate::content::{self, ZEROS};
+
+const SECTOR_BYTES: usize = 512;
+
+/// A file's pages; `None` has never been written.
+type Pages = Vec<Option<Bytes>>;
+
+#[derive(Clone)]
+enum Change {
+    Page(usize, Bytes),
+    Grow(usize),
+    Clear,
+}
+
+impl Change {
+    fn apply(&self, pages: &mut Pages) {
+        match self {
+            Change::Page(index, bytes) => {
+                Change::Grow(index + 1).apply(pages);
+                pages[*index] = Some(bytes.clone());
+            }
+            Change::Grow(length) => pages.resize(pages.len().max(*length), None),
+            Change::Clear => pages.clear(),
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct SimFile {
+    visible: Pages,
+    durable: Pages,
+    /// In the order in which they completed.
+    unsynced: Vec<(Moment, Change)>,
+}
+
+/// A point in the order in which operations complete.
+pub(crate) type Moment = u64;
+
+#[derive(Clone, Default)]
+pub(crate) struct SimDisk {
+    files: [SimFile; 3],
+    moment: Moment,
+    /// The files together may not grow beyond this many pages.
+    capacity_pages: Option<usize>,
+}
+
+fn pages(bytes: u64) -> usize {
+    assert!(bytes.is_multiple_of(BLOCK_BYTES as u64), "unaligned disk operation: {bytes}");
+    usize::try_from(bytes / BLOCK_BYTES as u64).expect("simulated files are small")
+}
+
+fn split(parts: Vec<Bytes>) -> Vec<Bytes> {
+    let aligned = parts.iter().all(|part| part.len().is_multiple_of(BLOCK_BYTES));
+    let parts = if aligned { parts } else { vec![parts.concat().into()] };
+    let pages_of = |part: Bytes| {
+        (0..pages(part.len() as u64))
+            .map(move |page| part.slice(page * BLOCK_BYTES..(page + 1) * BLOCK_BYTES))
+    };
+    parts.into_iter().flat_map(pages_of).collect()
+}
+
+impl SimDisk {
+    pub(crate) fn moment(&self) -> Moment {
+        self.moment
+    }
+
+    pub(crate) fn pages(&self) -> usize {
+        self.files.iter().map(|file| file.visible.len()).sum()
+    }
+
+    /// Leaves room for only so many more pages, or for any number.
+    pub(crate) fn limit(&mut self, room_pages: Option<usize>) {
+        self.capacity_pages = room_pages.map(|room| self.pages() + room);
+    }
+
+    fn change(&mut self, file: File, change: Change) {
+        self.moment += 1;
+        let file = &mut self.files[file as usize];
+        change.apply(&mut file.visible);
+        file.unsynced.push((self.moment, change));
+    }
+
+    /// Grows `file` as far towards `length` as there is room.
+    fn grow(&mut self, file: File, length: usize) -> Result<(), DiskError> {
+        let present = self.files[file as usize].visible.len();
+        let room = self.capacity_pages.map(|capacity| capacity.saturating_sub(self.pages()));
+        let reached = room.map_or(length, |room| length.min(present + room));
+        if reached > present {
+            self.change(file, Change::Grow(reached));
+        }
+        if reached < length { Err(DiskError::NoSpace) } else { Ok(()) }
+    }
+
+    /// Completes an operation that was issued at `issued`.
+    pub(crate) fn complete(&mut self, op: Op, issued: Moment) -> Outcome {
+        match op {
+            Op::Read { file, offset, bytes } => {
+                let visible = &self.files[file as usize].visible;
+                let page = |index| visible.get(index).and_then(Option::as_ref);
+                let range = pages(offset)..pages(offset + bytes as u64);
+                if let (1, Some(only)) = (range.len(), page(range.start)) {
+                    return Ok(Bytes::clone(only));
+                }
+                let mut data = Vec::with_capacity(bytes);
+                for index in range {
+                    data.extend_from_slice(page(index).map_or(&ZEROS[..], |bytes| bytes));
+                }
+                return Ok(data.into());
+            }
+            Op::Write { file, offset, parts } => {
+                let (first, parts) = (pages(offset), split(parts));
+                let grown = self.grow(file, first + parts.len());
+                let length = self.files[file as usize].visible.len();
+                for (index, page) in (first..length).zip(parts) {
+                    self.change(file, Change::Page(index, page));
+                }
+                grown?;
+            }
+            Op::Sync { file } => {
+                let file = &mut self.files[file as usize];
+                let covered = file.unsynced.partition_point(|(moment, _)| *moment <= issued);
+                for (_, change) in file.unsynced.drain(..covered) {
+                    change.apply(&mut file.durable);
+                }
+            }
+            Op::Reserve { file, offset, bytes } => self.grow(file, pages(offset + bytes))?,
+            Op::Clear { file } => self.change(file, Change::Clear),
+        }
+        Ok(Bytes::new())
+    }
+
+    /// An operation that failed, or whose process died: any part of it may have happened.
+    pub(crate) fn abandon(&mut self, op: Op, issued: Moment, rng: &mut Rng) {
+        // Nobody is left to hear the outcomes.
+        match op {
+            _ if rng.u8(..3) == 0 => {}
+            Op::Write { file, offset, parts } if rng.bool() => {
+                for (index, page) in split(parts).into_iter().enumerate().filter(|_| rng.bool()) {
+                    let offset = offset + (index * BLOCK_BYTES) as u64;
+                    let _ = self.complete(Op::Write { file, offset, parts: vec![page] }, issued);
+                }
+            }
+            op => drop(self.complete(op, issued)),
+        }
+    }
+
+    /// Keeps, drops or tears each unsynced page.
+    pub(crate) fn lose_power(&mut self, rng: &mut Rng) {
+        // Percentages. Losing very little is what finds a missing check.
+        let (kept, torn) = [(0, 0), (100, 0), (50, 0), (85, 0), (40, 40), (85, 15)][rng.usize(..6)];
+        for file in &mut self.files {
+            for (_, change) in file.unsynced.drain(..) {
+                match (rng.u8(..100), change) {
+                    (roll, change) if roll < kept => change.apply(&mut file.durable),
+                    (roll, Change::Page(index, new)) if roll < kept + torn => {
+                        let old = file.durable.get(index).and_then(Option::as_deref);
+                        let mut page = old.unwrap_or(&ZEROS).to_vec();
+                        let sectors = page.chunks_mut(SECTOR_BYTES).zip(new.chunks(SECTOR_BYTES));
+                        sectors.filter(|_| rng.bool()).for_each(|(to, s)| to.copy_from_slice(s));
+                        Change::Page(index, page.into()).apply(&mut file.durable);
+                    }
+                    _ => {}
+                }
+            }
+            file.visible.clone_from(&file.durable);
+        }
+    }
+
+    /// What would be left if the power failed now and nothing unsynced survived.
+    pub(crate) fn synced_only(&self) -> SimDisk {
+        let synced =
+            |file: &SimFile| SimFile { visible: file.durable.clone(), ..SimFile::default() };
+        SimDisk { files: self.files.each_ref().map(synced), ..SimDisk::default() }
+    }
+
+    /// The synced pages, each with the block that it holds if it is clients' data.
+    pub(crate) fn synced_pages(&self) -> Vec<(File, usize, Option<usize>)> {
+        let mut found = Vec::new();
+        for (name, file) in File::ALL.into_iter().zip(&self.files) {
+            for (index, (visible, durable)) in file.visible.iter().zip(&file.durable).enumerate() {
+                if let Some(page) = visible.as_ref().filter(|_| visible == durable) {
+                    found.push((name, index, content::owner(page)));
+                }
+            }
+        }
+        found
+    }
+
+    pub(crate) fn flip_bit(&mut self, file: File, index: usize, rng: &mut Rng) {
+        let file = &mut self.files[file as usize];
+        let mut page = file.durable[index].as_deref().unwrap_or(&ZEROS).to_vec();
+        // Aim at the part that is in use: most of a page of metadata is padding.
+        let used = page.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+        page[rng.usize(..=used)] ^= 1 << rng.u8(..8);
+        let change = Change::Page(index, page.into());
+        change.apply(&mut file.durable);
+        change.apply(&mut file.visible);
+    }
+}
+
+impl Disk for SimDisk {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        Ok((self.files[file as usize].visible.len() * BLOCK_BYTES) as u64)
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        self.complete(op, self.moment)
+    }
+}
+
+/// A disk whose power fails after so many more changes, to interrupt a recovery.
+pub(crate) struct Doomed<'a> {
+    pub(crate) disk: &'a mut SimDisk,
+    pub(crate) changes_left: u32,
+}
+
+impl Disk for Doomed<'_> {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        self.disk.length(file)
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        if !matches!(op, Op::Read { .. }) {
+            let left = self.changes_left.checked_sub(1);
+            self.changes_left = left.ok_or_else(|| DiskError::Io("no power".into()))?;
+        }
+        self.disk.run(op)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn write(byte: u8) -> Op {
+        Op::Write { file: File::Blocks, offset: 0, parts: vec![vec![byte; BLOCK_BYTES].into()] }
+    }
+
+    #[test]
+    fn a_sync_covers_only_what_completed_before_it_was_issued() {
+        let mut disk = SimDisk::default();
+        disk.run(write(1)).unwrap();
+        let issued = disk.moment();
+        disk.run(write(2)).unwrap();
+        disk.complete(Op::Sync { file: File::Blocks }, issued).unwrap();
+
+        let survivors = |seed| {
+            let mut disk = disk.clone();
+            disk.lose_power(&mut Rng::with_seed(seed));
+            let page = disk.run(Op::Read { file: File::Blocks, offset: 0, bytes: BLOCK_BYTES });
+            Vec::from_iter(BTreeSet::from_iter(page.unwrap()))
+        };
+        let seen: BTreeSet<_> = (0..100).map(survivors).collect();
+        assert_eq!(seen, BTreeSet::from([vec![1], vec![1, 2], vec![2]]), "dropped, torn and kept");
+    }
+}

@@ -1,0 +1,78 @@
+//! Runs two real [`Node`](twinvol_mirror::Node)s on a seeded disk, link and clock.
+//!
+//! A [`World`] plays the driver's part and can inflict any fault. An oracle watches everything that
+//! clients send and get back, and panics when a promise is broken. Three things drive a world:
+//!
+//! - a scripted [`Pair`], for tests that read as incidents;
+//! - a random [`schedule`], in which each seed picks its own workload and faults;
+//! - a bounded [`search`], which tries each fault at every step of a meeting.
+//!
+//! The same seed always gives the same run. Set `TWINVOL_SIM_TRACE` to see it.
+
+mod content;
+mod coverage;
+mod disk;
+mod oracle;
+mod pair;
+mod rules;
+pub mod runner;
+pub mod schedule;
+pub mod search;
+mod settle;
+mod world;
+
+use std::fmt;
+use std::ops::{Index, IndexMut};
+
+pub use content::{CELLS, Layout, WriteId};
+pub use coverage::Coverage;
+pub use pair::Pair;
+pub use world::{Backup, Outcome, Setup, World};
+
+/// One of the two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Side {
+    A,
+    B,
+}
+
+impl Side {
+    pub const BOTH: [Side; 2] = [Side::A, Side::B];
+
+    pub fn peer(self) -> Side {
+        [Side::B, Side::A][self]
+    }
+
+    /// The node's name, as operators give it.
+    pub fn name(self) -> &'static str {
+        ["a", "b"][self]
+    }
+
+    fn named(name: &str) -> Side {
+        Side::BOTH.into_iter().find(|side| side.name() == name).expect("a node's name")
+    }
+
+    fn any(rng: &mut fastrand::Rng) -> Side {
+        Side::BOTH[rng.usize(..2)]
+    }
+}
+
+impl fmt::Display for Side {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}
+
+impl<T> Index<Side> for [T; 2] {
+    type Output = T;
+
+    fn index(&self, side: Side) -> &T {
+        &self[side as usize]
+    }
+}
+
+impl<T> IndexMut<Side> for [T; 2] {
+    fn index_mut(&mut self, side: Side) -> &mut T {
+        &mut self[side as usize]
+    }
+}

@@ -1,0 +1,79 @@
+//! The simulator's command line. Build it with the `sim` profile, which survives a failed seed.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Parser, Subcommand};
+use twinvol_sim::runner::{self, Report};
+use twinvol_sim::schedule;
+use twinvol_sim::search::Search;
+
+/// Runs a real pair on a seeded disk, link and clock, and checks every promise.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Defaults to one for each core.
+    #[arg(long, global = true)]
+    threads: Option<usize>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs random schedules of clients, operators and faults.
+    Run {
+        #[arg(long, default_value_t = 10_000)]
+        seeds: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+    },
+    /// Tries every fault at every step of every kind of meeting.
+    Search {
+        /// How many faults to combine in one meeting.
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+        faults: u8,
+    },
+    /// Runs one seed of `run`, or one case of `search`.
+    Replay {
+        number: u64,
+        /// The number is a case of `search` with this many faults.
+        #[arg(long)]
+        faults: Option<u8>,
+        /// Prints everything that happens.
+        #[arg(long)]
+        trace: bool,
+    },
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, threads } = Arguments::parse();
+    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+    let (threads, began) = (threads.unwrap_or_else(cores), Instant::now());
+    let conclude = |report: Report, cases: u64, flags: &str| {
+        print!("{}", report.coverage);
+        print!("{}", report.describe_failures(|case| format!("replay {case} --trace{flags}")));
+        let (failed, seconds) = (report.failures.len(), began.elapsed().as_secs_f64());
+        println!("{failed} of {cases} failed, in {seconds:.1} s on {threads} threads");
+        if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    };
+    match command {
+        Command::Run { seeds, first } => {
+            let report =
+                runner::run(first..first + seeds, threads, |seed| schedule::run(seed, false));
+            conclude(report, seeds, "")
+        }
+        Command::Search { faults } => {
+            let search = Search::new(faults);
+            let report = runner::run(0..search.cases(), threads, |case| search.run(case, false));
+            conclude(report, search.cases(), &format!(" --faults {faults}"))
+        }
+        Command::Replay { number, faults, trace } => {
+            match faults {
+                Some(faults) => Search::new(faults).run(number, trace),
+                None => schedule::run(number, trace),
+            };
+            println!("every promise held");
+            ExitCode::SUCCESS
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! What divergence copies and frozen images must hold, and for how long.
+
+use twinvol_mirror::{Answer, CommandId, CopyId, Export, Node, Refusal, RequestError};
+
+use super::Oracle;
+use super::lineage::{Blocks, Lineage, NEVER};
+use super::requests::Pending;
+use crate::Side;
+use crate::content::WriteId;
+
+/// A version of the volume that must never change again.
+#[derive(Clone)]
+pub(super) struct Kept {
+    pub(super) lineage: Lineage,
+    /// The node on which it was frozen.
+    pub(super) holder: Side,
+    /// Blocks that the holder was missing.
+    pub(super) holes: Blocks,
+    /// Blocks with acknowledged writes that may be nowhere else. They outlast a full disk.
+    pub(super) own: Blocks,
+    /// Blocks that the holder's clients wrote, which its map must show.
+    pub(super) written: Blocks,
+    pub(super) required: bool,
+    released: bool,
+    /// Both nodes have been level since it was made.
+    replicated: bool,
+    /// A disk was replaced before that.
+    orphaned: bool,
+}
+
+impl Kept {
+    pub(super) fn new(lineage: Lineage, holder: Side, holes: Blocks) -> Kept {
+        let (required, released, replicated, orphaned) = (false, false, false, false);
+        Kept {
+            lineage,
+            holder,
+            holes,
+            own: 0,
+            written: 0,
+            required,
+            released,
+            replicated,
+            orphaned,
+        }
+    }
+
+    pub(super) fn must_exist(&self) -> bool {
+        self.required && !self.released && !self.orphaned
+    }
+}
+
+impl Oracle {
+    /// The copy that `node` lists and that the oracle has not heard of.
+    pub(super) fn new_copy(&self, node: &Node) -> Option<(CopyId, Side)> {
+        let copy = node.copies().into_iter().rfind(|copy| !self.copies.contains_key(&copy.id))?;
+        Some((copy.id, Side::named(&copy.node)))
+    }
+
+    pub(super) fn releasing(&mut self, copy: CopyId) {
+        self.copies.entry(copy).and_modify(|copy| copy.released = true);
+    }
+
+    pub(super) fn forget_unreplicated_copies(&mut self, replaced: Side) {
+        let alone = |copy: &&mut Kept| copy.holder == replaced && !copy.replicated;
+        self.copies.values_mut().filter(alone).for_each(|copy| copy.orphaned = true);
+    }
+
+    /// Both nodes say that they are connected.
+    pub(super) fn level(&mut self, side: Side, node: &Node) {
+        self.replaced = None;
+        if std::mem::replace(&mut self.nodes[side].checked_level, true) {
+            return;
+        }
+        let listed = node.copies();
+        for (id, copy) in self.copies.iter_mut().filter(|(_, copy)| copy.must_exist()) {
+            assert!(listed.iter().any(|listed| listed.id == *id), "{side} has lost copy {id}");
+            copy.replicated = true;
+        }
+    }
+
+    pub(super) fn freezing(&mut self, side: Side, id: CommandId) {
+        let watched = &mut self.nodes[side];
+        let image = Kept::new(watched.served().clone(), side, watched.sight.missing);
+        watched.freezing.insert(id, image);
+    }
+
+    pub(super) fn frozen(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {
+        let image = self.nodes[side].freezing.remove(&id).expect("it was asked for");
+        if let Ok(Answer::Frozen(Export::Frozen(number))) = result {
+            self.nodes[side].frozen.insert(*number, Kept { required: true, ..image });
+        }
+    }
+
+    pub(super) fn thawing(&mut self, side: Side, image: u64) {
+        self.nodes[side].frozen.entry(image).and_modify(|image| image.released = true);
+    }
+
+    fn kept(&self, side: Side, export: Export) -> Option<&Kept> {
+        match export {
+            Export::Copy(id) => self.copies.get(&id),
+            Export::Frozen(number) => self.nodes[side].frozen.get(&number),
+            Export::Volume => None,
+        }
+    }
+
+    /// Both nodes share one expectation of a copy, so they cannot answer differently.
+    pub(super) fn saw_in_image(&mut self, side: Side, export: Export, cell: usize, value: WriteId) {
+        let kept = match export {
+            Export::Copy(id) => self.copies.get_mut(&id),
+            Export::Frozen(number) => self.nodes[side].frozen.get_mut(&number),
+            Export::Volume => None,
+        };
+        let lineage = &mut kept.unwrap_or_else(|| panic!("{side} invents {export:?}")).lineage;
+        assert!(
+            lineage.admits(cell, value, &self.writes),
+            "{side} reads w{value} in cell {cell} of {export:?}, which must hold one of {:?}",
+            lineage.cells[cell]
+        );
+        lineage.pin(cell, value, NEVER, side, &self.writes);
+    }
+
+    pub(super) fn excuses_image(
+        &self,
+        side: Side,
+        read: &Pending,
+        export: Export,
+        error: RequestError,
+    ) -> bool {
+        let Some(kept) = self.kept(side, export).filter(|kept| kept.must_exist()) else {
+            return true;
+        };
+        let frozen = matches!(export, Export::Frozen(_));
+        // Until the pair is level, only the holder has to have a copy, and only if its disk is
+        // the one that the copy was made on.
+        let due =
+            read.always_connected || frozen || (kept.holder == side && self.replaced.is_none());
+        let given_up = self.nodes.iter().any(|node| node.disk_filled);
+        let unreadable = kept.holes | if given_up { !kept.own } else { 0 };
+        !due || (given_up && frozen)
+            || (error == RequestError::Unavailable && read.blocks & unreadable != 0)
+    }
+}

@@ -1,0 +1,260 @@
+//! What must become of each volume when the nodes meet, or one goes back to its last whole image.
+
+use twinvol_mirror::{Command, CopyId, Node, Resolution, Rule};
+
+use super::copies::Kept;
+use super::lineage::{Blocks, Lineage, Write};
+use super::plan::{Method, Party};
+use super::sight::{self, Generation, Sight};
+use super::{Contents, Oracle};
+use crate::Side::{self, A, B};
+use crate::content::WriteId;
+use crate::rules::{Meaning, meaning};
+
+/// Something that a node announces before it is durable.
+#[derive(Clone, Copy)]
+pub(super) enum Turn {
+    Adoption(Generation),
+    Fork,
+}
+
+pub(super) struct Plan {
+    generation: Generation,
+    outcome: Lineage,
+    copy: Option<CopyId>,
+    /// Why the plan is wrong. That counts only once both nodes adopt it: the first may be acting
+    /// on what the other said before a cut, and then the adoption is undone.
+    objection: Option<&'static str>,
+    /// More than one if operators gave several orders at once, and the nodes might be obeying any.
+    methods: Vec<Method>,
+}
+
+impl Contents {
+    fn lineage(&self, base: Option<Generation>) -> &Lineage {
+        let adopted = self.adopted.iter().find(|(generation, _)| Some(*generation) == base);
+        adopted.map_or(&self.volume, |(_, lineage)| lineage)
+    }
+}
+
+impl Oracle {
+    /// `missing`: what each node lacked before the meeting.
+    fn parties(&self, missing: [Blocks; 2]) -> [Party<'_>; 2] {
+        let lineages = self.nodes.each_ref().map(|node| node.disk.now.lineage(node.base));
+        Side::BOTH.map(|side| {
+            let (now, ours, theirs) =
+                (&self.nodes[side].disk.now, lineages[side], lineages[side.peer()]);
+            Party {
+                lineage: ours,
+                missing: missing[side],
+                ahead: ours.knows.blocks_beyond(&[&theirs.knows], &self.writes),
+                surely_ahead: ours
+                    .knows
+                    .blocks_beyond(&[&theirs.knows, &theirs.may_know], &self.writes),
+                tried: now.tried_alone,
+                went_back: now.went_back,
+            }
+        })
+    }
+
+    pub(super) fn judged(&mut self, side: Side, rule: Rule) {
+        let is_old =
+            self.replaced == Some(side) && matches!(rule, Rule::OldDisk | Rule::NoWholeSource);
+        self.nodes[side].disk.now.known_old |= is_old;
+        match meaning(rule) {
+            Meaning::Automatic => {}
+            Meaning::Diverged => {
+                let parties = self.parties([0; 2]);
+                let wrote = parties.each_ref().map(|party| party.ahead | party.tried != 0);
+                let own_past = |side: Side| wrote[side] && parties[side].went_back;
+                let real = wrote == [true; 2] || own_past(A) || own_past(B) || self.reverted;
+                assert!(real, "{side} finds a divergence ({rule:?}), but only one side wrote");
+            }
+            Meaning::Refused => {
+                assert!(self.replaced.is_some(), "{side} refuses its peer: {rule:?}")
+            }
+        }
+    }
+
+    pub(super) fn adopted(&mut self, side: Side, rule: Rule, node: &Node) {
+        let generation = sight::base(node).expect("an adoption makes a shared generation");
+        let was_missing = sight::missing_before_adoption(node, &self.layout);
+        match self.plans.iter().find(|plan| plan.generation == generation) {
+            Some(Plan { objection: Some(objection), .. }) => panic!("{rule:?}: {objection}"),
+            Some(_) => {}
+            None => {
+                let mut missing = self.nodes.each_ref().map(|node| node.sight.missing);
+                missing[side] = was_missing;
+                let plan = self.plan(generation, rule, missing, self.new_copy(node));
+                self.plans.push(plan);
+            }
+        }
+        let plan = self.plans.iter().find(|plan| plan.generation == generation).expect("just made");
+        let watched = &mut self.nodes[side];
+        let mut outcome = plan.outcome.clone();
+        let open = watched.requests.values().filter_map(|pending| pending.write);
+        open.for_each(|write| outcome.offer(write, &self.writes));
+
+        let now = &mut watched.disk.now;
+        watched.disk.before.push((Turn::Adoption(generation), now.clone()));
+        if was_missing == 0 {
+            now.whole_image = (!now.emptied).then(|| now.volume.clone());
+            (now.used, now.may_be_used) = (false, now.emptied);
+        }
+        now.may_be_used |= self.replaced.is_some()
+            || plan.methods.iter().any(|m| matches!(m, Method::Merge { .. }));
+        if plan.methods.iter().any(|method| method.winner() == Some(side.peer()))
+            || plan.objection.is_some()
+        {
+            watched.requests.values_mut().for_each(|pending| pending.overtaken = true);
+        }
+        now.adopted.push((generation, outcome));
+        now.new_copies.extend(plan.copy.map(|copy| (copy, Some(generation))));
+        now.written_alone = 0;
+        watched.base = Some(generation);
+    }
+
+    fn plan(
+        &mut self,
+        generation: Generation,
+        rule: Rule,
+        missing: [Blocks; 2],
+        copy: Option<(CopyId, Side)>,
+    ) -> Plan {
+        let mut methods = Vec::new();
+        match meaning(rule) {
+            Meaning::Automatic => methods.push(Method::Automatic),
+            Meaning::Diverged => {
+                methods.extend(self.auto_merge.then_some(Method::Merge { winner: None }));
+                for command in self.nodes.iter().flat_map(|node| node.commands.values()) {
+                    if let Command::Resolve(resolution) = command {
+                        methods.push(Method::ordered(resolution));
+                    }
+                }
+            }
+            Meaning::Refused => {}
+        }
+        let (parties, loser) = (self.parties(missing), copy.map(|(_, loser)| loser));
+        let first_objection = methods.iter().find_map(|method| method.objection(&parties, loser));
+        methods.retain(|method| method.objection(&parties, loser).is_none());
+        let objection =
+            methods.is_empty().then(|| first_objection.unwrap_or("nobody asked for this"));
+
+        let mut outcome = Lineage::filled(self.layout.cells(), &[]);
+        methods.iter().for_each(|method| method.apply(&parties, loser, &mut outcome));
+        let displaced = methods.iter().map(|method| method.displaces(&parties));
+        let (surely_displaced, displaced) =
+            displaced.fold((Blocks::MAX, 0), |(all, any), d| (all & d, any | d));
+        if let Some((id, loser)) = copy {
+            let mut kept = Kept::new(parties[loser].lineage.clone(), loser, missing[loser]);
+            kept.own = surely_displaced & displaced & !missing[loser];
+            kept.written = kept.own;
+            self.copies.insert(id, kept);
+            // To a loser that goes back to its old volume, the decision itself is a write.
+            outcome.knows.insert(self.decision(loser.peer(), surely_displaced & displaced));
+        }
+        Plan { generation, outcome, copy: copy.map(|(id, _)| id), objection, methods }
+    }
+
+    fn decision(&mut self, side: Side, blocks: Blocks) -> WriteId {
+        let (id, began) = (self.next_write(), self.tick());
+        self.writes.0.push(Write {
+            side,
+            cells: 0..0,
+            blocks,
+            zero: false,
+            began,
+            over: [began; 2],
+        });
+        id
+    }
+
+    /// An operator has been told that both nodes hold this decision.
+    pub(super) fn resolved(&self, resolution: &Resolution) {
+        let obeyed =
+            self.plans.iter().any(|plan| plan.methods.contains(&Method::ordered(resolution)));
+        assert!(obeyed, "{resolution:?} is confirmed, but the nodes did something else");
+    }
+
+    pub(super) fn settled(&mut self, side: Side, undone: bool, node: &Node) {
+        let watched = &mut self.nodes[side];
+        watched.base = sight::base(node);
+        let now = &mut watched.disk.now;
+        if now.emptied && !undone {
+            // It has joined the pair, and may now serve the blocks that nobody ever wrote.
+            now.volume = now.lineage(watched.base).clone();
+            self.circumstances_changed(side, true);
+        }
+    }
+
+    pub(super) fn joined_session(&mut self, side: Side, node: &Node) {
+        let (base, watched) = (sight::base(node), &mut self.nodes[side]);
+        let now = &mut watched.disk.now;
+        let adopted = now.adopted.drain(..).find(|(generation, _)| Some(*generation) == base);
+        now.volume = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict")).1;
+        (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
+        for (copy, needs) in now.new_copies.drain(..) {
+            if needs.is_none() || needs == base {
+                self.copies.get_mut(&copy).expect("it was recorded when made").required = true;
+            }
+        }
+        watched.disk.before.clear();
+        (watched.mirroring, watched.session, watched.checked_level) = (true, base, false);
+        self.plans.retain(|plan| Some(plan.generation) == base);
+
+        // From here on, the writes that either node holds can reach the other.
+        let open =
+            self.nodes.iter().flat_map(|node| node.requests.values().filter_map(|r| r.write));
+        for write in open.chain(self.strays.iter().copied()).collect::<Vec<_>>() {
+            self.offer_in_session(write, base);
+        }
+        self.circumstances_changed(side, true);
+    }
+
+    pub(super) fn forked(&mut self, side: Side, by_operator: bool, node: &Node) {
+        let copy = self.new_copy(node);
+        let watched = &mut self.nodes[side];
+        let now = &mut watched.disk.now;
+        assert!(by_operator || !now.used, "{side} drops data that a client has relied on");
+        watched.disk.before.push((Turn::Fork, now.clone()));
+        let mut image = now.whole_image.take().unwrap_or_else(|| panic!("{side} invents an image"));
+        let open = watched.requests.values().filter_map(|pending| pending.write);
+        open.for_each(|write| image.offer(write, &self.writes));
+
+        let holes = watched.last_sight.missing;
+        let set_aside = now.volume.knows.blocks_beyond(&[&image.knows], &self.writes)
+            & !holes
+            & now.volume.differences(&image, &self.writes);
+        assert!(set_aside == 0 || copy.is_some(), "{side} keeps no copy of what it sets aside");
+        if let Some((id, _)) = copy {
+            let mut kept = Kept::new(now.volume.clone(), side, holes);
+            kept.own = set_aside;
+            self.copies.insert(id, kept);
+            now.new_copies.push((id, None));
+        }
+        now.adopted.clear();
+        (now.volume, now.went_back, now.written_alone) = (image, true, 0);
+        self.reverted |= by_operator;
+        self.circumstances_changed(side, true);
+    }
+
+    /// After a restart, forgets the turns that the disk turns out not to have.
+    pub(super) fn take_back_lost_turns(
+        &mut self,
+        side: Side,
+        sight: &Sight,
+        base: Option<Generation>,
+    ) {
+        let disk = &mut self.nodes[side].disk;
+        let lost = |(turn, _): &mut (Turn, Contents)| match *turn {
+            Turn::Adoption(generation) => base != Some(generation),
+            Turn::Fork => sight.missing != 0,
+        };
+        while let Some((_, before)) = disk.before.pop_if(lost) {
+            disk.now = Contents {
+                tried_alone: disk.now.tried_alone,
+                known_old: disk.now.known_old,
+                ..before
+            };
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What a pair must hold after an adoption, worked out from what its clients were told.
+
+use twinvol_mirror::Resolution;
+
+use super::lineage::{Blocks, Lineage, has};
+use crate::Side::{self, A, B};
+use crate::content::CELLS;
+
+/// One node, as it comes to a meeting.
+pub(super) struct Party<'a> {
+    pub(super) lineage: &'a Lineage,
+    pub(super) missing: Blocks,
+    /// Blocks with acknowledged writes that the other node may not have.
+    pub(super) ahead: Blocks,
+    /// Those that it certainly does not have.
+    pub(super) surely_ahead: Blocks,
+    /// Blocks that it may have changed without acknowledging anything.
+    pub(super) tried: Blocks,
+    pub(super) went_back: bool,
+}
+
+/// A way of reconciling that someone has allowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Method {
+    Automatic,
+    Replace {
+        winner: Side,
+        force: bool,
+    },
+    /// Only an operator's merge has a winner.
+    Merge {
+        winner: Option<Side>,
+    },
+}
+
+impl Method {
+    pub(super) fn ordered(resolution: &Resolution) -> Method {
+        let winner = Side::named(&resolution.winner);
+        match resolution.merge {
+            true => Method::Merge { winner: Some(winner) },
+            false => Method::Replace { winner, force: resolution.force },
+        }
+    }
+
+    pub(super) fn winner(self) -> Option<Side> {
+        match self {
+            Method::Automatic => None,
+            Method::Replace { winner, .. } => Some(winner),
+            Method::Merge { winner } => winner,
+        }
+    }
+
+    /// The blocks in which acknowledged writes leave the volume.
+    pub(super) fn displaces(self, parties: &[Party; 2]) -> Blocks {
+        match self {
+            Method::Replace { winner, .. } => parties[winner.peer()].surely_ahead,
+            Method::Automatic | Method::Merge { .. } => {
+                parties[A].surely_ahead & parties[B].surely_ahead
+            }
+        }
+    }
+
+    /// Why this cannot be what the nodes are doing, given whose volume they keep as a copy.
+    pub(super) fn objection(
+        self,
+        parties: &[Party; 2],
+        kept: Option<Side>,
+    ) -> Option<&'static str> {
+        let loser = self.winner().map(Side::peer);
+        let at_stake = self.displaces(parties) & !loser.map_or(0, |loser| parties[loser].missing);
+        if self == Method::Automatic && parties.iter().all(|party| party.surely_ahead != 0) {
+            Some("automatic, although both sides wrote")
+        } else if kept.is_some() && kept != loser {
+            Some("the copy is not of the loser")
+        } else if kept.is_none() && at_stake != 0 {
+            Some("acknowledged writes are overwritten, and no copy is kept")
+        } else {
+            None
+        }
+    }
+
+    /// Lets `outcome` hold whatever this method may leave in the volume.
+    pub(super) fn apply(self, parties: &[Party; 2], kept: Option<Side>, outcome: &mut Lineage) {
+        let surely = |blocks: Blocks| {
+            Side::BOTH.into_iter().find(|&s| parties[s].surely_ahead & blocks != 0)
+        };
+        // The side whose whole volume prevails.
+        let source = match self {
+            Method::Automatic => surely(Blocks::MAX),
+            Method::Replace { winner, .. } => Some(winner),
+            Method::Merge { .. } => None,
+        };
+        let forced = matches!(self, Method::Replace { force: true, .. });
+        let murky = parties.iter().any(|party| party.went_back);
+        for block in 0..outcome.cells.len() / CELLS {
+            let wrote = parties.each_ref().map(|party| has(party.ahead, block));
+            let from = source.or(match wrote {
+                [false, false] => None,
+                [true, false] => Some(A),
+                [false, true] => Some(B),
+                [true, true] => kept.map(Side::peer).or(surely(1 << block)),
+            });
+            for side in Side::BOTH {
+                let contributes = from.is_none_or(|from| {
+                    // What a source is still missing comes from the other side after all.
+                    let fills_in = has(parties[from].missing, block) && (forced || !wrote[side]);
+                    // A merge's winner may have changed the block without acknowledging it.
+                    let contests = source.is_none()
+                        && kept == Some(from)
+                        && (murky || has(parties[side].tried, block));
+                    side == from || fills_in || contests
+                });
+                if contributes {
+                    outcome.admit_block(block, parties[side].lineage);
+                }
+            }
+        }
+        parties.iter().for_each(|party| outcome.knows.add(&party.lineage.knows));
+    }
+}

@@ -1,0 +1,54 @@
+//! The little that the oracle takes a node's word for.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use twinvol_mirror::{Node, State};
+use twinvol_store::{BlockSet, Set, View};
+
+use super::lineage::Blocks;
+use crate::content::Layout;
+
+pub(super) type Generation = u64;
+
+/// A node that lied here would only make its other answers wrong.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Sight {
+    pub(super) missing: Blocks,
+    pub(super) serving_image: bool,
+    pub(super) connected: bool,
+}
+
+impl Sight {
+    pub(super) fn of(node: &Node, layout: &Layout) -> Sight {
+        let missing = node.inspect().contents().set(Set::Missing(View::Volume));
+        let state = node.state();
+        Sight {
+            missing: blocks_in(missing, layout),
+            serving_image: !missing.is_empty()
+                && state != State::Resyncing
+                && node.status().serving_whole_image,
+            connected: state == State::Connected,
+        }
+    }
+}
+
+pub(super) fn missing_before_adoption(node: &Node, layout: &Layout) -> Blocks {
+    blocks_in(node.inspect().contents().set(Set::SealedMissing), layout)
+}
+
+pub(super) fn blocks_in(set: &BlockSet, layout: &Layout) -> Blocks {
+    let index = |block| {
+        layout
+            .index_of(block)
+            .unwrap_or_else(|| panic!("block {block} is marked, but nobody wrote it"))
+    };
+    set.iter().fold(0, |blocks, block| blocks | 1 << index(block))
+}
+
+/// The last shared generation in the history that the node shows.
+pub(super) fn base(node: &Node) -> Option<Generation> {
+    let shared = node.status().history.into_iter().rfind(|generation| generation.node.is_none())?;
+    let mut hasher = DefaultHasher::new();
+    shared.id.hash(&mut hasher);
+    Some(hasher.finish())
+}

@@ -1,0 +1,430 @@
+//! Random runs. Each seed first picks which faults and which kinds of client it will have at all,
+//! because a run with everything in it never gets far in any one direction.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use twinvol_mirror::{Command, CopyId, Export, LosersClients, Notice, Resolution, State};
+
+use crate::content::CELLS;
+use crate::{Backup, Coverage, Layout, Setup, Side, World};
+
+/// As a driver would, bounds the requests that one node has.
+const MOST_OUTSTANDING: usize = 12;
+
+#[derive(Clone, Copy, Debug)]
+enum Act {
+    Write,
+    PartialWrite,
+    Zero,
+    Read,
+    ReadImage,
+    Extents,
+    Clients,
+
+    Resolve,
+    OppositeResolves,
+    Compare,
+    Release,
+    Verify,
+    Revert,
+    Freeze,
+    LimitResync,
+    Stop,
+
+    Cut,
+    CutOneWay,
+    Reset,
+    Kill,
+    PowerLoss,
+    Blackout,
+    Pause,
+    HangDisk,
+    FailDisk,
+    FillDisk,
+    DamageBlock,
+    DamageRecords,
+    BackUpOrRestore,
+    EmptyDisk,
+}
+
+/// Each act, the percentage of seeds that have it, and its greatest weight.
+const ACTS: [(Act, u8, u32); 30] = [
+    (Act::Write, 95, 120),
+    (Act::PartialWrite, 50, 60),
+    (Act::Zero, 35, 20),
+    (Act::Read, 80, 80),
+    (Act::ReadImage, 60, 30),
+    (Act::Extents, 25, 10),
+    (Act::Clients, 20, 6),
+    (Act::Resolve, 80, 40),
+    (Act::OppositeResolves, 20, 20),
+    (Act::Compare, 15, 6),
+    (Act::Release, 30, 4),
+    (Act::Verify, 20, 4),
+    (Act::Revert, 15, 10),
+    (Act::Freeze, 15, 4),
+    (Act::LimitResync, 40, 8),
+    (Act::Stop, 15, 3),
+    (Act::Cut, 80, 16),
+    (Act::CutOneWay, 30, 8),
+    (Act::Reset, 40, 10),
+    (Act::Kill, 35, 8),
+    (Act::PowerLoss, 50, 8),
+    (Act::Blackout, 20, 4),
+    (Act::Pause, 25, 6),
+    (Act::HangDisk, 15, 5),
+    (Act::FailDisk, 12, 4),
+    (Act::FillDisk, 15, 6),
+    (Act::DamageBlock, 12, 12),
+    (Act::DamageRecords, 4, 6),
+    (Act::BackUpOrRestore, 15, 6),
+    (Act::EmptyDisk, 10, 3),
+];
+
+/// The end of a fault.
+#[derive(Clone, Copy)]
+enum Mend {
+    Link(Side),
+    Restart(Side),
+    Resume(Side),
+    Disk(Side),
+    Room(Side),
+}
+
+struct Schedule {
+    world: World,
+    rng: Rng,
+    acts: Vec<(Act, u32)>,
+    /// The percentage of writes, and of reads, that go to A.
+    writes_on_a: u8,
+    reads_on_a: u8,
+    /// Each side writes its own half of the volume.
+    partitioned: bool,
+    hot_blocks: usize,
+    longest_request_blocks: usize,
+    mends: Vec<(Duration, Mend)>,
+    backups: [Option<Backup>; 2],
+    copies: Vec<CopyId>,
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
+
+fn setup(seed: u64, rng: &mut Rng) -> Setup {
+    let layout = match rng.u8(..8) {
+        0 => Layout::four_tebibytes(),
+        _ => Layout::dense(pick(rng, &[1, 2, 2, 3, 4, 6, 8, 12, 32])),
+    };
+    let mut setup = Setup::new(seed, layout);
+    let mut micros = |choices: &[u64]| Duration::from_micros(pick(rng, choices));
+    setup.disk_latency = [(); 2].map(|()| micros(&[50, 300, 300, 2000, 10_000]));
+    setup.link_latency = micros(&[50, 200, 200, 1000, 5000]);
+    setup.link_time_per_block = micros(&[5, 30, 30, 1000, 10_000]);
+    setup.burst = micros(&[0, 0, 100, 1000]);
+    setup.config.auto_merge = rng.u8(..5) == 0;
+    setup.config.resync_batch_blocks = pick(rng, &[1, 1, 2, 4, 64]);
+    setup.config.scrub_bytes_per_second = pick(rng, &[0, 0, 0, 32 << 10]);
+    setup.config.store.commits_in_flight = pick(rng, &[1, 2, 2, 3]);
+    setup.config.store.growth_blocks = pick(rng, &[4, 16]);
+    setup
+}
+
+/// Runs one seed, and panics if a promise is broken.
+pub fn run(seed: u64, trace: bool) -> Coverage {
+    let mut rng = Rng::with_seed(seed).fork();
+    let mut setup = setup(seed, &mut rng);
+    setup.trace |= trace;
+    let blocks = setup.layout.blocks.len();
+    let chosen = |&(act, percent, most): &(Act, u8, u32)| {
+        (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))
+    };
+    let acts = ACTS.iter().filter_map(chosen).chain([(Act::Write, 1)]).collect();
+    let writes_on_a = pick(&mut rng, &[0, 100, 5, 95, 50, 50, 50]);
+    let mut schedule = Schedule {
+        world: World::new(setup),
+        acts,
+        writes_on_a,
+        reads_on_a: pick(&mut rng, &[50, writes_on_a]),
+        partitioned: blocks > 1 && rng.u8(..4) == 0,
+        hot_blocks: pick(&mut rng, &[blocks, blocks, blocks.min(2)]),
+        longest_request_blocks: pick(&mut rng, &[1, 1, 3, 8]),
+        mends: Vec::new(),
+        backups: [None, None],
+        copies: Vec::new(),
+        rng,
+    };
+    schedule.world.trace(format_args!("{:?}\n{:?}", schedule.world.setup, schedule.acts));
+    schedule.play();
+    schedule.world.coverage
+}
+
+impl Schedule {
+    fn play(&mut self) {
+        // Most runs start from a pair that has met.
+        if self.rng.u8(..8) > 0 {
+            self.world.run_until(Duration::from_secs(5), |world| world.both_are(State::Connected));
+        }
+        let total = self.acts.iter().map(|(_, weight)| weight).sum::<u32>();
+        for _ in 0..pick(&mut self.rng, &[20, 50, 100, 100, 250]) {
+            let mut roll = self.rng.u32(..total);
+            let rolled =
+                |(_, weight): &&(Act, u32)| roll.checked_sub(*weight).map(|r| roll = r).is_none();
+            let (act, _) = *self.acts.iter().find(rolled).expect("the weights add up");
+            self.act(act);
+            self.wait();
+        }
+        if self.rng.u8(..8) == 0 {
+            self.world.check_answers_alone();
+        }
+        self.world.settle();
+        self.world.check_no_leaks();
+    }
+
+    /// Lets time pass. A notice may end the wait, so that what comes next lands in a meeting, a
+    /// resync or a fork, which would otherwise be over too soon to be hit.
+    fn wait(&mut self) {
+        let world = &self.world;
+        let changing = Side::BOTH.iter().filter_map(|&side| world.node(side)).any(|node| {
+            !node.wants_link() && !matches!(node.state(), State::Connected | State::Diverged)
+        });
+        let round = world.setup.link_latency + world.setup.disk_latency[self.rng.usize(..2)];
+        let time = match self.rng.u8(..if changing { 13 } else { 16 }) {
+            0..4 => Duration::ZERO,
+            4..12 => round * self.rng.u32(..300) / 100,
+            12..15 => Duration::from_millis(self.rng.u64(..300)),
+            _ => Duration::from_millis(self.rng.u64(..1500)),
+        };
+        let end = self.world.now() + time;
+        loop {
+            let next = self.mends.iter().map(|(at, _)| *at).fold(end, Duration::min);
+            let stepped = self.world.step(next);
+            let now = self.world.now();
+            for (_, mend) in Vec::from_iter(self.mends.extract_if(.., |(at, _)| *at <= now)) {
+                self.mend(mend);
+            }
+            let notices = self.world.take_notices();
+            for (_, notice) in &notices {
+                if let Notice::CopyMade { id, .. } = notice {
+                    self.copies.push(id.parse().expect("a copy's name"));
+                }
+            }
+            if (!stepped && now >= end) || (!notices.is_empty() && self.rng.u8(..3) == 0) {
+                return;
+            }
+        }
+    }
+
+    /// Faults last from a blip to longer than any timeout.
+    fn later(&mut self, mends: &[Mend]) {
+        let most_millis = pick(&mut self.rng, &[2, 100, 600, 1500, 1500, 1500, 4000, 8000]);
+        let at = self.world.now() + Duration::from_micros(self.rng.u64(..most_millis * 1000));
+        self.mends.extend(mends.iter().map(|&mend| (at, mend)));
+    }
+
+    fn mend(&mut self, mend: Mend) {
+        let world = &mut self.world;
+        match mend {
+            Mend::Link(side) => world.block_towards(side, false),
+            Mend::Resume(side) => world.pause(side, false),
+            Mend::Disk(side) => world.hang_disk(side, false),
+            Mend::Room(side) => world.limit_disk(side, None),
+            Mend::Restart(side) => {
+                if world.state(side) == Some(State::Failed) || world.is_stopping(side) {
+                    world.kill(side);
+                }
+                while self.rng.u8(..5) == 0 {
+                    world.lose_power_while_starting(side);
+                }
+                world.start(side);
+            }
+        }
+    }
+
+    fn side(&mut self, percent_on_a: u8) -> Side {
+        if self.rng.u8(..100) < percent_on_a { Side::A } else { Side::B }
+    }
+
+    fn cells(&mut self, writer: Option<Side>, whole_blocks: bool) -> Range<usize> {
+        let all = self.world.layout().blocks.len();
+        let within = match writer.filter(|_| self.partitioned) {
+            Some(side) => [0..all / 2, all / 2..all][side].clone(),
+            None => 0..if self.rng.u8(..8) == 0 { all } else { self.hot_blocks },
+        };
+        let first = self.rng.usize(within.clone());
+        let end = within.end.min(first + self.rng.usize(1..=self.longest_request_blocks));
+        let mut cells = first * CELLS..end * CELLS;
+        if !whole_blocks {
+            cells.start += self.rng.usize(..CELLS);
+            cells.end -= self.rng.usize(..CELLS.min(cells.len()));
+        }
+        self.world.layout().contiguous(cells)
+    }
+
+    fn act(&mut self, act: Act) {
+        match act {
+            Act::Write | Act::PartialWrite | Act::Zero => self.write(act),
+            Act::Read | Act::ReadImage | Act::Extents => self.read(act),
+            _ => {
+                let side = Side::any(&mut self.rng);
+                match self.operators_command(act, side) {
+                    Some(command) => _ = self.world.start_command(side, command),
+                    None => self.inflict(act, side),
+                }
+            }
+        }
+    }
+
+    fn write(&mut self, act: Act) {
+        let side = self.side(self.writes_on_a);
+        let whole = matches!(act, Act::Write) || (matches!(act, Act::Zero) && self.rng.bool());
+        let cells = self.cells(Some(side), whole);
+        match act {
+            _ if self.world.oracle.outstanding_requests(side) >= MOST_OUTSTANDING => {}
+            Act::Zero => _ = self.world.start_zero(side, cells),
+            _ => _ = self.world.start_write(side, cells),
+        }
+    }
+
+    fn read(&mut self, act: Act) {
+        let of_image =
+            matches!(act, Act::ReadImage) || (matches!(act, Act::Extents) && self.rng.bool());
+        let side = self.side(if of_image { 50 } else { self.reads_on_a });
+        let mut exports = vec![Export::Volume];
+        if of_image {
+            exports = self.copies.iter().rev().take(6).map(|&copy| Export::Copy(copy)).collect();
+            exports.extend(self.world.oracle.frozen_images(side).into_iter().map(Export::Frozen));
+        }
+        if exports.is_empty() || self.world.oracle.outstanding_requests(side) >= MOST_OUTSTANDING {
+            return;
+        }
+        let (export, whole) = (pick(&mut self.rng, &exports), self.rng.bool());
+        let cells = self.cells(None, whole);
+        match act {
+            Act::Extents => self.world.start_extents(side, export, cells),
+            _ => self.world.start_read(side, export, cells),
+        };
+    }
+
+    fn resolution(&mut self, winner: Side) -> Command {
+        use LosersClients::{Disconnect, Keep, Refuse};
+        let (merge, force) = (self.rng.u8(..3) == 0, self.rng.bool());
+        let clients = pick(&mut self.rng, &[Refuse, Keep, Disconnect]);
+        Command::Resolve(Resolution { winner: winner.name().into(), merge, force, clients })
+    }
+
+    fn operators_command(&mut self, act: Act, side: Side) -> Option<Command> {
+        let winner = Side::any(&mut self.rng);
+        Some(match act {
+            Act::Resolve => self.resolution(winner),
+            Act::OppositeResolves => {
+                let opposite = self.resolution(winner.peer());
+                self.world.start_command(side.peer(), opposite);
+                self.resolution(winner)
+            }
+            Act::Compare => Command::Compare,
+            Act::Release => {
+                Command::Release(self.rng.choice(&self.copies).map_or(CopyId(0), |id| *id))
+            }
+            Act::Verify => Command::Verify,
+            Act::Revert => Command::Revert,
+            Act::Freeze => match self.world.oracle.frozen_images(side).first() {
+                Some(&image) if self.rng.bool() => Command::Thaw(image),
+                _ => Command::Freeze,
+            },
+            Act::LimitResync => {
+                let limits = [None, Some(0), Some(16 << 10), Some(1 << 20)];
+                Command::LimitResync { bytes_per_second: pick(&mut self.rng, &limits) }
+            }
+            Act::Stop => {
+                self.later(&[Mend::Restart(side)]);
+                Command::Stop
+            }
+            _ => return None,
+        })
+    }
+
+    fn inflict(&mut self, act: Act, side: Side) {
+        let (world, rng) = (&mut self.world, &mut self.rng);
+        // Nothing survives the loss of both disks.
+        let spare_disk = !world.oracle.depends_on_one_disk();
+        let mends: &[Mend] = match act {
+            Act::Cut => {
+                world.cut_link();
+                &Side::BOTH.map(Mend::Link)
+            }
+            Act::CutOneWay => {
+                world.block_towards(side, true);
+                &[Mend::Link(side)]
+            }
+            Act::Reset => {
+                world.reset_link();
+                if rng.bool() {
+                    return;
+                }
+                // The quickest way to be separated, and so to fit more into one run.
+                world.run_for(world.setup.link_latency);
+                return self.inflict(Act::Cut, side);
+            }
+            Act::Kill => {
+                world.kill(side);
+                &[Mend::Restart(side)]
+            }
+            Act::PowerLoss => {
+                world.lose_power(side);
+                &[Mend::Restart(side)]
+            }
+            Act::Blackout => {
+                return Side::BOTH.into_iter().for_each(|s| self.inflict(Act::PowerLoss, s));
+            }
+            Act::Pause => {
+                world.pause(side, true);
+                &[Mend::Resume(side)]
+            }
+            Act::HangDisk => {
+                world.hang_disk(side, true);
+                &[Mend::Disk(side)]
+            }
+            Act::FailDisk => {
+                world.fail_disk(side, Some(rng.u32(..8)));
+                &[Mend::Restart(side)]
+            }
+            Act::FillDisk => {
+                world.limit_disk(side, Some(pick(rng, &[0, 0, 3, 20])));
+                if rng.bool() { &[Mend::Room(side)] } else { &[] }
+            }
+            Act::DamageBlock => {
+                let block = pick(rng, &world.layout().blocks);
+                world.damage_block(side, block, rng.bool());
+                &[]
+            }
+            Act::DamageRecords if spare_disk => {
+                world.damage_records(side);
+                &[]
+            }
+            Act::BackUpOrRestore => match &self.backups[side] {
+                Some(backup) if spare_disk && rng.u8(..4) > 0 => {
+                    world.restore(backup);
+                    &[Mend::Restart(side)]
+                }
+                _ if spare_disk => {
+                    self.backups[side] = Some(world.back_up(side));
+                    &[]
+                }
+                _ => &[],
+            },
+            Act::EmptyDisk if spare_disk => {
+                world.empty_disk(side);
+                &[Mend::Restart(side)]
+            }
+            Act::Clients => {
+                world.set_clients(side, rng.u32(..3));
+                &[]
+            }
+            _ => &[],
+        };
+        self.later(mends);
+    }
+}

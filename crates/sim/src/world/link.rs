@@ -1,0 +1,209 @@
+//! The fibre, the connections over it, and the drivers' dialling.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinvol_mirror::{Event, Lane, LinkId};
+
+use super::{Due, World};
+use crate::Side::{self, A, B};
+
+/// How long a driver waits before it dials again, after the immediate first try.
+const REDIAL: Duration = Duration::from_millis(50);
+
+enum Packet {
+    /// The last of the handshake: the receiver's end of the connection is ready.
+    Open,
+    Message(Lane, Bytes),
+    Reset,
+}
+
+/// What is on its way to one node. Connections share the queue, as they share the fibre.
+#[derive(Default)]
+struct Direction {
+    queue: VecDeque<(Duration, LinkId, Packet)>,
+    blocked: bool,
+    arrival_due: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Link {
+    towards: [Direction; 2],
+    /// The connection that each driver holds.
+    held: [Option<LinkId>; 2],
+    last_id: LinkId,
+    dial_due: bool,
+}
+
+impl World {
+    /// Silently stops, or lets through again, everything towards `side`. As with TCP, nothing is
+    /// lost from a connection that outlives the cut.
+    pub fn block_towards(&mut self, side: Side, blocked: bool) {
+        self.trace(format_args!("link towards {side} blocked: {blocked}"));
+        self.link.towards[side].blocked = blocked;
+        self.expect_arrival(side);
+    }
+
+    pub fn cut_link(&mut self) {
+        Side::BOTH.into_iter().for_each(|side| self.block_towards(side, true));
+    }
+
+    pub fn heal_link(&mut self) {
+        Side::BOTH.into_iter().for_each(|side| self.block_towards(side, false));
+    }
+
+    /// Something between the nodes resets their connection.
+    pub fn reset_link(&mut self) {
+        self.trace(format_args!("link reset"));
+        for side in Side::BOTH {
+            if let Some(id) = self.link.held[side] {
+                self.abort_towards(side, id);
+            }
+        }
+    }
+
+    pub(super) fn send(&mut self, from: Side, id: LinkId, lane: Lane, parts: Vec<Bytes>) {
+        if self.link.held[from] != Some(id) {
+            return;
+        }
+        let bytes = match <[Bytes; 1]>::try_from(parts) {
+            Ok([only]) => only,
+            Err(parts) => parts.concat().into(),
+        };
+        assert!(bytes.len() <= twinvol_mirror::MAX_MESSAGE_BYTES, "an oversized message");
+        let due = self.now + self.delay(self.setup.link_latency);
+        let queue = &mut self.link.towards[from.peer()].queue;
+        let later_lane = |packet: &Packet| matches!(packet, Packet::Message(l, _) if *l > lane);
+        let passable = queue.iter().rev().take_while(|(_, _, packet)| later_lane(packet)).count();
+        let passed = if self.rng.bool() { passable } else { self.rng.usize(..=passable) };
+        queue.insert(queue.len() - passed, (due, id, Packet::Message(lane, bytes)));
+        self.expect_arrival(from.peer());
+    }
+
+    /// `side`'s driver lets go of its connection. Only a machine with power can tell the peer.
+    pub(super) fn hang_up(&mut self, side: Side, only: Option<LinkId>, tell_peer: bool) {
+        let Some(id) = self.link.held[side].take_if(|id| only.is_none_or(|only| only == *id))
+        else {
+            return;
+        };
+        if tell_peer {
+            self.abort_towards(side.peer(), id);
+        }
+    }
+
+    /// Loses the tail of what is on its way, and follows the rest with a reset.
+    fn abort_towards(&mut self, side: Side, id: LinkId) {
+        let queue = &mut self.link.towards[side].queue;
+        let on_its_way = queue.iter().rev().take_while(|(_, link, _)| *link == id).count();
+        queue.truncate(queue.len() - self.rng.usize(..=on_its_way));
+        self.enqueue(side, id, Packet::Reset);
+    }
+
+    fn enqueue(&mut self, to: Side, id: LinkId, packet: Packet) {
+        let due = self.now + self.delay(self.setup.link_latency);
+        self.link.towards[to].queue.push_back((due, id, packet));
+        self.expect_arrival(to);
+    }
+
+    fn expect_arrival(&mut self, to: Side) {
+        let direction = &mut self.link.towards[to];
+        if let Some((due, _, packet)) = direction.queue.front()
+            && !direction.blocked
+            && !direction.arrival_due
+        {
+            direction.arrival_due = true;
+            let blocks = match packet {
+                Packet::Message(_, bytes) => bytes.len() / twinvol_store::BLOCK_BYTES,
+                Packet::Open | Packet::Reset => 0,
+            };
+            // A long message is heard of all the while; `arrive` says so for each block of it.
+            let pace = self.setup.link_time_per_block;
+            let blocks = u32::try_from(blocks).expect("messages are small");
+            let start = self.now.max(*due);
+            if pace >= Duration::from_millis(5) {
+                (1..blocks).for_each(|n| self.schedule_at(start + pace * n, Due::Progress(to)));
+            }
+            self.schedule_at(start + pace * blocks, Due::Arrival(to));
+        }
+    }
+
+    pub(super) fn progress(&mut self, to: Side) {
+        if let Some(id) = self.link.held[to].filter(|_| !self.link.towards[to].blocked) {
+            self.deliver(to, Event::Heard(id));
+        }
+    }
+
+    pub(super) fn arrive(&mut self, to: Side) {
+        let direction = &mut self.link.towards[to];
+        direction.arrival_due = false;
+        if direction.blocked {
+            return;
+        }
+        let Some((_, id, packet)) = direction.queue.pop_front() else { return };
+        let held = self.link.held[to] == Some(id);
+        match packet {
+            Packet::Open if self.answers_dial(to) => {
+                self.link.held[to] = Some(id);
+                self.deliver(to, Event::LinkUp(id));
+                // The driver asks `wants_link` and offers the link in one breath.
+                self.run_node(to);
+            }
+            Packet::Message(_, bytes) if held => {
+                self.deliver(to, Event::Heard(id));
+                self.deliver(to, Event::Message { link: id, bytes });
+            }
+            // The driver may have read a message before it learns that the node dropped the link.
+            Packet::Message(_, bytes) if self.rng.u8(..4) == 0 => {
+                self.deliver(to, Event::Message { link: id, bytes });
+            }
+            Packet::Reset if held => {
+                self.link.held[to] = None;
+                self.deliver(to, Event::LinkDown(id));
+            }
+            Packet::Open | Packet::Message(..) if self.machines[to].powered => {
+                self.enqueue(to.peer(), id, Packet::Reset);
+            }
+            Packet::Open | Packet::Message(..) | Packet::Reset => {}
+        }
+        self.expect_arrival(to);
+    }
+
+    fn answers_dial(&mut self, side: Side) -> bool {
+        self.run_node(side);
+        let machine = &self.machines[side];
+        self.link.held[side].is_none()
+            && !machine.paused
+            && machine.node.as_ref().is_some_and(|node| node.wants_link())
+    }
+
+    /// Called whenever a node is found to want a link.
+    pub(super) fn dial_soon(&mut self, just_lost: bool) {
+        if just_lost {
+            let handshake = self.delay(self.setup.link_latency) * 2;
+            self.schedule(handshake, Due::Dial { repeat: false });
+        }
+        if !std::mem::replace(&mut self.link.dial_due, true) {
+            self.schedule(REDIAL, Due::Dial { repeat: true });
+        }
+    }
+
+    pub(super) fn dial(&mut self, repeat: bool) {
+        let opening = |d: &Direction| d.queue.iter().any(|(.., p)| matches!(p, Packet::Open));
+        let clear = self.link.towards.iter().all(|d| !d.blocked && !opening(d));
+        if clear && self.answers_dial(A) && self.answers_dial(B) {
+            self.link.last_id += 1;
+            for side in Side::BOTH {
+                // What older connections left behind has long been given up on.
+                self.link.towards[side].queue.clear();
+                self.enqueue(side, self.link.last_id, Packet::Open);
+            }
+        }
+        if repeat {
+            self.link.dial_due = self.link.held.contains(&None);
+            if self.link.dial_due {
+                self.schedule(REDIAL, Due::Dial { repeat });
+            }
+        }
+    }
+}

@@ -1,0 +1,414 @@
+//! Two machines, the link between them and one clock: the driver's part, played from a seed.
+
+mod faults;
+mod link;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use twinvol_mirror::{
+    Answer, Command, CommandId, Config, Effect, Event, Export, Node, Notice, Refusal, Request,
+    RequestError, RequestId,
+};
+use twinvol_store::Tuning;
+use twinvol_store::disk::{DiskError, Op, OpId};
+
+pub use faults::Backup;
+
+use crate::content::{self, Layout, WriteId};
+use crate::disk::{Moment, SimDisk};
+use crate::oracle::{Ask, Oracle};
+use crate::{Coverage, Side};
+
+/// What stays the same throughout a run.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub layout: Layout,
+    pub config: Config,
+    pub disk_latency: [Duration; 2],
+    pub link_latency: Duration,
+    pub link_time_per_block: Duration,
+    /// How long a node may leave events waiting, so that they reach it in bursts.
+    pub burst: Duration,
+    /// Print everything that happens.
+    pub trace: bool,
+}
+
+impl Setup {
+    pub fn new(seed: u64, layout: Layout) -> Setup {
+        let config = Config {
+            store: Tuning::tiny(),
+            resync_batch_blocks: 2,
+            scrub_bytes_per_second: 0,
+            ..Config::default()
+        };
+        Setup {
+            seed,
+            layout,
+            config,
+            disk_latency: [Duration::from_micros(500); 2],
+            link_latency: Duration::from_micros(300),
+            link_time_per_block: Duration::from_micros(30),
+            burst: Duration::ZERO,
+            trace: std::env::var_os("TWINVOL_SIM_TRACE").is_some(),
+        }
+    }
+}
+
+/// What a client got: for a read, the write behind each cell, and for a write, its own number.
+pub type Outcome = Result<Vec<WriteId>, RequestError>;
+
+#[derive(Default)]
+struct Machine {
+    node: Option<Node>,
+    started: Duration,
+    powered: bool,
+    paused: bool,
+    /// It has been told to stop, so the driver passes it nothing more from clients or operators.
+    stopping: bool,
+    inbox: Vec<Event>,
+    wake: Option<Duration>,
+    wanted_link: bool,
+    disk: SimDisk,
+    outstanding: BTreeMap<u64, (OpId, Op, Moment)>,
+    /// While the disk hangs, the operations that would have completed.
+    hung: Option<Vec<u64>>,
+    /// The disk fails the operation after this many more.
+    fails_after: Option<u32>,
+}
+
+enum Due {
+    Disk(Side, u64),
+    Arrival(Side),
+    Progress(Side),
+    Dial { repeat: bool },
+}
+
+pub struct World {
+    pub(crate) setup: Setup,
+    pub(crate) rng: Rng,
+    pub(crate) oracle: Oracle,
+    pub(crate) coverage: Coverage,
+    now: Duration,
+    /// By time, and then by the order of scheduling.
+    agenda: BTreeMap<(Duration, u64), Due>,
+    last_id: u64,
+    machines: [Machine; 2],
+    link: link::Link,
+    effects: Vec<Effect>,
+    outcomes: BTreeMap<RequestId, Outcome>,
+    answers: BTreeMap<CommandId, Result<Answer, Refusal>>,
+    notices: Vec<(Side, Notice)>,
+}
+
+impl World {
+    /// Two new nodes, just started.
+    pub fn new(setup: Setup) -> World {
+        let mut world = World {
+            rng: Rng::with_seed(setup.seed),
+            oracle: Oracle::new(&setup),
+            coverage: Coverage::default(),
+            now: Duration::ZERO,
+            agenda: BTreeMap::new(),
+            last_id: 0,
+            machines: Default::default(),
+            link: link::Link::default(),
+            effects: Vec::new(),
+            outcomes: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            notices: Vec::new(),
+            setup,
+        };
+        for side in Side::BOTH {
+            world.format(side, "tickets", side.name());
+            world.start(side);
+        }
+        world
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.setup.layout
+    }
+
+    /// `None` while the process is not running.
+    pub fn node(&self, side: Side) -> Option<&Node> {
+        self.machines[side].node.as_ref()
+    }
+
+    pub(crate) fn is_stopping(&self, side: Side) -> bool {
+        self.machines[side].stopping
+    }
+
+    /// The length of `side`'s files together, in blocks.
+    pub fn disk_blocks(&self, side: Side) -> usize {
+        self.machines[side].disk.pages()
+    }
+
+    /// Every notice since the last call.
+    pub fn take_notices(&mut self) -> Vec<(Side, Notice)> {
+        std::mem::take(&mut self.notices)
+    }
+
+    pub fn start_write(&mut self, side: Side, cells: Range<usize>) -> RequestId {
+        let (offset, _) = self.layout().span(&cells);
+        let data = content::encode(self.oracle.next_write(), cells.clone());
+        self.submit(side, Ask::Write, cells, Request::Write { offset, data })
+    }
+
+    pub fn start_zero(&mut self, side: Side, cells: Range<usize>) -> RequestId {
+        let (offset, length) = self.layout().span(&cells);
+        self.submit(side, Ask::Zero, cells, Request::Zero { offset, length })
+    }
+
+    pub fn start_read(&mut self, side: Side, export: Export, cells: Range<usize>) -> RequestId {
+        let (offset, length) = self.layout().span(&cells);
+        self.submit(side, Ask::Read(export), cells, Request::Read { export, offset, length })
+    }
+
+    pub fn start_extents(&mut self, side: Side, export: Export, cells: Range<usize>) -> RequestId {
+        let (offset, length) = self.layout().span(&cells);
+        self.submit(side, Ask::Extents(export), cells, Request::Extents { export, offset, length })
+    }
+
+    fn submit(&mut self, side: Side, ask: Ask, cells: Range<usize>, request: Request) -> RequestId {
+        let id = self.new_id();
+        if self.node(side).is_some() && !self.is_stopping(side) {
+            let write = self.oracle.next_write();
+            self.trace(format_args!("{side} request {id}: {ask:?} of cells {cells:?} (w{write})"));
+            self.oracle.request(side, id, ask, cells);
+            self.deliver(side, Event::Request { id, request });
+        }
+        id
+    }
+
+    pub fn start_command(&mut self, side: Side, command: Command) -> CommandId {
+        let id = self.new_id();
+        if self.node(side).is_some() && !self.is_stopping(side) {
+            self.trace(format_args!("{side} command {id}: {command:?}"));
+            self.machines[side].stopping = matches!(command, Command::Stop);
+            self.oracle.command(side, id, &command);
+            self.deliver(side, Event::Command { id, command });
+        }
+        id
+    }
+
+    pub fn set_clients(&mut self, side: Side, clients: u32) {
+        self.trace(format_args!("{side} has {clients} clients"));
+        self.deliver(side, Event::Clients(clients));
+    }
+
+    pub fn take_outcome(&mut self, id: RequestId) -> Option<Outcome> {
+        self.outcomes.remove(&id)
+    }
+
+    pub fn take_answer(&mut self, id: CommandId) -> Option<Result<Answer, Refusal>> {
+        self.answers.remove(&id)
+    }
+
+    /// Runs whatever is due next, unless that is after `limit`.
+    pub fn step(&mut self, limit: Duration) -> bool {
+        let wakes =
+            Side::BOTH.into_iter().filter_map(|side| Some((self.machines[side].wake?, side)));
+        let next = self.agenda.first_key_value().map(|((at, _), _)| *at);
+        match (wakes.min(), next) {
+            (Some((at, side)), next) if at <= limit && next.is_none_or(|next| at <= next) => {
+                self.now = self.now.max(at);
+                self.machines[side].wake = None;
+                self.poll(side);
+            }
+            (_, Some(at)) if at <= limit => {
+                self.now = self.now.max(at);
+                match self.agenda.pop_first().expect("just seen").1 {
+                    Due::Disk(side, key) => self.complete(side, key),
+                    Due::Arrival(side) => self.arrive(side),
+                    Due::Progress(side) => self.progress(side),
+                    Due::Dial { repeat } => self.dial(repeat),
+                }
+            }
+            _ => {
+                self.now = self.now.max(limit);
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        self.run_until(time, |_| false);
+    }
+
+    /// Whether `done` came true in time.
+    pub fn run_until(&mut self, time: Duration, mut done: impl FnMut(&mut World) -> bool) -> bool {
+        let limit = self.now + time;
+        while !done(self) {
+            if !self.step(limit) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn new_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn schedule_at(&mut self, at: Duration, due: Due) {
+        let order = self.new_id();
+        self.agenda.insert((at, order), due);
+    }
+
+    fn schedule(&mut self, after: Duration, due: Due) {
+        self.schedule_at(self.now + after, due);
+    }
+
+    /// About `typical`, and now and then ten times that.
+    fn delay(&mut self, typical: Duration) -> Duration {
+        let percent =
+            if self.rng.u8(..32) == 0 { self.rng.u32(..1000) } else { self.rng.u32(20..180) };
+        typical * percent / 100
+    }
+
+    pub(crate) fn trace(&self, what: fmt::Arguments) {
+        if self.setup.trace {
+            println!("{:11.6} {what}", self.now.as_secs_f64());
+        }
+    }
+
+    fn deliver(&mut self, side: Side, event: Event) {
+        let at = self.now + self.delay(self.setup.burst);
+        let machine = &mut self.machines[side];
+        if machine.node.is_some() {
+            machine.inbox.push(event);
+            machine.wake = Some(machine.wake.map_or(at, |wake| wake.min(at)));
+        }
+    }
+
+    /// Lets the node see what is waiting for it, at once.
+    fn run_node(&mut self, side: Side) {
+        if !self.machines[side].inbox.is_empty() {
+            self.poll(side);
+        }
+    }
+
+    fn poll(&mut self, side: Side) {
+        let machine = &mut self.machines[side];
+        let Some(node) = machine.node.as_mut().filter(|_| !machine.paused) else { return };
+        // Each process has its own origin of time, and the two are never alike.
+        let origin = Duration::from_secs(1 + 1000 * side as u64);
+        let clock = self.now - machine.started + origin;
+        let mut effects = std::mem::take(&mut self.effects);
+        machine.inbox.drain(..).for_each(|event| node.handle(clock, event));
+        node.poll(clock, &mut effects);
+        let wait = node.next_deadline().saturating_sub(clock);
+        machine.wake = Some(self.now.saturating_add(wait.max(Duration::from_micros(20))));
+        let wants_link = node.wants_link();
+        let just_lost = !std::mem::replace(&mut machine.wanted_link, wants_link);
+
+        self.oracle.look(side, node);
+        effects.drain(..).for_each(|effect| self.carry_out(side, effect));
+        self.effects = effects;
+        self.oracle.observe(side, self.machines[side].node.as_ref().expect("it just ran"));
+        if wants_link {
+            self.dial_soon(just_lost);
+        }
+    }
+
+    fn carry_out(&mut self, side: Side, effect: Effect) {
+        match effect {
+            Effect::Reply { id, result } => {
+                self.trace(format_args!("{side} replies to {id}: {:?}", result.as_ref().map(drop)));
+                if let Err(error) = result {
+                    self.coverage.error(error);
+                }
+                let outcome = self.oracle.reply(side, id, result);
+                if let Some((write, disks)) = self.oracle.take_acknowledgement() {
+                    self.audit_durability(write, disks);
+                }
+                self.trace(format_args!("{side}    {outcome:?}"));
+                self.outcomes.insert(id, outcome);
+            }
+            Effect::Answer { id, result } => {
+                self.trace(format_args!("{side} answers {id}: {result:?}"));
+                self.coverage.answer(&result);
+                self.oracle.answer(side, id, &result);
+                self.answers.insert(id, result);
+            }
+            Effect::Disk { id, op } => {
+                let (key, latency) = (self.new_id(), self.delay(self.setup.disk_latency[side]));
+                let machine = &mut self.machines[side];
+                machine.outstanding.insert(key, (id, op, machine.disk.moment()));
+                self.schedule(latency, Due::Disk(side, key));
+            }
+            Effect::Send { link, lane, parts } => self.send(side, link, lane, parts),
+            Effect::DropLink(link) => self.hang_up(side, Some(link), true),
+            Effect::DisconnectClients => self.set_clients(side, 0),
+            Effect::Notice(notice) => {
+                self.trace(format_args!("{side} {notice:?}"));
+                self.coverage.notice(&notice);
+                let node = self.machines[side].node.as_ref().expect("it just ran");
+                self.oracle.notice(side, &notice, node);
+                if matches!(notice, Notice::LinkLost { .. } | Notice::Judged { .. }) {
+                    self.check_marks();
+                }
+                self.notices.push((side, notice));
+            }
+        }
+    }
+
+    fn check_marks(&self) {
+        if let [Some(a), Some(b)] = Side::BOTH.map(|side| self.node(side)) {
+            self.oracle.check_marks([a, b]);
+        }
+    }
+
+    /// Looks at what a power loss at the very moment of an acknowledgement would have left.
+    fn audit_durability(&mut self, write: WriteId, disks: [bool; 2]) {
+        for side in Side::BOTH {
+            // Recovering a disk costs more than all else that a write does, so this is a sample.
+            if disks[side] && self.rng.u8(..16) == 0 {
+                self.oracle.audit(side, write, &mut self.machines[side].disk.synced_only());
+            }
+        }
+    }
+
+    fn complete(&mut self, side: Side, key: u64) {
+        let machine = &mut self.machines[side];
+        if let Some(held) = &mut machine.hung {
+            return held.push(key);
+        }
+        let Some((id, op, issued)) = machine.outstanding.remove(&key) else { return };
+        if self.setup.trace {
+            let what = match &op {
+                Op::Write { file, offset, parts } => {
+                    let bytes: usize = parts.iter().map(|part| part.len()).sum();
+                    format!("Write {{ file: {file:?}, offset: {offset}, bytes: {bytes} }}")
+                }
+                other => format!("{other:?}"),
+            };
+            self.trace(format_args!("{side}         disk: {what}"));
+        }
+        let machine = &mut self.machines[side];
+        let fails = machine.fails_after == Some(0);
+        machine.fails_after = machine.fails_after.and_then(|left| left.checked_sub(1));
+        let outcome = if fails {
+            machine.disk.abandon(op, issued, &mut self.rng);
+            self.oracle.disk_erred(side);
+            Err(DiskError::Io("input/output error".into()))
+        } else {
+            machine.disk.complete(op, issued)
+        };
+        if outcome == Err(DiskError::NoSpace) {
+            self.oracle.disk_filled(side);
+        }
+        self.deliver(side, Event::Disk { id, outcome });
+    }
+}

@@ -1,0 +1,160 @@
+//! Disks that are empty, old, wrong, damaged or full.
+
+use twinvol_mirror::{Answer, Command, Export, Notice, RequestError, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::{blocks_copied, filled_pair, is_mirroring, millis, noticed, until_notice};
+
+/// Heals the link, and checks that the nodes meet, say why they refuse, and copy nothing.
+#[track_caller]
+fn assert_refused(pair: &mut Pair) {
+    pair.take_notices();
+    pair.heal_link();
+    pair.run_for(millis(5000));
+    assert!(!noticed(pair, |notice| matches!(notice, Notice::Adopted { .. })));
+    for side in Side::BOTH {
+        assert!(!is_mirroring(pair, side) && !pair.status(side).problems.is_empty());
+    }
+}
+
+#[test]
+fn an_empty_disk_answers_nobody_until_it_has_met_its_peer() {
+    let mut pair = filled_pair(1);
+    pair.cut_link();
+    pair.empty_disk(B);
+    pair.start(B);
+    let read = pair.start_read(B, Export::Volume, 0..3);
+    pair.run_for(millis(8000));
+    assert_eq!((pair.state(B), pair.take_outcome(read)), (Some(State::Joining), None));
+    pair.heal_link();
+    assert_eq!(pair.wait_for(read).unwrap()[0], pair.read(A, 0));
+}
+
+#[test]
+fn an_old_disk_that_wrote_alone_has_diverged_and_its_writes_are_kept() {
+    let mut pair = filled_pair(2);
+    let backup = pair.back_up(B);
+    let newer = pair.write(A, 1);
+    pair.separate();
+    pair.restore(&backup);
+    pair.start(B);
+    let lone = pair.write(B, 2);
+    pair.heal_until(State::Diverged);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    assert_eq!((pair.read(B, 1), pair.read_copy(A, copy, 2)), (newer, lone));
+}
+
+#[test]
+fn an_old_disk_whose_lone_writes_the_peer_already_has_needs_no_operator() {
+    let mut pair = filled_pair(3);
+    pair.split_writing(B, &[1], &[]);
+    let backup = pair.back_up(B);
+    pair.heal_and_settle();
+    let newer = pair.write(A, 1);
+    pair.restore(&backup);
+    pair.heal_and_settle();
+    assert_eq!(pair.read(B, 1), newer);
+}
+
+#[test]
+fn an_incomplete_node_does_not_fill_an_empty_one_until_it_is_reverted() {
+    let mut pair = filled_pair(4);
+    pair.split_writing(A, &[1, 2], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    let sale = pair.write(B, 9);
+    pair.empty_disk(A);
+    pair.start(A);
+    assert_refused(&mut pair);
+    let Ok(Answer::Reverted { copy: Some(copy) }) = pair.command(B, Command::Revert) else {
+        panic!()
+    };
+    pair.heal_and_settle();
+    assert_eq!(pair.read_copy(A, copy, 9), sale);
+}
+
+#[test]
+fn another_volumes_node_is_refused() {
+    let mut pair = filled_pair(5);
+    pair.replace_disk(B, "cameras", "b");
+    pair.start(B);
+    assert_refused(&mut pair);
+}
+
+#[test]
+fn a_clone_of_the_same_node_is_refused() {
+    let mut pair = filled_pair(6);
+    pair.clone_peers_disk(B);
+    pair.start(B);
+    assert_refused(&mut pair);
+}
+
+#[test]
+fn a_damaged_block_is_repaired_from_the_peer_when_read() {
+    let mut pair = filled_pair(7);
+    assert!(pair.damage_block(B, 4, true));
+    let sale = pair.read(B, 4);
+    pair.separate();
+    pair.power_cycle(B);
+    assert_eq!(pair.read(B, 4), sale);
+}
+
+#[test]
+fn the_scrub_repairs_a_block_that_nobody_reads() {
+    let mut setup = Setup::new(8, Layout::dense(8));
+    setup.config.scrub_bytes_per_second = 64 << 10;
+    let mut pair = Pair::level_with(setup);
+    pair.write(A, 4);
+    pair.until(|world| world.damage_block(A, 4, true));
+    until_notice(&mut pair, A, |notice| *notice == Notice::Damaged { block: 4, repaired: true });
+}
+
+#[test]
+fn a_damaged_block_is_not_replaced_by_another_version() {
+    let mut pair = filled_pair(9);
+    pair.split_writing(A, &[4], &[5]);
+    pair.heal_until(State::Diverged);
+    pair.until(|world| world.damage_block(A, 4, true));
+    assert_eq!(pair.try_read(A, Export::Volume, 4), Err(RequestError::Unavailable));
+}
+
+#[test]
+fn damaged_records_are_either_harmless_or_stop_the_node_from_starting() {
+    let mut refused = 0;
+    for seed in 0..100 {
+        let mut pair = filled_pair(seed);
+        assert!(pair.damage_records(A));
+        pair.power_cycle(A);
+        refused += u32::from(pair.node(A).is_none());
+        pair.heal_and_settle();
+    }
+    assert!(refused > 0);
+}
+
+#[test]
+fn a_full_disk_refuses_writes_while_its_peer_goes_on_and_recovers_once_there_is_room() {
+    let mut pair = Pair::level_with(Setup::new(10, Layout::dense(100)));
+    pair.limit_disk(B, Some(0));
+    (0..99).for_each(|block| _ = pair.write(A, block));
+    assert_eq!(pair.try_write(B, 99), Err(RequestError::NoSpace));
+    pair.heal_and_settle();
+    assert!(blocks_copied(&pair) > 0);
+}
+
+#[test]
+fn a_full_disk_gives_up_a_copys_surroundings_but_never_the_losers_blocks() {
+    let mut pair = filled_pair(11);
+    pair.split_writing(A, &[1], &[2]);
+    let sale = pair.read(B, 2);
+    pair.heal_until(State::Diverged);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    pair.separate();
+    pair.limit_disk(B, Some(0));
+    (0..32).for_each(|block| _ = pair.write(B, block));
+    assert!(noticed(&mut pair, |notice| matches!(notice, Notice::SurroundingsGivenUp { .. })));
+    assert_eq!(pair.try_read(B, Export::Copy(copy), 9), Err(RequestError::Unavailable));
+    assert_eq!(pair.read_copy(B, copy, 2), sale);
+}

@@ -1,0 +1,187 @@
+//! Both sides wrote.
+
+use twinvol_mirror::{
+    Command, Export, LosersClients, Notice, Refusal, RequestError, Resolution, State,
+};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::{filled_pair, millis, until_notice};
+
+/// A has written blocks 1 and 2, and B blocks 2 and 3.
+fn diverged_pair(seed: u64) -> Pair {
+    let mut pair = filled_pair(seed);
+    pair.split_writing(A, &[1, 2], &[2, 3]);
+    pair.heal_until(State::Diverged);
+    pair
+}
+
+fn volume(pair: &mut Pair, side: Side, export: Export) -> Vec<u32> {
+    (0..32).map(|block| pair.try_read(side, export, block).unwrap()).collect()
+}
+
+fn wins(winner: Side, clients: LosersClients) -> Resolution {
+    Resolution { winner: winner.name().into(), merge: false, force: false, clients }
+}
+
+#[test]
+fn both_sales_survive_a_split_and_power_loss() {
+    for winner in Side::BOTH {
+        let mut pair = diverged_pair(1);
+        let before = Side::BOTH.map(|side| volume(&mut pair, side, Export::Volume));
+        let copy = pair.resolve(winner, false).unwrap().unwrap();
+        Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+        pair.heal_and_settle();
+        for side in Side::BOTH {
+            assert_eq!(volume(&mut pair, side, Export::Volume), before[winner]);
+            assert_eq!(volume(&mut pair, side, Export::Copy(copy)), before[winner.peer()]);
+        }
+    }
+}
+
+#[test]
+fn a_copy_outlasts_the_losers_disk_and_later_divergences() {
+    let mut pair = diverged_pair(2);
+    let losers = volume(&mut pair, B, Export::Volume);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    pair.empty_disk(B);
+    pair.heal_and_settle();
+    pair.split_writing(A, &[2, 3, 4], &[3]);
+    pair.heal_until(State::Diverged);
+    pair.resolve(B, false).unwrap();
+    pair.heal_and_settle();
+    assert_eq!(volume(&mut pair, B, Export::Copy(copy)), losers);
+    assert_eq!(pair.node(A).unwrap().copies().len(), 2);
+}
+
+#[test]
+fn release_needs_the_link_and_an_interrupted_one_is_finished() {
+    let mut pair = diverged_pair(3);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    pair.separate();
+    assert_eq!(pair.command(A, Command::Release(copy)).unwrap_err(), Refusal::NoLink);
+    pair.heal_and_settle();
+
+    pair.cut_link();
+    assert_eq!(pair.command(A, Command::Release(copy)).unwrap_err(), Refusal::Interrupted);
+    Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+    pair.heal_and_settle();
+    for side in Side::BOTH {
+        assert_eq!(pair.try_read(side, Export::Copy(copy), 2), Err(RequestError::NoSuchExport));
+    }
+}
+
+#[test]
+fn a_resolve_that_only_one_node_adopted_is_undone_with_its_copy() {
+    let mut pair = diverged_pair(4);
+    pair.start_command(A, Command::Resolve(wins(A, LosersClients::Keep)));
+    let mut first = None;
+    pair.until(|world| {
+        first = world.take_notices().into_iter().find(|(_, n)| matches!(n, Notice::Adopted { .. }));
+        first.is_some()
+    });
+    let (first, _) = first.unwrap();
+    pair.lose_power(first.peer());
+    pair.run_for(millis(1000));
+    pair.start(first.peer());
+    until_notice(&mut pair, first, |notice| *notice == Notice::Settled { undone: true });
+    pair.heal_until(State::Diverged);
+    assert!(Side::BOTH.iter().all(|&side| pair.node(side).unwrap().copies().is_empty()));
+    pair.settle();
+}
+
+#[test]
+fn resolve_refuses_while_the_loser_has_clients() {
+    let mut pair = diverged_pair(5);
+    pair.set_clients(B, 2);
+    let refusal = Refusal::LoserHasClients { node: "b".into(), clients: 2 };
+    assert_eq!(pair.resolve_with(wins(A, LosersClients::Refuse)), Err(refusal));
+    pair.resolve_with(wins(A, LosersClients::Disconnect)).unwrap();
+    pair.heal_and_settle();
+    assert_eq!(pair.status(B).clients, 0);
+}
+
+#[test]
+fn of_two_opposite_commands_at_most_one_is_obeyed() {
+    for seed in 0..20 {
+        let mut pair = diverged_pair(seed);
+        let commands = Side::BOTH
+            .map(|s| pair.start_command(s, Command::Resolve(wins(s, LosersClients::Keep))));
+        pair.run_for(millis(1000));
+        let obeyed = commands.map(|command| pair.take_answer(command).unwrap().is_ok());
+        assert_ne!(obeyed, [true; 2]);
+        pair.settle();
+    }
+}
+
+#[test]
+fn resolve_refuses_a_pair_that_has_not_diverged() {
+    assert_eq!(Pair::level(6).resolve(A, false), Err(Refusal::NotDiverged));
+}
+
+#[test]
+fn a_merge_keeps_both_sides_and_puts_the_losers_overlap_in_a_copy() {
+    let mut pair = diverged_pair(7);
+    let [a, b] = Side::BOTH.map(|side| volume(&mut pair, side, Export::Volume));
+    let copy = pair.resolve(A, true).unwrap().unwrap();
+    pair.heal_and_settle();
+    assert_eq!(volume(&mut pair, B, Export::Volume)[1..4], [a[1], a[2], b[3]]);
+    assert_eq!(pair.read_copy(A, copy, 2), b[2]);
+}
+
+#[test]
+fn a_volume_merges_by_itself_only_if_it_opted_in_and_nothing_overlaps() {
+    let cases =
+        [(true, 2, State::Connected), (true, 1, State::Diverged), (false, 2, State::Diverged)];
+    for (auto_merge, theirs, state) in cases {
+        let mut setup = Setup::new(8, Layout::dense(4));
+        setup.config.auto_merge = auto_merge;
+        let mut pair = Pair::level_with(setup);
+        pair.split_writing(A, &[1], &[theirs]);
+        pair.heal_until(state);
+        pair.run_for(millis(2000));
+        assert!(pair.both_are(state));
+    }
+}
+
+#[test]
+fn an_overlap_that_appears_during_an_automatic_merge_stops_it() {
+    let mut setup = Setup::new(9, Layout::dense(4));
+    setup.config.auto_merge = true;
+    let mut pair = Pair::level_with(setup);
+    pair.split_writing(A, &[1], &[2]);
+    pair.heal_link();
+    until_notice(&mut pair, B, |notice| matches!(notice, Notice::Judged { .. }));
+    pair.write(B, 1);
+    pair.heal_until(State::Diverged);
+}
+
+#[test]
+fn a_node_in_the_middle_of_a_merge_never_falls_back() {
+    let mut pair = diverged_pair(10);
+    pair.limit_resync(Some(0));
+    pair.resolve(A, true).unwrap();
+    pair.heal_until(State::Resyncing);
+    pair.separate();
+    assert_eq!(pair.try_read(B, Export::Volume, 1), Err(RequestError::Unavailable));
+    pair.write(B, 9);
+    pair.heal_and_settle();
+}
+
+#[test]
+fn a_winner_that_cannot_be_made_whole_needs_force() {
+    let mut pair = filled_pair(11);
+    pair.split_writing(A, &[1, 2], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.write(B, 9);
+    pair.split_writing(A, &[1], &[10]);
+    let overwritten = pair.read(A, 1);
+    pair.heal_until(State::Diverged);
+    assert_eq!(pair.resolve(B, false), Err(Refusal::WinnerIncomplete { blocks: 1 }));
+    pair.resolve_with(Resolution { force: true, ..wins(B, LosersClients::Keep) }).unwrap();
+    pair.heal_and_settle();
+    assert_eq!(pair.read(B, 1), overwritten);
+}

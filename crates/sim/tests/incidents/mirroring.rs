@@ -1,0 +1,166 @@
+//! While connected, at a cut, and while separated.
+
+use twinvol_mirror::{Export, LinkLoss, Notice, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::{blocks_copied, filled_pair, millis, noticed};
+
+#[test]
+fn a_write_waits_for_the_peers_disk() {
+    for side in Side::BOTH {
+        let mut pair = Pair::level(1);
+        pair.hang_disk(side.peer(), true);
+        let write = pair.begin_write(side, 1);
+        pair.run_for(millis(2000));
+        assert_eq!(pair.take_outcome(write), None);
+        pair.hang_disk(side.peer(), false);
+        let sale = pair.wait_for(write).unwrap()[0];
+        pair.cut_link();
+        pair.power_cycle(side.peer());
+        assert_eq!(pair.read(side.peer(), 1), sale);
+    }
+}
+
+#[test]
+fn overlapping_partial_writes_from_both_nodes_end_the_same_on_both() {
+    for seed in 0..20 {
+        let mut pair = Pair::level(seed);
+        let writes = [pair.start_write(A, 0..2), pair.start_write(B, 1..5)];
+        let [from_a, from_b] = writes.map(|write| pair.wait_for(write).unwrap()[0]);
+        let [on_a, on_b] = Side::BOTH.map(|side| {
+            let read = pair.start_read(side, Export::Volume, 0..6);
+            pair.wait_for(read).unwrap()
+        });
+        assert_eq!(on_a, on_b);
+        assert_eq!((on_a[0], on_a[2], on_a[5]), (from_a, from_b, 0));
+    }
+}
+
+#[test]
+fn a_trimmed_block_is_zeros_on_both_nodes_and_takes_no_space() {
+    let mut pair = filled_pair(2);
+    let trim = pair.start_zero(B, 0..96);
+    pair.wait_for(trim).unwrap();
+    pair.run_for(millis(500));
+    for side in Side::BOTH {
+        assert_eq!((pair.read(side, 9), pair.status(side).used_bytes), (0, 0));
+    }
+}
+
+#[test]
+fn overwriting_for_ever_does_not_grow_the_files() {
+    let mut pair = filled_pair(3);
+    let mut overwrite = |times| {
+        (0..32).cycle().take(times).for_each(|block| _ = pair.write(B, block));
+        Side::BOTH.map(|side| pair.disk_blocks(side))
+    };
+    assert_eq!(overwrite(500), overwrite(5000));
+}
+
+#[test]
+fn a_write_in_flight_at_a_cut_is_marked_as_changed_before_its_reply() {
+    for side in Side::BOTH {
+        let mut pair = Pair::level(4);
+        pair.cut_link();
+        let sale = pair.write(side, 1);
+        pair.power_cycle(side);
+        assert_eq!(pair.status(side).changed_blocks, 1);
+        pair.heal_and_settle();
+        assert_eq!(pair.read(side.peer(), 1), sale);
+    }
+}
+
+#[test]
+fn writes_that_were_only_in_flight_never_cause_a_divergence() {
+    let mut pair = Pair::level(5);
+    pair.cut_link();
+    Side::BOTH.into_iter().for_each(|side| _ = pair.begin_write(side, 1));
+    pair.run_for(millis(100));
+    Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+    pair.heal_and_settle();
+}
+
+#[test]
+fn a_peer_whose_disk_hangs_is_separated_from() {
+    for hung in Side::BOTH {
+        let mut pair = Pair::level(6);
+        pair.hang_disk(hung, true);
+        pair.write(hung.peer(), 1);
+        assert_eq!(pair.state(hung.peer()), Some(State::Separated));
+        assert!(noticed(&mut pair, |n| matches!(
+            n,
+            Notice::LinkLost { cause: LinkLoss::DiskHung, .. }
+        )));
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn a_peer_whose_disk_is_only_slow_is_not() {
+    let mut setup = Setup::new(7, Layout::dense(8));
+    setup.disk_latency[B] = millis(300);
+    let mut pair = Pair::level_with(setup);
+    (0..8).for_each(|block| Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, block)));
+    assert!(!noticed(&mut pair, |notice| matches!(notice, Notice::LinkLost { .. })));
+}
+
+#[test]
+fn a_reset_connection_does_not_split_two_writers() {
+    for seed in 0..20 {
+        let mut pair = Pair::level(seed);
+        let writes = Side::BOTH.map(|side| pair.begin_write(side, 1));
+        pair.reset_link();
+        writes.into_iter().for_each(|write| _ = pair.wait_for(write).unwrap());
+        Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 2));
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn a_node_that_reboots_catches_up_before_it_answers() {
+    for side in Side::BOTH {
+        let mut pair = Pair::level(8);
+        pair.lose_power(side);
+        let sale = pair.write(side.peer(), 1);
+        pair.start(side);
+        let write = pair.begin_write(side, 2);
+        assert_eq!(pair.read(side, 1), sale);
+        pair.wait_for(write).unwrap();
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn a_node_that_wakes_from_a_pause_catches_up_before_it_answers() {
+    for side in Side::BOTH {
+        let mut pair = Pair::level(9);
+        pair.pause(side, true);
+        let sale = pair.write(side.peer(), 1);
+        pair.pause(side, false);
+        assert_eq!(pair.read(side, 1), sale);
+    }
+}
+
+#[test]
+fn a_first_lone_write_waits_for_a_meeting_that_is_slow_but_moving() {
+    let mut setup = Setup::new(10, Layout::dense(8));
+    setup.disk_latency[A] = millis(400);
+    let mut pair = Pair::level_with(setup);
+    pair.lose_power(B);
+    pair.write(A, 1);
+    pair.start(B);
+    pair.write(B, 2);
+    pair.heal_and_settle();
+}
+
+#[test]
+fn a_node_that_restarts_while_separated_mirrors_nothing_until_a_verdict() {
+    let mut pair = Pair::level(11);
+    pair.split_writing(A, &[1], &[2]);
+    pair.power_cycle(A);
+    assert_eq!(pair.state(A), Some(State::Separated));
+    pair.heal_until(State::Diverged);
+    pair.write(A, 3);
+    assert_eq!((pair.read(B, 1), pair.read(B, 3), blocks_copied(&pair)), (0, 0, 0));
+}

@@ -1,0 +1,151 @@
+//! Meetings that need no operator, and cuts in the middle of their resyncs.
+
+use twinvol_mirror::{Answer, Command, Export, Notice, Refusal, RequestError, State};
+use twinvol_sim::Pair;
+use twinvol_sim::Side::{self, A, B};
+
+use crate::{blocks_copied, filled_pair, millis, noticed, until_notice};
+
+/// B is being sent blocks 1 to 3, and the resync is paused before it has any.
+fn paused_resync(seed: u64) -> Pair {
+    let mut pair = filled_pair(seed);
+    pair.split_writing(A, &[1, 2, 3], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair
+}
+
+#[test]
+fn only_the_changed_blocks_are_copied_whichever_side_wrote() {
+    for source in Side::BOTH {
+        let mut pair = filled_pair(1);
+        pair.split_writing(source, &[4, 9, 4, 30], &[]);
+        pair.heal_and_settle();
+        assert_eq!(pair.status(source).counters.resync_bytes_sent_total, 3 * 4096);
+        assert_eq!(blocks_copied(&pair), 3);
+    }
+}
+
+#[test]
+fn a_resync_resumes_after_a_crash() {
+    let mut pair = Pair::level(2);
+    pair.split_writing(A, &Vec::from_iter(0..32), &[]);
+    pair.limit_resync(Some(64 << 10));
+    pair.heal_until(State::Resyncing);
+    pair.until(|world| world.node(B).unwrap().status().missing_blocks <= 12);
+    Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+    pair.heal_and_settle();
+    assert!((1..=16).contains(&blocks_copied(&pair)), "{} blocks", blocks_copied(&pair));
+}
+
+#[test]
+fn a_missing_block_is_fetched_for_a_read_or_a_partial_write() {
+    let mut pair = paused_resync(3);
+    assert_eq!(pair.read(B, 1), pair.read(A, 1));
+    let (before, middle) = (pair.read(A, 2), pair.start_write(B, 7..8));
+    pair.wait_for(middle).unwrap();
+    assert_eq!((pair.read(B, 2), pair.status(B).missing_blocks), (before, 1));
+}
+
+#[test]
+fn a_write_on_the_target_during_the_meeting_changes_the_verdict() {
+    let mut pair = Pair::level(4);
+    pair.split_writing(A, &[], &[2]);
+    pair.heal_link();
+    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Judged { .. }));
+    pair.separate();
+    pair.write(A, 1);
+    pair.heal_until(State::Diverged);
+}
+
+#[test]
+fn an_adoption_that_only_one_node_made_is_undone() {
+    let mut undone = 0;
+    for first in Side::BOTH {
+        let mut pair = Pair::level(5);
+        pair.split_writing(A, &[1], &[]);
+        pair.heal_link();
+        until_notice(&mut pair, first, |notice| matches!(notice, Notice::Adopted { .. }));
+        pair.lose_power(first.peer());
+        pair.run_for(millis(1000));
+        pair.heal_and_settle();
+        undone += u32::from(noticed(&mut pair, |n| *n == Notice::Settled { undone: true }));
+        assert_eq!(pair.read(B, 1), pair.read(A, 1));
+    }
+    assert!(undone > 0);
+}
+
+#[test]
+fn a_target_that_nobody_used_serves_its_last_whole_image() {
+    let mut pair = filled_pair(6);
+    let old = [1, 2, 3].map(|block| pair.read(B, block));
+    pair.interrupt_resync(A, &[1, 2, 3]);
+    assert_eq!([1, 2, 3].map(|block| pair.read(B, block)), old);
+    pair.power_cycle(B);
+    assert_eq!([1, 2, 3].map(|block| pair.read(B, block)), old);
+    pair.heal_and_settle();
+    assert!(!pair.status(B).has_whole_image);
+}
+
+#[test]
+fn a_write_on_that_image_forks_and_all_that_it_lacks_counts_as_the_peers() {
+    let mut pair = filled_pair(7);
+    pair.interrupt_resync(A, &[1, 2, 3]);
+    let (theirs, ours) = ([1, 2, 3].map(|block| pair.read(A, block)), pair.write(B, 9));
+    let set_aside = pair.node(B).unwrap().copies()[0].id;
+    let kept = [1, 2, 3].map(|block| pair.try_read(B, Export::Copy(set_aside), block));
+    assert!(kept.iter().zip(theirs).any(|(kept, write)| *kept == Ok(write)));
+
+    pair.heal_until(State::Diverged);
+    let Ok(Answer::Compared(diff)) = pair.command(B, Command::Compare) else { panic!() };
+    assert_eq!(diff.sides.each_ref().map(|side| side.changed.len()), [3, 1]);
+    pair.resolve(B, true).unwrap();
+    pair.heal_and_settle();
+    assert_eq!(([1, 2, 3].map(|block| pair.read(B, block)), pair.read(A, 9)), (theirs, ours));
+}
+
+#[test]
+fn a_target_that_a_client_has_used_stays_on_the_new_data() {
+    let mut pair = paused_resync(8);
+    let new = pair.read(B, 1);
+    pair.cut_link();
+    pair.power_cycle(B);
+    assert_eq!(pair.read(B, 1), new);
+    assert_eq!(pair.try_read(B, Export::Volume, 2), Err(RequestError::Unavailable));
+    let replaced = pair.write(B, 2);
+    assert_eq!(pair.read(B, 2), replaced);
+    pair.heal_and_settle();
+}
+
+#[test]
+fn reading_what_the_image_also_holds_does_not_use_the_target() {
+    let mut pair = paused_resync(9);
+    pair.read(B, 20);
+    pair.separate();
+    assert!(pair.status(B).serving_whole_image);
+}
+
+#[test]
+fn a_request_for_a_missing_block_waits_for_the_link() {
+    let mut pair = paused_resync(10);
+    pair.write(B, 9);
+    pair.separate();
+    let read = pair.start_read(B, Export::Volume, 3..6);
+    pair.run_for(millis(5000));
+    pair.heal_link();
+    assert_eq!(pair.wait_for(read).unwrap()[0], pair.read(A, 1));
+}
+
+#[test]
+fn an_operator_can_revert_a_used_target_whose_peer_is_gone() {
+    let mut pair = paused_resync(11);
+    let sale = pair.write(B, 9);
+    assert_eq!(pair.command(B, Command::Revert).unwrap_err(), Refusal::PeerReachable);
+    pair.lose_power(A);
+    pair.separate();
+    let Ok(Answer::Reverted { copy: Some(copy) }) = pair.command(B, Command::Revert) else {
+        panic!()
+    };
+    assert_eq!((pair.read(B, 1), pair.read(B, 9)), (2, 10), "as first filled");
+    assert_eq!(pair.read_copy(B, copy, 9), sale);
+}

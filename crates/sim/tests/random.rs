@@ -1,0 +1,30 @@
+//! A short form of `make sim`.
+
+use twinvol_sim::search::Search;
+use twinvol_sim::{runner, schedule};
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
+#[test]
+fn random_schedules_keep_every_promise() {
+    let report = runner::run(0..3000, threads(), |seed| schedule::run(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
+fn no_fault_at_any_step_of_a_meeting_breaks_a_promise() {
+    let search = Search::new(1);
+    let report = runner::run(0..search.cases(), threads(), |case| search.run(case, false));
+    let failures = report.describe_failures(|case| format!("replay {case} --trace --faults 1"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
+fn a_seed_always_gives_the_same_run() {
+    for seed in 0..20 {
+        assert_eq!(schedule::run(seed, false).to_string(), schedule::run(seed, false).to_string());
+    }
+}
