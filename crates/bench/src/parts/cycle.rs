@@ -45,6 +45,8 @@ pub(crate) const FALSE_SPLITS: Measure = Lower("false splits beside a resync");
 
 /// How long after a node has noticed a fault its backlog still counts towards the fault.
 const AFTERMATH: Duration = Duration::from_millis(500);
+/// A fault also delays the writes that were already in flight, so its phase begins this early.
+const FOREWARNING: Duration = Duration::from_millis(100);
 const SENT: &str = "resync_bytes_sent_total";
 
 #[derive(clap::Args, Clone, Debug)]
@@ -101,7 +103,7 @@ impl Phases<'_> {
         };
         sheet.key(CUT_STALL, stall_ms(&[CUT, SECOND_CUT]));
         sheet.key(KILL_STALL, stall_ms(&[PEER_KILLED]));
-        sheet.key(RECONNECT_STALL, stall_ms(&[RECONNECT, RESYNC, DIVERGED, PEER_BACK]));
+        sheet.key(RECONNECT_STALL, stall_ms(&[RECONNECT, RESYNC, DIVERGED, RESOLVE, PEER_BACK]));
     }
 }
 
@@ -162,7 +164,9 @@ pub(crate) fn run(args: &Args, subject: &Subject, out: &Path, report: &mut Repor
 
 impl Cycle<'_> {
     fn cut(&mut self, name: &'static str) -> Duration {
-        let cut_at = self.phases.begin(name);
+        self.phases.begin(name);
+        sleep(FOREWARNING);
+        let cut_at = now();
         self.depot.separate();
         sleep(AFTERMATH);
         cut_at
@@ -175,8 +179,7 @@ impl Cycle<'_> {
 
         let (sent, separations) = (self.writer.count(SENT), self.separations());
         let healed_at = self.phases.begin(RECONNECT);
-        self.depot.pair.link().heal();
-        let changed = self.await_meeting();
+        let changed = self.meet(|| self.depot.pair.link().heal());
         self.phases.begin(RESYNC);
         self.depot.reach("connected", Some(&self.load));
         let to_level = self.phases.begin(LEVEL) - healed_at;
@@ -209,12 +212,12 @@ impl Cycle<'_> {
     fn peer_dies(&mut self, sheet: &mut Sheet) {
         let sent = self.writer.count(SENT);
         self.phases.begin(PEER_KILLED);
+        sleep(FOREWARNING);
         self.peer.kill();
         self.writer.wait_for("separated");
         sleep(AFTERMATH * 3);
         self.phases.begin(PEER_BACK);
-        self.peer.spawn();
-        let changed = self.await_meeting();
+        let changed = self.meet(|| self.peer.spawn());
         self.depot.reach("connected", Some(&self.load));
         sleep(AFTERMATH);
         sheet.key(CRASH_EXTRA, mib(self.writer.count(SENT) - sent) - mib(bytes_of(changed)));
@@ -222,8 +225,9 @@ impl Cycle<'_> {
 
     /// Returns the blocks that the writer had changed when last seen separated: up to one poll's
     /// worth too few, which counts against the resync.
-    fn await_meeting(&self) -> u64 {
-        let changed = std::cell::Cell::new(0);
+    fn meet(&self, reunite: impl FnOnce()) -> u64 {
+        let changed = std::cell::Cell::new(self.writer.count("changed_blocks"));
+        reunite();
         self.writer.wait_until("the nodes meet", twinvol_rig::PATIENCE, |status| {
             changed.set(changed.get().max(status["changed_blocks"].as_u64().unwrap_or(0)));
             status["state"] != "separated"
