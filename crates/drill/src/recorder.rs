@@ -61,7 +61,11 @@ impl Recorder {
     }
 
     pub(crate) fn event<T>(&self, what: What, action: impl FnOnce() -> T) -> T {
-        let start = self.now();
+        self.event_since(self.now(), what, action)
+    }
+
+    /// For an event whose first steps were taken at `start`.
+    pub(crate) fn event_since<T>(&self, start: Time, what: What, action: impl FnOnce() -> T) -> T {
         let result = action();
         let end = self.now();
         self.round().events.push(Event { start, end, what });

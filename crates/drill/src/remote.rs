@@ -103,8 +103,9 @@ pub fn load(plan: &LoadPlan) -> Result<Tally> {
         let _stop = RaiseOnDrop(done);
         for (node, address) in plan.http.iter().enumerate() {
             scope.spawn(move || {
+                let mut metrics = Metrics::default();
                 while !done.load(Relaxed) {
-                    recorder.sample(node, || status(address));
+                    recorder.sample(node, || metrics.status(address));
                     thread::sleep(Duration::from_millis(20));
                 }
             });
@@ -138,13 +139,41 @@ pub fn audit(plan: &AuditPlan) -> Result<Tally> {
     Ok(check(&round))
 }
 
-fn status(address: &str) -> Option<serde_json::Value> {
+/// Follows one node's `/metrics`, and gives them the shape of `status --json`.
+#[derive(Default)]
+struct Metrics {
+    /// Stands in for the history: it changes whenever the node may have separated or restarted.
+    epoch: u64,
+    separations: u64,
+    syncs: u64,
+}
+
+impl Metrics {
+    fn status(&mut self, address: &str) -> Option<serde_json::Value> {
+        let Some(text) = fetch_metrics(address) else {
+            self.epoch += 1;
+            return None;
+        };
+        let lines = |name: &'static str| text.lines().filter(move |line| line.starts_with(name));
+        let number = |name| lines(name).next()?.rsplit(' ').next()?.parse::<u64>().ok();
+        let current = lines("twinvol_state{").find(|line| line.ends_with(" 1"))?;
+        let state = current.split("state=\"").nth(1)?.split('"').next()?;
+        let separations = number("twinvol_separations_total{")?;
+        let syncs = number("twinvol_disk_syncs_total{")?;
+        self.epoch += u64::from(separations != self.separations || syncs < self.syncs);
+        (self.separations, self.syncs) = (separations, syncs);
+        let generations = usize::try_from(number("twinvol_generations{")?).ok()?;
+        Some(serde_json::json!({ "state": state, "history": vec![self.epoch; generations] }))
+    }
+}
+
+fn fetch_metrics(address: &str) -> Option<String> {
     let limit = Duration::from_secs(1);
-    let mut stream =
-        TcpStream::connect_timeout(&address.to_socket_addrs().ok()?.next()?, limit).ok()?;
+    let address = address.to_socket_addrs().ok()?.next()?;
+    let mut stream = TcpStream::connect_timeout(&address, limit).ok()?;
     stream.set_read_timeout(Some(limit)).ok()?;
-    stream.write_all(b"GET /status.json HTTP/1.0\r\n\r\n").ok()?;
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
     let mut response = String::new();
     stream.read_to_string(&mut response).ok()?;
-    serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+    Some(response)
 }

@@ -253,7 +253,7 @@ impl Stage<'_> {
         disk.set_health(Health::HangsAfterFlushes(self.rng.borrow_mut().u32(..4)));
         self.start(node);
         disk.wait_until_hung(Duration::from_millis(self.rng.borrow_mut().u64(5..150)));
-        let served = self.depot.node(node).log()[log_bytes..].contains("serving");
+        let served = self.depot.node(node).log()[log_bytes..].contains("opened the store");
         self.reach(format!(
             "power losses {} recovery",
             if served { "just after" } else { "during" }
@@ -264,6 +264,7 @@ impl Stage<'_> {
 
     fn cut_power(&self, nodes: &[Node]) -> Result<()> {
         let Depot { disks, pair, .. } = self.depot;
+        let start = self.recorder.now();
         for &node in nodes.iter().filter(|&&node| self.condition(node) != Condition::DiskFaulty) {
             disks[node].set_health(Health::Hung);
         }
@@ -281,7 +282,7 @@ impl Stage<'_> {
         }
         nodes.iter().for_each(|&node| self.depot.node(node).begin_kill());
         for &node in nodes {
-            self.recorder.event(What::PowerLoss(node), || {
+            self.recorder.event_since(start, What::PowerLoss(node), || {
                 let rng = &mut self.rng.borrow_mut();
                 let unflushed = match rng.u8(..4) {
                     0 | 1 => Unflushed::AllLost,
