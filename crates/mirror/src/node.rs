@@ -385,6 +385,7 @@ impl Node {
     fn serve_peer(&mut self) -> Result<(), LinkLoss> {
         self.releases.poll(&mut self.local);
         if let Phase::Meeting(meeting) = &mut self.phase {
+            self.writes.complete(&mut self.local, None);
             meeting.poll(&mut self.local)?;
             self.start_mirroring();
         }

@@ -109,7 +109,7 @@ impl Meeting {
     }
 
     pub(crate) fn holds_writes(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| round.stage >= Stage::Holding)
+        self.round.as_ref().is_some_and(|round| round.stage >= Stage::Draining)
     }
 
     pub(crate) fn work_done(&self) -> u64 {
@@ -216,10 +216,7 @@ impl Meeting {
                 self.overlaps |= overlaps;
                 self.abandon(local, Refusal::Interrupted);
             }
-            (MeetingMessage::Final, Some(round)) if round.stage == Stage::Prepared => {
-                self.hold(local);
-                self.conclude(local);
-            }
+            (MeetingMessage::Final, Some(round)) if round.stage == Stage::Prepared => round.drain(local),
             (MeetingMessage::Adopted(adopted), Some(round)) if round.stage >= Stage::Adopted => {
                 round.peer_adopted = Some(adopted);
             }
@@ -410,12 +407,20 @@ impl Meeting {
         let (Some(round), Step::Exchanging(exchange)) = (&mut self.round, &mut self.step) else {
             return;
         };
-        if round.stage < Stage::Holding {
+        if round.stage < Stage::Draining {
             self.work[0] += u64::from(round.save_slice(local, exchange));
         }
         let is_ready = round.is_saved(local) && exchange.has_little_unsent();
+        if round.stage == Stage::Saving && is_ready && round.peer_prepared {
+            round.drain(local);
+        }
         match (round.stage, exchange.seat) {
-            (Stage::Saving, Seat::First) if is_ready && round.peer_prepared => self.hold(local),
+            (Stage::Draining, seat) if local.store.durable() >= round.logged => {
+                self.hold(local);
+                if seat == Seat::Second {
+                    self.conclude(local);
+                }
+            }
             (Stage::Saving, Seat::Second) if is_ready => {
                 round.stage = Stage::Prepared;
                 local.send(Lane::Control, MeetingMessage::Prepared(round.proposal.generation.id.0));

@@ -17,6 +17,9 @@ pub(super) enum Stage {
     Saving,
     /// The second node has told the first that its plan is saved.
     Prepared,
+    /// Writes are held, and those that were under way are finishing.
+    Draining,
+    /// The peer has been sent the last marks.
     Holding,
     Adopted,
     /// The adoption is durable, and the peer has been told.
@@ -53,6 +56,12 @@ impl Round {
             peer_adopted: None,
             copy: None,
         }
+    }
+
+    /// Lets the lone writes under way be acknowledged first, so that none is acknowledged in a
+    /// generation that the node has already left.
+    pub(super) fn drain(&mut self, local: &Local) {
+        (self.stage, self.logged) = (Stage::Draining, local.store.ticket());
     }
 
     pub(super) fn finds_overlap(&self) -> bool {

@@ -1,0 +1,5 @@
+
+## A lone write was acknowledged after its node had adopted the next generation
+- **Found by:** the simulator, seeds 5 and 78.
+- **Cause:** the meeting held new writes but did not wait for those on their way to the disk. Nothing was lost, since their marks were in the plan, but a client could be told "saved" after its volume had been replaced, and no outside observer could tell which generation the write belonged to.
+- **Fix:** a round now drains the writes under way before it sends its last marks. It costs at most one sync on each node.
