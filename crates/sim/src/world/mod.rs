@@ -325,7 +325,10 @@ impl World {
     fn carry_out(&mut self, side: Side, effect: Effect) {
         match effect {
             Effect::Reply { id, result } => {
-                self.trace(format_args!("{side} replies to {id}: {:?}", result.as_ref().map(drop)));
+                if self.setup.trace {
+                    let seen = self.oracle.describe(side, id, &result);
+                    self.trace(format_args!("{side} replies to {id}: {seen}"));
+                }
                 if let Err(error) = result {
                     self.coverage.error(error);
                 }
@@ -333,7 +336,6 @@ impl World {
                 if let Some((write, disks)) = self.oracle.take_acknowledgement() {
                     self.audit_durability(write, disks);
                 }
-                self.trace(format_args!("{side}    {outcome:?}"));
                 self.outcomes.insert(id, outcome);
             }
             Effect::Answer { id, result } => {
