@@ -15,6 +15,7 @@ pub mod cli;
 pub mod clients;
 pub mod control;
 pub mod daemon;
+mod demo;
 pub mod directory;
 pub mod disk;
 pub mod http;

@@ -119,6 +119,12 @@ pub(super) enum Command {
         #[arg(long)]
         finish: bool,
     },
+    /// Watch a temporary pair mirror, be cut, resync, diverge and keep every sale
+    Demo {
+        /// Afterwards leave the pair running, and print its NBD URIs
+        #[arg(long)]
+        keep: bool,
+    },
 }
 
 #[derive(Args)]

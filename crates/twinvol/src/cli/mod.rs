@@ -21,8 +21,8 @@ use clap::Parser;
 
 pub use self::args::Cli;
 use self::args::Command;
-use crate::daemon;
 use crate::directory::Directory;
+use crate::{daemon, demo};
 
 pub fn main() -> ExitCode {
     let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
@@ -53,6 +53,7 @@ fn run(command: Command) -> Result<()> {
         Command::Release { node, id, yes } => divergence::release(&node.directory(), id, yes),
         Command::Revert { node, yes } => divergence::revert(&node.directory(), yes),
         Command::Export(args) => export::export(&args),
+        Command::Demo { keep } => demo::run(keep),
     }
 }
 

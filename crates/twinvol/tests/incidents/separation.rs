@@ -160,7 +160,7 @@ fn forty_flaps_under_load_leave_a_short_history_and_need_no_operator() {
 }
 
 /// The bound in the documents. Forty flaps make up to eighty generations.
-const MAX_HISTORY: usize = 64;
+const MAX_HISTORY: usize = 32;
 
 #[test]
 fn one_sale_on_the_quiet_side_survives_the_flaps_that_follow() {
