@@ -156,7 +156,7 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
         copies: Vec::new(),
         rng,
     };
-    schedule.world.trace(format_args!("{:?}\n{:?}", schedule.world.setup, schedule.acts));
+    schedule.world.trace(format_args!("{:?}", schedule.acts));
     schedule.play();
     schedule.world.coverage
 }

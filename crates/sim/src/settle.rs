@@ -129,6 +129,9 @@ impl World {
             let status = self.node(side).expect("it was started").status();
             if status.state == State::Failed {
                 self.mend_machines();
+            } else if status.resync_limit_bytes_per_second.is_some() {
+                // A limit that was still on its way when the limits were lifted.
+                let _ = self.command(side, Command::LimitResync { bytes_per_second: None });
             } else if status.state == State::Resyncing
                 && status.problems.iter().any(|p| p.contains("write them again"))
             {

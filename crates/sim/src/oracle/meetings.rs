@@ -110,7 +110,7 @@ impl Oracle {
         now.adopted.push((generation, outcome));
         now.new_copies.extend(plan.copy.map(|copy| (copy, Some(generation))));
         now.written_alone = 0;
-        watched.base = Some(generation);
+        (watched.base, watched.adopted_on_link) = (Some(generation), true);
     }
 
     fn plan(

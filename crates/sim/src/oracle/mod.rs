@@ -90,6 +90,8 @@ struct Watched {
     /// What was seen before the poll whose effects are being carried out.
     last_sight: Sight,
     mirroring: bool,
+    /// It has adopted on its present link, so it is mirroring or about to.
+    adopted_on_link: bool,
     /// The last session that this disk took part in.
     session: Option<Generation>,
     /// The last shared generation in the node's history.
@@ -206,7 +208,7 @@ impl Oracle {
     pub(crate) fn stopped(&mut self, side: Side) {
         self.left_session(side);
         for pending in std::mem::take(&mut self.nodes[side].requests).into_values() {
-            pending.write.into_iter().for_each(|write| self.unacknowledged(write));
+            pending.write.into_iter().for_each(|write| self.ended(write));
         }
         self.nodes[side].stopping = false;
         self.nodes[side].commands.clear();
@@ -278,7 +280,7 @@ impl Oracle {
 
     pub(crate) fn notice(&mut self, side: Side, notice: &Notice, node: &Node) {
         match *notice {
-            Notice::LinkLost { .. } | Notice::DiskFailed { .. } => self.left_session(side),
+            Notice::LinkLost { .. } => self.left_session(side),
             Notice::Judged { rule } => self.judged(side, rule),
             Notice::Adopted { rule, missing_blocks, peer_missing_blocks, .. } => {
                 self.check_lone_marks(side, node);
@@ -356,7 +358,7 @@ impl Oracle {
 
     fn left_session(&mut self, side: Side) {
         let (tick, watched) = (self.tick(), &mut self.nodes[side]);
-        watched.mirroring = false;
+        (watched.mirroring, watched.adopted_on_link) = (false, false);
         for pending in watched.requests.values().filter(|pending| pending.write.is_some()) {
             watched.disk.now.tried_alone |= pending.blocks;
         }

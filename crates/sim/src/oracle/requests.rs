@@ -171,7 +171,7 @@ impl Oracle {
                     self.excuses(side, &pending, error),
                     "{side} fails request {id}: {error:?}"
                 );
-                pending.write.into_iter().for_each(|write| self.unacknowledged(write));
+                pending.write.into_iter().for_each(|write| self.ended(write));
                 Err(error)
             }
             (Ask::Write | Ask::Zero, Ok(Reply::Done)) => {
@@ -214,7 +214,11 @@ impl Oracle {
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {
         let (mirrored, session) = (self.nodes[side].mirroring, self.nodes[side].session);
-        self.writes[id].over = [self.tick; 2];
+        if mirrored {
+            self.writes[id].over = [self.tick; 2];
+        } else {
+            self.ended(id);
+        }
         let (writes, blocks) = (&self.writes, self.writes[id].blocks);
         self.nodes[side].disk.lineages().for_each(|lineage| lineage.acknowledge(id, side, writes));
         self.nodes[side].disk.now.used = true;
@@ -227,7 +231,7 @@ impl Oracle {
         } else {
             let peer = &mut self.nodes[side.peer()];
             peer.halves_of(session).for_each(|half| half.acknowledge(id, side.peer(), writes));
-            disks[side.peer()] = peer.session == session;
+            disks[side.peer()] = peer.session == session && peer.sight.connected;
             self.age_writes(id);
         }
         // A disk that is being filled, or has just turned, does not export what its node serves.
@@ -237,11 +241,12 @@ impl Oracle {
         self.acknowledgement = Some((id, disks));
     }
 
-    pub(super) fn unacknowledged(&mut self, id: WriteId) {
+    /// The write's own node has done with it. An earlier attempt may still reach the peer.
+    pub(super) fn ended(&mut self, id: WriteId) {
         let tick = self.tick();
         let write = &mut self.writes[id];
         write.over[write.side] = tick;
-        if self.nodes[write.side.peer()].mirroring {
+        if self.nodes[write.side.peer()].adopted_on_link {
             self.strays.push(id);
         } else {
             write.over[write.side.peer()] = tick;

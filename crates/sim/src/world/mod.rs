@@ -123,6 +123,7 @@ impl World {
             notices: Vec::new(),
             setup,
         };
+        world.trace(format_args!("{:?}", world.setup));
         for side in Side::BOTH {
             world.format(side, "tickets", side.name());
             world.start(side);
