@@ -3,3 +3,8 @@
 - **Found by:** the simulator, seeds 5 and 78.
 - **Cause:** the meeting held new writes but did not wait for those on their way to the disk. Nothing was lost, since their marks were in the plan, but a client could be told "saved" after its volume had been replaced, and no outside observer could tell which generation the write belonged to.
 - **Fix:** a round now drains the writes under way before it sends its last marks. It costs at most one sync on each node.
+
+## A copy whose only disk was gone took its node down, again at every start
+- **Found by:** the simulator, seed 2658 (4 TiB, an emptied disk).
+- **Cause:** the loss was logged as a set of every block in the volume, which on a large volume with a small ring is a commit larger than the ring.
+- **Fix:** the ledger marks the copy as lost with one flag.

@@ -62,6 +62,8 @@ pub(crate) struct Copy {
     pub(crate) listing: Listing,
     /// `None` until this node has surveyed the peer's.
     pub(crate) image: Option<ImageId>,
+    /// The only disk that had it is gone. It stays listed, so that the loss is seen.
+    pub(crate) lost: bool,
 }
 
 impl Ledger {
@@ -109,14 +111,17 @@ impl Ledger {
     }
 
     pub(crate) fn copy_infos(&self, contents: &Contents) -> Vec<CopyInfo> {
-        let info = |Copy { listing, image }: &Copy| CopyInfo {
+        let volume_blocks = self.identity.size_bytes / crate::BLOCK_BYTES as u64;
+        let info = |Copy { listing, image, lost }: &Copy| CopyInfo {
             id: listing.id,
             node: listing.node.clone(),
             changed_blocks: listing.changed_blocks,
             created_unix_seconds: listing.created_unix_seconds,
-            complete: image
-                .is_some_and(|id| contents.set(Set::Missing(View::Image(id))).is_empty()),
-            unreadable_blocks: image.map_or(0, |id| contents.set(Set::Lost(id)).len()),
+            complete: *lost
+                || image.is_some_and(|id| contents.set(Set::Missing(View::Image(id))).is_empty()),
+            unreadable_blocks: image.map_or(if *lost { volume_blocks } else { 0 }, |id| {
+                contents.set(Set::Lost(id)).len()
+            }),
         };
         self.copies.iter().map(info).collect()
     }

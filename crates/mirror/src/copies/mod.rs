@@ -13,7 +13,7 @@ use crate::{Answer, CommandId, CopyId, Lane, Notice, Refusal};
 impl Local {
     pub(crate) fn list_copy(&mut self, listing: Listing, image: Option<ImageId>) {
         let Listing { id, node, changed_blocks, .. } = listing.clone();
-        self.ledger.copies.push(Copy { listing, image });
+        self.ledger.copies.push(Copy { listing, image, lost: false });
         self.ledger.copies.sort_by_key(|copy| (copy.listing.ordinal, copy.listing.id));
         self.save_ledger();
         self.notice(Notice::CopyMade { id: id.to_string(), node, changed_blocks });
@@ -51,6 +51,7 @@ impl Local {
     pub(crate) fn lacking_blocks(&self) -> u64 {
         let lacking = |copy: &Copy| match copy.image {
             Some(image) => self.set(Set::Missing(View::Image(image))).len(),
+            None if copy.lost => 0,
             None => copy.listing.changed_blocks.max(1),
         };
         self.ledger.copies.iter().map(lacking).fold(self.missing().len(), u64::saturating_add)

@@ -50,7 +50,8 @@ impl Replicas {
             self.unclaimed.pop_if(|_| last);
         }
         if self.surveying.is_none()
-            && let Some(copy) = local.ledger.copies.iter().find(|copy| copy.image.is_none())
+            && let Some(copy) =
+                local.ledger.copies.iter().find(|copy| copy.image.is_none() && !copy.lost)
         {
             let (copy, image) = (copy.listing.id, local.store.freeze());
             local.transfer(Set::Lost(image), Set::Missing(View::Image(image)));
@@ -95,21 +96,20 @@ impl Replicas {
         let awaited = self.surveying.as_mut().filter(|s| s.copy == id && s.next_chunk.is_none());
         let surveying = awaited.ok_or(LinkLoss::BadMessage)?;
         let (image, missing) = (surveying.image, Set::Missing(View::Image(surveying.image)));
+        let lost = survey.is_none();
         if let Some(Survey { differing, own, next_chunk }) = survey {
             require(local.is_in_volume(&differing) && local.is_in_volume(&own))?;
             local.edit(missing, SetOp::Union, differing);
             local.edit(Set::Own(image), SetOp::Union, own);
             surveying.next_chunk = next_chunk;
-        } else {
-            // The only disk that had it is gone. It stays listed, so that the loss is seen.
-            local.clear(missing);
-            local.edit(Set::Lost(image), SetOp::Union, (0..local.volume_blocks).into());
         }
         if surveying.next_chunk.is_none() {
             self.surveying = None;
-            match local.ledger.copies.iter_mut().find(|copy| copy.listing.id == id) {
-                Some(copy) => copy.image = Some(image),
-                None => local.store.log(Record::Drop(image)),
+            if let Some(copy) = local.ledger.copies.iter_mut().find(|copy| copy.listing.id == id) {
+                (copy.image, copy.lost) = ((!lost).then_some(image), lost);
+            }
+            if local.ledger.copy(id).is_none_or(|copy| copy.lost) {
+                local.store.log(Record::Drop(image));
             }
             local.save_ledger();
             self.unclaimed.push((id, local.set(missing).clone()));

@@ -71,6 +71,9 @@ impl Read {
                 let image = local.contents().images().find(|&image| image == ImageId(number));
                 (View::Image(image.ok_or(RequestError::NoSuchExport)?), Target::Volume)
             }
+            Export::Copy(id) if local.ledger.copy(id).is_some_and(|copy| copy.lost) => {
+                return Err(RequestError::Unavailable);
+            }
             Export::Copy(id) => {
                 match local.ledger.copy(id).ok_or(RequestError::NoSuchExport)?.image {
                     Some(image) => (View::Image(image), Target::Copy(id)),
