@@ -8,3 +8,8 @@
 - **Found by:** the simulator, seed 2658 (4 TiB, an emptied disk).
 - **Cause:** the loss was logged as a set of every block in the volume, which on a large volume with a small ring is a commit larger than the ring.
 - **Fix:** the ledger marks the copy as lost with one flag.
+
+## A frozen image vanished in the middle of an export
+- **Found by:** the simulator, seed 610.
+- **Cause:** on a node that serves its last whole image, a freeze lent out that image, and a fork or the end of the resync dropped it.
+- **Fix:** an image is dropped only once neither the ledger nor a freeze holds it.

@@ -1,7 +1,7 @@
 //! The steps that change a node's generation. Each is logged without a poll in between, so it is
 //! one commit, and a crash leaves all of it or none.
 
-use twinvol_store::{Record, Set, SetOp, View};
+use twinvol_store::{ImageId, Record, Set, SetOp, View};
 
 use crate::history::{Generation, GenerationId, History, Kind};
 use crate::ledger::{Listing, Seal, WholeImage};
@@ -198,9 +198,16 @@ impl Local {
 
     pub(crate) fn drop_whole_image(&mut self) {
         if let Some(whole) = self.ledger.whole.take() {
-            self.store.log(Record::Drop(whole.image));
+            self.drop_image_if_unheld(whole.image);
         }
         self.save_ledger();
+    }
+
+    pub(crate) fn drop_image_if_unheld(&mut self, image: ImageId) {
+        let is_whole_image = self.ledger.whole.is_some_and(|whole| whole.image == image);
+        if !is_whole_image && !self.frozen.contains(&image) {
+            self.store.log(Record::Drop(image));
+        }
     }
 
     /// A client is about to depend on data that the last whole image lacks.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinvol_store::{BlockSet, Contents, Record, Room, Set, SetOp, Store, Ticket, View};
+use twinvol_store::{BlockSet, Contents, ImageId, Record, Room, Set, SetOp, Store, Ticket, View};
 
 use crate::ledger::Ledger;
 use crate::wire::Message;
@@ -33,6 +33,8 @@ pub(crate) struct Local {
     pub(crate) too_full_to_mirror: bool,
     /// The volume has been replaced under its clients, who must go before they write again.
     pub(crate) clients_must_go: bool,
+    /// An image for each freeze that has not been thawed. The last whole image may be among them.
+    pub(crate) frozen: Vec<ImageId>,
 }
 
 impl Local {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinvol_store::disk::Disk;
-use twinvol_store::{ImageId, OpenError, Record, Store, Ticket, Tuning, View};
+use twinvol_store::{OpenError, Store, Ticket, Tuning, View};
 
 use crate::copies::Releases;
 use crate::ledger::Ledger;
@@ -38,8 +38,6 @@ pub struct Node {
     reader: Reader,
     releases: Releases,
     scrub: Scrub,
-    /// Images that [`Command::Freeze`] made.
-    frozen: Vec<ImageId>,
     last_run: Option<Duration>,
     last_heard: Duration,
     next_heartbeat: Duration,
@@ -114,6 +112,7 @@ impl Node {
             disk_full: false,
             too_full_to_mirror: false,
             clients_must_go: false,
+            frozen: Vec::new(),
         };
         local.recover();
         Ok(Node {
@@ -124,7 +123,6 @@ impl Node {
             reader: Reader::default(),
             releases: Releases::default(),
             scrub: Scrub::new(),
-            frozen: Vec::new(),
             last_run: None,
             last_heard: Duration::ZERO,
             next_heartbeat: Duration::ZERO,
@@ -535,14 +533,16 @@ impl Node {
             (Command::Freeze, phase) => {
                 let image = match (phase, local.ledger.view_alone()) {
                     (Phase::Alone | Phase::Meeting(_), View::Image(whole)) => whole,
-                    _ => *self.frozen.push_mut(local.store.freeze()),
+                    _ => local.store.freeze(),
                 };
+                local.frozen.push(image);
                 local.answer_when_durable(id, Answer::Frozen(Export::Frozen(image.0)));
             }
             (Command::Thaw(number), _) => {
-                self.frozen
-                    .extract_if(.., |image| image.0 == number)
-                    .for_each(|image| local.store.log(Record::Drop(image)));
+                if let Some(at) = local.frozen.iter().position(|image| image.0 == number) {
+                    let image = local.frozen.remove(at);
+                    local.drop_image_if_unheld(image);
+                }
                 local.answer(id, Ok(Answer::Done));
             }
             (Command::LimitResync { bytes_per_second }, _) => {

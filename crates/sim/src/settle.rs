@@ -176,7 +176,7 @@ impl World {
             self.command(side, Command::Release(copy.id)).expect("a level pair can release a copy");
         }
         for side in Side::BOTH {
-            for image in self.oracle.frozen_images(side) {
+            while let Some(image) = self.oracle.frozen_images(side).pop() {
                 let _ = self.command(side, Command::Thaw(image));
             }
         }

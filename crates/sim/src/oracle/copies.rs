@@ -22,6 +22,7 @@ pub(super) struct Kept {
     pub(super) written: Blocks,
     pub(super) required: bool,
     released: bool,
+    freezes: u32,
     /// Both nodes have been level since it was made.
     replicated: bool,
     /// A disk was replaced before that.
@@ -37,6 +38,7 @@ impl Kept {
             holes,
             own: 0,
             written: 0,
+            freezes: 0,
             required,
             released,
             replicated,
@@ -87,12 +89,19 @@ impl Oracle {
     pub(super) fn frozen(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {
         let image = self.nodes[side].freezing.remove(&id).expect("it was asked for");
         if let Ok(Answer::Frozen(Export::Frozen(number))) = result {
-            self.nodes[side].frozen.insert(*number, Kept { required: true, ..image });
+            // Two freezes may share an image, which then lasts until both are thawed.
+            let held = self.nodes[side].frozen.get(number).map_or(0, |held| held.freezes);
+            self.nodes[side]
+                .frozen
+                .insert(*number, Kept { required: true, freezes: held + 1, ..image });
         }
     }
 
     pub(super) fn thawing(&mut self, side: Side, image: u64) {
-        self.nodes[side].frozen.entry(image).and_modify(|image| image.released = true);
+        if let Some(image) = self.nodes[side].frozen.get_mut(&image) {
+            image.freezes = image.freezes.saturating_sub(1);
+            image.released = image.freezes == 0;
+        }
     }
 
     fn kept(&self, side: Side, export: Export) -> Option<&Kept> {

@@ -201,9 +201,16 @@ impl Oracle {
     }
 
     /// For the trace.
-    pub(crate) fn describe(&self, side: Side, id: RequestId, result: &Result<Reply, RequestError>) -> String {
+    pub(crate) fn describe(
+        &self,
+        side: Side,
+        id: RequestId,
+        result: &Result<Reply, RequestError>,
+    ) -> String {
         match (self.nodes[side].requests.get(&id), result) {
-            (Some(Pending { write: Some(write), .. }), Ok(_)) => format!("w{write} is acknowledged"),
+            (Some(Pending { write: Some(write), .. }), Ok(_)) => {
+                format!("w{write} is acknowledged")
+            }
             (Some(read), Ok(Reply::Data(parts))) => {
                 let values = content::decode(read.cells.clone(), &parts.concat());
                 format!("cells {:?} hold {values:?}", read.cells)
