@@ -13,3 +13,8 @@
 - **Found by:** the simulator, seed 610.
 - **Cause:** on a node that serves its last whole image, a freeze lent out that image, and a fork or the end of the resync dropped it.
 - **Fix:** an image is dropped only once neither the ledger nor a freeze holds it.
+
+## A write was acknowledged after a revert had taken it out of the volume
+- **Found by:** the simulator, seeds 9935 and 15233.
+- **Cause:** revert failed the writes that were queued, but not those on their way to the disk. They ended up in the copy, and their client was told "saved".
+- **Fix:** they fail with Replaced.

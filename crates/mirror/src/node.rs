@@ -558,6 +558,8 @@ impl Node {
     fn revert(&mut self, id: CommandId) {
         self.lose_link(LinkLoss::Forked);
         let local = &mut self.local;
+        // These leave the volume before they are durable, so they must not be acknowledged.
+        self.writes.fail_applied(local, RequestError::Replaced);
         let copy = local.ledger.whole.is_some().then(|| local.fork(true)).flatten();
         local.ledger.outdated = false;
         local.save_ledger();

@@ -334,7 +334,7 @@ impl Writes {
         self.take_unapplied().for_each(|write| self.finish(local, write.origin, Err(error)));
     }
 
-    /// Nothing more will become durable.
+    /// Fails every write that has been applied and is not durable yet.
     pub(crate) fn fail_applied(&mut self, local: &mut Local, error: RequestError) {
         for write in std::mem::take(&mut self.applied).into_iter().filter_map(|applied| applied.own)
         {
