@@ -100,7 +100,7 @@ impl Oracle {
             now.whole_image = (!now.emptied).then(|| now.volume.clone());
             (now.used, now.may_be_used) = (false, now.emptied);
         }
-        now.may_be_used |= self.replaced.is_some()
+        now.may_be_used |= self.replaced.is_some() || plan.objection.is_some()
             || plan.methods.iter().any(|m| matches!(m, Method::Merge { .. }));
         if plan.methods.iter().any(|method| method.winner() == Some(side.peer()))
             || plan.objection.is_some()
@@ -108,7 +108,8 @@ impl Oracle {
             watched.requests.values_mut().for_each(|pending| pending.overtaken = true);
         }
         now.adopted.push((generation, outcome));
-        now.new_copies.extend(plan.copy.map(|copy| (copy, Some(generation))));
+        let held = plan.copy.filter(|copy| self.copies[copy].holder == side);
+        now.new_copies.extend(held.map(|copy| (copy, Some(generation))));
         now.written_alone = 0;
         (watched.base, watched.adopted_on_link) = (Some(generation), true);
     }
@@ -179,6 +180,9 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         watched.base = sight::base(node);
         let now = &mut watched.disk.now;
+        for (_, needs) in &mut now.new_copies {
+            needs.take_if(|needs| !undone && Some(*needs) == watched.base);
+        }
         if now.emptied && !undone {
             // It has joined the pair, and may now serve the blocks that nobody ever wrote.
             now.volume = now.lineage(watched.base).clone();
