@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use serde_json::Value;
 use tempfile::TempDir;
 use twinvol_rig::{Node, Pair, Side};
 
@@ -14,6 +15,11 @@ use crate::report::{CPU, DISK_BYTES, SYNCS, Sheet};
 pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
 /// The brief's peak, in writes a second.
 pub(crate) const DEPOT_RATE: u32 = 15_000;
+/// No resync takes this long, even at full size.
+const LONG: Duration = Duration::from_secs(1800);
+
+/// A fault also delays the writes that were already in flight, so its phase begins this early.
+pub(crate) const FOREWARNING: Duration = Duration::from_millis(100);
 
 pub(crate) fn mib(bytes: u64) -> f64 {
     bytes as f64 / f64::from(1 << 20)
@@ -34,7 +40,11 @@ pub(crate) fn scratch(dir: &Path, needed_bytes: u64) -> Result<TempDir> {
 
 /// The space that a directory's files take.
 pub(crate) fn disk_usage(dir: &Path) -> Result<u64> {
-    std::fs::read_dir(dir)?.map(|entry| Ok(entry?.metadata()?.blocks() * 512)).sum()
+    let size = |entry: std::fs::DirEntry| match entry.metadata()? {
+        found if found.is_dir() => disk_usage(&entry.path()),
+        found => Ok(found.blocks() * 512),
+    };
+    std::fs::read_dir(dir)?.map(|entry| size(entry?)).sum()
 }
 
 /// One binary under test, and where to run it.
@@ -79,13 +89,21 @@ impl Depot {
     /// Gives up at once if the load that should be running meanwhile has failed.
     pub(crate) fn reach(&self, state: &str, load: Option<&Load>) {
         for node in self.pair.nodes() {
-            node.wait_until(state, Duration::from_secs(1800), |status| {
+            node.wait_until(state, LONG, |status| {
                 let stuck = status["state"] == "failed"
                     || (status["state"] == "diverged" && state != "diverged");
                 assert!(!stuck, "waiting for {state}, but the status is {status}");
                 status["state"] == state || load.is_some_and(Load::has_ended)
             });
         }
+    }
+
+    /// Returns how many blocks the target still lacks, which is none if it was quicker than a poll.
+    pub(crate) fn reach_halfway(&self, target: Side, blocks: u64) -> u64 {
+        let missing = |status: &Value| status["missing_blocks"].as_u64().unwrap_or(0);
+        missing(&self.pair.node(target).wait_until("half of the resync", LONG, |status| {
+            status["state"] == "connected" || (1..=blocks / 2).contains(&missing(status))
+        }))
     }
 
     /// Returns once both nodes have the decision. The loser must have no clients that matter.

@@ -135,6 +135,7 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
         },
         fixed(cycle::RESYNC_RATIO, AtMost(1.05)),
         fixed(cycle::CRASH_EXTRA, AtMost(64.0)),
+        fixed(cycle::RESUME_EXTRA, AtMost(64.0)),
         Target::new("idle resync, MiB/s: 0.7 x the disk", key(cycle::IDLE_RESYNC), stream),
         fixed(cycle::LEVEL_SHARE, AtMost(0.2)),
         fixed(cycle::IDLE_RSS, AtMost(32.0)),

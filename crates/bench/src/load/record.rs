@@ -127,7 +127,7 @@ impl Record {
         self.latency(self.span())
     }
 
-    /// How late the generator itself was in sending: its own share of the latency.
+    /// How late requests were sent: the generator's share of the latency, unless a socket filled.
     pub(crate) fn lateness(&self) -> Latency {
         Latency::of(self.due_in(self.span()).map(|sample| sample.late_micros).collect())
     }

@@ -1,5 +1,5 @@
 //! The main job under one unbroken open-loop load: connected, cut, separated, resync, divergence,
-//! resolve, and a peer that dies. Then a resync with no load at all.
+//! resolve, and a peer that dies. Then two resyncs with no load, the second with a crash.
 
 use std::ops::Range;
 use std::path::Path;
@@ -15,7 +15,8 @@ use crate::plot;
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
 use crate::setup::{
-    DEPOT_RATE, Depot, Meter, Subject, VOLUME_BYTES, bytes_of, copy_on, disk_usage, mib,
+    DEPOT_RATE, Depot, FOREWARNING, Meter, Subject, VOLUME_BYTES, bytes_of, copy_on, disk_usage,
+    mib,
 };
 
 pub(crate) const CONNECTED: &str = "connected";
@@ -40,13 +41,12 @@ pub(crate) const RECONNECT_STALL: Measure = Lower("stall at reconnect, ms");
 pub(crate) const LEVEL_SHARE: Measure = Lower("time to level / length of split");
 pub(crate) const RESYNC_RATIO: Measure = Lower("resync bytes / bytes changed");
 pub(crate) const CRASH_EXTRA: Measure = Lower("extra resync after a crash, MiB");
+pub(crate) const RESUME_EXTRA: Measure = Lower("extra resync after a crash halfway, MiB");
 pub(crate) const IDLE_RESYNC: Measure = Higher("idle resync, MiB/s");
 pub(crate) const FALSE_SPLITS: Measure = Lower("false splits beside a resync");
 
 /// How long after a node has noticed a fault its backlog still counts towards the fault.
 const AFTERMATH: Duration = Duration::from_millis(500);
-/// A fault also delays the writes that were already in flight, so its phase begins this early.
-const FOREWARNING: Duration = Duration::from_millis(100);
 const SENT: &str = "resync_bytes_sent_total";
 
 #[derive(clap::Args, Clone, Debug)]
@@ -64,7 +64,7 @@ pub(crate) struct Args {
     /// Seconds that the first split lasts
     #[arg(long, default_value = "12", value_parser = seconds)]
     pub split: Duration,
-    /// Blocks for the resync without load; 0 skips it
+    /// Blocks for the resyncs without load; 0 skips it
     #[arg(long, default_value_t = 250_000)]
     pub idle_blocks: u64,
 }
@@ -147,7 +147,6 @@ pub(crate) fn run(args: &Args, subject: &Subject, out: &Path, report: &mut Repor
     let record = cycle.load.finish()?;
 
     cycle.phases.report(&record, sheet);
-    sheet.key(Lower("generator's own lateness p99, us"), record.lateness().p99);
     let title = format!("Latency of {} durable 4 KiB writes a second, {variant}", args.rate);
     let file = out.join(format!("cycle-{}-{}.svg", subject.name, variant.replace(' ', "-")));
     std::fs::write(&file, plot::latency_over_time(&title, &record, &cycle.phases.windows())?)
@@ -259,18 +258,30 @@ fn verify(depot: &Depot, winner: &Record, loser: &Divergence) -> Result<usize> {
 }
 
 fn idle_resync(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> {
-    let (side, blocks, stamp) = (args.through.side(), 0..args.idle_blocks, Stamp::fresh());
-    let depot = subject.depot(VOLUME_BYTES, bytes_of(args.idle_blocks))?;
+    let (side, blocks, stamp) = (args.through.side(), args.idle_blocks, Stamp::fresh());
+    let depot = subject.depot(VOLUME_BYTES, bytes_of(2 * blocks))?;
     let (source, target) = (depot.pair.node(side), depot.pair.node(side.other()));
-    depot.separate();
-    let fill = Spec::saturating().pattern(Pattern::Scattered(blocks.clone()));
-    fill.action(Action::WriteStamped(stamp)).run_to_end(&Endpoint::volume_of(source))?;
+    let split_and_meet = |places| {
+        depot.separate();
+        let fill = Spec::saturating().pattern(Pattern::Scattered(places));
+        fill.action(Action::WriteStamped(stamp)).run_to_end(&Endpoint::volume_of(source))?;
+        depot.pair.link().heal();
+        source.wait_until("the nodes meet", twinvol_rig::PATIENCE, |s| s["state"] != "separated");
+        anyhow::Ok(now())
+    };
 
-    depot.pair.link().heal();
-    source.wait_until("the nodes meet", twinvol_rig::PATIENCE, |s| s["state"] != "separated");
-    let met_at = now();
+    let met_at = split_and_meet(0..blocks)?;
     depot.reach("connected", None);
-    sheet.key(IDLE_RESYNC, mib(bytes_of(args.idle_blocks)) / (now() - met_at).as_secs_f64());
-    let expected = blocks.map(|index| (scatter(index, VOLUME_BYTES / bytes_of(1)), stamp));
-    check("the idle resync's target", &Endpoint::volume_of(target), expected).map(drop)
+    sheet.key(IDLE_RESYNC, mib(bytes_of(blocks)) / (now() - met_at).as_secs_f64());
+
+    let sent = source.count(SENT);
+    split_and_meet(blocks..2 * blocks)?;
+    if depot.reach_halfway(side.other(), blocks) > 0 {
+        target.kill();
+        target.start();
+        depot.reach("connected", None);
+        sheet.key(RESUME_EXTRA, mib(source.count(SENT) - sent) - mib(bytes_of(blocks)));
+    }
+    let expected = (0..2 * blocks).map(|index| (scatter(index, VOLUME_BYTES / bytes_of(1)), stamp));
+    check("the idle resyncs' target", &Endpoint::volume_of(target), expected).map(drop)
 }

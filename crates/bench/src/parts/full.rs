@@ -18,7 +18,7 @@ use crate::load::{
 };
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
-use crate::setup::{DEPOT_RATE, Depot, Subject, VOLUME_BYTES, bytes_of, copy_on, mib};
+use crate::setup::{DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BYTES, bytes_of, copy_on, mib};
 
 pub(crate) const BRIEF_BLOCKS: u64 = 18_000_000;
 pub(crate) const REAL_BLOCKS: Measure = Higher("changed blocks with real data");
@@ -27,7 +27,6 @@ pub(crate) const MEETING_STALL: Measure = Lower("stall at reconnect after the lo
 pub(crate) const RESTART: Measure = Lower("crash to first read, no peer, s");
 
 const VOLUME_BLOCKS: u64 = VOLUME_BYTES / BLOCK_BYTES as u64;
-const LONG: Duration = Duration::from_secs(1800);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum Case {
@@ -134,11 +133,9 @@ fn one_side_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     depot.pair.link().heal();
     source.wait_until("the nodes meet", PATIENCE, |status| status["state"] != "separated");
     let met_at = now();
-    let halfway = target.wait_until("half of the resync", LONG, |status| {
-        let missing = status["missing_blocks"].as_u64().unwrap_or(0);
-        status["state"] == "connected" || (1..=args.blocks / 2).contains(&missing)
-    });
+    let missing = depot.reach_halfway(Side::B, args.blocks);
     let (killed_at, target_rss) = (now(), target.usage().peak_rss_bytes);
+    thread::sleep(FOREWARNING);
     target.kill();
     target.start();
     depot.reach("connected", Some(&load));
@@ -154,8 +151,7 @@ fn one_side_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
         phase(row, window, &record, sheet);
     }
     sheet.key(MEETING_STALL, record.latency(healed_at..killed_at).max / 1e3);
-    let missing = halfway["missing_blocks"].as_f64().unwrap_or(0.0);
-    sheet.key(Higher("blocks missing when the target crashed"), missing);
+    sheet.key(Higher("blocks missing just before the crash"), missing as f64);
     sheet.key(Lower("real data changed in the split, MiB"), mib(bytes_of(changes.real.end)));
     let sent = mib(source.count("resync_bytes_sent_total"));
     sheet.key(Lower("resync sent, the load's lone writes included, MiB"), sent);
