@@ -18,3 +18,8 @@
 - **Found by:** the simulator, seeds 9935 and 15233.
 - **Cause:** revert failed the writes that were queued, but not those on their way to the disk. They ended up in the copy, and their client was told "saved".
 - **Fix:** they fail with Replaced.
+
+## A full node that restarted made its own volume unreadable
+- **Found by:** `a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers`, on a real 512 MiB ext4.
+- **Cause:** "too full to mirror" is not kept across a restart. The node adopted the 64 blocks in flight as missing, found no room for them, gave up its last whole image (which freed nothing) and left the pair again. Those blocks were then EIO until there was room.
+- **Fix:** a node asks for room for one resync batch before it adopts a plan that gives it missing blocks, and otherwise stays separated and whole.

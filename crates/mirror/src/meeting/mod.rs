@@ -216,7 +216,9 @@ impl Meeting {
                 self.overlaps |= overlaps;
                 self.abandon(local, Refusal::Interrupted);
             }
-            (MeetingMessage::Final, Some(round)) if round.stage == Stage::Prepared => round.drain(local),
+            (MeetingMessage::Final, Some(round)) if round.stage == Stage::Prepared => {
+                round.drain(local)
+            }
             (MeetingMessage::Adopted(adopted), Some(round)) if round.stage >= Stage::Adopted => {
                 round.peer_adopted = Some(adopted);
             }
@@ -235,7 +237,7 @@ impl Meeting {
             self.run_commands(local);
             self.lead(local);
         }
-        self.advance_round(local);
+        self.advance_round(local)?;
 
         if self.moved.1 != self.work || (self.is_at_standstill() && self.round.is_none()) {
             self.moved = (local.now, self.work);
@@ -403,15 +405,18 @@ impl Meeting {
         self.round = Some(Round::new(proposal));
     }
 
-    fn advance_round(&mut self, local: &mut Local) {
+    fn advance_round(&mut self, local: &mut Local) -> Result<(), LinkLoss> {
         let (Some(round), Step::Exchanging(exchange)) = (&mut self.round, &mut self.step) else {
-            return;
+            return Ok(());
         };
         if round.stage < Stage::Draining {
             self.work[0] += u64::from(round.save_slice(local, exchange));
         }
-        let is_ready = round.is_saved(local) && exchange.has_little_unsent();
-        if round.stage == Stage::Saving && is_ready && round.peer_prepared {
+        let is_ready = round.stage == Stage::Saving
+            && round.is_saved(local)
+            && exchange.has_little_unsent()
+            && round.can_receive(local, exchange.seat)?;
+        if is_ready && round.peer_prepared {
             round.drain(local);
         }
         match (round.stage, exchange.seat) {
@@ -436,6 +441,7 @@ impl Meeting {
             }
             _ => {}
         }
+        Ok(())
     }
 
     fn hold(&mut self, local: &mut Local) {

@@ -4,10 +4,11 @@
 use twinvol_store::{BlockSet, CHUNK_BLOCKS, Room, Set, SetOp, Ticket};
 
 use super::exchange::{Exchange, SLICE_BLOCKS};
-use crate::CopyId;
 use crate::local::Local;
 use crate::plan::{Marks, Method, Plan};
+use crate::verdict::Seat;
 use crate::wire::{Adopted, Proposal};
+use crate::{CopyId, LinkLoss};
 
 /// Scattered blocks cost far more each than whole chunks do.
 const PATCH_BLOCKS: u64 = 1024;
@@ -78,6 +79,20 @@ impl Round {
 
     pub(super) fn is_saved(&self, local: &Local) -> bool {
         !self.has_much_left() && local.store.durable() >= self.logged
+    }
+
+    /// A full node must not adopt missing blocks: it would trade a whole volume for one that it
+    /// cannot complete. One batch is enough to start with, as a batch may free what it replaces.
+    pub(super) fn can_receive(&self, local: &mut Local, seat: Seat) -> Result<bool, LinkLoss> {
+        let missing = usize::try_from(self.plan.missing[seat].len()).unwrap_or(usize::MAX);
+        if missing == 0 {
+            return Ok(true);
+        }
+        match local.room(missing.min(local.config.resync_batch_blocks), false) {
+            Room::Yes => Ok(true),
+            Room::Later => Ok(false),
+            Room::No => Err(LinkLoss::DiskFull),
+        }
     }
 
     /// Says whether it got further with the bulk of the plan.
