@@ -142,7 +142,7 @@ fn a_peer_from_another_depot_with_the_same_names_is_refused() {
     copy_dir(&data_dir(&other.b), &data_dir(&pair.b));
     pair.b.start();
     for node in pair.nodes() {
-        assert_eq!(wait_for_problem(node, "volume")["state"], "separated");
+        assert_eq!(wait_for_problem(node, "share no history")["state"], "separated");
     }
     record.assert_on(&pair.a);
     others_record.assert_on(&pair.b);

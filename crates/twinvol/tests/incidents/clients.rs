@@ -148,7 +148,7 @@ fn prometheus_and_a_browser_see_the_state() {
         assert!(response.starts_with("HTTP/1.1 200"), "{response}");
         response
     };
-    assert_mentions(&get("/metrics"), "changed_blocks");
+    assert_mentions(&get("/metrics"), r#"state="connected"} 1"#);
     assert_mentions(&get("/metrics"), "# eof");
-    assert_mentions(&get("/"), "<html");
+    assert_mentions(&get("/"), "state: connected");
 }
