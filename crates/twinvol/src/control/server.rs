@@ -11,7 +11,7 @@ use super::{Diff, Plan, Query, Response, export, read_query, write_line};
 use crate::daemon::Handle;
 use crate::directory::Directory;
 use crate::link::Credentials;
-use crate::net;
+use crate::{net, units};
 
 const MAX_CONNECTIONS: usize = 64;
 const QUERY_LIMIT: Duration = Duration::from_secs(5);
@@ -38,7 +38,7 @@ fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Re
     let query = read_query(BufReader::new(socket))
         .context("the daemon did not understand; use the twinvol version that it runs")?;
 
-    let command = match query {
+    let (command, wish) = match query {
         Query::Status => return Ok(Response::Status(handle.report()?.into())),
         Query::Diff { max_ranges } => {
             return Ok(Response::Diff(Diff::new(&compare(handle)?, max_ranges).into()));
@@ -52,13 +52,22 @@ fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Re
             handle.set_credentials(Credentials::new(&directory.key()?, &trusted)?)?;
             return Ok(Response::Done);
         }
-        Query::Resolve(resolution) => Command::Resolve(resolution),
-        Query::Release(copy) => Command::Release(copy),
-        Query::Verify => Command::Verify,
-        Query::Revert => Command::Revert,
-        Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },
+        Query::Resolve(resolution) => {
+            let wish = format!("resolve with {}", serde_json::to_string(&resolution)?);
+            (Command::Resolve(resolution), wish)
+        }
+        Query::Release(copy) => (Command::Release(copy), format!("release divergence copy {copy}")),
+        Query::Verify => (Command::Verify, "verify the pair".to_owned()),
+        Query::Revert => (Command::Revert, "go back to the last whole image".to_owned()),
+        Query::LimitResync { bytes_per_second } => {
+            let wish = match bytes_per_second {
+                Some(limit) => format!("limit the resync to {}/s", units::size(limit)),
+                None => "lift the limit on the resync".to_owned(),
+            };
+            (Command::LimitResync { bytes_per_second }, wish)
+        }
     };
-    log!("user {} asks for {command:?}", caller.as_raw());
+    log!("user {} asks to {wish}", caller.as_raw());
     Ok(match handle.command(command)? {
         Answer::Done => Response::Done,
         Answer::Resolved { copy } | Answer::Reverted { copy } => Response::Decided { copy },
