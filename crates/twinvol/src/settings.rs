@@ -68,7 +68,7 @@ const OPTIONAL_KEYS: &str = r#"
 # missing_wait = "10s"
 
 # How fast the background scrub reads; "0" turns it off.
-# scrub_per_second = "4MiB"
+# scrub_per_second = "2MiB"
 
 # "io_uring" or "threads". Threads are also used wherever the kernel refuses io_uring.
 # disk_engine = "io_uring"
