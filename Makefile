@@ -41,7 +41,7 @@ sim: toolchain
 toolchain:
 	@scripts/need-rust
 
-BENCH_PACKAGES := fio iproute2 nbdkit nftables qemu-system-common qemu-utils util-linux
+BENCH_PACKAGES := fio iproute2 nbdkit nftables qemu-utils util-linux
 
 # For example: make bench PART=peak AGAINST=baseline FLAGS='--repeats 3'. See docs/benchmark.md.
 PART ?= all
