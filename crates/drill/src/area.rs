@@ -22,7 +22,7 @@ pub struct Area {
 impl Area {
     pub fn new(mebibytes: u32, volume_bytes: u64, salt: u64) -> Result<Area> {
         ensure!((2..=4096).contains(&mebibytes), "the area must be between 2 and 4096 MiB");
-        ensure!(u64::from(mebibytes) * EXTENT_BYTES <= volume_bytes, "the volume is too small");
+        ensure!(u64::from(mebibytes) * 2 * EXTENT_BYTES <= volume_bytes, "the volume is too small");
         Ok(Area { content: Content { salt }, extents: mebibytes, volume_bytes })
     }
 
@@ -37,12 +37,13 @@ impl Area {
         start + u64::from(bytes(sector % EXTENT_SECTORS))
     }
 
-    /// Reads the blocks whose first sector is `wanted` from a copy, which may lack some.
-    pub fn read_copy(
-        &self,
-        client: &mut Client,
-        wanted: impl Fn(u32) -> bool,
-    ) -> nbd::Result<Image> {
+    /// The mebibyte after the first extent, which no check looks at.
+    pub fn spare_offset(&self) -> u64 {
+        EXTENT_BYTES
+    }
+
+    /// Reads a copy, which may lack some blocks.
+    pub fn read_copy(&self, client: &mut Client) -> nbd::Result<Image> {
         let mut image = vec![Value::UNKNOWN; self.sectors() as usize];
         let mut read = |sector: u32, sectors: u32| {
             match client.read(self.offset(sector), bytes(sectors)) {
@@ -55,8 +56,8 @@ impl Area {
         };
         for extent in (0..self.sectors()).step_by(EXTENT_SECTORS as usize) {
             let blocks = (extent..extent + EXTENT_SECTORS).step_by(SECTORS_PER_BLOCK as usize);
-            if !(blocks.clone().all(&wanted) && read(extent, EXTENT_SECTORS)?) {
-                for block in blocks.filter(|&block| wanted(block)) {
+            if !read(extent, EXTENT_SECTORS)? {
+                for block in blocks {
                     read(block, SECTORS_PER_BLOCK)?;
                 }
             }

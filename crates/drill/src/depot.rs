@@ -101,7 +101,6 @@ impl Depot {
         other.trust(&memory.keys[node]);
         emptied.trust(&memory.keys[peer(node)]);
         memory.backups.clear();
-        memory.ledger.disk_replaced(node);
     }
 
     /// Stops both nodes, and copies their logs and directories to `dir`.

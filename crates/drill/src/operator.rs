@@ -6,7 +6,6 @@ use twinvol_rig::nbd::Client;
 use twinvol_rig::{Output, PATIENCE, Side};
 
 use crate::check::aftermath;
-use crate::content::Value;
 use crate::promise::Promise;
 use crate::record::{CopyReading, Ending, Image, NODES, Node, Round, Sample, State, What, peer};
 use crate::stage::{Stage, Stuck};
@@ -21,17 +20,12 @@ pub(crate) struct Ledger {
 struct KeptCopy {
     id: String,
     loser: Node,
-    /// What it must show on each node, if that is known.
-    expected: [Option<Image>; 2],
+    expected: Image,
 }
 
 impl Ledger {
-    /// The loser's own blocks are all that a copy promises to keep through the loss of a disk.
-    pub(crate) fn disk_replaced(&mut self, node: Node) {
-        for copy in &mut self.kept {
-            copy.expected[node] = None;
-        }
-        // A backup may be from before a release.
+    /// A backup may be from before a release.
+    pub(crate) fn forget_releases(&mut self) {
         self.released.clear();
     }
 
@@ -81,9 +75,10 @@ impl Stage<'_> {
                 return Ok(samples[0].state);
             }
             let (winner, merge) = (self.below(2), self.one_in(2));
-            let clients = if self.one_in(2) { "--keep-clients" } else { "--disconnect-clients" };
+            let disconnects = self.one_in(2);
+            let clients = if disconnects { "--disconnect-clients" } else { "--keep-clients" };
             self.reach(if merge { "merges under load" } else { "resolutions under load" });
-            let event = What::Resolve { loser: Some(peer(winner)) };
+            let event = What::Resolve { loser: Some(peer(winner)), disconnects };
             self.recorder.event(event, || self.resolve(winner, merge, clients))?;
             self.linger(0..100);
         }
@@ -142,15 +137,13 @@ impl Stage<'_> {
         });
 
         let aftermath = aftermath(last, winner, merge, made.is_some()).context("not diverged")?;
-        let owed = aftermath.losers_blocks.iter().any(|&value| value != Value::UNKNOWN);
+        let owed = aftermath.copy_owed;
         self.recorder.inspect(Promise::CopyKeepsLoser, made.is_some() || !owed, || {
             format!("node {loser} lost blocks that it wrote, and lists no new copy")
         });
         self.recorder.round().opening = aftermath.opening;
         if let Some(copy) = made {
-            let mut expected = [None, None];
-            expected[loser] = Some(aftermath.losers_image);
-            expected[winner] = Some(aftermath.losers_blocks);
+            let expected = aftermath.losers_image;
             self.depot.memory().ledger.kept.push(KeptCopy { id: copy.id(), loser, expected });
         }
         Ok(())
@@ -181,27 +174,23 @@ impl Stage<'_> {
             let gone = find(0, id).is_none();
             self.recorder.inspect(Promise::CopiesUntilReleased, gone, || format!("{id} is back"));
         }
+        let mut new_copies = Vec::new();
+        for loser in NODES {
+            for listed in lists[loser].iter().filter(|copy| copy.loser() == loser) {
+                if !ledger.knows(&listed.id()) {
+                    let expected = self.read_copy(listed)?;
+                    new_copies.push(expected.clone());
+                    ledger.kept.push(KeptCopy { id: listed.id(), loser, expected });
+                }
+            }
+        }
         for KeptCopy { id, loser, expected } in &ledger.kept {
             let lost = || Stuck(Promise::CopiesUntilReleased, format!("copy {id} is gone"));
             for node in NODES {
-                let listed = find(node, id).ok_or_else(lost)?;
-                let Some(expected) = expected[node].clone() else { continue };
-                let found = self.read_copy(listed, |s| expected[s as usize] != Value::UNKNOWN)?;
-                let (id, holds_writes_of) = (id.clone(), *loser);
+                let found = self.read_copy(find(node, id).ok_or_else(lost)?)?;
+                let (id, holds_writes_of, expected) = (id.clone(), *loser, expected.clone());
                 let reading = CopyReading { id, read_on: node, holds_writes_of, expected, found };
                 self.recorder.round().copies.push(reading);
-            }
-        }
-
-        let mut new_copies = Vec::new();
-        for node in NODES {
-            for listed in lists[node].iter().filter(|copy| copy.loser() == node) {
-                if !ledger.knows(&listed.id()) {
-                    let image = self.read_copy(listed, |_| true)?;
-                    let expected = NODES.map(|on| (on == node).then(|| image.clone()));
-                    ledger.kept.push(KeptCopy { id: listed.id(), loser: node, expected });
-                    new_copies.push(image);
-                }
             }
         }
 
@@ -222,9 +211,9 @@ impl Stage<'_> {
         Ok(serde_json::from_str(&output.stdout)?)
     }
 
-    fn read_copy(&self, copy: &Listed, wanted: impl Fn(u32) -> bool) -> Result<Image> {
+    fn read_copy(&self, copy: &Listed) -> Result<Image> {
         let client = copy.uri.parse().and_then(|uri| Client::connect(&uri, PATIENCE));
-        let image = client.and_then(|mut client| self.depot.area.read_copy(&mut client, wanted));
+        let image = client.and_then(|mut client| self.depot.area.read_copy(&mut client));
         image.map_err(|e| Stuck(Promise::CopyKeepsLoser, format!("{}: {e}", copy.uri)).into())
     }
 }

@@ -26,6 +26,8 @@ promises! {
     ReadsOwnWrites: "a read returns the node's latest acknowledged write",
     OwnWritesDurable: "... also after the node loses power",
     OnlyWrittenData: "a read returns only what was written to that place",
+    AtomicBlocks: "a write is atomic for each block",
+    NoDirtyReads: "what a connected node serves is on both disks",
     NeverAMix: "a node that has served new data never serves old",
     CatchesUpFirst: "a returning node catches up before it answers",
     StaysWritable: "a node without its peer goes on writing",
@@ -46,6 +48,7 @@ promises! {
     KnowsSeparated: "a node restarted without its peer knows it",
     HonestStatus: "no node says connected after writing alone",
     HistoryBounded: "the history stays bounded",
+    RepairsDamage: "a block with flipped bits is repaired from the peer",
     NeverCrashes: "a node never exits unasked, and always starts",
 }
 

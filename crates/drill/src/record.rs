@@ -108,6 +108,7 @@ pub enum What {
     /// Lasts until the loser is seen to follow the decision. No loser: it is not known.
     Resolve {
         loser: Option<Node>,
+        disconnects: bool,
     },
     /// Someone else applies faults that the record does not show.
     UnknownFaults,

@@ -125,14 +125,14 @@ pub fn audit(plan: &AuditPlan) -> Result<Tally> {
     let Recording { uris, area, round } = postcard::from_bytes(&fs::read(&plan.record)?)?;
     let recorder = Recorder::new(area, round);
     if plan.resolved || !plan.copy.is_empty() {
-        recorder.event(What::Resolve { loser: None }, || ());
+        recorder.event(What::Resolve { loser: None, disconnects: false }, || ());
     }
     let image = |node: Node| {
         let image = recorder.read_image(node, &mut connect(&uris[node], PATIENCE)?);
         image.map_err(|request| anyhow!("node {node} is not level: {request:?}"))
     };
     let images = [image(0)?, image(1)?];
-    let read_copy = |uri: &String| area.read_copy(&mut connect(uri, PATIENCE)?, |_| true);
+    let read_copy = |uri: &String| area.read_copy(&mut connect(uri, PATIENCE)?);
     let new_copies = plan.copy.iter().map(read_copy).collect::<nbd::Result<_>>()?;
     let round = Round { ending: Ending::Level { images, new_copies }, ..recorder.finish() };
     round.save(&plan.record.with_extension("round"))?;

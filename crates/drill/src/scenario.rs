@@ -54,12 +54,14 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("old-disk", old_disk).level(),
     scenario("empty-disk", empty_disk).level(),
     scenario("bad-disk", bad_disk).level(),
+    scenario("flipped-bits", flipped_bits).level(),
     scenario("anything", anything).power(),
     scenario("power-one", power_one).power(),
     scenario("power-both", power_both).power(),
     scenario("power-then-alone", power_then_alone).power(),
     scenario("power-separated", power_separated).power(),
     scenario("power-resync", power_resync).power(),
+    scenario("power-checkpoint", power_checkpoint).power().level(),
     scenario("power-diverged", power_diverged).power(),
 ];
 
@@ -234,7 +236,7 @@ fn old_disk(stage: &Stage, cast: &Cast) -> Result<()> {
         let opening = &mut stage.recorder.round().opening;
         opening.outdated[victim] = Some(backup.image.clone());
         opening.disk_replaced = true;
-        memory.ledger.disk_replaced(victim);
+        memory.ledger.forget_releases();
     }
     cast.begin(stage);
     stage.load.read_on(victim, true);
@@ -278,6 +280,11 @@ fn bad_disk(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.probe(peer(cast.victim))?;
     stage.linger(0..200);
     Ok(())
+}
+
+fn flipped_bits(stage: &Stage, cast: &Cast) -> Result<()> {
+    stage.flip_bits(cast.victim)?;
+    calm(stage, cast)
 }
 
 /// Faults in no order at all.
@@ -352,6 +359,19 @@ fn power_resync(stage: &Stage, cast: &Cast) -> Result<()> {
         await_meeting(stage, peer(cast.writer))?;
     }
     Ok(())
+}
+
+fn power_checkpoint(stage: &Stage, cast: &Cast) -> Result<()> {
+    // A separated node has more to put in its checkpoint.
+    let victim = if stage.one_in(2) {
+        cut(stage, cast)?;
+        cast.writer
+    } else {
+        cast.begin(stage);
+        cast.victim
+    };
+    stage.power_loss_in_checkpoint(cast.writer, victim, stage.one_in(2))?;
+    recover(stage, &[victim])
 }
 
 fn power_diverged(stage: &Stage, cast: &Cast) -> Result<()> {

@@ -3,7 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::process::Command;
-use std::thread::sleep;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,10 +12,10 @@ use fastrand::Rng;
 use twinvol_rig::nbd::{self, Client};
 use twinvol_rig::{PATIENCE, Side};
 
-use crate::content::SECTORS_PER_BLOCK;
+use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::depot::Depot;
 use crate::disk::{Health, Unflushed};
-use crate::load::Load;
+use crate::load::{Load, RaiseOnDrop};
 use crate::promise::{Promise, Tally};
 use crate::record::{NODES, Node, Sample, State, What, peer};
 use crate::recorder::{Kind, Order, Recorder};
@@ -260,6 +261,60 @@ impl Stage<'_> {
         ));
         self.ensure_alive(node)?;
         self.cut_power(&[node])
+    }
+
+    /// Makes `writer` write as fast as it can, and takes `victim`'s power as it writes a checkpoint
+    /// file: at the start for a `snapshot`, else anywhere, which is mostly the journal.
+    pub(crate) fn power_loss_in_checkpoint(
+        &self,
+        writer: Node,
+        victim: Node,
+        snapshot: bool,
+    ) -> Result<()> {
+        let (disk, data) =
+            (&self.depot.disks[victim], self.depot.node(victim).settings.dir.join("data"));
+        let files = ["checkpoint-a", "checkpoint-b"].map(|name| data.join(name));
+        let (mut client, offset) = (self.client(writer)?, self.depot.area.spare_offset());
+        let flushes = self.rng.borrow_mut().u32(..3);
+        disk.hang_after_write_to(&files, if snapshot { 1 } else { u64::MAX }, flushes)?;
+        let done = &AtomicBool::new(false);
+        thread::scope(|scope| {
+            let _stop = RaiseOnDrop(done);
+            scope.spawn(move || {
+                while !done.load(Relaxed) && client.write(offset, &vec![1; 1 << 20]).is_ok() {}
+            });
+            let hit = disk.wait_until_hung(PATIENCE / 3);
+            done.store(true, Relaxed);
+            self.reach(match (hit, snapshot) {
+                (true, true) => "power losses in a checkpoint's snapshot",
+                (true, false) => "power losses in a checkpoint's journal",
+                (false, _) => "power losses that waited in vain for a checkpoint",
+            });
+            self.ensure_alive(victim)?;
+            self.cut_power(&[victim])
+        })
+    }
+
+    /// Damages blocks that the node holds at the opening, and reads them.
+    pub(crate) fn flip_bits(&self, node: Node) -> Result<()> {
+        let image = self.recorder.round().opening.image.clone();
+        let blocks: Vec<Vec<u8>> = (0..40)
+            .map(|_| self.rng.borrow_mut().u32(..self.depot.area.sectors()) & !7)
+            .filter(|&first| image[first as usize] != Value::ZERO)
+            .map(|first| {
+                let make = |sector| self.depot.area.content.make(image[sector as usize], sector, 1);
+                (first..first + SECTORS_PER_BLOCK).flat_map(make).collect()
+            })
+            .collect();
+        let flipped = self.depot.disks[node].flip_bits(&blocks, &mut self.rng.borrow_mut());
+        self.reached.borrow_mut().reach("blocks with a flipped bit", flipped as u64);
+        let found = self.recorder.read_image(node, &mut self.client(node)?);
+        if flipped > 0 {
+            let repaired = found.as_ref().is_ok_and(|found| *found == image);
+            self.recorder
+                .inspect(Promise::RepairsDamage, repaired, || format!("{:?}", found.err()));
+        }
+        Ok(())
     }
 
     fn cut_power(&self, nodes: &[Node]) -> Result<()> {

@@ -146,7 +146,7 @@ fn check_copy(copy: &CopyReading, writes: &Writes, tally: &mut Tally) {
     let promise = if on_loser { Promise::CopyKeepsLoser } else { Promise::CopyOnWinner };
     let blocks = copy.expected.chunks(BLOCK).zip(copy.found.chunks(BLOCK));
     for (block, (expected, found)) in blocks.enumerate() {
-        if expected.iter().any(|&value| value != Value::UNKNOWN && value != Value::ZERO) {
+        if !expected.contains(&Value::UNKNOWN) {
             tally.observe(promise, expected == found, || {
                 let (id, node) = (&copy.id, copy.read_on);
                 let first = writes.describe(found[0]);

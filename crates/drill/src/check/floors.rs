@@ -21,6 +21,10 @@ impl Floors {
                 steps.extend(write.span.clone().map(|sector| (sector, from, write.start)));
             }
         }
+        Floors::from_steps(steps)
+    }
+
+    pub(super) fn from_steps(mut steps: Vec<(u32, Time, Time)>) -> Floors {
         steps.sort_unstable();
         for index in 1..steps.len() {
             if steps[index].0 == steps[index - 1].0 {

@@ -3,11 +3,12 @@
 use super::floors::Floors;
 use super::timeline::Timeline;
 use super::writes::{OPENING, Write, Writes};
-use crate::content::Value;
+use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::promise::{Promise, Tally};
 use crate::record::{Action, Ending, NEVER, NODES, Node, Request, Round, Time, What, peer};
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
+    let served = &served_in_flight(round, timeline, writes);
     for node in NODES {
         let mut reads: Vec<Read> = (round.requests.iter())
             .filter(|request| request.node == node && request.acknowledged())
@@ -17,13 +18,31 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
             })
             .collect();
         reads.sort_by_key(|read| read.request.end);
-        let reader = Reader { round, timeline, writes, node };
+        let reader = Reader { round, timeline, writes, served, node };
         let resolved = reads.partition_point(|read| read.request.end < timeline.first_resolve());
         let sightings = reader.sightings(&reads);
         reader.check_age(&reads[..resolved], &sightings, false, tally);
         reader.check_age(&reads[resolved..], &sightings, true, tally);
         reader.check_kept_apart(&reads[..resolved], tally);
+        reads.iter().for_each(|read| reader.check_atomic(read, tally));
     }
+}
+
+/// The writes that a connected node served before they were acknowledged, if they ever were.
+fn served_in_flight(round: &Round, timeline: &Timeline, writes: &Writes) -> Floors {
+    let mut steps = Vec::new();
+    for request @ &Request { node, start, end, .. } in &round.requests {
+        let Action::Read(values) = &request.action else { continue };
+        for (sector, &value) in request.span().zip(values) {
+            if let Some(write) = writes.with_stamp(value)
+                && write.shared > end
+                && timeline.shared_at(node, start, end) == end
+            {
+                steps.push((sector, end, write.start));
+            }
+        }
+    }
+    Floors::from_steps(steps)
 }
 
 struct Read<'a> {
@@ -44,6 +63,7 @@ struct Reader<'a> {
     round: &'a Round,
     timeline: &'a Timeline<'a>,
     writes: &'a Writes<'a>,
+    served: &'a Floors,
     node: Node,
 }
 
@@ -100,7 +120,8 @@ impl Reader<'_> {
 
         for read in reads {
             let request @ &Request { start, end, .. } = read.request;
-            let returned = returns.iter().find(|period| period.start <= start && end <= period.end);
+            let returned =
+                returns.iter().find(|(period, _)| period.start <= start && end <= period.end);
             let power_loss = timeline.last(start, |what| what == What::PowerLoss(node));
             let outlived =
                 |floor: Option<Time>| floor.zip(power_loss).is_some_and(|(f, e)| f < e.end);
@@ -125,10 +146,13 @@ impl Reader<'_> {
                 let promise =
                     if outlived(floor) { Promise::OnBothDisks } else { Promise::OnBothNodes };
                 require(promise, floor);
+                if let Some(power_loss) = power_loss.filter(|_| !resolved) {
+                    require(Promise::NoDirtyReads, self.served.at(sector, power_loss.end));
+                }
                 require(Promise::NeverAMix, vouched.at(sector, start));
-                if let Some(period) = returned {
+                if let Some(due) = returned.map(|&(_, back)| back.min(start)) {
                     let replaced = self.round.opening.disk_replaced.then_some(OPENING);
-                    require(Promise::CatchesUpFirst, peers.at(sector, period.start).or(replaced));
+                    require(Promise::CatchesUpFirst, peers.at(sector, due).or(replaced));
                 }
                 let superseded = |old: &Vec<Value>| {
                     old[sector as usize] != self.round.opening.image[sector as usize]
@@ -144,6 +168,25 @@ impl Reader<'_> {
             for (promise, breach) in verdicts.0 {
                 tally.observe(promise, breach.is_none(), || self.explain(request, breach));
             }
+        }
+    }
+
+    /// Where a block shows a write, none of that write's part of the block may be older.
+    fn check_atomic(&self, read: &Read, tally: &mut Tally) {
+        let sectors: Vec<_> = read.sectors().collect();
+        let mut verdicts = Verdicts::default();
+        for block in sectors.chunk_by(|a, b| a.0 / SECTORS_PER_BLOCK == b.0 / SECTORS_PER_BLOCK) {
+            let runs = block.chunk_by(|a, b| a.1 == b.1);
+            for write in runs.filter_map(|run| self.writes.with_stamp(run[0].1)) {
+                for &(sector, value) in block.iter().filter(|(s, _)| write.span.contains(s)) {
+                    let written = self.writes.written_by(sector, value, read.request.end);
+                    let held = written.is_none_or(|written| written >= write.start);
+                    verdicts.note(Promise::AtomicBlocks, held, (sector, value, write.start));
+                }
+            }
+        }
+        for (promise, breach) in verdicts.0 {
+            tally.observe(promise, breach.is_none(), || self.explain(read.request, breach));
         }
     }
 
@@ -167,7 +210,7 @@ impl Reader<'_> {
         let wanted = match floor {
             0 => String::new(),
             OPENING => ", older than the round's opening".into(),
-            _ => format!(", older than the acknowledged write sent at {floor}"),
+            _ => format!(", older than the write sent at {floor}"),
         };
         let Request { node, start, end, .. } = read;
         let found = self.writes.describe(value);

@@ -3,7 +3,7 @@
 use super::floors::Floors;
 use super::timeline::Timeline;
 use super::writes::{Write, Writes};
-use crate::content::{SECTORS_PER_BLOCK, Value};
+use crate::content::SECTORS_PER_BLOCK;
 use crate::record::{Ending, Image, NEVER, NODES, Node, Opening, Round, peer};
 
 pub struct Aftermath {
@@ -11,9 +11,8 @@ pub struct Aftermath {
     pub opening: Opening,
     /// The loser's volume, which its copy must show.
     pub losers_image: Image,
-    /// The blocks that the loser certainly wrote and the volume certainly gives up. The rest are
-    /// [`Value::UNKNOWN`].
-    pub losers_blocks: Image,
+    /// The volume gives up a block that the loser certainly wrote.
+    pub copy_owed: bool,
 }
 
 /// `None` unless the round ended diverged. `copy_made` says whether the decision left a copy; a
@@ -48,7 +47,7 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
 
     let mut image = images[winner].clone();
     let mut alternative = image.clone();
-    let mut losers_blocks = vec![Value::UNKNOWN; image.len()];
+    let mut copy_owed = false;
     for first in
         (0..).step_by(SECTORS_PER_BLOCK as usize).take_while(|&s| (s as usize) < images[0].len())
     {
@@ -57,9 +56,7 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
             NODES.map(|n| (first..first + SECTORS_PER_BLOCK).any(|s| certainly_wrote(n, s)));
         let losers = &images[loser][block.clone()];
         if !merge || wrote[winner] {
-            if wrote[loser] {
-                losers_blocks[block].copy_from_slice(losers);
-            }
+            copy_owed |= wrote[loser];
             continue;
         }
         alternative[block.clone()].copy_from_slice(losers);
@@ -73,5 +70,5 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
     outdated[winner] = merge.then(|| images[winner].clone());
     let alternative = merge.then_some(alternative);
     let opening = Opening { image, alternative, outdated, disk_replaced: false };
-    Some(Aftermath { opening, losers_image: images[loser].clone(), losers_blocks })
+    Some(Aftermath { opening, losers_image: images[loser].clone(), copy_owed })
 }

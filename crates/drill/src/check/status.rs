@@ -8,7 +8,7 @@ use crate::content::SECTORS_PER_BLOCK;
 use crate::promise::{Promise, Tally};
 use crate::record::{Action, NEVER, NODES, Node, Outcome, Round, Sample, State, What};
 
-const MAX_HISTORY: usize = 64;
+const MAX_HISTORY: usize = 32;
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
     for node in NODES {
@@ -57,7 +57,8 @@ fn check_separated(
     }
 }
 
-/// A request may fail on a node whose disk has failed or is new, or if it needs a block that a cut
+/// A request may fail on a node whose disk has failed or is new, or whose clients the operator
+/// sends away, or if it needs a block that a cut
 /// resync has not brought yet. A write of whole blocks needs none.
 fn check_errors(round: &Round, timeline: &Timeline, tally: &mut Tally) {
     if timeline.any(|what| what == What::UnknownFaults) {
@@ -84,18 +85,21 @@ fn check_errors(round: &Round, timeline: &Timeline, tally: &mut Tally) {
         let needs_blocks = matches!(request.action, Action::Read(_))
             || !whole(request.sector)
             || !whole(request.sectors);
+        let disconnects = What::Resolve { loser: Some(node), disconnects: true };
+        let disconnection = timeline.last(request.end, |what| what == disconnects);
         let explained = match request.outcome {
             Outcome::Acknowledged => true,
             Outcome::TimedOut => false,
             Outcome::Refused(_) => {
                 disk_failed()
+                    || disconnection.is_some_and(|event| request.start < event.end)
                     || opening.disk_replaced
                     || (needs_blocks && (began_behind || first_reunion < request.end))
             }
             // A client may learn only with its next request that its connection is gone.
             Outcome::Lost => {
-                let ends = |what| stops(what, node) || matches!(what, What::Resolve { .. });
-                disk_failed() || timeline.last(request.end, ends).is_some()
+                let stopped = timeline.last(request.end, |what| stops(what, node));
+                disk_failed() || stopped.or(disconnection).is_some()
             }
         };
         tally.observe(Promise::NoUnexplainedErrors, explained, || format!("{request:?}"));

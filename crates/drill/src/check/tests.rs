@@ -175,6 +175,31 @@ fn a_returning_node_may_be_stale_only_without_its_peer() {
 }
 
 #[test]
+fn a_node_that_wakes_catches_up_too() {
+    let woken = story().then(What::Pause(B)).write(A, 1, 1).then(What::Resume(B));
+    woken.clone().read(B, 1, 1).level(&[(1, 1)]).keeps(CatchesUpFirst);
+    woken.read(B, 1, OLD).level(&[(1, 1)]).breaks(&[CatchesUpFirst]);
+}
+
+#[test]
+fn a_torn_block_is_caught() {
+    let unanswered =
+        story().then(What::Kill(A)).request(A, 1, Action::Write(Value(1)), Outcome::Lost);
+    let torn = Action::Read([[Value(1); 4], [Value(OLD); 4]].concat());
+    unanswered.clone().read(B, 1, 1).keeps(AtomicBlocks);
+    unanswered.request(B, 1, torn, Outcome::Acknowledged).breaks(&[AtomicBlocks]);
+}
+
+#[test]
+fn what_a_connected_node_served_survives_the_peers_power_loss() {
+    let mut served = story().write(A, 1, 1).read(A, 1, 1).says(A, State::Connected);
+    served.round.requests[0].end = 10_000;
+    let rebooted = served.then(What::Cut).then(What::PowerLoss(B)).then(What::Start(B));
+    rebooted.clone().read(B, 1, 1).keeps(NoDirtyReads);
+    rebooted.read(B, 1, OLD).breaks(&[NoDirtyReads]);
+}
+
+#[test]
 fn an_old_disk_is_not_served_once_the_peer_can_be_found() {
     let mut old = story();
     old.round.samples.clear();
@@ -217,7 +242,8 @@ fn divergence_is_required_exactly_when_both_wrote() {
 
 #[test]
 fn the_losers_writes_must_be_in_a_copy() {
-    let resolved = both_wrote().then(What::Heal).then(What::Resolve { loser: Some(B) });
+    let resolved =
+        both_wrote().then(What::Heal).then(What::Resolve { loser: Some(B), disconnects: false });
     let ending = |volume: &[(u32, u32)], copy: &[(u32, u32)]| Ending::Level {
         images: [image(volume), image(volume)],
         new_copies: vec![image(copy)],
@@ -255,8 +281,7 @@ fn a_merge_keeps_both_sides_and_the_winner_where_they_overlap() {
     next(false, &[(1, 1), (2, 3)]).breaks(&[]);
     next(false, &[(1, 1), (2, 3)]).read(B, 3, 4).breaks(&[Resolves]);
     next(false, &[(1, 1), (2, 3), (3, 4)]).breaks(&[NothingLost]);
-    let kept = aftermath(&diverged, A, true, true).unwrap().losers_blocks;
-    assert_eq!([kept[8], kept[16], kept[24]], [Value(2), Value::UNKNOWN, Value::UNKNOWN]);
+    assert!(aftermath(&diverged, A, true, false).unwrap().copy_owed);
 }
 
 #[test]
@@ -278,5 +303,10 @@ fn only_a_missing_block_or_a_failed_disk_excuses_an_error() {
     fails(story().then(What::Cut), read.clone()).breaks(&[NoUnexplainedErrors]);
     fails(cut_resync.clone(), read).breaks(&[]);
     fails(cut_resync, write.clone()).breaks(&[NoUnexplainedErrors]);
-    fails(story().then(What::DiskFault(B)), write).breaks(&[]);
+    fails(story().then(What::DiskFault(B)), write.clone()).breaks(&[]);
+    for (disconnects, broken) in [(true, &[][..]), (false, &[NoUnexplainedErrors])] {
+        let mut resolving = story().then(What::Resolve { loser: Some(B), disconnects });
+        resolving.round.events[0].end += 100;
+        fails(resolving, write.clone()).breaks(broken);
+    }
 }

@@ -83,13 +83,22 @@ impl<'a> Timeline<'a> {
         self.next(0, |what| matches!(what, What::Resolve { .. })).map_or(NEVER, |e| e.start)
     }
 
-    /// From each start of `node` at which its peer was there to be found, until the next fault.
-    pub(super) fn returns_to_peer(&self, node: Node) -> Vec<Range<Time>> {
+    /// Each return of `node` at which its peer was there to be found: the period in which its
+    /// answers must be up to date, which lasts until the next fault, and the moment of the return.
+    pub(super) fn returns_to_peer(&self, node: Node) -> Vec<(Range<Time>, Time)> {
+        let until = |event: &Event| self.next(event.end, |_| true).map_or(NEVER, |e| e.start);
         let starts = self.events.iter().filter(|event| event.what == What::Start(node));
-        starts
+        let mut returns: Vec<_> = starts
             .filter(|event| self.link_whole(event.start) && self.serving(peer(node), event.start))
-            .map(|event| event.start..self.next(event.end, |_| true).map_or(NEVER, |e| e.start))
-            .collect()
+            .map(|event| (event.start..until(event), event.start))
+            .collect();
+        // Requests sent to a paused node are answered after it wakes, so they count too.
+        if let [pause, resume, ..] = self.events
+            && (pause.what, resume.what) == (What::Pause(node), What::Resume(node))
+        {
+            returns.push((pause.end..until(resume), resume.start));
+        }
+        returns
     }
 
     fn link_whole(&self, time: Time) -> bool {

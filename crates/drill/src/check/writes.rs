@@ -58,7 +58,7 @@ impl<'a> Writes<'a> {
                 shared,
                 alone_in: acknowledged.and_then(|end| timeline.separation_around(start, end)),
                 overruled: round.events.iter().any(|event| {
-                    let lost = matches!(event.what, What::Resolve { loser } if loser.is_none_or(|l| l == node));
+                    let lost = matches!(event.what, What::Resolve { loser, .. } if loser.is_none_or(|l| l == node));
                     lost && start < event.end && shared > event.start
                 }),
             });

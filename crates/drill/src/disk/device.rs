@@ -1,6 +1,7 @@
 //! Shows a [`Medium`] to the kernel as one FUSE file. A loop device on that file turns every cache
 //! flush into an `fsync`, and nothing else makes a write safe.
 
+use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -29,6 +30,8 @@ pub enum Health {
 pub(super) struct Drive {
     pub(super) medium: Medium,
     pub(super) health: Health,
+    /// A write to one of these byte ranges changes the health to this.
+    pub(super) tripwire: Option<(Vec<Range<u64>>, Health)>,
 }
 
 #[derive(Clone, Default)]
@@ -120,6 +123,13 @@ impl Filesystem for Device {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        let touches =
+            |range: &Range<u64>| offset < range.end && range.start < offset + data.len() as u64;
+        let mut drive = self.lock();
+        if let Some((_, health)) = drive.tripwire.take_if(|wire| wire.0.iter().any(touches)) {
+            drive.health = health;
+        }
+        drop(drive);
         match self.serve(|medium| medium.write(position(offset), data)) {
             Ok(()) => reply.written(u32::try_from(data.len()).expect("FUSE lengths are 32 bits")),
             Err(error) => reply.error(error),

@@ -86,6 +86,12 @@ impl Medium {
         self.cache.len()
     }
 
+    pub(super) fn flip_bits(&mut self, blocks: &[Vec<u8>], rng: &mut fastrand::Rng) -> usize {
+        let pages = self.platter.0.values_mut();
+        let hit = pages.filter(|page| blocks.iter().any(|block| page[..] == block[..]));
+        hit.map(|page| Arc::make_mut(page)[rng.usize(..PAGE_BYTES)] ^= 1 << rng.u8(..8)).count()
+    }
+
     pub(super) fn safe(&self) -> Platter {
         self.after_power_loss.as_ref().unwrap_or(&self.platter).clone()
     }

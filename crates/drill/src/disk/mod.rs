@@ -62,9 +62,36 @@ impl Disk {
     }
 
     /// Waits for [`Health::HangsAfterFlushes`] to run out, and hangs the disk at `limit` anyway.
-    pub fn wait_until_hung(&self, limit: Duration) {
+    /// Returns whether it ran out.
+    pub fn wait_until_hung(&self, limit: Duration) -> bool {
         self.device.wait_until_hung(limit);
-        self.set_health(Health::Hung);
+        self.device.with(|drive| {
+            drive.tripwire = None;
+            std::mem::replace(&mut drive.health, Health::Hung) == Health::Hung
+        })
+    }
+
+    /// Arranges a hang `flushes` after the next write to the first `blocks` of one of the files.
+    pub fn hang_after_write_to(&self, files: &[PathBuf], blocks: u64, flushes: u32) -> Result<()> {
+        let output = Command::new("filefrag").args(["-e", "-b4096"]).args(files).output()?;
+        let extent = |line: &str| {
+            let numbers = line.split([':', '.', ' ']).filter(|word| !word.is_empty()).take(6);
+            let numbers: Vec<u64> = numbers.map(|word| word.parse().ok()).collect::<Option<_>>()?;
+            let [_, logical, _, physical, _, length] = numbers[..] else { return None };
+            let length = length.min(blocks.checked_sub(logical)?);
+            Some(physical * 4096..(physical + length) * 4096)
+        };
+        let ranges: Vec<_> =
+            String::from_utf8_lossy(&output.stdout).lines().filter_map(extent).collect();
+        ensure!(!ranges.is_empty(), "{files:?} have no blocks on the disk");
+        self.device
+            .with(|drive| drive.tripwire = Some((ranges, Health::HangsAfterFlushes(flushes))));
+        Ok(())
+    }
+
+    /// Flips one bit in every page that holds exactly one of `blocks`, and counts those.
+    pub fn flip_bits(&self, blocks: &[Vec<u8>], rng: &mut fastrand::Rng) -> usize {
+        self.device.with(|drive| drive.medium.flip_bits(blocks, rng))
     }
 
     /// Returns how many pages were at stake. From now on the disk answers, so that the kernel can
