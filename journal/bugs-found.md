@@ -23,3 +23,8 @@
 - **Found by:** `a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers`, on a real 512 MiB ext4.
 - **Cause:** "too full to mirror" is not kept across a restart. The node adopted the 64 blocks in flight as missing, found no room for them, gave up its last whole image (which freed nothing) and left the pair again. Those blocks were then EIO until there was room.
 - **Fix:** a node asks for room for one resync batch before it adopts a plan that gives it missing blocks, and otherwise stays separated and whole.
+
+## A repaired block was damaged again after a power loss
+- **Found by:** the simulator, the incident test of repair on read.
+- **Cause:** the repair was written in place but never synced; on an idle volume nothing else syncs the file.
+- **Fix:** a finished repair starts a commit.

@@ -238,7 +238,11 @@ impl Store {
             (Purpose::Snapshot, Ok(_)) => self.checkpoints.frame_written(now, tuning),
             (Purpose::Growth, Ok(_)) => self.space.grew(&mut self.slots, tuning, io),
             (Purpose::Warm(slots), Ok(_)) => self.space.warmed(slots, &mut self.slots),
-            (Purpose::Repair(id), Ok(_)) => self.reads.unpin(id),
+            (Purpose::Repair(id), Ok(_)) => {
+                self.reads.unpin(id);
+                // Only a commit syncs the file, and on an idle volume none might ever come.
+                self.commits.open.urgent = true;
+            }
             (Purpose::Growth, Err(DiskError::NoSpace)) => self.space.could_not_grow(now),
             (Purpose::Snapshot, Err(DiskError::NoSpace)) => {
                 self.checkpoints.snapshot_found_no_space(now, &mut self.contents);
