@@ -50,6 +50,8 @@ AGAINST_DIR := $(abspath $(dir $(TWINVOL))../against/$(AGAINST))
 .PHONY: bench
 bench: build
 	scripts/need-packages $(BENCH_PACKAGES)
+	@# Part of qemu-utils in newer releases, which the older package would displace.
+	command -v qemu-storage-daemon >/dev/null || scripts/need-packages qemu-system-common
 ifdef AGAINST
 	rm -rf $(AGAINST_DIR) && mkdir -p $(AGAINST_DIR)
 	git archive $(AGAINST) | tar -x -C $(AGAINST_DIR)
