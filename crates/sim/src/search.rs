@@ -212,7 +212,8 @@ fn inflict(pair: &mut Pair, fault: Fault) {
             pair.start_read(side, Export::Volume, cells);
         }
         if writers[side] {
-            pair.write(side, 1);
+            // A disk that is known to be old may refuse. The oracle rules on that.
+            let _ = pair.try_write(side, 1);
         }
     }
     pair.run_for(Duration::from_millis(20));

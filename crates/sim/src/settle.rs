@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::{Answer, Command, Export, LosersClients, Refusal, Resolution, State};
+use twinvol_mirror::{Answer, Command, Export, LosersClients, Refusal, Resolution, Rule, State};
 use twinvol_store::BLOCK_BYTES;
 
 use crate::content::CELLS;
@@ -141,6 +141,12 @@ impl World {
                     let _ = self.wait_for(write);
                 }
                 self.reset_link();
+            } else if status.linked
+                && status.rule == Some(Rule::NoSharedHistory)
+                && self.oracle.may_be_a_stranger(side)
+            {
+                self.empty_disk(side);
+                self.start(side);
             } else if status.linked
                 && status.rule.is_some_and(|rule| meaning(rule) == Meaning::Refused)
                 && status.missing_blocks > 0

@@ -100,7 +100,8 @@ impl Oracle {
             now.whole_image = (!now.emptied).then(|| now.volume.clone());
             (now.used, now.may_be_used) = (false, now.emptied);
         }
-        now.may_be_used |= self.replaced.is_some() || plan.objection.is_some()
+        now.may_be_used |= self.replaced.is_some()
+            || plan.objection.is_some()
             || plan.methods.iter().any(|m| matches!(m, Method::Merge { .. }));
         if plan.methods.iter().any(|method| method.winner() == Some(side.peer()))
             || plan.objection.is_some()
@@ -177,9 +178,17 @@ impl Oracle {
     }
 
     pub(super) fn settled(&mut self, side: Side, undone: bool, node: &Node) {
+        self.disowned |= undone && self.replaced.is_some();
         let watched = &mut self.nodes[side];
-        watched.base = sight::base(node);
+        let had_begun = std::mem::replace(&mut watched.base, sight::base(node)) == watched.session;
         let now = &mut watched.disk.now;
+        if undone && had_begun {
+            assert!(self.replaced.is_some(), "{side} undoes an adoption that both nodes made");
+            now.before_session.take().into_iter().for_each(|before| now.volume = before);
+            (now.tried_alone, watched.session) = (Blocks::MAX, None);
+            self.forget_unreplicated_copies(side);
+            return self.circumstances_changed(side, true);
+        }
         for (_, needs) in &mut now.new_copies {
             needs.take_if(|needs| !undone && Some(*needs) == watched.base);
         }
@@ -194,7 +203,8 @@ impl Oracle {
         let (base, watched) = (sight::base(node), &mut self.nodes[side]);
         let now = &mut watched.disk.now;
         let adopted = now.adopted.drain(..).find(|(generation, _)| Some(*generation) == base);
-        now.volume = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict")).1;
+        let (_, adopted) = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict"));
+        now.before_session = Some(std::mem::replace(&mut now.volume, adopted));
         (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
         for (copy, needs) in now.new_copies.drain(..) {
             if needs.is_none() || needs == base {
@@ -236,6 +246,7 @@ impl Oracle {
             now.new_copies.push((id, None));
         }
         now.adopted.clear();
+        now.before_session = None;
         (now.volume, now.went_back, now.written_alone) = (image, true, 0);
         self.reverted |= by_operator;
         self.circumstances_changed(side, true);
@@ -257,6 +268,7 @@ impl Oracle {
             disk.now = Contents {
                 tried_alone: disk.now.tried_alone,
                 known_old: disk.now.known_old,
+                may_be_used: disk.now.may_be_used || before.may_be_used,
                 ..before
             };
         }

@@ -47,6 +47,9 @@ struct Contents {
     volume: Lineage,
     /// What each adoption will make of `volume` when data starts to move.
     adopted: Vec<(Generation, Lineage)>,
+    /// `volume` before the last session, until a write has been mirrored in it. A crash can still
+    /// put the seal back, and then a peer with a replaced disk gets the adoption undone.
+    before_session: Option<Lineage>,
     whole_image: Option<Lineage>,
     /// A client has relied on something that `whole_image` lacks.
     used: bool,
@@ -78,7 +81,7 @@ impl Expectation {
         let all = std::iter::once(&mut self.now).chain(self.before.iter_mut().map(|(_, c)| c));
         all.flat_map(|contents| {
             let adopted = contents.adopted.iter_mut().map(|(_, lineage)| lineage);
-            std::iter::once(&mut contents.volume).chain(adopted)
+            std::iter::once(&mut contents.volume).chain(adopted).chain(&mut contents.before_session)
         })
     }
 }
@@ -124,6 +127,9 @@ pub(crate) struct Oracle {
     replaced: Option<Side>,
     /// An operator has reverted a node, which may diverge from a peer that never wrote alone.
     reverted: bool,
+    /// An adoption was undone because a disk that had made it was replaced. A backup of that disk
+    /// now has a base that the pair never had.
+    disowned: bool,
     /// The blocks written lately, oldest first; see [`Oracle::age_writes`].
     recent: [Blocks; 4],
     aged_at: Tick,
@@ -149,6 +155,7 @@ impl Oracle {
             damaged: 0,
             replaced: None,
             reverted: false,
+            disowned: false,
             recent: [0; 4],
             aged_at: 0,
             acknowledgement: None,
@@ -167,6 +174,10 @@ impl Oracle {
 
     pub(crate) fn is_being_refilled(&self, side: Side) -> bool {
         self.replaced == Some(side)
+    }
+
+    pub(crate) fn may_be_a_stranger(&self, side: Side) -> bool {
+        self.disowned && self.is_being_refilled(side)
     }
 
     pub(crate) fn disk_erred(&mut self, side: Side) {

@@ -239,6 +239,7 @@ impl Oracle {
             let peer = &mut self.nodes[side.peer()];
             peer.halves_of(session).for_each(|half| half.acknowledge(id, side.peer(), writes));
             disks[side.peer()] = peer.session == session && peer.sight.connected;
+            self.nodes.iter_mut().for_each(|node| node.disk.now.before_session = None);
             self.age_writes(id);
         }
         // A disk that is being filled, or has just turned, does not export what its node serves.

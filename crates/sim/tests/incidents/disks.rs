@@ -4,7 +4,7 @@ use twinvol_mirror::{Answer, Command, Export, Notice, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{blocks_copied, filled_pair, is_mirroring, millis, noticed, until_notice};
+use crate::{blocks_copied, filled_pair, is_mirroring, millis, noticed};
 
 /// Heals the link, and checks that the nodes meet, say why they refuse, and copy nothing.
 #[track_caller]
@@ -108,7 +108,9 @@ fn the_scrub_repairs_a_block_that_nobody_reads() {
     let mut pair = Pair::level_with(setup);
     pair.write(A, 4);
     pair.until(|world| world.damage_block(A, 4, true));
-    until_notice(&mut pair, A, |notice| *notice == Notice::Damaged { block: 4, repaired: true });
+    // The scrub rests for a minute between passes.
+    pair.run_for(millis(61_000));
+    assert!(noticed(&mut pair, |notice| *notice == Notice::Damaged { block: 4, repaired: true }));
 }
 
 #[test]
@@ -153,7 +155,7 @@ fn a_full_disk_gives_up_a_copys_surroundings_but_never_the_losers_blocks() {
     pair.heal_and_settle();
     pair.separate();
     pair.limit_disk(B, Some(0));
-    (0..32).for_each(|block| _ = pair.write(B, block));
+    (0..32).for_each(|block| _ = pair.try_write(B, block));
     assert!(noticed(&mut pair, |notice| matches!(notice, Notice::SurroundingsGivenUp { .. })));
     assert_eq!(pair.try_read(B, Export::Copy(copy), 9), Err(RequestError::Unavailable));
     assert_eq!(pair.read_copy(B, copy, 2), sale);

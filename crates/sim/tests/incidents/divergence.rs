@@ -78,6 +78,7 @@ fn a_resolve_that_only_one_node_adopted_is_undone_with_its_copy() {
     let mut pair = diverged_pair(4);
     pair.start_command(A, Command::Resolve(wins(A, LosersClients::Keep)));
     let mut first = None;
+    pair.take_notices();
     pair.until(|world| {
         first = world.take_notices().into_iter().find(|(_, n)| matches!(n, Notice::Adopted { .. }));
         first.is_some()
