@@ -1,6 +1,6 @@
 //! Losing the peer: every way is noticed, and writes go on.
 
-use twinvol_rig::{Pair, Side};
+use twinvol_rig::{PATIENCE, Pair, Side};
 
 use crate::support::*;
 
@@ -141,19 +141,19 @@ fn forty_flaps_under_load_leave_a_short_history_and_need_no_operator() {
     let history = || pair.nodes().map(|node| node.status()["history"].as_array().unwrap().len());
     for flap in 0..40 {
         pair.link().cut();
-        pair.a.wait_for("separated");
+        // Not the state: that is "separated" during a meeting too, before the cut is noticed.
+        pair.a.wait_until("the link is lost", PATIENCE, |status| status["linked"] == false);
         load.assert_advancing();
         pair.link().heal();
         // Some flaps reach level; the others strike as soon as the nodes can hear each other.
-        let patience = twinvol_rig::PATIENCE;
-        let status = pair.a.wait_until("the link is back", patience, |status| {
+        let status = pair.a.wait_until("the link is back", PATIENCE, |status| {
             status["state"] == "connected" || (flap % 4 != 0 && status["linked"] == true)
         });
         assert_ne!(status["state"], "diverged");
     }
     load.finish(&mut record);
     pair.assert_level(&record);
-    assert!(pair.a.count("separations_total") >= 40);
+    assert!(pair.a.log().matches("linked with").count() > 40);
     assert!(history().iter().all(|&length| length <= MAX_HISTORY), "{:?}", history());
     assert!(pair.resync_bytes() < 20_000 * BLOCK, "{} bytes copied", pair.resync_bytes());
     assert!(pair.a.copies().is_empty());
