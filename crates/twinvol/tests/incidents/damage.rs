@@ -1,4 +1,4 @@
-//! Disks that flip bits, fill up, fail or hang.
+//! Disks that flip bits, fail or hang.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -136,60 +136,6 @@ fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
         }
     }
     assert!(refused > 0 && survived > 0, "{refused} refused, {survived} survived");
-}
-
-#[test]
-fn a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers() {
-    wait_for_turn();
-    let disk = Mount::small(512 * MIB);
-    let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
-    let mut record = Record::written(&pair.a, 0..3000);
-    let mut lost = record.clone();
-    pair.separate();
-    record.write(&pair.a, 0..100);
-    lost.write(&pair.b, 50..500);
-    pair.rejoin("diverged");
-    resolve(&pair.a, "a", &[]).ok();
-    pair.wait_for("connected");
-    // Now the copy alone holds its surroundings, so giving them up would make room.
-    record.write(&pair.a, 0..3000);
-
-    disk.fill();
-    let error = record.try_write(&mut pair.b.client(), 3000..100_000).unwrap_err();
-    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
-    wait_for_problem(&pair.b, "full");
-    let assert_copy = |node: &Node| {
-        let mut copy = open_copy(node, &node.copies()[0]);
-        lost.part(50..500).assert_in(&mut copy, "the copy's own blocks");
-        // Surroundings are right or an error; `try_read` panics on anything else.
-        let surroundings = lost.try_read(&mut copy, 500..3000, "the copy's surroundings");
-        assert!(surroundings.is_ok() || surroundings.unwrap_err().errno() == Some(errno::EIO));
-    };
-    record.assert_on(&pair.b);
-    assert_copy(&pair.b);
-    pair.b.kill();
-    pair.b.start();
-    record.assert_on(&pair.b);
-    assert_copy(&pair.b);
-
-    disk.make_room();
-    pair.wait_for("connected");
-    record.write(&pair.b, 100_000..105_000);
-    pair.assert_level(&record);
-    pair.nodes().into_iter().for_each(assert_copy);
-}
-
-#[test]
-fn a_peer_whose_disk_is_full_does_not_stop_sales() {
-    wait_for_turn();
-    let disk = Mount::small(512 * MIB);
-    let pair = depot().dir(Side::A, disk.join("a")).start();
-    disk.fill();
-    let record = Record::written(&pair.b, 0..20_000);
-    wait_for_problem(&pair.a, "full");
-    assert_ne!(pair.b.state(), "connected");
-    disk.make_room();
-    pair.assert_level(&record);
 }
 
 #[test]

@@ -115,3 +115,26 @@ fn when_the_source_is_gone_for_good_revert_goes_back_and_keeps_what_is_set_aside
     let mut set_aside = open_copy(&pair.b, &pair.b.copies()[0]);
     new.try_read(&mut set_aside, [SPARE], "what was set aside").unwrap();
 }
+
+#[test]
+fn a_winner_that_cannot_be_made_whole_needs_force() {
+    let HalfWay { pair, mut new, .. } = half_way();
+    let mut on_b = new.clone();
+    on_b.write(&pair.b, [SPARE]);
+    pair.separate();
+    // `a` overwrites blocks that `b` never received, so that version of them is gone.
+    new.write(&pair.a, 0..BLOCKS);
+    on_b.write(&pair.b, [SPARE]);
+    pair.limit_resync(RESUME);
+    pair.rejoin("diverged");
+
+    assert_mentions(&resolve(&pair.a, "b", &[]).refused(), "--force");
+    resolve(&pair.a, "b", &["--force"]).ok();
+    pair.assert_level(&on_b.part(SPARE..SPARE + 1));
+    let mut client = pair.b.client();
+    for block in 0..BLOCKS {
+        let data = client.read(block * BLOCK, 4096).unwrap();
+        assert!(data == on_b.content(block) || data == new.content(block), "block {block}");
+    }
+    new.part(0..BLOCKS).assert_in(&mut open_copy(&pair.b, &pair.b.copies()[0]), "a's copy");
+}

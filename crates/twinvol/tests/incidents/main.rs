@@ -11,6 +11,7 @@ mod clients;
 mod damage;
 mod demo;
 mod divergence;
+mod full_disk;
 mod interrupted_resync;
 mod mirroring;
 mod old_disks;

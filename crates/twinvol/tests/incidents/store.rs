@@ -50,7 +50,10 @@ fn trimmed_blocks_read_as_zeros_and_give_their_space_back() {
 
 #[test]
 fn killing_both_nodes_under_load_loses_no_acknowledged_write() {
-    let pair = depot().start();
+    let pair = depot().init();
+    // One node of each kind, so that the fallback for kernels without io_uring is tested too.
+    pair.b.configure("disk_engine = 'threads'");
+    pair.start();
     let mut record = Record::default();
     for _ in 0..5 {
         let on_a = Load::start(&pair.a, &record, 0..2000);

@@ -1,0 +1,119 @@
+//! A full disk refuses writes, loses nothing, and recovers once there is room.
+
+use twinvol_rig::nbd::errno;
+use twinvol_rig::{Node, Side};
+
+use crate::support::*;
+
+#[test]
+fn a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
+    let mut record = Record::written(&pair.a, 0..3000);
+    let mut lost = record.clone();
+    pair.separate();
+    record.write(&pair.a, 0..100);
+    lost.write(&pair.b, 50..500);
+    pair.rejoin("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    // Now the copy alone holds its surroundings, so giving them up would make room.
+    record.write(&pair.a, 0..3000);
+
+    disk.fill();
+    let error = record.try_write(&mut pair.b.client(), 3000..100_000).unwrap_err();
+    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
+    wait_for_problem(&pair.b, "full");
+    let assert_copy = |node: &Node| {
+        let mut copy = open_copy(node, &node.copies()[0]);
+        lost.part(50..500).assert_in(&mut copy, "the copy's own blocks");
+        // Surroundings are right or an error; `try_read` panics on anything else.
+        let surroundings = lost.try_read(&mut copy, 500..3000, "the copy's surroundings");
+        assert!(surroundings.is_ok() || surroundings.unwrap_err().errno() == Some(errno::EIO));
+    };
+    record.assert_on(&pair.b);
+    assert_copy(&pair.b);
+    pair.b.kill();
+    pair.b.start();
+    record.assert_on(&pair.b);
+    assert_copy(&pair.b);
+
+    disk.make_room();
+    pair.wait_for("connected");
+    record.write(&pair.b, 100_000..105_000);
+    pair.assert_level(&record);
+    pair.nodes().into_iter().for_each(assert_copy);
+}
+
+#[test]
+fn a_peer_whose_disk_is_full_does_not_stop_sales() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().dir(Side::A, disk.join("a")).start();
+    disk.fill();
+    let record = Record::written(&pair.b, 0..20_000);
+    wait_for_problem(&pair.a, "full");
+    assert_ne!(pair.b.state(), "connected");
+    disk.make_room();
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_node_that_filled_up_alone_still_hands_its_sales_to_the_peer() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().cuttable().dir(Side::A, disk.join("a")).start();
+    let mut record = Record::written(&pair.a, 0..1000);
+    pair.separate();
+    disk.fill();
+    let error = record.try_write(&mut pair.a.client(), 1000..100_000).unwrap_err();
+    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
+    pair.a.stop();
+    pair.a.start();
+    record.assert_on(&pair.a);
+
+    pair.link().heal();
+    pair.assert_level(&record);
+
+    // A trim makes room inside the files, although the disk is as full as ever.
+    record.trim(&pair.a, 0..1000);
+    record.write(&pair.a, 200_000..200_500);
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_target_with_no_room_for_two_versions_gives_up_its_last_whole_image_and_gets_level() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
+    let mut record = Record::written(&pair.a, 0..20_000);
+    pair.separate();
+    disk.fill();
+    record.write(&pair.a, 0..20_000);
+    pair.link().heal();
+    pair.assert_level(&record);
+    assert_mentions(&pair.b.log(), "last whole image was given up");
+}
+
+#[test]
+fn a_loser_too_full_to_take_the_winners_blocks_keeps_its_own() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
+    pair.separate();
+    let on_a = Record::written(&pair.a, 0..10_000);
+    let on_b = Record::written(&pair.b, 0..10_000);
+    pair.rejoin("diverged");
+    disk.fill();
+    resolve(&pair.a, "a", &[]).ok();
+    wait_for_problem(&pair.b, "full");
+    on_b.assert_in(&mut open_copy(&pair.b, &pair.b.copies()[0]), "the copy on the full disk");
+    on_a.assert_on(&pair.a);
+
+    disk.make_room();
+    pair.assert_level(&on_a);
+    for node in pair.nodes() {
+        on_b.assert_in(&mut open_copy(node, &node.copies()[0]), "the copy");
+    }
+}
