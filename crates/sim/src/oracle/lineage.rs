@@ -74,6 +74,10 @@ impl WriteSet {
         self.0[word] |= 1 << (id % 64);
     }
 
+    pub(super) fn contains(&self, id: WriteId) -> bool {
+        self.0.get(id as usize / 64).is_some_and(|word| word >> (id % 64) & 1 == 1)
+    }
+
     pub(super) fn add(&mut self, other: &WriteSet) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
@@ -139,6 +143,12 @@ impl Lineage {
 
     pub(super) fn admits(&self, cell: usize, value: WriteId, writes: &Writes) -> bool {
         self.cells[cell].iter().any(|&write| writes.shows(write, value))
+    }
+
+    /// The blocks that may hold a write for which `wanted` is true.
+    pub(super) fn blocks_with(&self, wanted: impl Fn(WriteId) -> bool) -> Blocks {
+        let holds = |&cell: &usize| self.cells[cell].iter().any(|&write| wanted(write));
+        (0..self.cells.len()).filter(holds).fold(0, |blocks, cell| blocks | 1 << (cell / CELLS))
     }
 
     /// The blocks that certainly read differently in `other`.

@@ -43,13 +43,24 @@ impl Oracle {
         Side::BOTH.map(|side| {
             let (now, ours, theirs) =
                 (&self.nodes[side].disk.now, lineages[side], lineages[side.peer()]);
+            let surely_ahead =
+                ours.knows.blocks_beyond(&[&theirs.knows, &theirs.may_know], &self.writes);
+            let is_only_here = |write| {
+                ours.knows.contains(write)
+                    && !theirs.knows.contains(write)
+                    && !self.set_aside.contains(write)
+            };
+            let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
             Party {
+                at_stake: if went_back {
+                    surely_ahead & ours.blocks_with(is_only_here)
+                } else {
+                    surely_ahead
+                },
                 lineage: ours,
                 missing: missing[side],
                 ahead: ours.knows.blocks_beyond(&[&theirs.knows], &self.writes),
-                surely_ahead: ours
-                    .knows
-                    .blocks_beyond(&[&theirs.knows, &theirs.may_know], &self.writes),
+                surely_ahead,
                 tried: now.tried_alone,
                 went_back: now.went_back,
             }
@@ -141,7 +152,11 @@ impl Oracle {
         let objection =
             methods.is_empty().then(|| first_objection.unwrap_or("nobody asked for this"));
 
-        let mut outcome = Lineage::filled(self.layout.cells(), &[]);
+        let never_written =
+            parties.iter().all(|party| party.lineage.knows.blocks_beyond(&[], &self.writes) == 0);
+        let never_written = never_written && rule == Rule::BothNew;
+        let mut outcome =
+            Lineage::filled(self.layout.cells(), if never_written { &[0] } else { &[] });
         methods.iter().for_each(|method| method.apply(&parties, loser, &mut outcome));
         let displaced = methods.iter().map(|method| method.displaces(&parties));
         let (surely_displaced, displaced) =
@@ -150,6 +165,7 @@ impl Oracle {
             let mut kept = Kept::new(parties[loser].lineage.clone(), loser, missing[loser]);
             kept.own = surely_displaced & displaced & !missing[loser];
             kept.written = kept.own;
+            self.set_aside.add(&kept.lineage.knows);
             self.copies.insert(id, kept);
             // To a loser that goes back to its old volume, the decision itself is a write.
             outcome.knows.insert(self.decision(loser.peer(), surely_displaced & displaced));
@@ -194,7 +210,7 @@ impl Oracle {
         }
         if now.emptied && !undone {
             // It has joined the pair, and may now serve the blocks that nobody ever wrote.
-            now.volume = now.lineage(watched.base).clone();
+            (now.volume, now.emptied) = (now.lineage(watched.base).clone(), false);
             self.circumstances_changed(side, true);
         }
     }
@@ -242,6 +258,9 @@ impl Oracle {
         if let Some((id, _)) = copy {
             let mut kept = Kept::new(now.volume.clone(), side, holes);
             kept.own = set_aside;
+            if by_operator {
+                self.set_aside.add(&kept.lineage.knows);
+            }
             self.copies.insert(id, kept);
             now.new_copies.push((id, None));
         }

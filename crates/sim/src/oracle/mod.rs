@@ -29,7 +29,7 @@ use std::collections::BTreeMap;
 use twinvol_mirror::{Answer, Command, CommandId, CopyId, Node, Notice, Refusal, RequestId, State};
 
 use self::copies::Kept;
-use self::lineage::{Blocks, Lineage, NEVER, Tick, Writes};
+use self::lineage::{Blocks, Lineage, NEVER, Tick, WriteSet, Writes};
 use self::meetings::{Plan, Turn};
 pub(crate) use self::requests::Ask;
 use self::requests::Pending;
@@ -121,6 +121,8 @@ pub(crate) struct Oracle {
     strays: Vec<WriteId>,
     plans: Vec<Plan>,
     copies: BTreeMap<CopyId, Kept>,
+    /// The writes in volumes that an operator has decided against.
+    set_aside: WriteSet,
     /// Blocks in which a bit was flipped.
     damaged: Blocks,
     /// This side's disk was replaced, and the pair has not been level since.
@@ -152,6 +154,7 @@ impl Oracle {
             strays: Vec::new(),
             plans: Vec::new(),
             copies: BTreeMap::new(),
+            set_aside: WriteSet::default(),
             damaged: 0,
             replaced: None,
             reverted: false,
@@ -334,7 +337,8 @@ impl Oracle {
             (Command::Resolve(resolution), Ok(_)) => self.resolved(&resolution),
             (Command::Freeze, result) => self.frozen(side, id, result),
             (Command::Verify, Ok(Answer::Verified(found))) => assert!(
-                found.differing_blocks <= self.damaged.count_ones().into(),
+                found.differing_blocks <= self.damaged.count_ones().into()
+                    || self.nodes.iter().any(|node| node.disk_erred),
                 "a level pair differs: {found:?}"
             ),
             _ => {}

@@ -14,6 +14,9 @@ pub(super) struct Party<'a> {
     pub(super) ahead: Blocks,
     /// Those that it certainly does not have.
     pub(super) surely_ahead: Blocks,
+    /// Those whose contents would be lost if they were overwritten. That is all of them, unless a
+    /// node went back to writes that the other has moved on from, or that an operator set aside.
+    pub(super) at_stake: Blocks,
     /// Blocks that it may have changed without acknowledging anything.
     pub(super) tried: Blocks,
     pub(super) went_back: bool,
@@ -53,10 +56,8 @@ impl Method {
     /// The blocks in which acknowledged writes leave the volume.
     pub(super) fn displaces(self, parties: &[Party; 2]) -> Blocks {
         match self {
-            Method::Replace { winner, .. } => parties[winner.peer()].surely_ahead,
-            Method::Automatic | Method::Merge { .. } => {
-                parties[A].surely_ahead & parties[B].surely_ahead
-            }
+            Method::Replace { winner, .. } => parties[winner.peer()].at_stake,
+            Method::Automatic | Method::Merge { .. } => parties[A].at_stake & parties[B].at_stake,
         }
     }
 
@@ -81,37 +82,28 @@ impl Method {
 
     /// Lets `outcome` hold whatever this method may leave in the volume.
     pub(super) fn apply(self, parties: &[Party; 2], kept: Option<Side>, outcome: &mut Lineage) {
-        let surely = |blocks: Blocks| {
-            Side::BOTH.into_iter().find(|&s| parties[s].surely_ahead & blocks != 0)
-        };
         // The side whose whole volume prevails.
         let source = match self {
-            Method::Automatic => surely(Blocks::MAX),
+            Method::Automatic => {
+                Side::BOTH.into_iter().find(|&side| parties[side].surely_ahead != 0)
+            }
             Method::Replace { winner, .. } => Some(winner),
             Method::Merge { .. } => None,
         };
         let forced = matches!(self, Method::Replace { force: true, .. });
-        let murky = parties.iter().any(|party| party.went_back);
+        let went_back = parties.iter().any(|party| party.went_back);
         for block in 0..outcome.cells.len() / CELLS {
-            let wrote = parties.each_ref().map(|party| has(party.ahead, block));
-            let from = source.or(match wrote {
-                [false, false] => None,
-                [true, false] => Some(A),
-                [false, true] => Some(B),
-                [true, true] => kept.map(Side::peer).or(surely(1 << block)),
-            });
             for side in Side::BOTH {
-                let contributes = from.is_none_or(|from| {
-                    // What a source is still missing comes from the other side after all.
-                    let fills_in = has(parties[from].missing, block) && (forced || !wrote[side]);
-                    // A merge's winner may have changed the block without acknowledging it.
-                    let contests = source.is_none()
-                        && kept == Some(from)
-                        && (murky || has(parties[side].tried, block));
-                    side == from || fills_in || contests
-                });
-                if contributes {
-                    outcome.admit_block(block, parties[side].lineage);
+                let (ours, theirs) = (&parties[side], &parties[side.peer()]);
+                // What the other side is still missing comes from this one after all.
+                let fills_in = has(theirs.missing, block) && (forced || !has(ours.ahead, block));
+                // In a merge, only the winner's block can take the place of an acknowledged write.
+                let wins =
+                    kept == Some(side.peer()) && (went_back || has(ours.ahead | ours.tried, block));
+                let prevails =
+                    source.map_or(wins || !has(theirs.at_stake, block), |source| source == side);
+                if prevails || fills_in {
+                    outcome.admit_block(block, ours.lineage);
                 }
             }
         }
