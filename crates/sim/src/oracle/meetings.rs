@@ -51,9 +51,11 @@ impl Oracle {
                     && !self.set_aside.contains(write)
             };
             let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
+            // Zeros on one side take nothing from zeros on the other.
+            let has_data = |side: Side| lineages[side].blocks_with(|write| !self.writes[write].zero);
             Party {
                 at_stake: if went_back {
-                    surely_ahead & ours.blocks_with(is_only_here)
+                    surely_ahead & ours.blocks_with(is_only_here) & (has_data(A) | has_data(B))
                 } else {
                     surely_ahead
                 },
