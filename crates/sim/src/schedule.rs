@@ -33,6 +33,8 @@ enum Act {
     LimitResync,
     Stop,
 
+    /// A cut that outlasts the nodes' hope of a quick return, and writes during it.
+    Split,
     Cut,
     CutOneWay,
     Reset,
@@ -50,7 +52,7 @@ enum Act {
 }
 
 /// Each act, the percentage of seeds that have it, and its greatest weight.
-const ACTS: [(Act, u8, u32); 30] = [
+const ACTS: [(Act, u8, u32); 31] = [
     (Act::Write, 95, 120),
     (Act::PartialWrite, 50, 60),
     (Act::Zero, 35, 20),
@@ -58,16 +60,17 @@ const ACTS: [(Act, u8, u32); 30] = [
     (Act::ReadImage, 60, 30),
     (Act::Extents, 25, 10),
     (Act::Clients, 20, 6),
-    (Act::Resolve, 80, 40),
-    (Act::OppositeResolves, 20, 20),
+    (Act::Resolve, 30, 10),
+    (Act::OppositeResolves, 15, 10),
     (Act::Compare, 15, 6),
     (Act::Release, 30, 4),
     (Act::Verify, 20, 4),
-    (Act::Revert, 15, 10),
+    (Act::Revert, 20, 10),
     (Act::Freeze, 15, 4),
     (Act::LimitResync, 40, 8),
     (Act::Stop, 15, 3),
-    (Act::Cut, 80, 16),
+    (Act::Split, 60, 12),
+    (Act::Cut, 60, 12),
     (Act::CutOneWay, 30, 8),
     (Act::Reset, 40, 10),
     (Act::Kill, 35, 8),
@@ -79,7 +82,7 @@ const ACTS: [(Act, u8, u32); 30] = [
     (Act::FillDisk, 15, 6),
     (Act::DamageBlock, 12, 12),
     (Act::DamageRecords, 4, 6),
-    (Act::BackUpOrRestore, 15, 6),
+    (Act::BackUpOrRestore, 20, 8),
     (Act::EmptyDisk, 10, 3),
 ];
 
@@ -102,6 +105,8 @@ struct Schedule {
     reads_on_a: u8,
     /// Each side writes its own half of the volume.
     partitioned: bool,
+    /// The chance in a hundred that an operator steps in, at each act while the pair is diverged.
+    operator_percent: u8,
     hot_blocks: usize,
     longest_request_blocks: usize,
     mends: Vec<(Duration, Mend)>,
@@ -149,6 +154,7 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
         writes_on_a,
         reads_on_a: pick(&mut rng, &[50, writes_on_a]),
         partitioned: blocks > 1 && rng.u8(..4) == 0,
+        operator_percent: pick(&mut rng, &[0, 10, 50, 100]),
         hot_blocks: pick(&mut rng, &[blocks, blocks, blocks.min(2)]),
         longest_request_blocks: pick(&mut rng, &[1, 1, 3, 8]),
         mends: Vec::new(),
@@ -167,6 +173,13 @@ impl Schedule {
         if self.rng.u8(..8) > 0 {
             self.world.run_until(Duration::from_secs(5), |world| world.both_are(State::Connected));
         }
+        // A slow resync leaves time for things to happen in the middle of it.
+        if self.rng.u8(..4) == 0 {
+            let bytes_per_second = Some(pick(&mut self.rng, &[0, 8 << 10, 64 << 10]));
+            for side in Side::BOTH {
+                self.world.start_command(side, Command::LimitResync { bytes_per_second });
+            }
+        }
         let total = self.acts.iter().map(|(_, weight)| weight).sum::<u32>();
         for _ in 0..pick(&mut self.rng, &[20, 50, 100, 100, 250]) {
             let mut roll = self.rng.u32(..total);
@@ -174,6 +187,9 @@ impl Schedule {
                 |(_, weight): &&(Act, u32)| roll.checked_sub(*weight).map(|r| roll = r).is_none();
             let (act, _) = *self.acts.iter().find(rolled).expect("the weights add up");
             self.act(act);
+            if self.world.both_are(State::Diverged) && self.rng.u8(..100) < self.operator_percent {
+                self.act(Act::Resolve);
+            }
             self.wait();
         }
         if self.rng.u8(..8) == 0 {
@@ -197,6 +213,10 @@ impl Schedule {
             12..15 => Duration::from_millis(self.rng.u64(..300)),
             _ => Duration::from_millis(self.rng.u64(..1500)),
         };
+        self.wait_for(time);
+    }
+
+    fn wait_for(&mut self, time: Duration) {
         let end = self.world.now() + time;
         loop {
             let next = self.mends.iter().map(|(at, _)| *at).fold(end, Duration::min);
@@ -219,7 +239,7 @@ impl Schedule {
 
     /// Faults last from a blip to longer than any timeout.
     fn later(&mut self, mends: &[Mend]) {
-        let most_millis = pick(&mut self.rng, &[2, 100, 600, 1500, 1500, 1500, 4000, 8000]);
+        let most_millis = pick(&mut self.rng, &[2, 100, 600, 1500, 1500, 1500, 4000, 12_000]);
         let at = self.world.now() + Duration::from_micros(self.rng.u64(..most_millis * 1000));
         self.mends.extend(mends.iter().map(|&mend| (at, mend)));
     }
@@ -267,6 +287,7 @@ impl Schedule {
         match act {
             Act::Write | Act::PartialWrite | Act::Zero => self.write(act),
             Act::Read | Act::ReadImage | Act::Extents => self.read(act),
+            Act::Split => self.split(),
             _ => {
                 let side = Side::any(&mut self.rng);
                 match self.operators_command(act, side) {
@@ -275,6 +296,21 @@ impl Schedule {
                 }
             }
         }
+    }
+
+    fn split(&mut self) {
+        self.world.reset_link();
+        self.world.run_for(self.world.setup.link_latency * 2);
+        self.world.cut_link();
+        self.world.run_for(Duration::from_millis(220));
+        for _ in 0..self.rng.u8(..8) {
+            let act = pick(&mut self.rng, &[Act::Write, Act::Write, Act::PartialWrite, Act::Read]);
+            self.act(act);
+        }
+        let end = self.world.now() + Duration::from_millis(self.rng.u64(..50));
+        self.mends.extend(Side::BOTH.map(|side| (end, Mend::Link(side))));
+        // What comes next lands in the meeting, or just after it.
+        self.wait_for(Duration::from_millis(150));
     }
 
     fn write(&mut self, act: Act) {
@@ -361,12 +397,7 @@ impl Schedule {
             }
             Act::Reset => {
                 world.reset_link();
-                if rng.bool() {
-                    return;
-                }
-                // The quickest way to be separated, and so to fit more into one run.
-                world.run_for(world.setup.link_latency);
-                return self.inflict(Act::Cut, side);
+                &[]
             }
             Act::Kill => {
                 world.kill(side);
@@ -385,6 +416,11 @@ impl Schedule {
             }
             Act::HangDisk => {
                 world.hang_disk(side, true);
+                if rng.u8(..8) == 0 {
+                    // Long enough to be noticed.
+                    self.write(Act::Write);
+                    self.world.run_for(self.world.setup.config.disk_timeout);
+                }
                 &[Mend::Disk(side)]
             }
             Act::FailDisk => {
@@ -416,7 +452,14 @@ impl Schedule {
                 _ => &[],
             },
             Act::EmptyDisk if spare_disk => {
-                world.empty_disk(side);
+                let mut identity = world.identity(side);
+                match rng.u8(..24) {
+                    0 => identity.volume = "cameras".into(),
+                    1 => identity.node = side.peer().name().into(),
+                    2 => identity.size_bytes += 4096,
+                    _ => {}
+                }
+                world.replace_disk(side, &identity);
                 &[Mend::Restart(side)]
             }
             Act::Clients => {

@@ -56,7 +56,7 @@ impl World {
                 self.kill(side);
             }
             self.start(side);
-            if self.node(side).is_none() {
+            if self.node(side).is_none_or(|node| *node.identity() != self.identity(side)) {
                 self.empty_disk(side);
                 self.start(side);
             }

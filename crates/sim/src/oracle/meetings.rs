@@ -24,7 +24,7 @@ pub(super) struct Plan {
     copy: Option<CopyId>,
     /// Why the plan is wrong. That counts only once both nodes adopt it: the first may be acting
     /// on what the other said before a cut, and then the adoption is undone.
-    objection: Option<&'static str>,
+    objection: Option<String>,
     /// More than one if operators gave several orders at once, and the nodes might be obeying any.
     methods: Vec<Method>,
 }
@@ -52,7 +52,8 @@ impl Oracle {
             };
             let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
             // Zeros on one side take nothing from zeros on the other.
-            let has_data = |side: Side| lineages[side].blocks_with(|write| !self.writes[write].zero);
+            let has_data =
+                |side: Side| lineages[side].blocks_with(|write| !self.writes[write].zero);
             Party {
                 at_stake: if went_back {
                     surely_ahead & ours.blocks_with(is_only_here) & (has_data(A) | has_data(B))
@@ -151,8 +152,13 @@ impl Oracle {
         let (parties, loser) = (self.parties(missing), copy.map(|(_, loser)| loser));
         let first_objection = methods.iter().find_map(|method| method.objection(&parties, loser));
         methods.retain(|method| method.objection(&parties, loser).is_none());
-        let objection =
-            methods.is_empty().then(|| first_objection.unwrap_or("nobody asked for this"));
+        let objection = methods.is_empty().then(|| {
+            let [a, b] = parties.each_ref().map(|party| party.at_stake);
+            format!(
+                "{} (at stake: {a:#b} on A, {b:#b} on B)",
+                first_objection.unwrap_or("nobody asked for this")
+            )
+        });
 
         let never_written =
             parties.iter().all(|party| party.lineage.knows.blocks_beyond(&[], &self.writes) == 0);

@@ -17,13 +17,16 @@ pub struct Backup {
 }
 
 impl World {
-    /// Gives a stopped node a newly initialised disk.
-    pub fn format(&mut self, side: Side, volume: &str, node: &str) {
+    /// What `side` is meant to be initialised as.
+    pub fn identity(&self, side: Side) -> Identity {
         let size_bytes = u64::from(self.layout().volume_blocks) * BLOCK_BYTES as u64;
-        let identity = Identity { volume: volume.into(), node: node.into(), size_bytes };
+        Identity { volume: "tickets".into(), node: side.name().into(), size_bytes }
+    }
+
+    pub(super) fn format(&mut self, side: Side, identity: &Identity) {
         let disk = &mut self.machines[side].disk;
         *disk = SimDisk::default();
-        Node::create(disk, &identity, &self.setup.config.store, self.rng.u64(..))
+        Node::create(disk, identity, &self.setup.config.store, self.rng.u64(..))
             .expect("there is room");
     }
 
@@ -177,14 +180,14 @@ impl World {
 
     /// Kills the node and gives it an empty disk.
     pub fn empty_disk(&mut self, side: Side) {
-        self.replace_disk(side, "tickets", side.name());
+        self.replace_disk(side, &self.identity(side));
     }
 
     /// Kills the node and initialises it anew, perhaps wrongly.
-    pub fn replace_disk(&mut self, side: Side, volume: &str, node: &str) {
+    pub fn replace_disk(&mut self, side: Side, identity: &Identity) {
         self.kill(side);
         self.trace(format_args!("{side} gets an empty disk"));
-        self.format(side, volume, node);
+        self.format(side, identity);
         self.oracle.replaced(side, None);
     }
 

@@ -125,7 +125,7 @@ impl World {
         };
         world.trace(format_args!("{:?}", world.setup));
         for side in Side::BOTH {
-            world.format(side, "tickets", side.name());
+            world.format(side, &world.identity(side));
             world.start(side);
         }
         world

@@ -1,6 +1,6 @@
 //! Disks that are empty, old, wrong, damaged or full.
 
-use twinvol_mirror::{Answer, Command, Export, Notice, RequestError, State};
+use twinvol_mirror::{Answer, Command, Export, Identity, Notice, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -78,7 +78,8 @@ fn an_incomplete_node_does_not_fill_an_empty_one_until_it_is_reverted() {
 #[test]
 fn another_volumes_node_is_refused() {
     let mut pair = filled_pair(5);
-    pair.replace_disk(B, "cameras", "b");
+    let cameras = Identity { volume: "cameras".into(), ..pair.identity(B) };
+    pair.replace_disk(B, &cameras);
     pair.start(B);
     assert_refused(&mut pair);
 }

@@ -186,3 +186,17 @@ fn a_winner_that_cannot_be_made_whole_needs_force() {
     pair.heal_and_settle();
     assert_eq!(pair.read(B, 1), overwritten);
 }
+
+#[test]
+fn the_number_of_copies_is_bounded_and_none_is_dropped_to_make_room() {
+    let mut pair = Pair::level_with(Setup::new(12, Layout::dense(2)));
+    let made = (0..100).position(|_| {
+        pair.split_writing(A, &[1], &[1]);
+        pair.heal_until(State::Diverged);
+        let refused = pair.resolve(A, false) == Err(Refusal::TooManyCopies);
+        pair.run_for(millis(200));
+        refused
+    });
+    assert_eq!(made, Some(pair.node(B).unwrap().copies().len()));
+    pair.settle();
+}
