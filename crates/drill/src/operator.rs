@@ -1,5 +1,7 @@
 //! What the operator does once the faults are over: wait, resolve, verify, read copies, release.
 
+use std::thread;
+
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use twinvol_rig::nbd::Client;
@@ -82,6 +84,25 @@ impl Stage<'_> {
             self.recorder.event(event, || self.resolve(winner, merge, clients))?;
             self.linger(0..100);
         }
+    }
+
+    /// Runs `resolve` on a diverged pair, and `fault` at about the same moment. The command may
+    /// fail, and the decision may stand or be undone.
+    pub(crate) fn resolve_during(&self, fault: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.settle()?;
+        let winner = self.below(2);
+        let mut command = self.depot.node(self.below(2)).twinvol("resolve");
+        command.args(["--winner", Side::BOTH[winner].name(), "--yes", "--keep-clients"]);
+        command.args(self.one_in(2).then_some("--merge"));
+        self.reach("resolutions with a fault in the middle");
+        self.recorder.event(What::Resolve { loser: Some(peer(winner)), disconnects: false }, || {
+            thread::scope(|scope| {
+                scope.spawn(|| twinvol_rig::run(&mut command));
+                fault()
+            })?;
+            self.restore_all()?;
+            self.settle().map(drop)
+        })
     }
 
     fn resolve(&self, winner: Node, merge: bool, clients: &str) -> Result<()> {

@@ -34,7 +34,7 @@ pub struct Round {
     pub title: String,
     pub opening: Opening,
     pub requests: Vec<Request>,
-    /// In order of time.
+    /// In order of start.
     pub events: Vec<Event>,
     pub samples: Vec<Sample>,
     pub ending: Ending,

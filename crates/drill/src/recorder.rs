@@ -68,7 +68,8 @@ impl Recorder {
     pub(crate) fn event_since<T>(&self, start: Time, what: What, action: impl FnOnce() -> T) -> T {
         let result = action();
         let end = self.now();
-        self.round().events.push(Event { start, end, what });
+        let events = &mut self.round().events;
+        events.insert(events.partition_point(|e| e.start <= start), Event { start, end, what });
         result
     }
 

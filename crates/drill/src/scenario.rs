@@ -1,6 +1,8 @@
 //! What befalls a depot in one round. A scenario may leave any fault in place: the operator ends
 //! them all afterwards.
 
+use std::time::Duration;
+
 use anyhow::Result;
 
 use crate::disk::Health;
@@ -62,6 +64,7 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("power-separated", power_separated).power(),
     scenario("power-resync", power_resync).power(),
     scenario("power-checkpoint", power_checkpoint).power().level(),
+    scenario("power-resolve", power_resolve).power(),
     scenario("power-diverged", power_diverged).power(),
 ];
 
@@ -372,6 +375,22 @@ fn power_checkpoint(stage: &Stage, cast: &Cast) -> Result<()> {
     };
     stage.power_loss_in_checkpoint(cast.writer, victim, stage.one_in(2))?;
     recover(stage, &[victim])
+}
+
+fn power_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
+    both_write(stage, cast)?;
+    // With the clients quiet, the next flushes are the decision's own.
+    let quiet = !stage.one_in(3);
+    NODES.into_iter().for_each(|node| stage.load.write_on(node, !quiet));
+    stage.heal();
+    stage.resolve_during(|| {
+        let flushes = stage.rng.borrow_mut().u32(..3);
+        stage.depot.disks[cast.victim].hang_in_flush(flushes, Duration::from_millis(100));
+        let nodes = if stage.one_in(3) { &NODES[..] } else { &[cast.victim] };
+        stage.cut_power(nodes)?;
+        NODES.into_iter().for_each(|node| stage.load.write_on(node, stage.one_in(2)));
+        recover(stage, nodes)
+    })
 }
 
 fn power_diverged(stage: &Stage, cast: &Cast) -> Result<()> {

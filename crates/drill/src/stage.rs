@@ -236,9 +236,6 @@ impl Stage<'_> {
             let state = state.flatten().map_or("unresponsive".into(), |s| format!("{:?}", s.state));
             self.reach(format!("power losses while {}", state.to_lowercase()));
         }
-        if nodes.len() == 2 {
-            self.reach("power losses of both nodes at once (2 each)");
-        }
         let first = nodes[self.below(nodes.len())];
         if self.condition(first) == Condition::Up && !self.one_in(4) {
             let flushes = self.rng.borrow_mut().u32(..4);
@@ -317,7 +314,7 @@ impl Stage<'_> {
         Ok(())
     }
 
-    fn cut_power(&self, nodes: &[Node]) -> Result<()> {
+    pub(crate) fn cut_power(&self, nodes: &[Node]) -> Result<()> {
         let Depot { disks, pair, .. } = self.depot;
         let start = self.recorder.now();
         for &node in nodes.iter().filter(|&&node| self.condition(node) != Condition::DiskFaulty) {
@@ -351,6 +348,9 @@ impl Stage<'_> {
             });
             self.conditions[node].set(Condition::Down);
             self.reach("power losses");
+            if nodes.len() == 2 {
+                self.reach("power losses together with the peer");
+            }
         }
         nodes.iter().try_for_each(|&node| disks[node].power_on())?;
         if silent {

@@ -115,7 +115,11 @@ impl Reader<'_> {
         let opening_from = |time: Time, read: &Request| {
             (!opening_overruled && time < read.start).then_some(OPENING)
         };
-        let level_from = outdated[node].as_ref().map_or(0, |_| timeline.connected_after(node, 0));
+        // What a node said before it was given an old disk says nothing about that disk.
+        let swap = timeline.next(0, |what| what == What::Start(node));
+        let swap = swap.filter(|_| self.round.opening.disk_replaced).map_or(0, |event| event.start);
+        let level_from =
+            outdated[node].as_ref().map_or(0, |_| timeline.connected_after(node, swap));
         let first_sighting = sightings.first().map_or(NEVER, |sighting| sighting.0);
 
         for read in reads {

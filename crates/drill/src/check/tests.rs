@@ -202,7 +202,6 @@ fn what_a_connected_node_served_survives_the_peers_power_loss() {
 #[test]
 fn an_old_disk_is_not_served_once_the_peer_can_be_found() {
     let mut old = story();
-    old.round.samples.clear();
     old.round.opening.outdated[B] = Some(image(&[(1, 900)]));
     old.round.opening.disk_replaced = true;
     let away = old.then(What::Kill(B));
