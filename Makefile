@@ -37,6 +37,14 @@ sim: toolchain
 	cargo run --profile sim --locked -p twinvol-sim -- run --seeds $(SEEDS)
 	cargo run --profile sim --locked -p twinvol-sim -- search --faults 1
 
+# All fuzz targets, side by side. For example: make fuzz FUZZ_SECONDS=60 TARGETS='peer disk'.
+FUZZ_SECONDS ?= 600
+.PHONY: fuzz
+fuzz: toolchain
+	scripts/need-packages g++
+	command -v cargo-fuzz >/dev/null || cargo install cargo-fuzz --locked
+	fuzz/run $(FUZZ_SECONDS) $(TARGETS)
+
 .PHONY: toolchain
 toolchain:
 	@scripts/need-rust

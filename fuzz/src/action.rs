@@ -1,0 +1,159 @@
+//! What the fuzzer may do to a pair. A `bool` picks the node, and a `u8` a block.
+
+use std::time::Duration;
+
+use arbitrary::Arbitrary;
+use twinvol_mirror::{Command, CopyId, Event, Export, LosersClients, Request, Resolution};
+use twinvol_store::{BLOCK_BYTES, offset_of};
+
+use crate::pair::{NAMES, Trap, VOLUME_BLOCKS};
+use crate::{Edit, Pair};
+
+#[derive(Arbitrary, Clone, Debug)]
+pub enum Action {
+    Trap(Trap),
+    /// An earlier message of either node, counted from the latest.
+    Replay {
+        to: bool,
+        age: u8,
+        edits: Vec<Edit>,
+    },
+    Inject {
+        to: bool,
+        bytes: Vec<u8>,
+    },
+    /// This many messages, with or without a turn for the nodes after each.
+    Deliver {
+        count: u8,
+        at_once: bool,
+    },
+    Settle,
+    Wait {
+        milliseconds: u8,
+    },
+    Connect,
+    Cut,
+    Restart(bool),
+    Write {
+        on: bool,
+        block: u8,
+        blocks: u8,
+        aligned: bool,
+    },
+    Zero {
+        on: bool,
+        block: u8,
+        length: u16,
+    },
+    Read {
+        on: bool,
+        block: u8,
+        copy: bool,
+    },
+    /// Spoils a block's data on the disk, so that repairs cross the link.
+    Rot {
+        on: bool,
+        block: u8,
+    },
+    Compare(bool),
+    Resolve {
+        on: bool,
+        winner: bool,
+        merge: bool,
+        force: bool,
+    },
+    Release(bool),
+    Verify(bool),
+    Revert(bool),
+    Freeze(bool),
+    PauseResync(bool),
+}
+
+/// Sixteen at each end of the volume.
+fn block_number(block: u8) -> u32 {
+    (u32::from(block % 32) + VOLUME_BLOCKS - 16) % VOLUME_BLOCKS
+}
+
+impl Pair {
+    pub fn act(&mut self, action: Action) {
+        let offset = |block| offset_of(block_number(block));
+        match action {
+            Action::Trap(trap) => self.traps.push(trap),
+            Action::Replay { to, age, edits } => {
+                let age = usize::from(age) % self.heard.len().max(1);
+                let mut bytes = self.heard.iter().nth_back(age).map_or(Vec::new(), |m| m.to_vec());
+                edits.iter().for_each(|edit| edit.apply(&mut bytes));
+                self.receive(to.into(), bytes.into());
+            }
+            Action::Inject { to, bytes } => self.receive(to.into(), bytes.into()),
+            Action::Deliver { count, at_once } => {
+                for _ in 0..=count % 32 {
+                    if self.deliver() && !at_once {
+                        self.run_nodes();
+                    }
+                }
+            }
+            Action::Settle => self.settle(),
+            Action::Wait { milliseconds } => self.wait(Duration::from_millis(milliseconds.into())),
+            Action::Connect => self.connect(),
+            Action::Cut => self.cut(),
+            Action::Restart(side) => self.restart(side.into()),
+            Action::Write { on, block, blocks, aligned } => {
+                let fill = self.number() as u8 | 1;
+                let data = vec![fill; usize::from(blocks % 4 + 1) * BLOCK_BYTES].into();
+                let offset = offset(block) + if aligned { 0 } else { 100 };
+                self.request(on, Request::Write { offset, data });
+            }
+            Action::Zero { on, block, length } => {
+                self.request(on, Request::Zero { offset: offset(block), length: length.into() });
+            }
+            Action::Read { on, block, copy } => {
+                let export = if copy { Export::Copy(self.copy(on)) } else { Export::Volume };
+                let (offset, length) = (offset(block), 8 * BLOCK_BYTES as u32);
+                self.request(on, Request::Read { export, offset, length });
+                self.request(on, Request::Extents { export, offset, length });
+            }
+            Action::Rot { on, block } => {
+                let contents = self.nodes[usize::from(on)].inspect().contents();
+                if let Some(entry) = contents.underlying(block_number(block)) {
+                    let place = (twinvol_store::disk::File::Blocks, offset_of(entry.slot()));
+                    self.disks[usize::from(on)].blocks.remove(&place);
+                }
+            }
+            Action::Compare(on) => self.command(on.into(), Command::Compare),
+            Action::Resolve { on, winner, merge, force } => {
+                let (winner, clients) = (NAMES[usize::from(winner)].into(), LosersClients::Refuse);
+                let resolution = Resolution { winner, merge, force, clients };
+                self.command(on.into(), Command::Resolve(resolution));
+            }
+            Action::Release(on) => self.command(on.into(), Command::Release(self.copy(on))),
+            Action::Verify(on) => self.command(on.into(), Command::Verify),
+            Action::Revert(on) => self.command(on.into(), Command::Revert),
+            Action::Freeze(on) => self.command(on.into(), Command::Freeze),
+            Action::PauseResync(paused) => {
+                self.command(0, Command::LimitResync { bytes_per_second: paused.then_some(0) });
+            }
+        }
+        self.run_nodes();
+    }
+
+    /// Connects, and lets a few heartbeats pass.
+    pub fn run_briefly(&mut self) {
+        for _ in 0..3 {
+            self.connect();
+            self.settle();
+            self.show_status();
+            self.wait(Duration::from_millis(120));
+        }
+        self.settle();
+    }
+
+    fn request(&mut self, on: bool, request: Request) {
+        let id = self.number();
+        self.tell(on.into(), Event::Request { id, request });
+    }
+
+    fn copy(&self, on: bool) -> CopyId {
+        self.nodes[usize::from(on)].copies().first().map_or(CopyId(0), |copy| copy.id)
+    }
+}

@@ -1,0 +1,63 @@
+//! Sparse files that are cheap to clone.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use twinvol_store::BLOCK_BYTES;
+use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
+
+#[derive(Clone, Default)]
+pub struct MemoryDisk {
+    /// By file and offset. Blocks of zeros are left out.
+    pub blocks: BTreeMap<(File, u64), Bytes>,
+    pub lengths: [u64; 3],
+}
+
+static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+
+impl MemoryDisk {
+    pub fn cut(&mut self, file: File, length: u64) {
+        self.blocks.retain(|&(other, offset), _| other != file || offset < length);
+        self.lengths[file as usize] = length;
+    }
+
+    fn extend(&mut self, file: File, length: u64) {
+        self.lengths[file as usize] = self.lengths[file as usize].max(length);
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        Ok(self.lengths[file as usize])
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        match op {
+            Op::Read { file, offset, bytes } => {
+                let mut data = vec![0; bytes];
+                let range = (file, offset)..(file, offset + bytes as u64);
+                for ((_, at), block) in self.blocks.range(range) {
+                    data[(at - offset) as usize..][..BLOCK_BYTES].copy_from_slice(block);
+                }
+                return Ok(data.into());
+            }
+            Op::Write { file, mut offset, parts } => {
+                for part in parts {
+                    for block in part.chunks(BLOCK_BYTES) {
+                        if block == ZEROS {
+                            self.blocks.remove(&(file, offset));
+                        } else {
+                            self.blocks.insert((file, offset), part.slice_ref(block));
+                        }
+                        offset += BLOCK_BYTES as u64;
+                    }
+                }
+                self.extend(file, offset);
+            }
+            Op::Reserve { file, offset, bytes } => self.extend(file, offset + bytes),
+            Op::Clear { file } => self.cut(file, 0),
+            Op::Sync { .. } => {}
+        }
+        Ok(Bytes::new())
+    }
+}

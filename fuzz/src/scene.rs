@@ -1,0 +1,79 @@
+//! Pairs of disks with a past. They are made by the real nodes, so they follow the format.
+
+use std::sync::LazyLock;
+
+use twinvol_mirror::State;
+
+use crate::pair::new_disk;
+use crate::{Action, MemoryDisk, Pair};
+
+#[derive(arbitrary::Arbitrary, Clone, Copy, Debug)]
+pub enum Scene {
+    New,
+    Level,
+    OneWrote,
+    BothWrote,
+    /// One node has adopted a resolution, and the other has not.
+    Sealed,
+    /// Resolved, and cut before the blocks and the divergence copy had crossed.
+    HalfResynced,
+    WithCopy,
+    EmptiedDisk,
+    OldDisk,
+}
+
+impl Scene {
+    pub fn disks(self) -> [MemoryDisk; 2] {
+        static SCENES: LazyLock<[[MemoryDisk; 2]; 9]> = LazyLock::new(play);
+        SCENES[self as usize].clone()
+    }
+}
+
+fn write(pair: &mut Pair, on: bool, blocks: impl Iterator<Item = u8>) {
+    for block in blocks {
+        pair.act(Action::Write { on, block, blocks: 1, aligned: true });
+        pair.act(Action::Wait { milliseconds: 30 });
+        pair.act(Action::Settle);
+    }
+}
+
+fn expect(pair: &Pair, state: State) -> [MemoryDisk; 2] {
+    assert_eq!(pair.nodes.each_ref().map(|node| node.state()), [state; 2]);
+    pair.disks.clone()
+}
+
+fn play() -> [[MemoryDisk; 2]; 9] {
+    let new = [new_disk(0, 1), new_disk(1, 2)];
+    let mut pair = Pair::open(new.clone(), 1, false).unwrap();
+    pair.run_briefly();
+    write(&mut pair, false, (0..30).chain(0..30).step_by(2));
+    let level = expect(&pair, State::Connected);
+
+    pair.act(Action::Cut);
+    pair.act(Action::Wait { milliseconds: 250 });
+    write(&mut pair, false, (4..24).step_by(3));
+    pair.act(Action::Zero { on: false, block: 26, length: 9000 });
+    let one_wrote = expect(&pair, State::Separated);
+    write(&mut pair, true, (0..30).step_by(2));
+    pair.run_briefly();
+    let both_wrote = expect(&pair, State::Diverged);
+
+    pair.act(Action::PauseResync(true));
+    pair.act(Action::Resolve { on: false, winner: false, merge: false, force: false });
+    while pair.nodes[1].copies().is_empty() {
+        assert!(pair.deliver());
+        pair.run_nodes();
+    }
+    let sealed = pair.disks.clone();
+    pair.run_briefly();
+    write(&mut pair, false, (0..12).step_by(4));
+    let half_resynced = expect(&pair, State::Resyncing);
+
+    pair.act(Action::PauseResync(false));
+    pair.run_briefly();
+    write(&mut pair, true, (0..30).step_by(3));
+    let with_copy = expect(&pair, State::Connected);
+    let emptied = [new_disk(0, 3), with_copy[1].clone()];
+    let old = [with_copy[0].clone(), level[1].clone()];
+    [new, level, one_wrote, both_wrote, sealed, half_resynced, with_copy, emptied, old]
+}
