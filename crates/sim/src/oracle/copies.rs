@@ -73,6 +73,7 @@ impl Oracle {
         if std::mem::replace(&mut self.nodes[side].checked_level, true) {
             return;
         }
+        self.unreconciled[side].subtract(&self.nodes[side].disk.now.volume.knows);
         let listed = node.copies();
         for (id, copy) in self.copies.iter_mut().filter(|(_, copy)| copy.must_exist()) {
             assert!(listed.iter().any(|listed| listed.id == *id), "{side} has lost copy {id}");

@@ -83,13 +83,27 @@ impl WriteSet {
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
     }
 
-    /// The blocks touched by writes that are here and in none of `others`.
-    pub(super) fn blocks_beyond(&self, others: &[&WriteSet], writes: &Writes) -> Blocks {
+    pub(super) fn subtract(&mut self, other: &WriteSet) {
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours &= !theirs);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.iter().all(|&word| word == 0)
+    }
+
+    /// The blocks touched by the writes that are here, are not in `other`, and count.
+    pub(super) fn blocks_beyond(
+        &self,
+        other: &WriteSet,
+        writes: &Writes,
+        counts: impl Fn(WriteId) -> bool,
+    ) -> Blocks {
         let mut blocks = 0;
-        for (index, &word) in self.0.iter().enumerate() {
-            let mut rest = others.iter().fold(word, |w, o| w & !o.0.get(index).unwrap_or(&0));
+        for (first, (index, &word)) in (0..).step_by(64).zip(self.0.iter().enumerate()) {
+            let mut rest = word & !other.0.get(index).unwrap_or(&0);
             while rest != 0 {
-                blocks |= writes.0[index * 64 + rest.trailing_zeros() as usize].blocks;
+                let write = first + rest.trailing_zeros();
+                blocks |= if counts(write) { writes[write].blocks } else { 0 };
                 rest &= rest - 1;
             }
         }

@@ -43,26 +43,29 @@ impl Oracle {
         Side::BOTH.map(|side| {
             let (now, ours, theirs) =
                 (&self.nodes[side].disk.now, lineages[side], lineages[side.peer()]);
-            let surely_ahead =
-                ours.knows.blocks_beyond(&[&theirs.knows, &theirs.may_know], &self.writes);
+            let is_sure = |write| {
+                // All else in a backup has been through a meeting, and lives or dies by that.
+                let is_its_own =
+                    self.replaced != Some(side) || self.unreconciled[side].contains(write);
+                is_its_own && !theirs.may_know.contains(write)
+            };
+            let surely_ahead = ours.knows.blocks_beyond(&theirs.knows, &self.writes, is_sure);
             let is_only_here = |write| {
                 ours.knows.contains(write)
                     && !theirs.knows.contains(write)
                     && !self.set_aside.contains(write)
+                    && !self.writes[write].zero
             };
             let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
-            // Zeros on one side take nothing from zeros on the other.
-            let has_data =
-                |side: Side| lineages[side].blocks_with(|write| !self.writes[write].zero);
             Party {
                 at_stake: if went_back {
-                    surely_ahead & ours.blocks_with(is_only_here) & (has_data(A) | has_data(B))
+                    surely_ahead & ours.blocks_with(is_only_here)
                 } else {
                     surely_ahead
                 },
                 lineage: ours,
                 missing: missing[side],
-                ahead: ours.knows.blocks_beyond(&[&theirs.knows], &self.writes),
+                ahead: ours.knows.blocks_beyond(&theirs.knows, &self.writes, |_| true),
                 surely_ahead,
                 tried: now.tried_alone,
                 went_back: now.went_back,
@@ -111,7 +114,8 @@ impl Oracle {
         let now = &mut watched.disk.now;
         watched.disk.before.push((Turn::Adoption(generation), now.clone()));
         if was_missing == 0 {
-            now.whole_image = (!now.emptied).then(|| now.volume.clone());
+            let knows = now.lineage(watched.base).knows.clone();
+            now.whole_image = (!now.emptied).then(|| Lineage { knows, ..now.volume.clone() });
             (now.used, now.may_be_used) = (false, now.emptied);
         }
         now.may_be_used |= self.replaced.is_some()
@@ -160,8 +164,7 @@ impl Oracle {
             )
         });
 
-        let never_written =
-            parties.iter().all(|party| party.lineage.knows.blocks_beyond(&[], &self.writes) == 0);
+        let never_written = parties.iter().all(|party| party.lineage.knows.is_empty());
         let never_written = never_written && rule == Rule::BothNew;
         let mut outcome =
             Lineage::filled(self.layout.cells(), if never_written { &[0] } else { &[] });
@@ -259,7 +262,7 @@ impl Oracle {
         open.for_each(|write| image.offer(write, &self.writes));
 
         let holes = watched.last_sight.missing;
-        let set_aside = now.volume.knows.blocks_beyond(&[&image.knows], &self.writes)
+        let set_aside = now.volume.knows.blocks_beyond(&image.knows, &self.writes, |_| true)
             & !holes
             & now.volume.differences(&image, &self.writes);
         assert!(set_aside == 0 || copy.is_some(), "{side} keeps no copy of what it sets aside");

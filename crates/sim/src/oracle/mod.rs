@@ -123,6 +123,8 @@ pub(crate) struct Oracle {
     copies: BTreeMap<CopyId, Kept>,
     /// The writes in volumes that an operator has decided against.
     set_aside: WriteSet,
+    /// Each side's lone writes that no level pair has descended from.
+    unreconciled: [WriteSet; 2],
     /// Blocks in which a bit was flipped.
     damaged: Blocks,
     /// This side's disk was replaced, and the pair has not been level since.
@@ -155,6 +157,7 @@ impl Oracle {
             plans: Vec::new(),
             copies: BTreeMap::new(),
             set_aside: WriteSet::default(),
+            unreconciled: Default::default(),
             damaged: 0,
             replaced: None,
             reverted: false,

@@ -5,6 +5,7 @@ mod divergence;
 mod elsewhere;
 mod mirroring;
 mod resync;
+mod undone;
 
 use std::time::Duration;
 
