@@ -159,9 +159,9 @@ impl Lineage {
         self.cells[cell].iter().any(|&write| writes.shows(write, value))
     }
 
-    /// The blocks that may hold a write for which `wanted` is true.
-    pub(super) fn blocks_with(&self, wanted: impl Fn(WriteId) -> bool) -> Blocks {
-        let holds = |&cell: &usize| self.cells[cell].iter().any(|&write| wanted(write));
+    /// The blocks with a cell whose candidates `wanted` accepts.
+    pub(super) fn blocks_with(&self, wanted: impl Fn(&[WriteId]) -> bool) -> Blocks {
+        let holds = |&cell: &usize| wanted(&self.cells[cell]);
         (0..self.cells.len()).filter(holds).fold(0, |blocks, cell| blocks | 1 << (cell / CELLS))
     }
 

@@ -43,23 +43,30 @@ impl Oracle {
         Side::BOTH.map(|side| {
             let (now, ours, theirs) =
                 (&self.nodes[side].disk.now, lineages[side], lineages[side.peer()]);
+            let restored_peer_wrote = self.replaced == Some(side.peer())
+                && self.nodes[side.peer()].disk.now.tried_alone != 0;
             let is_sure = |write| {
                 // All else in a backup has been through a meeting, and lives or dies by that.
                 let is_its_own =
                     self.replaced != Some(side) || self.unreconciled[side].contains(write);
-                is_its_own && !theirs.may_know.contains(write)
+                let looks_in_flight = restored_peer_wrote
+                    && !self.unreconciled[side].contains(write)
+                    && self.writes[write].blocks & !self.nodes[side].doubt == 0;
+                is_its_own && !looks_in_flight && !theirs.may_know.contains(write)
             };
             let surely_ahead = ours.knows.blocks_beyond(&theirs.knows, &self.writes, is_sure);
-            let is_only_here = |write| {
+            let is_only_here = |&write: &WriteId| {
                 ours.knows.contains(write)
                     && !theirs.knows.contains(write)
                     && !self.set_aside.contains(write)
-                    && !self.writes[write].zero
+            };
+            let has_data_only_here = |cell: &[WriteId]| {
+                cell.iter().any(is_only_here) && !cell.iter().any(|&write| self.writes[write].zero)
             };
             let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
             Party {
                 at_stake: if went_back {
-                    surely_ahead & ours.blocks_with(is_only_here)
+                    surely_ahead & ours.blocks_with(has_data_only_here)
                 } else {
                     surely_ahead
                 },
@@ -130,6 +137,8 @@ impl Oracle {
         let held = plan.copy.filter(|copy| self.copies[copy].holder == side);
         now.new_copies.extend(held.map(|copy| (copy, Some(generation))));
         now.written_alone = 0;
+        // Should it fork in this same poll, what it was missing in between is never seen.
+        watched.last_sight.missing = Blocks::MAX;
         (watched.base, watched.adopted_on_link) = (Some(generation), true);
     }
 

@@ -11,6 +11,8 @@
 //!   either way.
 //! - A replaced disk takes with it the writes and copies that only it held.
 //! - A restored disk that cannot reach its peer serves what the backup held.
+//! - A backup that lacks only a session's last writes, which the peer had not heard confirmed, looks
+//!   like a node that crashed before syncing them. If it then writes alone, they are overwritten.
 //! - A block in which a bit was flipped may be unreadable. It is never wrong.
 //! - A block that is still on the other node is unreadable while there is no link, unless the node
 //!   can serve its last whole image.
@@ -99,6 +101,8 @@ struct Watched {
     session: Option<Generation>,
     /// The last shared generation in the node's history.
     base: Option<Generation>,
+    /// At its last verdict, the blocks that it had not heard its peer confirm.
+    doubt: Blocks,
     checked_level: bool,
     disk_erred: bool,
     disk_hung: bool,
@@ -298,7 +302,10 @@ impl Oracle {
     pub(crate) fn notice(&mut self, side: Side, notice: &Notice, node: &Node) {
         match *notice {
             Notice::LinkLost { .. } => self.left_session(side),
-            Notice::Judged { rule } => self.judged(side, rule),
+            Notice::Judged { rule } => {
+                self.nodes[side].doubt = sight::doubt(node, &self.layout);
+                self.judged(side, rule);
+            }
             Notice::Adopted { rule, missing_blocks, peer_missing_blocks, .. } => {
                 self.check_lone_marks(side, node);
                 self.adopted(side, rule, node);

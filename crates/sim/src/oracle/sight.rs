@@ -36,6 +36,11 @@ pub(super) fn missing_before_adoption(node: &Node, layout: &Layout) -> Blocks {
     blocks_in(node.inspect().contents().set(Set::SealedMissing), layout)
 }
 
+pub(super) fn doubt(node: &Node, layout: &Layout) -> Blocks {
+    let contents = node.inspect().contents();
+    blocks_in(contents.set(Set::Doubt), layout) | blocks_in(contents.set(Set::SealedDoubt), layout)
+}
+
 pub(super) fn blocks_in(set: &BlockSet, layout: &Layout) -> Blocks {
     let index = |block| {
         layout
