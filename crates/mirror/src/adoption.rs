@@ -174,6 +174,10 @@ impl Local {
     fn unseal(&mut self) {
         let Seal { history, last_write, confirmed, copy } =
             self.ledger.seal.take().expect("sealed");
+        if self.set(Set::SealedMissing).is_empty() {
+            // A fork since then gave up only what this adoption promised, our own writes included.
+            self.clear(Set::Forgone);
+        }
         for (set, sealed) in SEALED {
             self.combine(set, if set == MISSING { SetOp::Intersect } else { SetOp::Union }, sealed);
         }
