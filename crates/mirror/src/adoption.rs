@@ -114,6 +114,7 @@ impl Local {
             history: self.ledger.history.clone(),
             last_write: self.contents().last_write(),
             confirmed: self.contents().confirmed(),
+            outdated: self.ledger.outdated,
             copy,
         });
         self.store.log(Record::Renumber { last_write: 0, confirmed: 0 });
@@ -172,7 +173,7 @@ impl Local {
 
     /// No data has moved, so the blocks that the adoption made missing still hold what they did.
     fn unseal(&mut self) {
-        let Seal { history, last_write, confirmed, copy } =
+        let Seal { history, last_write, confirmed, outdated, copy } =
             self.ledger.seal.take().expect("sealed");
         if self.set(Set::SealedMissing).is_empty() {
             // A fork since then gave up only what this adoption promised, our own writes included.
@@ -182,6 +183,7 @@ impl Local {
             self.combine(set, if set == MISSING { SetOp::Intersect } else { SetOp::Union }, sealed);
         }
         self.store.log(Record::Renumber { last_write, confirmed });
+        self.ledger.outdated = outdated;
         let undone = std::mem::replace(&mut self.ledger.history, history);
         for lone in undone.since_base() {
             self.ledger

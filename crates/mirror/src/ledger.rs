@@ -33,6 +33,7 @@ pub(crate) struct Seal {
     pub(crate) history: History,
     pub(crate) last_write: u64,
     pub(crate) confirmed: u64,
+    pub(crate) outdated: bool,
     pub(crate) copy: Option<CopyId>,
 }
 
@@ -124,5 +125,52 @@ impl Ledger {
             }),
         };
         self.copies.iter().map(info).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::{Base, Generation, GenerationId, Kind};
+
+    const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/ledger-1.bin");
+
+    /// Every field is there, and differs from its neighbours, so that a swap shows.
+    fn full_ledger() -> Ledger {
+        let (mut history, id) = (History::default(), GenerationId(1));
+        let kind = Kind::Shared(Base { id, lineage: GenerationId(2), ordinal: 3 });
+        history.push(Generation { id, parent: None, kind, began_unix_seconds: 4 });
+        let seal =
+            Seal { history: history.clone(), last_write: 6, confirmed: 5, copy: Some(CopyId(7)) };
+        let (parent, kind) = (Some(id), Kind::Lone { node: "a".into() });
+        history.push(Generation { id: GenerationId(8), parent, kind, began_unix_seconds: 9 });
+        let listing = Listing {
+            ordinal: 10,
+            id: CopyId(7),
+            node: "b".into(),
+            changed_blocks: 11,
+            created_unix_seconds: 12,
+        };
+        let identity = Identity { volume: "v".into(), node: "a".into(), size_bytes: 4 << 40 };
+        Ledger {
+            peer: Some("b".into()),
+            history,
+            seal: Some(seal),
+            whole: Some(WholeImage { image: ImageId(13), used: true, behind: false }),
+            by_hash: true,
+            copies: vec![Copy { listing, image: Some(ImageId(14)), lost: false }],
+            tombstones: vec![CopyId(15)],
+            ..Ledger::new(identity, u64::MAX)
+        }
+    }
+
+    /// The store's `tests/golden.rs` says when and how to write the fixture again.
+    #[test]
+    fn the_golden_ledger_of_format_1_reads_the_same() {
+        if std::env::var_os("REGENERATE").is_some() {
+            std::fs::write(FIXTURE, full_ledger().to_bytes()).unwrap();
+        }
+        let found: Ledger = postcard::from_bytes(&std::fs::read(FIXTURE).unwrap()).unwrap();
+        assert_eq!(format!("{found:?}"), format!("{:?}", full_ledger()));
     }
 }
