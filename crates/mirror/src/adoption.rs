@@ -103,8 +103,9 @@ impl Local {
         }
         if let Some(whole) = &mut self.ledger.whole {
             let is_old = relation == Relation::Old(seat);
-            whole.behind |=
-                is_old || decision.method != Method::Resync || flags[seat.other()].wrote;
+            // Our own lone writes count too: from here on, `changed` no longer speaks for them.
+            let wrote = flags[0].wrote || flags[1].wrote;
+            whole.behind |= is_old || decision.method != Method::Resync || wrote;
             whole.used |= is_old || decision.merges();
         }
 
