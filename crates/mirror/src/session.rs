@@ -253,12 +253,13 @@ impl Session {
     /// The work that no client is waiting for.
     pub(crate) fn background(&mut self, local: &mut Local, reader: &mut Reader) {
         self.verifier.poll(local, reader, self.is_busy(local.now));
+        // Even once level: a survey or a claim can still be on its way, and leaves work behind.
+        self.sender.poll(local, reader);
+        self.replicas.poll(local);
         if self.was_level {
             return;
         }
         local.drop_whole_image_if_level();
-        self.sender.poll(local, reader);
-        self.replicas.poll(local);
         self.resync_total = self.resync_total.max(self.remaining(local));
         if !self.is_whole && local.lacking_blocks() == 0 {
             self.is_whole =
