@@ -45,7 +45,13 @@ impl Scrub {
         // Small sips do not show in the clients' latency, and large ones save an idle node's wake-ups.
         let blocks = if clients_are_writing { 4 } else { 128 };
         let (entries, next) = local.contents().page(self.view, self.next_block, blocks);
-        let bytes = (entries.len() * BLOCK_BYTES) as u64;
+        // An image that was dropped, or has given blocks up, yields no entries and so no pause.
+        let next = next.filter(|_| match self.view {
+            View::Volume => true,
+            View::Image(image) => local.contents().images().any(|held| held == image),
+        });
+        let passed = entries.len().max(if next.is_some() { blocks } else { 0 });
+        let bytes = (passed * BLOCK_BYTES) as u64;
         self.pause = Duration::from_micros(bytes * 1_000_000 / local.config.scrub_bytes_per_second);
         self.next_block = next.unwrap_or(0);
         if next.is_none() {
