@@ -29,6 +29,9 @@ pub enum Room {
 
 /// 16 MiB: with this much waiting for the disk, taking more would only lengthen the queue.
 const MAX_UNWRITTEN_BLOCKS: usize = 4096;
+/// A trim is a tiny record, but each slot that it frees is work, now and again when the slot is
+/// reclaimed. Without a bound, a queue of large trims would outlast the link timeout in one turn.
+const MAX_FREED_SLOTS: usize = 1 << 16;
 
 pub struct Store {
     tuning: Tuning,
@@ -92,6 +95,7 @@ impl Store {
             if self.is_out_of_space() { Room::No } else { Room::Later }
         } else if self.commits.open.records.len() > ring_bytes / 16
             || self.commits.unwritten_blocks() > MAX_UNWRITTEN_BLOCKS
+            || (self.commits.open.urgent && self.commits.open.freed.len() > MAX_FREED_SLOTS)
         {
             Room::Later
         } else {
