@@ -126,8 +126,7 @@ impl Oracle {
             (now.used, now.may_be_used) = (false, now.emptied);
         }
         now.may_be_used |= self.replaced.is_some()
-            || plan.objection.is_some()
-            || plan.methods.iter().any(|m| matches!(m, Method::Merge { .. }));
+            || (meaning(rule) == Meaning::Diverged && (self.auto_merge || self.merge_ordered));
         if plan.methods.iter().any(|method| method.winner() == Some(side.peer()))
             || plan.objection.is_some()
         {
@@ -216,8 +215,10 @@ impl Oracle {
     pub(super) fn settled(&mut self, side: Side, undone: bool, node: &Node) {
         self.disowned |= undone && self.replaced.is_some();
         let watched = &mut self.nodes[side];
-        let had_begun = std::mem::replace(&mut watched.base, sight::base(node)) == watched.session;
+        let sealed = std::mem::replace(&mut watched.base, sight::base(node));
         let now = &mut watched.disk.now;
+        let had_begun =
+            now.before_session.is_some() && now.adopted.iter().all(|(g, _)| Some(*g) != sealed);
         if undone && had_begun {
             assert!(self.replaced.is_some(), "{side} undoes an adoption that both nodes made");
             now.before_session.take().into_iter().for_each(|before| now.volume = before);
@@ -249,6 +250,8 @@ impl Oracle {
         }
         watched.disk.before.clear();
         (watched.mirroring, watched.session, watched.checked_level) = (true, base, false);
+        self.merge_ordered =
+            self.nodes.iter().any(|node| !node.commands.is_empty()) && self.merge_ordered;
         self.plans.retain(|plan| Some(plan.generation) == base);
 
         // From here on, the writes that either node holds can reach the other.

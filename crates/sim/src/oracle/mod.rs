@@ -135,6 +135,8 @@ pub(crate) struct Oracle {
     replaced: Option<Side>,
     /// An operator has reverted a node, which may diverge from a peer that never wrote alone.
     reverted: bool,
+    /// Since the last session began. One node may still adopt it after the other has given up.
+    merge_ordered: bool,
     /// An adoption was undone because a disk that had made it was replaced. A backup of that disk
     /// now has a base that the pair never had.
     disowned: bool,
@@ -165,6 +167,7 @@ impl Oracle {
             damaged: 0,
             replaced: None,
             reverted: false,
+            merge_ordered: false,
             disowned: false,
             recent: [0; 4],
             aged_at: 0,
@@ -289,8 +292,10 @@ impl Oracle {
             self.check_standing(side, node);
         }
         if state == State::Failed {
+            // A disk too full for a checkpoint stops the log, which counts as a hang until there is room.
+            let watched = &self.nodes[side];
             assert!(
-                self.nodes[side].disk_erred || self.nodes[side].disk_hung,
+                watched.disk_erred || watched.disk_hung || watched.disk_filled,
                 "{side} has failed, but its disk has not"
             );
         }
@@ -332,6 +337,7 @@ impl Oracle {
 
     pub(crate) fn command(&mut self, side: Side, id: CommandId, command: &Command) {
         match command {
+            Command::Resolve(resolution) => self.merge_ordered |= resolution.merge,
             Command::Release(copy) => self.releasing(*copy),
             Command::Freeze => self.freezing(side, id),
             Command::Stop => self.nodes[side].stopping = true,
