@@ -45,6 +45,14 @@ fuzz: toolchain
 	command -v cargo-fuzz >/dev/null || cargo install cargo-fuzz --locked
 	fuzz/run $(FUZZ_SECONDS) $(TARGETS)
 
+# The promise check: see crates/drill/PROMISES.md. For example: make drill FLAGS='--only flaps'.
+PAIRS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 > 8 ? 8 : ($$(nproc) + 1) / 2 )))
+.PHONY: drill
+drill: build
+	scripts/need-packages e2fsprogs fuse3 iproute2 mount nftables util-linux
+	cargo run --release --locked -p twinvol-drill $(AS_ROOT) -- run --twinvol $(TWINVOL) \
+		--pairs $(PAIRS) --passes 8 --power-losses 500 $(FLAGS)
+
 .PHONY: toolchain
 toolchain:
 	@scripts/need-rust

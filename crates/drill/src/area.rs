@@ -37,9 +37,9 @@ impl Area {
         start + u64::from(bytes(sector % EXTENT_SECTORS))
     }
 
-    /// The mebibyte after the first extent, which no check looks at.
-    pub fn spare_offset(&self) -> u64 {
-        EXTENT_BYTES
+    /// The bytes between the first two extents, at least a mebibyte, which no check looks at.
+    pub fn spare(&self) -> std::ops::Range<u64> {
+        EXTENT_BYTES..self.offset(EXTENT_SECTORS)
     }
 
     /// Reads a copy, which may lack some blocks.

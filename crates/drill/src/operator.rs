@@ -44,6 +44,24 @@ struct Listed {
     uri: String,
 }
 
+/// `twinvol diff --json`.
+#[derive(Deserialize)]
+struct Diff {
+    sides: Vec<DiffSide>,
+}
+
+#[derive(Deserialize)]
+struct DiffSide {
+    node: String,
+    ranges: Vec<ByteRange>,
+}
+
+#[derive(Deserialize)]
+struct ByteRange {
+    offset: u64,
+    length: u64,
+}
+
 impl Listed {
     fn id(&self) -> String {
         self.id.as_str().map_or_else(|| self.id.to_string(), str::to_owned)
@@ -145,6 +163,8 @@ impl Stage<'_> {
         let (winner, merge) = (self.below(2), self.one_in(2));
         let loser = peer(winner);
         self.check_guard(winner)?;
+        let diff = self.depot.node(self.below(2)).run("diff", &["--json", "--ranges", "1000000"]);
+        require(Promise::DiffShowsWrites, &diff)?;
         let before: Vec<String> = self.list(loser)?.iter().map(Listed::id).collect();
         self.resolve(winner, merge, "--keep-clients")?;
         let made = self
@@ -158,6 +178,7 @@ impl Stage<'_> {
         });
 
         let aftermath = aftermath(last, winner, merge, made.is_some()).context("not diverged")?;
+        self.check_diff(&serde_json::from_str(&diff.stdout)?, &aftermath.written);
         let owed = aftermath.copy_owed;
         self.recorder.inspect(Promise::CopyKeepsLoser, made.is_some() || !owed, || {
             format!("node {loser} lost blocks that it wrote, and lists no new copy")
@@ -168,6 +189,21 @@ impl Stage<'_> {
             self.depot.memory().ledger.kept.push(KeptCopy { id: copy.id(), loser, expected });
         }
         Ok(())
+    }
+
+    fn check_diff(&self, diff: &Diff, written: &[Vec<u32>; 2]) {
+        for (side, written) in Side::BOTH.into_iter().zip(written) {
+            let shown = diff.sides.iter().find(|shown| shown.node == side.name());
+            let ranges = shown.map_or(&[][..], |shown| &shown.ranges);
+            let hidden =
+                written.iter().map(|&sector| self.depot.area.offset(sector)).find(|&offset| {
+                    let next = ranges.partition_point(|range| range.offset <= offset);
+                    ranges[..next].last().is_none_or(|range| range.offset + range.length <= offset)
+                });
+            self.recorder.inspect(Promise::DiffShowsWrites, hidden.is_none(), || {
+                format!("diff omits that {} wrote at byte {hidden:?}", side.name())
+            });
+        }
     }
 
     fn check_guard(&self, winner: Node) -> Result<()> {
@@ -215,15 +251,19 @@ impl Stage<'_> {
             }
         }
 
-        let keep = usize::from(!self.one_in(3));
+        self.release_all_but(usize::from(!self.one_in(3)), ledger)?;
+        Ok(new_copies)
+    }
+
+    pub(crate) fn release_all_but(&self, newest: usize, ledger: &mut Ledger) -> Result<()> {
         ledger.released.drain(..ledger.released.len().saturating_sub(4));
-        for KeptCopy { id, .. } in ledger.kept.drain(..ledger.kept.len().saturating_sub(keep)) {
+        for KeptCopy { id, .. } in ledger.kept.drain(..ledger.kept.len().saturating_sub(newest)) {
             let output = self.depot.node(self.below(2)).run("release", &[&id, "--yes"]);
             require(Promise::CopiesUntilReleased, &output)?;
             self.reach("copies released");
             ledger.released.push(id);
         }
-        Ok(new_copies)
+        Ok(())
     }
 
     fn list(&self, node: Node) -> Result<Vec<Listed>> {

@@ -40,6 +40,7 @@ promises! {
     BothWroteDiverges: "if both wrote, the pair says diverged",
     DivergedKeptApart: "... and neither side is overwritten meanwhile",
     NoFalseDivergence: "no divergence unless both wrote alone",
+    DiffShowsWrites: "diff shows every block that each side wrote",
     Resolves: "resolve gives the winner's volume, or the merge",
     CopyKeepsLoser: "the loser's writes stay readable in a copy",
     CopyOnWinner: "... and on the winner too",

@@ -103,7 +103,7 @@ pub enum What {
     Start(Node),
     Pause(Node),
     Resume(Node),
-    /// The disk fails or hangs from now until the node is next started.
+    /// The disk fails, hangs or is full, at most until the node is next started.
     DiskFault(Node),
     /// Lasts until the loser is seen to follow the decision. No loser: it is not known.
     Resolve {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::disk::Health;
-use crate::record::{NODES, Node, State, peer};
+use crate::promise::Promise;
+use crate::record::{NODES, Node, State, What, peer};
 use crate::recorder::Kind;
 use crate::stage::{Condition, Stage};
 
@@ -56,6 +57,7 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("old-disk", old_disk).level(),
     scenario("empty-disk", empty_disk).level(),
     scenario("bad-disk", bad_disk).level(),
+    scenario("full-disk", full_disk).level(),
     scenario("flipped-bits", flipped_bits).level(),
     scenario("anything", anything).power(),
     scenario("power-one", power_one).power(),
@@ -225,7 +227,8 @@ fn cut_resync(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.load.read_on(target, true);
     stage.load.write_on(target, cast.both_write);
     cast.probe_writers(stage)?;
-    stage.linger(50..300);
+    // Sometimes long enough for a request that needs a missing block to give up.
+    stage.linger(if stage.one_in(8) { 10_500..11_000 } else { 50..300 });
     Ok(())
 }
 
@@ -283,6 +286,35 @@ fn bad_disk(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.probe(peer(cast.victim))?;
     stage.linger(0..200);
     Ok(())
+}
+
+fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
+    const CHUNK_BYTES: u32 = 1 << 20;
+    // A copy may give up its surroundings on a full disk, and the ledger expects them.
+    stage.release_all_but(0, &mut stage.depot.memory().ledger)?;
+    cast.begin(stage);
+    let disk = &stage.depot.disks[cast.victim];
+    let filler = stage.recorder.event(What::DiskFault(cast.victim), || disk.fill())?;
+
+    // Overwriting needs no new space, so write beside the area until the node has used its reserve.
+    let (mut client, spare) = (stage.client(cast.writer)?, stage.depot.area.spare());
+    let mut offsets = Vec::new();
+    for offset in (spare.start..spare.end - u64::from(CHUNK_BYTES)).step_by(CHUNK_BYTES as usize) {
+        offsets.push(offset);
+        let refused = client.write(offset, &vec![1; CHUNK_BYTES as usize]).is_err();
+        if refused || stage.sample(cast.writer).is_some_and(|s| s.state != State::Connected) {
+            stage.reach("disks full");
+            break;
+        }
+    }
+    stage.probe(peer(cast.victim))?;
+    stage.linger(100..500);
+    std::fs::remove_file(filler)?;
+    stage.probe(cast.writer)?;
+    offsets.into_iter().try_for_each(|offset| {
+        let trim = || client.trim(offset, CHUNK_BYTES).ok();
+        stage.insist(Promise::StaysWritable, "a trim, now that there is room", trim)
+    })
 }
 
 fn flipped_bits(stage: &Stage, cast: &Cast) -> Result<()> {

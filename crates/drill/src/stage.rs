@@ -271,7 +271,7 @@ impl Stage<'_> {
         let (disk, data) =
             (&self.depot.disks[victim], self.depot.node(victim).settings.dir.join("data"));
         let files = ["checkpoint-a", "checkpoint-b"].map(|name| data.join(name));
-        let (mut client, offset) = (self.client(writer)?, self.depot.area.spare_offset());
+        let (mut client, offset) = (self.client(writer)?, self.depot.area.spare().start);
         let flushes = self.rng.borrow_mut().u32(..3);
         disk.hang_after_write_to(&files, if snapshot { 1 } else { u64::MAX }, flushes)?;
         let done = &AtomicBool::new(false);

@@ -160,9 +160,13 @@ fn check_copy(copy: &CopyReading, writes: &Writes, tally: &mut Tally) {
 
 /// Each meeting may send a block once, if a write to it was not known to be mirrored.
 fn check_resync_size(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
-    // The counter starts afresh with the process.
-    let restarted =
-        timeline.any(|w| matches!(w, What::Start(_) | What::Resolve { .. } | What::UnknownFaults));
+    // The counter starts afresh with the process, and filling a disk takes unrecorded writes.
+    let restarted = timeline.any(|w| {
+        matches!(
+            w,
+            What::Start(_) | What::DiskFault(_) | What::Resolve { .. } | What::UnknownFaults
+        )
+    });
     if restarted || round.opening.outdated.iter().any(Option::is_some) {
         return;
     }

@@ -13,6 +13,8 @@ pub struct Aftermath {
     pub losers_image: Image,
     /// The volume gives up a block that the loser certainly wrote.
     pub copy_owed: bool,
+    /// The first sector of each block that each node certainly wrote.
+    pub written: [Vec<u32>; 2],
 }
 
 /// `None` unless the round ended diverged. `copy_made` says whether the decision left a copy; a
@@ -48,12 +50,14 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
     let mut image = images[winner].clone();
     let mut alternative = image.clone();
     let mut copy_owed = false;
+    let mut written = [Vec::new(), Vec::new()];
     for first in
         (0..).step_by(SECTORS_PER_BLOCK as usize).take_while(|&s| (s as usize) < images[0].len())
     {
         let block = first as usize..(first + SECTORS_PER_BLOCK) as usize;
         let wrote =
             NODES.map(|n| (first..first + SECTORS_PER_BLOCK).any(|s| certainly_wrote(n, s)));
+        NODES.into_iter().filter(|&node| wrote[node]).for_each(|node| written[node].push(first));
         let losers = &images[loser][block.clone()];
         if !merge || wrote[winner] {
             copy_owed |= wrote[loser];
@@ -70,5 +74,5 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
     outdated[winner] = merge.then(|| images[winner].clone());
     let alternative = merge.then_some(alternative);
     let opening = Opening { image, alternative, outdated, disk_replaced: false };
-    Some(Aftermath { opening, losers_image: images[loser].clone(), copy_owed })
+    Some(Aftermath { opening, losers_image: images[loser].clone(), copy_owed, written })
 }

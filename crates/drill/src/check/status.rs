@@ -6,9 +6,11 @@ use super::timeline::{Timeline, stops};
 use super::writes::Writes;
 use crate::content::SECTORS_PER_BLOCK;
 use crate::promise::{Promise, Tally};
-use crate::record::{Action, NEVER, NODES, Node, Outcome, Round, Sample, State, What};
+use crate::record::{Action, NEVER, NODES, Node, Outcome, Round, Sample, State, Time, What};
 
 const MAX_HISTORY: usize = 32;
+/// A little under the documented 10 s.
+const MISSING_WAIT: Time = 9_500_000;
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
     for node in NODES {
@@ -57,8 +59,8 @@ fn check_separated(
     }
 }
 
-/// A request may fail on a node whose disk has failed or is new, or whose clients the operator
-/// sends away, or if it needs a block that a cut
+/// A request may fail on a node whose disk has failed, or whose clients the operator
+/// sends away, or after waiting for a block that a cut
 /// resync has not brought yet. A write of whole blocks needs none.
 fn check_errors(round: &Round, timeline: &Timeline, tally: &mut Tally) {
     if timeline.any(|what| what == What::UnknownFaults) {
@@ -93,8 +95,9 @@ fn check_errors(round: &Round, timeline: &Timeline, tally: &mut Tally) {
             Outcome::Refused(_) => {
                 disk_failed()
                     || disconnection.is_some_and(|event| request.start < event.end)
-                    || opening.disk_replaced
-                    || (needs_blocks && (began_behind || first_reunion < request.end))
+                    || (needs_blocks
+                        && request.end - request.start >= MISSING_WAIT
+                        && (began_behind || first_reunion < request.end))
             }
             // A client may learn only with its next request that its connection is gone.
             Outcome::Lost => {

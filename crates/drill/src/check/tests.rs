@@ -280,7 +280,9 @@ fn a_merge_keeps_both_sides_and_the_winner_where_they_overlap() {
     next(false, &[(1, 1), (2, 3)]).breaks(&[]);
     next(false, &[(1, 1), (2, 3)]).read(B, 3, 4).breaks(&[Resolves]);
     next(false, &[(1, 1), (2, 3), (3, 4)]).breaks(&[NothingLost]);
-    assert!(aftermath(&diverged, A, true, false).unwrap().copy_owed);
+    let aftermath = aftermath(&diverged, A, true, false).unwrap();
+    assert!(aftermath.copy_owed);
+    assert_eq!(aftermath.written, [[8, 16], [8, 24]]);
 }
 
 #[test]
@@ -300,7 +302,10 @@ fn only_a_missing_block_or_a_failed_disk_excuses_an_error() {
     let (read, write) = (Action::Read(vec![]), Action::Write(Value(1)));
     let cut_resync = story().then(What::Cut).then(What::Heal).then(What::Cut);
     fails(story().then(What::Cut), read.clone()).breaks(&[NoUnexplainedErrors]);
-    fails(cut_resync.clone(), read).breaks(&[]);
+    let mut missing = fails(cut_resync.clone(), read);
+    missing.clone().breaks(&[NoUnexplainedErrors]);
+    missing.round.requests[0].end += 10_000_000;
+    missing.breaks(&[]);
     fails(cut_resync, write.clone()).breaks(&[NoUnexplainedErrors]);
     fails(story().then(What::DiskFault(B)), write.clone()).breaks(&[]);
     for (disconnects, broken) in [(true, &[][..]), (false, &[NoUnexplainedErrors])] {

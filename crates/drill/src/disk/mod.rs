@@ -89,6 +89,15 @@ impl Disk {
         Ok(())
     }
 
+    /// Takes all the free space, until the file that is returned is removed.
+    pub fn fill(&self) -> Result<PathBuf> {
+        let filler = self.mount_point.join("filler");
+        // It fails, having taken what there is.
+        let output = Command::new("fallocate").args(["-l", "8G"]).arg(&filler).output()?;
+        ensure!(!output.status.success() && filler.exists(), "cannot fill the disk: {output:?}");
+        Ok(filler)
+    }
+
     /// Flips one bit in every page that holds exactly one of `blocks`, and counts those.
     pub fn flip_bits(&self, blocks: &[Vec<u8>], rng: &mut fastrand::Rng) -> usize {
         self.device.with(|drive| drive.medium.flip_bits(blocks, rng))
