@@ -41,7 +41,7 @@ struct Cli {
     /// TOML to merge into both nodes' configuration
     #[arg(long, global = true)]
     config: Vec<String>,
-    /// Where plots, report.md and report.json go
+    /// Where plots, the last pair's logs, report.md and report.json go
     #[arg(long, global = true, default_value = "out/bench")]
     out: PathBuf,
 }
@@ -85,6 +85,7 @@ impl Cli {
             binary: found.with_context(|| format!("no twinvol at {}", binary.display()))?,
             dirs: [self.dir.clone(), self.dir_b.clone().unwrap_or(self.dir.clone())],
             config: self.config.clone(),
+            out: self.out.clone(),
         })
     }
 
@@ -107,14 +108,14 @@ impl Cli {
 
     fn run(&self, part: &Part, report: &mut Report) -> Result<()> {
         match part {
-            Part::Cycle(args) => self.each("cycle", |s| cycle::run(args, s, &self.out, report)),
+            Part::Cycle(args) => self.each("cycle", |s| cycle::run(args, s, report)),
             Part::Peak(args) => self.each("peak", |s| peak::run(args, s, report)),
             Part::Peers(args) => peers::run(args, &self.dir, report),
             Part::Aged(args) => {
                 self.each("aged", |s| aged::run(args, s, report))?;
                 aged::run_qemu(args, &self.dir, report)
             }
-            Part::Steady(args) => self.each("steady", |s| steady::run(args, s, &self.out, report)),
+            Part::Steady(args) => self.each("steady", |s| steady::run(args, s, report)),
             Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
             Part::Load(args) => parts::load::run(args, report),
             Part::All { unmarked } => {

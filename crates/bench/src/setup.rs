@@ -15,6 +15,8 @@ use crate::report::{CPU, DISK_BYTES, SYNCS, Sheet};
 pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
 /// The brief's peak, in writes a second.
 pub(crate) const DEPOT_RATE: u32 = 15_000;
+/// Followed by the id of the process that owns the directory.
+const SCRATCH_PREFIX: &str = "twinvol-bench-scratch.";
 /// No resync takes this long, even at full size.
 const LONG: Duration = Duration::from_secs(1800);
 
@@ -32,10 +34,27 @@ pub(crate) fn bytes_of(blocks: u64) -> u64 {
 /// A directory on the disk under test, removed when dropped.
 pub(crate) fn scratch(dir: &Path, needed_bytes: u64) -> Result<TempDir> {
     std::fs::create_dir_all(dir)?;
+    remove_abandoned(dir)?;
     let space = rustix::fs::statvfs(dir)?;
     let (free, needed) = (mib(space.f_bavail * space.f_frsize), mib(needed_bytes));
     ensure!(free >= needed, "{} has {free:.0} MiB free, and this needs {needed:.0}", dir.display());
-    Ok(TempDir::with_prefix_in("twinvol-bench-", std::path::absolute(dir)?)?)
+    let prefix = format!("{SCRATCH_PREFIX}{}.", std::process::id());
+    Ok(TempDir::with_prefix_in(prefix, std::path::absolute(dir)?)?)
+}
+
+/// A run that was interrupted, or that aborted, leaves gigabytes behind.
+fn remove_abandoned(dir: &Path) -> Result<()> {
+    for entry in std::fs::read_dir(dir)?.flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let owner = name.strip_prefix(SCRATCH_PREFIX).and_then(|rest| rest.split_once('.'));
+        if let Some(pid) = owner.and_then(|(pid, _)| pid.parse::<u32>().ok())
+            && !Path::new(&format!("/proc/{pid}")).exists()
+        {
+            // Another run may be removing it too.
+            let _ = std::fs::remove_dir_all(entry.path());
+        }
+    }
+    Ok(())
 }
 
 /// The space that a directory's files take.
@@ -54,6 +73,8 @@ pub(crate) struct Subject {
     /// Each side's disk.
     pub dirs: [PathBuf; 2],
     pub config: Vec<String>,
+    /// For plots and logs.
+    pub out: PathBuf,
 }
 
 /// A connected pair in its own namespaces. NBD is loopback TCP; the link is TCP over veth.
@@ -61,6 +82,19 @@ pub(crate) struct Depot {
     pub pair: Pair,
     /// After the pair, so that the daemons are gone before their files.
     _dirs: [TempDir; 2],
+    out: PathBuf,
+}
+
+/// Keeps the latest pair's logs, which after a failure are the ones that explain it.
+impl Drop for Depot {
+    fn drop(&mut self) {
+        for node in self.pair.nodes() {
+            let file = self.out.join(format!("{}.log", node.settings.name));
+            if let Err(error) = std::fs::write(&file, node.log()) {
+                eprintln!("cannot write {}: {error}", file.display());
+            }
+        }
+    }
 }
 
 impl Subject {
@@ -74,7 +108,7 @@ impl Subject {
             builder = builder.dir(side, dirs[side.index()].path().join(side.name()));
         }
         builder = self.config.iter().fold(builder, |builder, toml| builder.config(toml));
-        Ok(Depot { pair: builder.start(), _dirs: dirs })
+        Ok(Depot { pair: builder.start(), _dirs: dirs, out: self.out.clone() })
     }
 }
 

@@ -2,7 +2,6 @@
 //! resolve, and a peer that dies. Then two resyncs with no load, the second with a crash.
 
 use std::ops::Range;
-use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -74,6 +73,8 @@ struct Phases<'a> {
     pair: &'a Pair,
     writer: Side,
     starts: Vec<(&'static str, Meter)>,
+    /// From the return of the link or the peer until the nodes had met.
+    meetings: Vec<Range<Duration>>,
 }
 
 impl Phases<'_> {
@@ -103,7 +104,9 @@ impl Phases<'_> {
         };
         sheet.key(CUT_STALL, stall_ms(&[CUT, SECOND_CUT]));
         sheet.key(KILL_STALL, stall_ms(&[PEER_KILLED]));
-        sheet.key(RECONNECT_STALL, stall_ms(&[RECONNECT, RESYNC, DIVERGED, RESOLVE, PEER_BACK]));
+        let held =
+            self.meetings.iter().map(|at| record.latency(at.start..at.end + FOREWARNING).max);
+        sheet.key(RECONNECT_STALL, held.fold(0.0, f64::max) / 1e3);
     }
 }
 
@@ -123,7 +126,7 @@ struct Divergence {
     record: Record,
 }
 
-pub(crate) fn run(args: &Args, subject: &Subject, out: &Path, report: &mut Report) -> Result<()> {
+pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
     let side = args.through.side();
     let variant = format!("{} through {}", args.traffic.name(), side.name());
     let sheet = &mut report.sheet(&subject.name, &format!("cycle, {variant}"));
@@ -134,7 +137,8 @@ pub(crate) fn run(args: &Args, subject: &Subject, out: &Path, report: &mut Repor
     sheet.key(IDLE_DISK, mib(disk_usage(&writer.settings.dir)?));
 
     let spec = Spec::per_second(args.rate).pattern(args.traffic.pattern()).remembered();
-    let mut phases = Phases { pair: &depot.pair, writer: side, starts: Vec::new() };
+    let mut phases =
+        Phases { pair: &depot.pair, writer: side, starts: Vec::new(), meetings: Vec::new() };
     phases.begin(CONNECTED);
     let load = spec.start(&Endpoint::volume_of(writer))?;
     let mut cycle = Cycle { args, depot: &depot, writer, peer, spec, load, phases };
@@ -148,7 +152,8 @@ pub(crate) fn run(args: &Args, subject: &Subject, out: &Path, report: &mut Repor
 
     cycle.phases.report(&record, sheet);
     let title = format!("Latency of {} durable 4 KiB writes a second, {variant}", args.rate);
-    let file = out.join(format!("cycle-{}-{}.svg", subject.name, variant.replace(' ', "-")));
+    let file =
+        subject.out.join(format!("cycle-{}-{}.svg", subject.name, variant.replace(' ', "-")));
     std::fs::write(&file, plot::latency_over_time(&title, &record, &cycle.phases.windows())?)
         .with_context(|| format!("cannot write {}", file.display()))?;
     eprintln!("plot: {}", file.display());
@@ -195,7 +200,7 @@ impl Cycle<'_> {
         let rival = self.spec.start(&Endpoint::volume_of(self.peer))?;
         sleep(self.args.phase);
         self.phases.begin(DIVERGED);
-        self.depot.pair.link().heal();
+        self.meet(|| self.depot.pair.link().heal());
         self.depot.reach("diverged", Some(&self.load));
         sleep(self.args.phase);
         let record = rival.finish()?;
@@ -224,13 +229,15 @@ impl Cycle<'_> {
 
     /// Returns the blocks that the writer had changed when last seen separated: up to one poll's
     /// worth too few, which counts against the resync.
-    fn meet(&self, reunite: impl FnOnce()) -> u64 {
+    fn meet(&mut self, reunite: impl FnOnce()) -> u64 {
         let changed = std::cell::Cell::new(self.writer.count("changed_blocks"));
+        let began = now();
         reunite();
         self.writer.wait_until("the nodes meet", twinvol_rig::PATIENCE, |status| {
             changed.set(changed.get().max(status["changed_blocks"].as_u64().unwrap_or(0)));
             status["state"] != "separated"
         });
+        self.phases.meetings.push(began..now());
         changed.get()
     }
 

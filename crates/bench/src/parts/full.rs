@@ -150,7 +150,7 @@ fn one_side_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     ] {
         phase(row, window, &record, sheet);
     }
-    sheet.key(MEETING_STALL, record.latency(healed_at..killed_at).max / 1e3);
+    sheet.key(MEETING_STALL, record.latency(healed_at..met_at + FOREWARNING).max / 1e3);
     sheet.key(Higher("blocks missing just before the crash"), missing as f64);
     sheet.key(Lower("real data changed in the split, MiB"), mib(bytes_of(changes.real.end)));
     let sent = mib(source.count("resync_bytes_sent_total"));

@@ -1,6 +1,5 @@
 //! A long heavy load on a healthy link. A busy peer must not be taken for a dead one.
 
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -33,7 +32,7 @@ fn minutes(text: &str) -> Result<Duration> {
     Ok(seconds(text)? * 60)
 }
 
-pub(crate) fn run(args: &Args, subject: &Subject, out: &Path, report: &mut Report) -> Result<()> {
+pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
     let sheet = &mut report.sheet(&subject.name, "steady");
     let depot = subject.depot(VOLUME_BYTES, bytes_of(args.working_set + args.working_set / 2))?;
     let (side, row) = (args.through.side(), format!("{}/s", args.rate));
@@ -46,7 +45,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, out: &Path, report: &mut Repor
     sheet.latency(&row, record.overall());
     Meter::read(&depot.pair, side).report_since(&before, &row, sheet);
     let title = format!("Latency of {} durable 4 KiB writes a second, connected", args.rate);
-    let file = out.join(format!("steady-{}.svg", subject.name));
+    let file = subject.out.join(format!("steady-{}.svg", subject.name));
     std::fs::write(file, plot::latency_over_time(&title, &record, &[])?)?;
 
     depot.reach("connected", None);
