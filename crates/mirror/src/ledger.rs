@@ -140,8 +140,13 @@ mod tests {
         let (mut history, id) = (History::default(), GenerationId(1));
         let kind = Kind::Shared(Base { id, lineage: GenerationId(2), ordinal: 3 });
         history.push(Generation { id, parent: None, kind, began_unix_seconds: 4 });
-        let seal =
-            Seal { history: history.clone(), last_write: 6, confirmed: 5, copy: Some(CopyId(7)) };
+        let seal = Seal {
+            history: history.clone(),
+            last_write: 6,
+            confirmed: 5,
+            copy: Some(CopyId(7)),
+            outdated: true,
+        };
         let (parent, kind) = (Some(id), Kind::Lone { node: "a".into() });
         history.push(Generation { id: GenerationId(8), parent, kind, began_unix_seconds: 9 });
         let listing = Listing {
