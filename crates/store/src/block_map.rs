@@ -258,7 +258,14 @@ impl BlockMap {
 
     /// The reverse of [`Self::scan_leaf`]. Returns false if the bytes are no leaf.
     pub(crate) fn load_leaf(&mut self, index: u32, bytes: &[u8], volume_blocks: u32) -> bool {
-        let leaf = Leaf::from_bytes(bytes).filter(|_| index < volume_blocks.div_ceil(LEAF_BLOCKS));
+        let is_inside = |leaf: &Leaf| {
+            let keys = (volume_blocks - index * LEAF_BLOCKS).min(LEAF_BLOCKS);
+            let mut is_inside = true;
+            leaf.visit(keys as usize..LEAF_BLOCKS as usize, |_, _| is_inside = false);
+            is_inside
+        };
+        let leaf = Leaf::from_bytes(bytes)
+            .filter(|leaf| index < volume_blocks.div_ceil(LEAF_BLOCKS) && is_inside(leaf));
         leaf.map(|leaf| *self.leaf_mut(index) = leaf).is_some()
     }
 

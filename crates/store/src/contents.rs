@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block_map::BlockMap;
+use crate::recovery::MAX_COUNT;
 use crate::{BlockSet, Entry, ImageId, Mark, Record, Set, SetOp, View};
 
 /// What a view has for one block.
@@ -50,6 +51,15 @@ struct Scalars {
 pub(crate) struct Head {
     scalars: Scalars,
     images: Vec<(ImageId, Keeps)>,
+}
+
+impl Head {
+    pub(crate) fn is_sound(&self, volume_blocks: u32) -> bool {
+        let Scalars { images_made, last_write, ref unconfirmed, .. } = self.scalars;
+        images_made.max(last_write) < MAX_COUNT
+            && self.images.iter().all(|(id, _)| id.0 <= images_made)
+            && unconfirmed.iter().all(|(_, blocks)| blocks.end <= volume_blocks)
+    }
 }
 
 #[derive(Default)]

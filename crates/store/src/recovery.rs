@@ -17,6 +17,9 @@ use crate::{
     BLOCK_BYTES, Block, Contents, MAX_VOLUME_BYTES, Record, Store, Tuning, offset_of, space, zeros,
 };
 
+/// No honest count gets this far, and one that starts below it never overflows.
+pub(crate) const MAX_COUNT: u64 = 1 << 62;
+
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("cannot use the store: {0}; check the disk")]
@@ -107,14 +110,15 @@ impl Recovered {
     }
 
     pub fn start(mut self, disk: &mut dyn Disk, tuning: Tuning) -> Result<Store, OpenError> {
+        let end =
+            u32::try_from(disk.length(File::Blocks)? / BLOCK_BYTES as u64).unwrap_or(u32::MAX);
+        let slots = Slots::rebuild(&self.contents, self.superblock.first_slot()..end);
+        let slots = slots.ok_or(OpenError::Damaged("map"))?;
         // A killed process may have left intact commits unsynced. They count from now on, and
         // must be vouched for before any slot that they freed is reused.
         disk.run(Op::Sync { file: File::Blocks })?;
         self.superblock.synced = self.end.block;
         run_all(disk, self.superblock.rewrite())?;
-        let end =
-            u32::try_from(disk.length(File::Blocks)? / BLOCK_BYTES as u64).unwrap_or(u32::MAX);
-        let slots = Slots::rebuild(&self.contents, self.superblock.first_slot()..end);
         Ok(Store::new(tuning, self.contents, slots, self.superblock, self.end, self.unjournaled))
     }
 
@@ -180,6 +184,8 @@ fn read_superblock(disk: &mut dyn Disk) -> Result<Superblock, OpenError> {
             && (1..=MAX_RING_BLOCKS).contains(&found.ring_blocks)
             && offset_of(found.volume_blocks) <= MAX_VOLUME_BYTES
             && found.checkpoint.snapshot_bytes <= found.checkpoint.bytes
+            && (found.revision | found.checkpoint.number | found.checkpoint.through.block)
+                < MAX_COUNT
             && newest.as_ref().is_none_or(|other| found.revision > other.revision)
         {
             newest = Some(found);
@@ -221,6 +227,7 @@ fn load(
     volume_blocks: u32,
 ) -> Option<()> {
     match part {
+        Part::Head(head) if !head.is_sound(volume_blocks) => return None,
         Part::Head(head) => *contents = Some(Contents::from_head(head)),
         Part::Leaves(view) => {
             let map = contents.as_mut()?.map_mut(view)?;
@@ -241,18 +248,21 @@ fn load(
     Some(())
 }
 
-/// Yields `None` for a record that cannot be decoded, or that reaches outside the volume.
+/// Yields `None` for a record that cannot be decoded, or that no store would have logged.
 fn records(mut body: &[u8], volume_blocks: u32) -> impl Iterator<Item = Option<Record>> {
     std::iter::from_fn(move || {
         (!body.is_empty()).then(|| {
             let (record, rest) = postcard::take_from_bytes(std::mem::take(&mut body)).ok()?;
             body = rest;
-            let last = match &record {
-                Record::Put { block, .. } => Some(*block),
-                Record::Zero { blocks, .. } => blocks.last(),
-                _ => None,
+            let is_sound = match &record {
+                Record::Put { block, .. } => *block < volume_blocks,
+                Record::Zero { blocks, .. } | Record::Edit { blocks, .. } => {
+                    blocks.last().is_none_or(|last| last < volume_blocks)
+                }
+                Record::Renumber { last_write, .. } => *last_write < MAX_COUNT,
+                _ => true,
             };
-            last.is_none_or(|last| last < volume_blocks).then_some(record)
+            is_sound.then_some(record)
         })
     })
 }

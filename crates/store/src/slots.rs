@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use roaring::RoaringBitmap;
 
+use crate::block_map::BlockMap;
 use crate::{Contents, ReadId};
 
 pub(crate) struct Slots {
@@ -31,34 +32,42 @@ fn count(slots: usize) -> u32 {
 }
 
 impl Slots {
-    /// Whatever `contents` does not refer to is free.
-    pub(crate) fn rebuild(contents: &Contents, file: Range<u32>) -> Slots {
-        let mut unused = vec![u8::MAX; file.end.div_ceil(8) as usize];
-        let mut last = 0;
-        for map in contents.maps() {
-            map.visit(0..1 << 31, |_, entry| {
-                let slot = entry.slot();
-                if slot as usize / 8 >= unused.len() {
-                    // The file was cut short. Reads of this slot will report the damage.
-                    unused.resize(slot as usize / 8 + 1, u8::MAX);
-                }
-                unused[slot as usize / 8] &= !(1 << (slot % 8));
+    /// Whatever `contents` does not refer to is free. Returns `None` if a slot cannot be one, or
+    /// holds two different things: freeing it for one would then overwrite the other.
+    pub(crate) fn rebuild(contents: &Contents, file: Range<u32>) -> Option<Slots> {
+        let mut unused = vec![u8::MAX; file.end as usize / 8];
+        // The last few slots, and any that the file was cut short of. Reads report that damage.
+        let mut beyond = RoaringBitmap::new();
+        let (mut last, mut is_sound) = (0, true);
+        for (index, map) in contents.maps().enumerate() {
+            map.visit(0..1 << 31, |block, entry| {
+                let (slot, bit) = (entry.slot(), 1 << (entry.slot() % 8));
+                let is_new = match unused.get_mut(slot as usize / 8) {
+                    Some(byte) => std::mem::replace(byte, *byte & !bit) & bit != 0,
+                    None => beyond.insert(slot),
+                };
+                let shares = |earlier: &BlockMap| earlier.get(block) == Some(entry);
+                is_sound &= (file.start..u32::MAX).contains(&slot)
+                    && (is_new || contents.maps().take(index).any(shares));
                 last = last.max(slot);
             });
         }
-        let written = file.start..last.saturating_add(1).max(file.start);
+        is_sound.then_some(())?;
+        let written = file.start..(last + 1).max(file.start);
         let mut free = RoaringBitmap::from_lsb0_bytes(0, &unused);
+        free.insert_range(file.end / 8 * 8..written.end);
+        beyond.iter().for_each(|slot| _ = free.remove(slot));
         free.remove_range(..written.start);
         free.remove_range(written.end..);
         let free_count = u32::try_from(free.len()).expect("a subset of `written`");
-        Slots {
+        Some(Slots {
             free,
             free_count,
             run: 0..0,
             cold: written.end..file.end.max(written.end),
             behind_reads: VecDeque::new(),
             used: count(written.len()) - free_count,
-        }
+        })
     }
 
     pub(crate) fn warm(&self) -> u32 {
@@ -91,7 +100,8 @@ impl Slots {
         const LONGEST: usize = 256;
         let first = self.free.range(self.run.end..).next().or_else(|| self.free.min());
         let Some(first) = first else { return };
-        let length = (first..).take(LONGEST).take_while(|&slot| self.free.contains(slot)).count();
+        let length =
+            (first..u32::MAX).take(LONGEST).take_while(|&slot| self.free.contains(slot)).count();
         self.run = first..first + count(length);
         self.free.remove_range(self.run.clone());
         self.free_count -= count(length);
