@@ -1,0 +1,138 @@
+//! The table at the top of `recovery`, and frames whose hashes hold but whose contents cannot.
+
+use std::num::NonZeroU32;
+
+use super::bench::{Bench, MemoryDisk, VOLUME_BLOCKS};
+use crate::disk::File;
+use crate::format::{self, RING_START, SUPERBLOCK_SEED, VERSION};
+use crate::{Entry, Mark, OpenError, Record, Set, SetOp, Tuning, View, recover};
+
+/// Commit `n` is in block `n` of the ring, and puts `n + 1` in block `n`. Each vouches for the one
+/// before it.
+fn three_commits() -> Bench {
+    let mut bench = Bench::new();
+    (0..3).for_each(|block| bench.write(block, block + 1));
+    bench
+}
+
+fn spoil(disk: &mut MemoryDisk, file: File, block: u32) {
+    disk.block(file, block)[17] ^= 1;
+}
+
+fn spoil_data(bench: &mut Bench, block: u32) {
+    let slot = bench.store.contents().underlying(block).unwrap().slot();
+    spoil(&mut bench.disk, File::Blocks, slot);
+}
+
+#[track_caller]
+fn assert_damaged(disk: &mut MemoryDisk, part: &str) {
+    let error = recover(disk).and_then(|found| found.start(disk, Tuning::tiny())).err();
+    assert!(matches!(error, Some(OpenError::Damaged(found)) if found == part), "{error:?}");
+}
+
+#[test]
+fn a_newer_format_is_refused_with_its_number_and_the_remedy() {
+    for copy in 0..RING_START {
+        let mut disk = three_commits().disk;
+        let (frame, _) = format::frame(SUPERBLOCK_SEED, &(VERSION + 1), b"a layout yet to come");
+        disk.block(File::Blocks, copy).copy_from_slice(&frame);
+        let error = recover(&mut disk).err().unwrap().to_string();
+        assert!(error.contains(&format!("format {}", VERSION + 1)), "{error}");
+        assert!(error.ends_with("upgrade twinvol"), "{error}");
+    }
+}
+
+#[test]
+fn either_superblock_is_enough_and_a_start_mends_the_other() {
+    let mut bench = Bench::new();
+    (1..=100).for_each(|value| bench.write(0, value));
+    for copy in 0..RING_START {
+        let mut disk = bench.disk.clone();
+        spoil(&mut disk, File::Blocks, copy);
+        let mut mended = Bench::open(disk.clone()).disk;
+        spoil(&mut mended, File::Blocks, 1 - copy);
+        assert_eq!(mended.values(View::Volume, 1), [100]);
+        spoil(&mut disk, File::Blocks, 1 - copy);
+        assert_damaged(&mut disk, "superblock");
+    }
+}
+
+#[test]
+fn a_last_commit_with_a_torn_frame_or_torn_data_is_dropped_with_its_mark() {
+    let (mut torn_frame, mut torn_data) = (three_commits(), three_commits());
+    spoil(&mut torn_frame.disk, File::Blocks, RING_START + 2);
+    spoil_data(&mut torn_data, 2);
+    for disk in [torn_frame.disk, torn_data.disk] {
+        let mut bench = Bench::open(disk);
+        assert_eq!(*bench.store.contents().set(Set::Changed), (0..2).into());
+        bench.write(3, 4);
+        assert_eq!(bench.disk.values(View::Volume, 4), [1, 2, 0, 4]);
+    }
+}
+
+#[test]
+fn damage_to_a_commit_that_is_vouched_for_is_refused() {
+    let (by_a_later_write, mut by_an_idle_commit) = (three_commits(), three_commits());
+    by_an_idle_commit.rest();
+    let by_a_start = Bench::open(three_commits().disk);
+    for (mut bench, commit) in [(by_a_later_write, 1), (by_an_idle_commit, 2), (by_a_start, 2)] {
+        spoil(&mut bench.disk, File::Blocks, RING_START + commit);
+        assert_damaged(&mut bench.disk, "commit log");
+    }
+}
+
+#[test]
+fn damage_to_data_that_is_vouched_for_costs_only_that_block() {
+    let mut bench = three_commits();
+    spoil_data(&mut bench, 1);
+    let contents = recover(&mut bench.disk).unwrap().contents;
+    let value = |block| bench.disk.value(block, contents.place(View::Volume, block));
+    assert_eq!([0, 1, 2].map(value), [Some(1), None, Some(3)]);
+}
+
+#[test]
+fn damage_to_any_frame_of_the_checkpoint_is_refused() {
+    let mut bench = Bench::new();
+    (1..=60).for_each(|value| bench.write(value % 8, value));
+    let checkpoint = bench.disk.superblock().checkpoint;
+    assert!(checkpoint.number > 0);
+    for block in (0..).take_while(|&block| crate::offset_of(block) < checkpoint.bytes) {
+        let mut disk = bench.disk.clone();
+        disk.block(checkpoint.file(), block)[16] ^= 1;
+        assert_damaged(&mut disk, "checkpoint");
+    }
+}
+
+/// A store whose log ends with this record, as a forger or a bug would leave it.
+fn ending_with(record: impl FnOnce(Entry) -> Record) -> MemoryDisk {
+    let mut bench = three_commits();
+    bench.store.log(record(bench.store.contents().underlying(0).unwrap()));
+    bench.rest();
+    bench.disk
+}
+
+fn put_in_slot(slot: u32) -> Record {
+    let entry = Entry { slot: NonZeroU32::new(slot).unwrap(), checksum: 0 };
+    Record::Put { block: 9, entry, mark: Mark::Alone }
+}
+
+#[test]
+fn a_slot_that_two_blocks_share_or_that_lies_in_the_ring_is_refused() {
+    assert_damaged(&mut ending_with(|taken| put_in_slot(taken.slot())), "map");
+    assert_damaged(&mut ending_with(|_| put_in_slot(RING_START)), "map");
+}
+
+#[test]
+fn a_slot_beyond_the_file_is_only_a_damaged_block() {
+    let bench = Bench::open(ending_with(|_| put_in_slot(u32::MAX - 1)));
+    assert_eq!(bench.store.used_bytes(), crate::offset_of(4));
+}
+
+#[test]
+fn marks_outside_the_volume_and_counts_about_to_overflow_are_refused() {
+    let blocks = (VOLUME_BLOCKS..VOLUME_BLOCKS + 1).into();
+    let outside = Record::Edit { set: Set::Changed, op: SetOp::Union, blocks };
+    for record in [outside, Record::Renumber { last_write: u64::MAX, confirmed: 0 }] {
+        assert_damaged(&mut ending_with(|_| record), "commit log");
+    }
+}
