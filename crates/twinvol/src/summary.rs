@@ -123,7 +123,7 @@ pub fn progress(report: &Report) -> String {
     let remaining = block_bytes(status.resync_remaining_blocks);
     let total = block_bytes(status.resync_total_blocks).max(remaining);
     let done = total - remaining;
-    let percent = (done * 100).checked_div(total).unwrap_or(100);
+    let percent = (u128::from(done) * 100).checked_div(total.into()).unwrap_or(100);
     let bar = "#".repeat(usize::try_from(percent).unwrap_or(100) * BAR_WIDTH / 100);
     let mut text = format!("[{bar:-<BAR_WIDTH$}] {percent}%\n{} of {}", size(done), size(total));
     if let Some(rate) = report.resync_bytes_per_second.filter(|&rate| rate > 0) {

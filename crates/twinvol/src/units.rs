@@ -41,8 +41,9 @@ pub fn size(bytes: u64) -> String {
     format!("{} {}", value.trim_end_matches(".0"), BINARY_UNITS[unit])
 }
 
+/// Saturates, since some counts are whatever the other node says.
 pub fn block_bytes(blocks: u64) -> u64 {
-    blocks * BLOCK_BYTES as u64
+    blocks.saturating_mul(BLOCK_BYTES as u64)
 }
 
 pub fn blocks(count: u64) -> String {
@@ -63,6 +64,11 @@ pub fn date(unix_seconds: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_absurd_count_from_the_other_node_is_shown_as_absurd() {
+        assert_eq!(block_bytes(1 << 60), u64::MAX);
+    }
 
     #[test]
     fn sizes_are_read_in_binary_and_decimal_units() {
