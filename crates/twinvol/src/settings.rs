@@ -333,6 +333,11 @@ mod tests {
     }
 
     #[test]
+    fn a_broken_table_header_is_an_error_and_not_a_panic() {
+        assert!(Settings::from_toml("==\n[.").is_err());
+    }
+
+    #[test]
     fn a_socket_path_is_escaped_in_a_uri() {
         let uri = Settings::from_toml(MINIMAL).unwrap().nbd_uri(Some(CopyId(10)));
         assert_eq!(uri, "nbd+unix:///copy-0000000a?socket=/run/a%20b");
