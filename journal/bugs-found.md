@@ -28,3 +28,18 @@
 - **Found by:** the simulator, the incident test of repair on read.
 - **Cause:** the repair was written in place but never synced; on an idle volume nothing else syncs the file.
 - **Fix:** a finished repair starts a commit.
+
+## A store with valid hashes and an impossible map opened, and later panicked
+- **Found by:** the `disk` fuzz target, with re-hashed frames: "slot 34 was freed twice", a 266 MB allocation, and an overflow of the ring's position.
+- **Cause:** recovery checked hashes, and trusted what they covered. Two blocks could share a slot, the bitmap of free slots was sized by the largest slot named, and counts could start at their maximum.
+- **Fix:** a start refuses a slot that is shared or lies in the ring, before it writes anything. The bitmap is sized by the file. Marks outside the volume and counts above 2^62 are damage.
+
+## A count from the peer overflowed in `twinvol status`
+- **Found by:** the `peer` and `disk` fuzz targets.
+- **Cause:** blocks were multiplied into bytes, and bytes into a percentage, unchecked. A release build would have shown a wrong figure, not panicked.
+- **Fix:** the first saturates, and the second is done in 128 bits.
+
+## A broken table header in twinvol.toml was a panic
+- **Found by:** the `settings` fuzz target: `==\n[.`.
+- **Cause:** a bug in toml_edit 0.23.
+- **Fix:** toml_edit 0.25. The input is kept as a test.
