@@ -43,3 +43,34 @@
 - **Found by:** the `settings` fuzz target: `==\n[.`.
 - **Cause:** a bug in toml_edit 0.23.
 - **Fix:** toml_edit 0.25. The input is kept as a test.
+
+## A resolve that was undone still cost its loser its writes in a later merge
+- **Found by:** review; `a_resolve_that_was_undone_does_not_cost_its_loser_anything_in_a_later_merge`.
+- **Cause:** only the loser had adopted, and then it forked, which marks all that it was missing as the peer's writes. That included its own. Undoing the adoption kept those marks, so `diff` showed an overlap that did not exist, and a merge would have moved those writes out of the volume into a copy.
+- **Fix:** undoing an adoption forgets what was forgone since, if the node was whole before it.
+
+## An old disk served stale data after its adoption was undone
+- **Found by:** review; `an_old_disk_whose_adoption_is_undone_still_knows_that_it_is_old`.
+- **Cause:** an adoption clears `outdated`, and undoing it did not set it again. A cut before the next verdict left the node serving what it had known to be old.
+- **Fix:** the seal keeps `outdated` with the rest.
+
+## After a revert, an automatic resync took an acknowledged write from the peer
+- **Found by:** review; `a_revert_past_the_nodes_own_sale_does_not_take_it_from_the_peer`.
+- **Cause:** a last whole image counted as behind only for the *peer's* lone writes. A target that wrote alone, reconciled and was then reverted looked as if neither side had written, and could become the source. The write survived only in the revert's copy.
+- **Fix:** either side's lone writes make the image behind, so the verdict is *diverged*.
+
+## Releasing a copy just after a resolve could spin a core until the next cut
+- **Found by:** review; `a_pair_comes_to_rest_when_a_copy_is_released_while_it_is_being_replicated`.
+- **Cause:** the pair became level while a survey's answer was on its way. The answer left work, and so a deadline of "now", that a level session never looked at.
+- **Fix:** the sender and the replicas are polled whether level or not.
+
+## The scrub ran without a pause through a copy that had been released
+- **Found by:** reading; not reproduced.
+- **Cause:** its pause was in proportion to the blocks read, and a dropped image has none, but still has the volume's whole map to step through.
+- **Fix:** it leaves a dropped image at once, and pauses for the blocks that it passes, read or not.
+
+## A queue of large trims could outlast the link timeout
+- **Found by:** reading, then timing the store alone (release build, no disk, a loaded machine): 22 ms for each fully mapped 4 GiB trim, 99 ms under a frozen image, and about 100 ms more to reclaim its slots. The lost link itself was not reproduced.
+- **Cause:** a trim needs no slots, so the store had room for any number of them in one turn.
+- **Fix:** a batch that has freed 65,536 slots takes nothing more.
+- **Still open:** going back to an image and giving up a copy's surroundings each take one turn. Timed the same way with 18 million blocks: 7.7 s and 4.2 s.
