@@ -173,11 +173,11 @@ impl SimDisk {
         }
     }
 
-    /// What would be left if the power failed now and nothing unsynced survived.
-    pub(crate) fn synced_only(&self) -> SimDisk {
-        let synced =
-            |file: &SimFile| SimFile { visible: file.durable.clone(), ..SimFile::default() };
-        SimDisk { files: self.files.each_ref().map(synced), ..SimDisk::default() }
+    pub(crate) fn lose_all_unsynced(&mut self) {
+        for file in &mut self.files {
+            file.unsynced.clear();
+            file.visible.clone_from(&file.durable);
+        }
     }
 
     /// The synced pages, each with the block that it holds if it is clients' data.

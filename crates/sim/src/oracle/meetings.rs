@@ -90,7 +90,10 @@ impl Oracle {
                 let parties = self.parties([0; 2]);
                 let wrote = parties.each_ref().map(|party| party.ahead | party.tried != 0);
                 let own_past = |side: Side| wrote[side] && parties[side].went_back;
-                let real = wrote == [true; 2] || own_past(A) || own_past(B) || self.reverted;
+                let real = wrote == [true; 2]
+                    || own_past(A)
+                    || own_past(B)
+                    || (self.reverted && parties.iter().any(|party| party.went_back));
                 assert!(real, "{side} finds a divergence ({rule:?}), but only one side wrote");
             }
             Meaning::Refused => {
@@ -138,6 +141,7 @@ impl Oracle {
         now.written_alone = 0;
         // Should it fork in this same poll, what it was missing in between is never seen.
         watched.last_sight.missing = Blocks::MAX;
+        watched.whole_on_disk = false;
         (watched.base, watched.adopted_on_link) = (Some(generation), true);
     }
 
@@ -250,8 +254,7 @@ impl Oracle {
         }
         watched.disk.before.clear();
         (watched.mirroring, watched.session, watched.checked_level) = (true, base, false);
-        self.merge_ordered =
-            self.nodes.iter().any(|node| !node.commands.is_empty()) && self.merge_ordered;
+        self.merge_ordered &= self.nodes.iter().any(|node| !node.commands.is_empty());
         self.plans.retain(|plan| Some(plan.generation) == base);
 
         // From here on, the writes that either node holds can reach the other.

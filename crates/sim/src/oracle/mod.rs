@@ -18,6 +18,7 @@
 //!   can serve its last whole image.
 //! - Once a disk has filled, the last whole image and the surroundings of copies may be gone.
 
+mod audit;
 mod copies;
 mod lineage;
 mod marks;
@@ -104,6 +105,8 @@ struct Watched {
     /// At its last verdict, the blocks that it had not heard its peer confirm.
     doubt: Blocks,
     checked_level: bool,
+    /// It has been connected since its last adoption, so its disk holds the whole volume.
+    whole_on_disk: bool,
     disk_erred: bool,
     disk_hung: bool,
     disk_filled: bool,
@@ -143,7 +146,6 @@ pub(crate) struct Oracle {
     /// The blocks written lately, oldest first; see [`Oracle::age_writes`].
     recent: [Blocks; 4],
     aged_at: Tick,
-    acknowledgement: Option<(WriteId, [bool; 2])>,
 }
 
 impl Oracle {
@@ -171,7 +173,6 @@ impl Oracle {
             disowned: false,
             recent: [0; 4],
             aged_at: 0,
-            acknowledgement: None,
         }
     }
 
@@ -264,6 +265,7 @@ impl Oracle {
         }
         (self.nodes[side].disk, self.nodes[side].session) = (disk, None);
         (self.replaced, self.nodes[side].metadata_damaged) = (Some(side), false);
+        self.nodes[side].whole_on_disk = false;
         self.forget_unreplicated_copies(side);
     }
 
@@ -272,6 +274,7 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         let sight = Sight::of(node, &self.layout);
         watched.last_sight = std::mem::replace(&mut watched.sight, sight);
+        watched.whole_on_disk |= sight.connected;
         if sight != watched.last_sight {
             self.circumstances_changed(
                 side,

@@ -2,15 +2,13 @@
 
 use std::ops::Range;
 
-use twinvol_mirror::{Command, Export, Extent, Offline, Reply, RequestError, RequestId};
-use twinvol_store::BLOCK_BYTES;
+use twinvol_mirror::{Command, Export, Extent, Reply, RequestError, RequestId};
 
 use super::lineage::{Blocks, Candidates, Lineage, NEVER, Tick, Write, has, mask, unite};
 use super::meetings::Turn;
 use super::sight::Generation;
 use super::{Expectation, Oracle, Watched};
 use crate::content::{self, CELLS, WriteId};
-use crate::disk::SimDisk;
 use crate::{Outcome, Side};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -229,8 +227,6 @@ impl Oracle {
         let (writes, blocks) = (&self.writes, self.writes[id].blocks);
         self.nodes[side].disk.lineages().for_each(|lineage| lineage.acknowledge(id, side, writes));
         self.nodes[side].disk.now.used = true;
-        let mut disks = [false; 2];
-        disks[side] = true;
         if !mirrored {
             let disk = &mut self.nodes[side].disk;
             disk.now.written_alone |= blocks;
@@ -239,15 +235,9 @@ impl Oracle {
         } else {
             let peer = &mut self.nodes[side.peer()];
             peer.halves_of(session).for_each(|half| half.acknowledge(id, side.peer(), writes));
-            disks[side.peer()] = peer.session == session && peer.sight.connected;
             self.nodes.iter_mut().for_each(|node| node.disk.now.before_session = None);
             self.age_writes(id);
         }
-        // A disk that is being filled, or has just turned, does not export what its node serves.
-        for (audit, node) in disks.iter_mut().zip(&self.nodes) {
-            *audit &= node.sight.missing == 0 && node.disk.before.is_empty();
-        }
-        self.acknowledgement = Some((id, disks));
     }
 
     /// The write's own node has done with it. An earlier attempt may still reach the peer.
@@ -259,38 +249,6 @@ impl Oracle {
             self.strays.push(id);
         } else {
             write.over[write.side.peer()] = tick;
-        }
-    }
-
-    /// The write that the last reply acknowledged, and the disks on which it must be durable.
-    pub(crate) fn take_acknowledgement(&mut self) -> Option<(WriteId, [bool; 2])> {
-        self.acknowledgement.take()
-    }
-
-    /// Checks that `disk`, the synced part of `side`'s, holds `write` or something that followed it.
-    pub(crate) fn audit(&self, side: Side, write: WriteId, disk: &mut SimDisk) {
-        let Ok(offline) = Offline::open(disk) else {
-            return assert!(
-                self.nodes[side].metadata_damaged,
-                "{side} would not survive a power loss"
-            );
-        };
-        let mut found = vec![Some(0); self.layout.cells()];
-        let mut note = |offset: u64, data: Option<&[u8]>| {
-            let block = u32::try_from(offset / BLOCK_BYTES as u64).expect("a block's number");
-            let cells = self.layout.block(block);
-            let values =
-                data.map(|data| content::decode(cells.clone(), data).expect("clients' data"));
-            cells.enumerate().for_each(|(n, cell)| found[cell] = values.as_ref().map(|v| v[n]));
-            Ok(())
-        };
-        offline.read_all(disk, Export::Volume, &mut note).expect("the volume can be exported");
-        for cell in self.writes[write].cells.clone() {
-            let held = match found[cell] {
-                Some(value) => self.nodes[side].disk.now.volume.admits(cell, value, &self.writes),
-                None => has(self.damaged, cell / CELLS),
-            };
-            assert!(held, "w{write} is acknowledged, but {side} has synced {:?}", found[cell]);
         }
     }
 

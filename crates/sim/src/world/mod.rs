@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{
-    Answer, Command, CommandId, Config, Effect, Event, Export, Node, Notice, Refusal, Request,
-    RequestError, RequestId,
+    Answer, Command, CommandId, Config, Effect, Event, Export, Node, Notice, Refusal, Reply,
+    Request, RequestError, RequestId,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
@@ -91,6 +91,8 @@ enum Due {
 pub struct World {
     pub(crate) setup: Setup,
     pub(crate) rng: Rng,
+    /// Apart from `rng`, so that looking more closely does not change what happens.
+    audits: Rng,
     pub(crate) oracle: Oracle,
     pub(crate) coverage: Coverage,
     now: Duration,
@@ -110,6 +112,7 @@ impl World {
     pub fn new(setup: Setup) -> World {
         let mut world = World {
             rng: Rng::with_seed(setup.seed),
+            audits: Rng::with_seed(!setup.seed),
             oracle: Oracle::new(&setup),
             coverage: Coverage::default(),
             now: Duration::ZERO,
@@ -333,9 +336,10 @@ impl World {
                 if let Err(error) = result {
                     self.coverage.error(error);
                 }
+                let acknowledged = result == Ok(Reply::Done);
                 let outcome = self.oracle.reply(side, id, result);
-                if let Some((write, disks)) = self.oracle.take_acknowledgement() {
-                    self.audit_durability(write, disks);
+                if acknowledged {
+                    Side::BOTH.into_iter().for_each(|side| self.audit(side, false));
                 }
                 self.outcomes.insert(id, outcome);
             }
@@ -373,13 +377,17 @@ impl World {
         }
     }
 
-    /// Looks at what a power loss at the very moment of an acknowledgement would have left.
-    fn audit_durability(&mut self, write: WriteId, disks: [bool; 2]) {
-        for side in Side::BOTH {
-            // Recovering a disk costs more than all else that a write does, so this is a sample.
-            if disks[side] && self.rng.u8(..16) == 0 {
-                self.oracle.audit(side, write, &mut self.machines[side].disk.synced_only());
+    /// Looks at what a power loss would leave now: only what is synced, or some of the rest too.
+    /// Recovering a disk costs more than all else that a write does, so this is a sample.
+    fn audit(&mut self, side: Side, tear: bool) {
+        if self.oracle.can_audit(side) && self.audits.u8(..if tear { 24 } else { 16 }) == 0 {
+            let mut disk = self.machines[side].disk.clone();
+            if tear {
+                disk.lose_power(&mut self.audits)
+            } else {
+                disk.lose_all_unsynced()
             }
+            self.oracle.audit(side, &mut disk);
         }
     }
 
@@ -400,6 +408,7 @@ impl World {
             self.trace(format_args!("{side}         disk: {what}"));
         }
         let machine = &mut self.machines[side];
+        let is_write = matches!(op, Op::Write { .. });
         let fails = machine.fails_after == Some(0);
         machine.fails_after = machine.fails_after.and_then(|left| left.checked_sub(1));
         let outcome = if fails {
@@ -409,6 +418,9 @@ impl World {
         } else {
             machine.disk.complete(op, issued)
         };
+        if is_write {
+            self.audit(side, true);
+        }
         if outcome == Err(DiskError::NoSpace) {
             self.oracle.disk_filled(side);
         }
