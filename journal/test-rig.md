@@ -26,3 +26,14 @@ goes silent, many at once on one machine, and must leave nothing behind when the
   stays in the foreground; in return Enter cuts and mends the link.
 
 None of the alternatives above was built; they were rejected on these arguments alone.
+
+## Can the incidents fail?
+
+Three bugs were planted by hand in a scratch clone, and the incidents nearest to each were run.
+Skipping the block checksum was caught. Replying before the peer's confirmation, and forgetting
+writes in flight after a crash, were **not**: I had assumed that killing nodes under load would
+expose both, but a killed process's socket and disk queue still drain, and the window is tiny. Two
+incidents now hold that window open, with a hung disk and a frozen peer, and catch both.
+
+The forty flaps once counted only 39. A cut had landed in a meeting, whose state is also
+`separated`, so the test healed it after 100 ms, unnoticed. It now waits for the link to be lost.

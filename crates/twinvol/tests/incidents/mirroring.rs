@@ -1,9 +1,10 @@
 //! While connected: one order of writes, on both disks before the reply.
 
 use std::thread;
+use std::time::Duration;
 
-use twinvol_rig::Side;
 use twinvol_rig::nbd::Request;
+use twinvol_rig::{PATIENCE, Side};
 
 use crate::support::*;
 
@@ -22,6 +23,46 @@ fn a_write_is_on_the_other_disk_when_it_is_acknowledged() {
         pair.node(writer.other()).run("export", &[text(&image)]).ok();
         record.assert_in_image(&image);
     }
+}
+
+#[test]
+fn no_write_is_acknowledged_while_either_disk_has_yet_to_take_it() {
+    wait_for_turn();
+    for slow in Side::BOTH {
+        let mut disk = FaultyDisk::new();
+        let pair = depot().dir(slow, disk.join("node")).config(NEVER_GIVE_UP).start();
+        for writer in pair.nodes() {
+            let (mut sender, mut receiver) = writer.client().split();
+            let hang = disk.hang();
+            sender.send(0, Request::Write { offset: 0, data: &[1; 4096], fua: false }).unwrap();
+            receiver.stream().set_timeout(Duration::from_millis(500)).unwrap();
+            let early = receiver.try_receive().unwrap();
+            assert!(early.is_none(), "{} did not wait for {slow:?}'s disk", writer.settings.name);
+            drop(hang);
+            receiver.stream().set_timeout(PATIENCE).unwrap();
+            receiver.receive().unwrap().result.unwrap();
+        }
+    }
+}
+
+/// Keeps a pair connected however long a test holds up one of its nodes.
+const NEVER_GIVE_UP: &str = "link_timeout = '60s'\ndisk_timeout = '60s'";
+
+#[test]
+fn a_write_that_reached_only_one_disk_before_both_nodes_died_ends_the_same_on_both() {
+    let pair = depot().config(NEVER_GIVE_UP).start();
+    let record = Record::written(&pair.a, 0..100);
+    let mut client = pair.a.client();
+    client.set_timeout(Duration::from_millis(500)).unwrap();
+    pair.b.pause();
+    assert!(client.write(100 * BLOCK, &[1; 4096]).is_err());
+    pair.a.kill();
+    pair.b.kill();
+    pair.start();
+    // Nobody was told that it was saved, so it is no reason to diverge, and either outcome will do.
+    pair.assert_level(&record);
+    let [on_a, on_b] = pair.nodes().map(|node| node.client().read(100 * BLOCK, 4096).unwrap());
+    assert!(on_a == on_b);
 }
 
 #[test]
