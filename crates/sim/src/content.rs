@@ -36,6 +36,13 @@ impl Layout {
         Layout { volume_blocks: end, blocks: (0..2).chain(edges).chain(end - 2..end).collect() }
     }
 
+    /// A few blocks, far enough apart that zeroing between them marks more than fits in one slice
+    /// of a meeting or a resync.
+    pub fn wide() -> Layout {
+        let blocks = vec![0, 1, 1500, 20_000, 20_001, 65_535, 65_536, 90_000, 139_999];
+        Layout { volume_blocks: 140_000, blocks }
+    }
+
     pub fn cells(&self) -> usize {
         self.blocks.len() * CELLS
     }

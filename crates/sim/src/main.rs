@@ -64,6 +64,7 @@ fn main() -> ExitCode {
         }
         Command::Search { faults } => {
             let search = Search::new(faults);
+            eprintln!("{} cases", search.cases());
             let report = runner::run(0..search.cases(), threads, |case| search.run(case, false));
             conclude(report, search.cases(), &format!(" --faults {faults}"))
         }

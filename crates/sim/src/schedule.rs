@@ -119,8 +119,9 @@ fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
 }
 
 fn setup(seed: u64, rng: &mut Rng) -> Setup {
-    let layout = match rng.u8(..8) {
-        0 => Layout::four_tebibytes(),
+    let layout = match rng.u8(..16) {
+        0 | 1 => Layout::four_tebibytes(),
+        2 => Layout::wide(),
         _ => Layout::dense(pick(rng, &[1, 2, 2, 3, 4, 6, 8, 12, 32])),
     };
     let mut setup = Setup::new(seed, layout);
@@ -304,7 +305,10 @@ impl Schedule {
         self.world.cut_link();
         self.world.run_for(Duration::from_millis(220));
         for _ in 0..self.rng.u8(..8) {
-            let act = pick(&mut self.rng, &[Act::Write, Act::Write, Act::PartialWrite, Act::Read]);
+            let act = pick(
+                &mut self.rng,
+                &[Act::Write, Act::Write, Act::Write, Act::PartialWrite, Act::Zero, Act::Read],
+            );
             self.act(act);
         }
         let end = self.world.now() + Duration::from_millis(self.rng.u64(..50));
@@ -316,7 +320,11 @@ impl Schedule {
     fn write(&mut self, act: Act) {
         let side = self.side(self.writes_on_a);
         let whole = matches!(act, Act::Write) || (matches!(act, Act::Zero) && self.rng.bool());
-        let cells = self.cells(Some(side), whole);
+        let mut cells = self.cells(Some(side), whole);
+        let layout = self.world.layout();
+        if matches!(act, Act::Zero) && layout.blocks == Layout::wide().blocks {
+            cells.end = self.rng.usize(cells.end..=layout.cells());
+        }
         match act {
             _ if self.world.oracle.outstanding_requests(side) >= MOST_OUTSTANDING => {}
             Act::Zero => _ = self.world.start_zero(side, cells),

@@ -1,7 +1,7 @@
 //! A bounded, exhaustive search on the real code: for each kind of meeting on a three-block volume,
 //! every fault (or every two) at every step from the link's return until the pair is level.
 //!
-//! A step is one delivery, disk completion or poll. The order of the other steps is one seed's; the
+//! A step is one delivery, disk completion or poll; for pairs of faults, only a poll. The order of the other steps is one seed's; the
 //! random schedules cover other orders.
 
 use std::time::Duration;
@@ -24,20 +24,22 @@ enum Fault {
     Read(Side),
 }
 
+/// Pairs are drawn from the first seven, to keep their number in the millions.
+const FAULTS_IN_PAIRS: usize = 7;
 const FAULTS: [Fault; 15] = [
-    Fault::Reset,
     Fault::Cut([false, false]),
     Fault::Cut([true, false]),
     Fault::Cut([false, true]),
+    Fault::PowerLoss(A),
+    Fault::PowerLoss(B),
+    Fault::Write(A),
+    Fault::Write(B),
+    Fault::Reset,
     Fault::Cut([true, true]),
     Fault::Kill(A),
     Fault::Kill(B),
-    Fault::PowerLoss(A),
-    Fault::PowerLoss(B),
     Fault::Blackout(A),
     Fault::Blackout(B),
-    Fault::Write(A),
-    Fault::Write(B),
     Fault::Read(A),
     Fault::Read(B),
 ];
@@ -99,7 +101,7 @@ fn resolve(pair: &mut Pair, winner: Side, merge: bool) {
 }
 
 pub struct Search {
-    faults: u32,
+    faults: u8,
     /// Each situation and side, with the steps that it takes without a fault.
     starts: Vec<(usize, Side, u64)>,
 }
@@ -110,17 +112,21 @@ impl Search {
             let (mut pair, mut steps) = (Search::start(situation, side, false), 1);
             while !is_level(&pair) {
                 assert!(steps < 2000, "{} never ends", SITUATIONS[situation].0);
-                pair.step(Duration::MAX);
+                step(&mut pair, faults);
                 steps += 1;
             }
             (situation, side, steps)
         };
         let starts = (0..SITUATIONS.len()).flat_map(|index| Side::BOTH.map(|side| (index, side)));
-        Search { faults: faults.into(), starts: starts.map(measure).collect() }
+        Search { faults, starts: starts.map(measure).collect() }
+    }
+
+    fn kinds(&self) -> u64 {
+        (if self.faults == 1 { FAULTS.len() } else { FAULTS_IN_PAIRS }) as u64
     }
 
     fn cases_in(&self, steps: u64) -> u64 {
-        (steps * FAULTS.len() as u64).pow(self.faults)
+        (steps * self.kinds()).pow(self.faults.into())
     }
 
     pub fn cases(&self) -> u64 {
@@ -154,8 +160,8 @@ impl Search {
             digit
         };
         for left in (0..self.faults).rev() {
-            let (step, fault) = (digit(steps), digit(FAULTS.len() as u64));
-            (0..step).for_each(|_| _ = pair.step(Duration::MAX));
+            let (at, fault) = (digit(steps), digit(self.kinds()));
+            (0..at).for_each(|_| step(&mut pair, self.faults));
             // How a power loss tears, and whom an operator picks, differ from case to case.
             if left == 0 {
                 pair.rng.seed(case);
@@ -166,6 +172,11 @@ impl Search {
         pair.check_no_leaks();
         std::mem::take(&mut pair.coverage)
     }
+}
+
+fn step(pair: &mut Pair, faults: u8) {
+    let polls = pair.polls;
+    while pair.step(Duration::MAX) && faults > 1 && pair.polls == polls {}
 }
 
 fn is_level(pair: &Pair) -> bool {

@@ -12,6 +12,9 @@ pub(super) const NEVER: Tick = Tick::MAX;
 /// A set of the layout's blocks, by index.
 pub(super) type Blocks = u128;
 
+/// Stands for all the blocks outside the layout, which hold nothing but can be zeroed.
+pub(super) const ELSEWHERE: Blocks = 1 << (Blocks::BITS - 1);
+
 pub(super) fn mask(cells: &Range<usize>) -> Blocks {
     blocks_of(cells).fold(0, |mask, block| mask | 1 << block)
 }

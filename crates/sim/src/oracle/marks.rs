@@ -70,7 +70,7 @@ impl Oracle {
         }
         let written = self.recent.iter().fold(0, |all, blocks| all | blocks).count_ones();
         assert!(
-            planned_blocks <= written.into(),
+            planned_blocks <= written.into() || self.zeroed_elsewhere,
             "{planned_blocks} blocks to copy for {written} written"
         );
     }

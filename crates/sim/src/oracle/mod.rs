@@ -146,11 +146,13 @@ pub(crate) struct Oracle {
     /// The blocks written lately, oldest first; see [`Oracle::age_writes`].
     recent: [Blocks; 4],
     aged_at: Tick,
+    /// A client has zeroed blocks between those of the layout, and the oracle does not count them.
+    zeroed_elsewhere: bool,
 }
 
 impl Oracle {
     pub(crate) fn new(setup: &Setup) -> Oracle {
-        assert!(setup.layout.blocks.len() <= Blocks::BITS as usize, "the layout is too large");
+        assert!(setup.layout.blocks.len() < Blocks::BITS as usize, "the layout is too large");
         let mut nodes: [Watched; 2] = Default::default();
         for node in &mut nodes {
             node.disk.now.volume = Lineage::filled(setup.layout.cells(), &[0]);
@@ -173,6 +175,7 @@ impl Oracle {
             disowned: false,
             recent: [0; 4],
             aged_at: 0,
+            zeroed_elsewhere: false,
         }
     }
 

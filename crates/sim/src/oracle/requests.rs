@@ -122,6 +122,8 @@ impl Oracle {
 
         let (zero, over) = (ask == Ask::Zero, [NEVER; 2]);
         self.writes.0.push(Write { side, cells, blocks, zero, began, over });
+        self.zeroed_elsewhere |=
+            self.layout.contiguous(self.writes[write].cells.clone()) != self.writes[write].cells;
         self.recent[3] |= blocks;
         self.nodes[side].disk.lineages().for_each(|lineage| lineage.offer(write, &self.writes));
         if self.nodes[side].mirroring {

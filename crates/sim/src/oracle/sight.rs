@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use twinvol_mirror::{Node, State};
 use twinvol_store::{BlockSet, Set, View};
 
-use super::lineage::Blocks;
+use super::lineage::{Blocks, ELSEWHERE};
 use crate::content::Layout;
 
 pub(super) type Generation = u64;
@@ -42,12 +42,12 @@ pub(super) fn doubt(node: &Node, layout: &Layout) -> Blocks {
 }
 
 pub(super) fn blocks_in(set: &BlockSet, layout: &Layout) -> Blocks {
-    let index = |block| {
-        layout
-            .index_of(block)
-            .unwrap_or_else(|| panic!("block {block} is marked, but nobody wrote it"))
-    };
-    set.iter().fold(0, |blocks, block| blocks | 1 << index(block))
+    if set.is_empty() {
+        return 0;
+    }
+    let marked = layout.blocks.iter().enumerate().filter(|(_, block)| set.contains(**block));
+    let blocks = marked.fold(0, |blocks: Blocks, (index, _)| blocks | 1 << index);
+    if set.len() > blocks.count_ones().into() { blocks | ELSEWHERE } else { blocks }
 }
 
 /// The last shared generation in the history that the node shows.

@@ -95,6 +95,8 @@ pub struct World {
     audits: Rng,
     pub(crate) oracle: Oracle,
     pub(crate) coverage: Coverage,
+    /// How often either node has run.
+    pub(crate) polls: u64,
     now: Duration,
     /// By time, and then by the order of scheduling.
     agenda: BTreeMap<(Duration, u64), Due>,
@@ -115,6 +117,7 @@ impl World {
             audits: Rng::with_seed(!setup.seed),
             oracle: Oracle::new(&setup),
             coverage: Coverage::default(),
+            polls: 0,
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
             last_id: 0,
@@ -312,6 +315,7 @@ impl World {
         let mut effects = std::mem::take(&mut self.effects);
         machine.inbox.drain(..).for_each(|event| node.handle(clock, event));
         node.poll(clock, &mut effects);
+        self.polls += 1;
         let wait = node.next_deadline().saturating_sub(clock);
         machine.wake = Some(self.now.saturating_add(wait.max(Duration::from_micros(20))));
         let wants_link = node.wants_link();

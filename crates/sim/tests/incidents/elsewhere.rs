@@ -292,8 +292,8 @@ fn s20_a_resync_ends_although_messages_of_earlier_connections_arrive_late() {
 
 #[test]
 fn s21_a_resync_ends_under_a_load_that_never_lets_up() {
-    let mut pair = Pair::level_with(Setup::new(21, Layout::dense(128)));
-    pair.split_writing(A, &Vec::from_iter(8..128), &[]);
+    let mut pair = Pair::level_with(Setup::new(21, Layout::dense(120)));
+    pair.split_writing(A, &Vec::from_iter(8..120), &[]);
     pair.heal_link();
     for block in (0..8).cycle().take(7500) {
         pair.begin_write(A, block);
@@ -331,7 +331,7 @@ fn s23_freezing_either_node_in_a_resync_stops_neither_writes_nor_the_resync() {
 
 #[test]
 fn s24_a_burst_of_scattered_writes_on_both_nodes_does_not_deadlock() {
-    let blocks = Vec::from_iter((0..128).map(|n| n * 1024));
+    let blocks = Vec::from_iter((0..120).map(|n| n * 1024));
     let mut pair =
         Pair::level_with(Setup::new(24, Layout { volume_blocks: 1 << 30, blocks: blocks.clone() }));
     let burst = Vec::from_iter(
