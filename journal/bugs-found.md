@@ -74,3 +74,8 @@
 - **Cause:** a trim needs no slots, so the store had room for any number of them in one turn.
 - **Fix:** a batch that has freed 65,536 slots takes nothing more.
 - **Still open:** going back to an image and giving up a copy's surroundings each take one turn. Timed the same way with 18 million blocks: 7.7 s and 4.2 s.
+
+## A restored backup's lone writes were overwritten although the pair had never received them
+- **Found by:** the simulator, seed 25450.
+- **Cause:** the target learned the source's lone generations when it adopted. The source's disk then died and the target went back to its last whole image, but its history still listed them, so a backup of the dead disk looked as if it had nothing to add.
+- **Fix:** a fork that gives up writes forgets the peer's lone generations, so that backup meets an operator.

@@ -4,7 +4,7 @@
 use twinvol_store::{ImageId, Record, Set, SetOp, View};
 
 use crate::history::{Generation, GenerationId, History, Kind};
-use crate::ledger::{Listing, Seal, WholeImage};
+use crate::ledger::{Ledger, Listing, Seal, WholeImage};
 use crate::local::Local;
 use crate::plan::{Method, Plan};
 use crate::verdict::{Flags, Relation, Seat, Standing, relate};
@@ -237,6 +237,12 @@ impl Local {
         self.combine(may_differ, SetOp::Union, MISSING);
         self.combine(replaced, SetOp::Subtract, MISSING);
         self.clear(MISSING);
+        if whole.behind {
+            let Ledger { history, seal, identity, .. } = &mut self.ledger;
+            for history in seal.iter_mut().map(|seal| &mut seal.history).chain([history]) {
+                history.disown_others(&identity.node);
+            }
+        }
         self.drop_whole_image_if_level();
         self.notice(Notice::Forked { behind: whole.behind, by_operator });
 

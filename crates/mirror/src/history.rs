@@ -86,6 +86,12 @@ impl History {
         &self.0[self.0.iter().rposition(is_shared).map_or(0, |base| base + 1)..]
     }
 
+    /// Forgets the lone generations of every node but `own`. Their writes may be gone from this
+    /// node, so a backup that holds them must not pass for one that has nothing to add.
+    pub(crate) fn disown_others(&mut self, own: &str) {
+        self.0.retain(|generation| !matches!(&generation.kind, Kind::Lone { node } if node != own));
+    }
+
     pub(crate) fn push(&mut self, generation: Generation) {
         self.0.push(generation);
         if self.0.len() > MAX_GENERATIONS {

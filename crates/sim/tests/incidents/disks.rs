@@ -161,3 +161,23 @@ fn a_full_disk_gives_up_a_copys_surroundings_but_never_the_losers_blocks() {
     assert_eq!(pair.try_read(B, Export::Copy(copy), 9), Err(RequestError::Unavailable));
     assert_eq!(pair.read_copy(B, copy, 2), sale);
 }
+
+#[test]
+fn a_backup_of_lone_writes_that_the_pair_then_lost_is_not_overwritten() {
+    let mut pair = filled_pair(12);
+    pair.separate();
+    let sale = pair.write(A, 1);
+    let backup = pair.back_up(A);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.run_for(millis(100));
+    pair.empty_disk(A);
+    pair.separate();
+    pair.write(B, 2);
+    pair.heal_and_settle();
+
+    pair.restore(&backup);
+    pair.start(A);
+    pair.heal_until(State::Diverged);
+    assert_eq!(pair.read(A, 1), sale);
+}
