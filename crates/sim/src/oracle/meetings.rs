@@ -3,7 +3,7 @@
 use twinvol_mirror::{Command, CopyId, Node, Resolution, Rule};
 
 use super::copies::Kept;
-use super::lineage::{Blocks, Lineage, Write};
+use super::lineage::{Blocks, Lineage, Write, WriteSet};
 use super::plan::{Method, Party};
 use super::sight::{self, Generation, Sight};
 use super::{Contents, Oracle};
@@ -47,8 +47,8 @@ impl Oracle {
                 && self.nodes[side.peer()].disk.now.tried_alone != 0;
             let is_sure = |write| {
                 // All else in a backup has been through a meeting, and lives or dies by that.
-                let is_its_own =
-                    self.replaced != Some(side) || self.unreconciled[side].contains(write);
+                let is_its_own = self.replaced != Some(side)
+                    || (now.unmet.contains(write) && self.unreconciled[side].contains(write));
                 let looks_in_flight = restored_peer_wrote
                     && !self.unreconciled[side].contains(write)
                     && self.writes[write].blocks & !self.nodes[side].doubt == 0;
@@ -230,6 +230,9 @@ impl Oracle {
             self.forget_unreplicated_copies(side);
             return self.circumstances_changed(side, true);
         }
+        if !undone && now.written_alone == 0 {
+            now.unmet = WriteSet::default();
+        }
         for (_, needs) in &mut now.new_copies {
             needs.take_if(|needs| !undone && Some(*needs) == watched.base);
         }
@@ -247,6 +250,7 @@ impl Oracle {
         let (_, adopted) = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict"));
         now.before_session = Some(std::mem::replace(&mut now.volume, adopted));
         (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
+        now.unmet = WriteSet::default();
         for (copy, needs) in now.new_copies.drain(..) {
             if needs.is_none() || needs == base {
                 self.copies.get_mut(&copy).expect("it was recorded when made").required = true;
@@ -312,6 +316,7 @@ impl Oracle {
         while let Some((_, before)) = disk.before.pop_if(lost) {
             disk.now = Contents {
                 tried_alone: disk.now.tried_alone,
+                unmet: std::mem::take(&mut disk.now.unmet),
                 known_old: disk.now.known_old,
                 may_be_used: disk.now.may_be_used || before.may_be_used,
                 ..before

@@ -10,6 +10,7 @@
 //! - A write that was never acknowledged may or may not have happened, and a meeting may settle that
 //!   either way.
 //! - A replaced disk takes with it the writes and copies that only it held.
+//!   Restoring a backup brings back those of them that had not been through a meeting.
 //! - A restored disk that cannot reach its peer serves what the backup held.
 //! - A backup that lacks only a session's last writes, which the peer had not heard confirmed, looks
 //!   like a node that crashed before syncing them. If it then writes alone, they are overwritten.
@@ -60,6 +61,8 @@ struct Contents {
     may_be_used: bool,
     /// Blocks acknowledged alone since the last adoption.
     written_alone: Blocks,
+    /// The lone writes that no adoption by both nodes is known to have taken in.
+    unmet: WriteSet,
     /// Blocks that clients tried to write outside a session, since the last session.
     tried_alone: Blocks,
     /// Forked, restored or emptied since the last session: more may differ than clients wrote.
