@@ -105,7 +105,7 @@ impl Local {
     /// Does nothing without a link.
     pub(crate) fn send(&mut self, lane: Lane, message: impl Into<Message>) {
         if let Some(link) = self.link {
-            self.effects.push(Effect::Send { link, lane, parts: vec![message.into().encode()] });
+            self.effects.push(Effect::Send { link, lane, parts: message.into().encode() });
         }
     }
 

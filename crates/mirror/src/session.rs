@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_store::{Block, BlockSet, Mark, Record, Room, Ticket};
+use twinvol_store::{Block, BlockSet, Mark, Record, Room, Set, Ticket};
 
 use crate::copies::Replicas;
 use crate::local::Local;
@@ -92,7 +92,10 @@ impl Session {
     }
 
     pub(crate) fn hurry(&self, local: &mut Local, target: Target, blocks: Range<u32>) {
-        local.send(Lane::Control, ResyncMessage::Hurry { target, blocks });
+        if let Some(view) = local.view_of(target) {
+            let blocks = local.set(Set::Missing(view)).within(blocks);
+            local.send(Lane::Control, ResyncMessage::Hurry { target, blocks });
+        }
     }
 
     pub(crate) fn cannot_supply(&self, local: &Local, blocks: Range<u32>) -> bool {
@@ -140,7 +143,7 @@ impl Session {
                 ResyncMessage::Want { batch, blocks } => {
                     self.sender.wanted(local, batch, &blocks)?
                 }
-                ResyncMessage::Received(batch) => self.sender.received(local, batch)?,
+                ResyncMessage::Received(batch) => self.sender.received(batch)?,
                 ResyncMessage::Hurry { target, blocks } => {
                     self.sender.hurry(local, reader, target, blocks)?
                 }

@@ -3,9 +3,9 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use twinvol_store::{BLOCK_BYTES, BlockSet};
+use twinvol_store::BlockSet;
 
 use crate::history::{Generation, History};
 use crate::ledger::Listing;
@@ -131,7 +131,7 @@ pub(crate) enum ResyncMessage {
     /// A client is waiting for these.
     Hurry {
         target: Target,
-        blocks: Range<u32>,
+        blocks: BlockSet,
     },
 }
 
@@ -205,21 +205,51 @@ pub(crate) enum VerifyMessage {
 }
 
 impl Message {
-    pub(crate) fn encode(&self) -> Bytes {
-        let data_bytes = match self {
-            Message::Write(WriteMessage::Forward { span, .. }) => span.data_bytes(),
-            Message::Write(WriteMessage::Next { change: Some(change), .. }) => {
-                change.data_blocks() * BLOCK_BYTES
+    /// Block data travels after the rest of a message, so that neither side has to copy it.
+    fn for_each_payload(&mut self, mut visit: impl FnMut(&mut Bytes)) {
+        match self {
+            Message::Write(WriteMessage::Forward { span, .. }) => {
+                span.body.data_mut().into_iter().for_each(visit)
             }
-            Message::Resync(ResyncMessage::Batch(batch)) => batch.data.len() * (BLOCK_BYTES + 8),
-            _ => 0,
-        };
-        let buffer = Vec::with_capacity(data_bytes + 48);
-        postcard::to_extend(self, buffer).expect("writing to memory cannot fail").into()
+            Message::Write(WriteMessage::Next { change: Some(change), .. }) => {
+                change.data_mut().for_each(visit)
+            }
+            Message::Resync(ResyncMessage::Batch(batch)) => {
+                batch.data.iter_mut().for_each(|(_, data)| visit(data))
+            }
+            _ => {}
+        }
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Message, LinkLoss> {
-        postcard::from_bytes(bytes).map_err(|_| LinkLoss::BadMessage)
+    /// The message without its payloads, the payloads' lengths, and the payloads.
+    pub(crate) fn encode(mut self) -> Vec<Bytes> {
+        let mut parts = Vec::with_capacity(2);
+        parts.push(Bytes::new());
+        self.for_each_payload(|data| parts.push(std::mem::take(data)));
+        let mut head = postcard::to_extend(&self, Vec::with_capacity(32))
+            .expect("writing to memory cannot fail");
+        for part in &parts[1..] {
+            head.put_u32_le(u32::try_from(part.len()).expect("a request's size is bounded"));
+        }
+        parts[0] = head.into();
+        parts
+    }
+
+    pub(crate) fn decode(bytes: &Bytes) -> Result<Message, LinkLoss> {
+        let (mut message, rest) =
+            postcard::take_from_bytes::<Message>(bytes).map_err(|_| LinkLoss::BadMessage)?;
+        let mut count = 0;
+        message.for_each_payload(|_| count += 1);
+        let (mut lengths, mut payloads) =
+            rest.split_at_checked(count * size_of::<u32>()).ok_or(LinkLoss::BadMessage)?;
+        let total: usize =
+            lengths.as_chunks().0.iter().map(|length| u32::from_le_bytes(*length) as usize).sum();
+        require(total == payloads.len())?;
+        message.for_each_payload(|data| {
+            let payload = payloads.split_off(..lengths.get_u32_le() as usize);
+            *data = bytes.slice_ref(payload.expect("the lengths add up"));
+        });
+        Ok(message)
     }
 }
 

@@ -103,6 +103,9 @@ impl BlockSet {
     }
 
     pub fn intersects(&self, range: Range<u32>) -> bool {
+        if range.len() == 1 {
+            return self.contains(range.start);
+        }
         !self.is_empty()
             && split(range).any(|(index, part)| {
                 self.chunks.get(&index).is_some_and(|chunk| chunk.range_cardinality(part) > 0)

@@ -41,6 +41,10 @@ impl Body {
         if let Body::Data(data) = self { data.len() } else { 0 }
     }
 
+    pub(crate) fn data_mut(&mut self) -> Option<&mut Bytes> {
+        if let Body::Data(data) = self { Some(data) } else { None }
+    }
+
     fn slice(&self, range: Range<usize>) -> Body {
         match self {
             Body::Data(data) => Body::Data(data.slice(range)),
@@ -56,12 +60,8 @@ impl Span {
 
     pub(crate) fn fits(&self, volume_blocks: u32) -> bool {
         let end = self.offset.checked_add(self.body.length() as u64);
-        self.data_bytes() <= MAX_REQUEST_BYTES
+        self.body.data_bytes() <= MAX_REQUEST_BYTES
             && end.is_some_and(|end| end <= offset_of(volume_blocks))
-    }
-
-    pub(crate) fn data_bytes(&self) -> usize {
-        self.body.data_bytes()
     }
 
     pub(crate) fn blocks(&self) -> Range<u32> {
@@ -133,6 +133,10 @@ impl Change {
 
     pub(crate) fn blocks(&self) -> Range<u32> {
         self.first_block..self.first_block + u32::try_from(self.block_count()).expect("it is valid")
+    }
+
+    pub(crate) fn data_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        self.pieces.iter_mut().filter_map(Body::data_mut)
     }
 
     pub(crate) fn data_blocks(&self) -> usize {

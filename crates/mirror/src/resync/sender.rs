@@ -39,8 +39,10 @@ impl Sender {
 
     /// A mirrored write will bring the peer these blocks.
     pub(crate) fn overwritten(&mut self, blocks: Range<u32>) {
-        if let Some(stream) = self.streams.get_mut(&Target::Volume) {
-            stream.owed.remove_range(blocks);
+        if let Some(stream) = self.streams.get_mut(&Target::Volume)
+            && stream.owed.intersects(blocks.clone())
+        {
+            stream.spared.insert_range(blocks);
         }
     }
 
@@ -69,19 +71,19 @@ impl Sender {
         local: &mut Local,
         reader: &mut Reader,
         target: Target,
-        blocks: Range<u32>,
+        mut wanted: BlockSet,
     ) -> Result<(), LinkLoss> {
-        require(
-            blocks.end <= local.volume_blocks
-                && blocks.len() <= MAX_REQUEST_BYTES / BLOCK_BYTES + 1,
-        )?;
-        let mut wanted = BlockSet::from(blocks.clone());
-        let owed = self.streams.get_mut(&target).map(|stream| &mut stream.owed);
-        if target == Target::Volume {
-            // The rest is on its way already, in a batch or in a write.
-            wanted = owed.as_ref().map(|owed| owed.within(blocks.clone())).unwrap_or_default();
+        let most = (MAX_REQUEST_BYTES / BLOCK_BYTES + 1) as u64;
+        require(local.is_in_volume(&wanted) && wanted.len() <= most)?;
+        match self.streams.get_mut(&target) {
+            Some(stream) => {
+                // What was spared is on its way already, in a write or in an earlier answer.
+                wanted.subtract(&stream.spared);
+                stream.spared.union_with(&wanted);
+            }
+            None if target == Target::Volume => return Ok(()),
+            None => {}
         }
-        owed.into_iter().for_each(|owed| owed.remove_range(blocks.clone()));
         let mut picked = Picked::default();
         match local.view_of(target) {
             Some(view) => wanted.ranges().for_each(|run| picked.add(local.contents(), view, run)),
@@ -105,7 +107,7 @@ impl Sender {
             };
             let picked = match local.view_of(target) {
                 Some(view) => stream.pick(local.contents(), view, local.config.resync_batch_blocks),
-                None => Picked { unavailable: stream.owed.take_front(1), ..Picked::default() },
+                None => stream.pick_unavailable(),
             };
             let blocks = picked.entries.len();
             self.pacer.started(local.now, blocks, local.resync_limit);
@@ -183,7 +185,7 @@ impl Sender {
         local.send(under_way.lane, ResyncMessage::Batch(Box::new(batch)));
     }
 
-    pub(crate) fn received(&mut self, _local: &Local, id: u64) -> Result<(), LinkLoss> {
+    pub(crate) fn received(&mut self, id: u64) -> Result<(), LinkLoss> {
         require(self.under_way.remove(&id).is_some_and(|under_way| under_way.batch.is_none()))
     }
 
@@ -194,7 +196,7 @@ impl Sender {
 }
 
 impl Local {
-    pub(super) fn view_of(&self, target: Target) -> Option<View> {
+    pub(crate) fn view_of(&self, target: Target) -> Option<View> {
         match target {
             Target::Volume => Some(View::Volume),
             Target::Copy(id) => self.ledger.copy(id)?.image.map(View::Image),

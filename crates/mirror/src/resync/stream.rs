@@ -8,10 +8,10 @@ use twinvol_store::{BlockSet, Contents, Entry, Place, Set, View};
 
 /// Blocks are sorted roughly into buckets of 4 MiB of slots, and exactly only when their turn comes.
 const BUCKET_SLOTS: u32 = 1024;
-/// 128 MiB of memory. More than this is sent in several passes over the disk.
-const MAX_SORTED_BLOCKS: usize = 32 << 20;
+/// 120 MiB of memory. More than this is sent in several passes over the disk.
+const MAX_SORTED_BLOCKS: usize = 20 << 20;
 /// Bounds one slice of sorting: lookups, the blocks in one run, and the blocks of zeros.
-const SLICE_LOOKUPS: usize = 512;
+const SLICE_LOOKUPS: usize = 256;
 const RUN_BLOCKS: u32 = 4096;
 const SLICE_BLOCKS: u64 = 1 << 18;
 
@@ -51,25 +51,44 @@ impl Picked {
     }
 }
 
+/// A slot's place in its bucket, then its block, big-endian so that the bytes sort.
+type Sorted = [u8; 6];
+
 #[derive(Default)]
 pub(super) struct Stream {
-    /// Not sent yet, and not overwritten. The rest only says in what order to look at it.
+    /// Sent blocks stay in it: taking each out of a large set costs as much as encrypting it.
     pub(super) owed: BlockSet,
+    /// Owed, but since overwritten, or sent out of turn.
+    pub(super) spared: BlockSet,
+    urgent: BlockSet,
+    /// What is left to sort of the urgent blocks, then of all.
     unsorted: VecDeque<BlockSet>,
-    buckets: BTreeMap<u32, Vec<u32>>,
+    buckets: BTreeMap<u32, Vec<Sorted>>,
     sorted_blocks: usize,
     sending: bool,
     /// The current bucket, last slot first.
-    next: Vec<u32>,
+    next: Vec<Sorted>,
 }
 
 impl Stream {
     pub(super) fn start(&mut self, urgent: BlockSet) {
-        self.unsorted = VecDeque::from([urgent, self.owed.clone()]);
+        if !self.owed.is_empty() {
+            self.unsorted = VecDeque::from([urgent.clone(), self.owed.clone()]);
+            self.urgent = urgent;
+        }
     }
 
     pub(super) fn has_work(&self) -> bool {
-        !self.owed.is_empty() && (self.sending || !self.unsorted.is_empty())
+        self.sending || !self.unsorted.is_empty()
+    }
+
+    /// For a view that this node does not have.
+    pub(super) fn pick_unavailable(&mut self) -> Picked {
+        let unavailable = self.owed.take_front(1);
+        if self.owed.is_empty() {
+            *self = Stream::default();
+        }
+        Picked { unavailable, ..Picked::default() }
     }
 
     /// Does one slice of work, which may yield nothing to send yet.
@@ -78,21 +97,18 @@ impl Stream {
             return self.sort_slice(contents, view);
         }
         let mut picked = Picked::default();
-        if self.next.is_empty() {
-            let Some((_, mut bucket)) = self.buckets.pop_first() else {
-                (self.sending, self.sorted_blocks) = (false, 0);
-                return picked;
-            };
-            bucket.sort_by_cached_key(|&block| match contents.place(view, block) {
-                Place::Slot(entry) => !entry.slot(),
-                Place::Zero | Place::Missing | Place::Lost => 0,
-            });
-            self.next = bucket;
-        }
-        while picked.entries.len() < most
-            && let Some(block) = self.next.pop()
-        {
-            if self.owed.remove(block) {
+        for _ in 0..most {
+            if self.next.is_empty() {
+                let Some((_, bucket)) = self.buckets.pop_first() else {
+                    (self.sending, self.sorted_blocks) = (false, 0);
+                    break;
+                };
+                self.next = bucket;
+                self.next.sort_unstable_by(|a, b| b.cmp(a));
+            }
+            let [_, _, block @ ..] = self.next.pop().expect("no bucket is empty");
+            let block = u32::from_be_bytes(block);
+            if !self.spared.contains(block) {
                 picked.add(contents, view, block..block + 1);
             }
         }
@@ -102,6 +118,7 @@ impl Stream {
     /// Blocks without data need no disk, so they are returned at once.
     fn sort_slice(&mut self, contents: &Contents, view: View) -> Picked {
         let mut picked = Picked::default();
+        let in_urgent_pass = self.unsorted.len() > 1;
         let Some(unsorted) = self.unsorted.front_mut() else { return picked };
         let (mut lookups, mut end) = (0, 0);
         'slice: for run in unsorted.ranges() {
@@ -118,14 +135,28 @@ impl Stream {
         }
         unsorted.remove_range(unsorted.first().unwrap_or(0)..end);
         for (block, entry) in picked.entries.drain(..) {
-            self.buckets.entry(entry.slot() / BUCKET_SLOTS).or_default().push(block);
-            self.sorted_blocks += 1;
+            let is_due = if in_urgent_pass {
+                self.owed.contains(block)
+            } else {
+                !self.urgent.contains(block)
+            };
+            if is_due {
+                let [_, _, high, low] = (entry.slot() % BUCKET_SLOTS).to_be_bytes();
+                let [a, b, c, d] = block.to_be_bytes();
+                let bucket = self.buckets.entry(entry.slot() / BUCKET_SLOTS).or_default();
+                bucket.push([high, low, a, b, c, d]);
+                self.sorted_blocks += 1;
+            }
         }
         let finished = self.unsorted.pop_front_if(|unsorted| unsorted.is_empty()).is_some();
         self.sending = finished || self.sorted_blocks >= MAX_SORTED_BLOCKS;
         for set in [&mut picked.zeros, &mut picked.unavailable] {
-            *set = set.intersection(&self.owed);
-            self.owed.subtract(set);
+            if in_urgent_pass {
+                *set = set.intersection(&self.owed);
+            } else {
+                set.subtract(&self.urgent);
+            }
+            set.subtract(&self.spared);
         }
         picked
     }
