@@ -54,6 +54,7 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("kill", kill),
     scenario("pause", pause),
     scenario("cut-resync", cut_resync),
+    scenario("cut-resolve", cut_resolve),
     scenario("old-disk", old_disk).level(),
     scenario("empty-disk", empty_disk).level(),
     scenario("bad-disk", bad_disk).level(),
@@ -409,7 +410,8 @@ fn power_checkpoint(stage: &Stage, cast: &Cast) -> Result<()> {
     recover(stage, &[victim])
 }
 
-fn power_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
+/// Applies `fault` while the victim's disk is held in one of the flushes of a resolution.
+fn interrupt_resolve(stage: &Stage, cast: &Cast, fault: impl FnOnce() -> Result<()>) -> Result<()> {
     both_write(stage, cast)?;
     // With the clients quiet, the next flushes are the decision's own.
     let quiet = !stage.one_in(3);
@@ -418,9 +420,24 @@ fn power_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.resolve_during(|| {
         let flushes = stage.rng.borrow_mut().u32(..3);
         stage.depot.disks[cast.victim].hang_in_flush(flushes, Duration::from_millis(100));
+        NODES.into_iter().for_each(|node| stage.load.write_on(node, stage.one_in(2)));
+        fault()
+    })
+}
+
+fn cut_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
+    interrupt_resolve(stage, cast, || {
+        stage.cut();
+        stage.depot.disks[cast.victim].set_health(Health::Working);
+        stage.linger(900..1300);
+        Ok(())
+    })
+}
+
+fn power_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
+    interrupt_resolve(stage, cast, || {
         let nodes = if stage.one_in(3) { &NODES[..] } else { &[cast.victim] };
         stage.cut_power(nodes)?;
-        NODES.into_iter().for_each(|node| stage.load.write_on(node, stage.one_in(2)));
         recover(stage, nodes)
     })
 }
