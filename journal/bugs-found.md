@@ -79,3 +79,8 @@
 - **Found by:** the simulator, seed 25450.
 - **Cause:** the target learned the source's lone generations when it adopted. The source's disk then died and the target went back to its last whole image, but its history still listed them, so a backup of the dead disk looked as if it had nothing to add.
 - **Fix:** a fork that gives up writes forgets the peer's lone generations, so that backup meets an operator.
+
+## Writes got ENOSPC for a quarter of a second after room was made
+- **Found by:** `a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers`, in a run that by accident still had an unrelated planted bug, which changed its timing.
+- **Cause:** the store remembered a refused `fallocate` for 250 ms and failed writes on that memory.
+- **Fix:** a write that needs space now fails only on a fresh refusal. `the_first_write_after_room_is_made_succeeds` covers it.

@@ -28,6 +28,8 @@ pub(crate) struct Space {
     cautious: bool,
     /// Even the least was refused. Holds the time of the next attempt.
     refused: Option<Duration>,
+    /// The refusal came since the last poll. No write fails on an older one: there may be room now.
+    just_refused: bool,
     /// The most slots that a write has waited for since the last poll.
     pub(crate) wanted: u32,
     holding_writes: bool,
@@ -45,6 +47,10 @@ pub(crate) fn checkpoint_bytes(end: u32, tuning: &Tuning) -> u64 {
 impl Space {
     pub(crate) fn is_refused(&self) -> bool {
         self.refused.is_some()
+    }
+
+    pub(crate) fn was_just_refused(&self) -> bool {
+        self.just_refused
     }
 
     /// A write is waiting for a disk operation that has been issued.
@@ -74,7 +80,8 @@ impl Space {
         let step = if self.cautious { tuning.growth_blocks } else { usual };
         let wanted = std::mem::take(&mut self.wanted);
         let short = slots.available() < wanted.max(step / 2);
-        if self.growth.is_none() && self.refused.is_none_or(|retry| now >= retry) {
+        let ask_again = !std::mem::take(&mut self.just_refused) && wanted > 0;
+        if self.growth.is_none() && self.refused.is_none_or(|retry| ask_again || now >= retry) {
             if short {
                 self.grow(
                     now,
@@ -100,8 +107,7 @@ impl Space {
 
     fn grow(&mut self, now: Duration, from: u32, blocks: u32, tuning: &Tuning, io: &mut Io) {
         let Some(end) = from.checked_add(blocks) else {
-            self.refused = Some(now + RETRY_AFTER);
-            return;
+            return self.refuse(now);
         };
         let reserve = |file, bytes: Range<u64>| {
             (!bytes.is_empty()).then(|| Op::Reserve {
@@ -133,8 +139,12 @@ impl Space {
     pub(crate) fn could_not_grow(&mut self, now: Duration) {
         self.growth = None;
         if std::mem::replace(&mut self.cautious, true) {
-            self.refused = Some(now + RETRY_AFTER);
+            self.refuse(now);
         }
+    }
+
+    fn refuse(&mut self, now: Duration) {
+        (self.refused, self.just_refused) = (Some(now + RETRY_AFTER), true);
     }
 
     pub(crate) fn warmed(&mut self, warm: Range<u32>, slots: &mut Slots) {

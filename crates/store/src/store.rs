@@ -104,7 +104,7 @@ impl Store {
     }
 
     fn is_out_of_space(&self) -> bool {
-        self.space.is_refused()
+        self.space.was_just_refused()
             && !self.space.is_warming()
             && !self.commits.holds_freed_slots()
             && !self.slots.any_behind_reads()

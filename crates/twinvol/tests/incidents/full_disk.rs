@@ -117,3 +117,18 @@ fn a_loser_too_full_to_take_the_winners_blocks_keeps_its_own() {
         on_b.assert_in(&mut open_copy(node, &node.copies()[0]), "the copy");
     }
 }
+
+#[test]
+fn the_first_write_after_room_is_made_succeeds() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().dir(Side::A, disk.join("a")).start();
+    pair.b.stop();
+    disk.fill();
+    let mut record = Record::default();
+    let error = record.try_write(&mut pair.a.client(), 0..100_000).unwrap_err();
+    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
+    disk.make_room();
+    record.write(&pair.a, 100_000..101_000);
+    record.assert_on(&pair.a);
+}
