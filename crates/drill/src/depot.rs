@@ -109,6 +109,8 @@ impl Depot {
             node.kill();
             let name = &node.settings.name;
             fs::write(dir.join(format!("{name}.log")), node.log())?;
+            let space = Command::new("df").arg("-h").arg(&node.settings.dir).output()?;
+            fs::write(dir.join(format!("{name}.df")), space.stdout)?;
             let mut copy = Command::new("cp");
             copy.args(["-a", "--sparse=always"])
                 .arg(&node.settings.dir)

@@ -295,7 +295,7 @@ fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.release_all_but(0, &mut stage.depot.memory().ledger)?;
     cast.begin(stage);
     let disk = &stage.depot.disks[cast.victim];
-    let filler = stage.recorder.event(What::DiskFault(cast.victim), || disk.fill())?;
+    stage.recorder.event(What::DiskFault(cast.victim), || disk.fill())?;
 
     // Overwriting needs no new space, so write beside the area until the node has used its reserve.
     let (mut client, spare) = (stage.client(cast.writer)?, stage.depot.area.spare());
@@ -310,7 +310,7 @@ fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
     }
     stage.probe(peer(cast.victim))?;
     stage.linger(100..500);
-    std::fs::remove_file(filler)?;
+    disk.make_room()?;
     stage.probe(cast.writer)?;
     offsets.into_iter().try_for_each(|offset| {
         let trim = || client.trim(offset, CHUNK_BYTES).ok();

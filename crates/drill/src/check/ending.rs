@@ -148,10 +148,12 @@ fn check_copy(copy: &CopyReading, writes: &Writes, tally: &mut Tally) {
     for (block, (expected, found)) in blocks.enumerate() {
         if !expected.contains(&Value::UNKNOWN) {
             tally.observe(promise, expected == found, || {
+                let at = expected.iter().zip(found).position(|(a, b)| a != b).unwrap_or(0);
                 let (id, node) = (&copy.id, copy.read_on);
-                let first = writes.describe(found[0]);
+                let (expected, found) = (writes.describe(expected[at]), writes.describe(found[at]));
                 format!(
-                    "copy {id} on node {node}, block {block}: {found:?} ({first}), not {expected:?}"
+                    "copy {id} on node {node}, sector {}: {found}, not {expected}",
+                    block * BLOCK + at
                 )
             });
         }

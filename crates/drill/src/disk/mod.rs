@@ -26,6 +26,8 @@ pub use device::Health;
 use medium::Medium;
 pub use medium::{Platter, Unflushed};
 
+const FILLER: &str = "filler";
+
 pub struct Disk {
     device: Device,
     file: PathBuf,
@@ -89,13 +91,19 @@ impl Disk {
         Ok(())
     }
 
-    /// Takes all the free space, until the file that is returned is removed.
-    pub fn fill(&self) -> Result<PathBuf> {
-        let filler = self.mount_point.join("filler");
+    /// Takes all the free space, until [`Disk::make_room`].
+    pub fn fill(&self) -> Result<()> {
+        let filler = self.mount_point.join(FILLER);
         // It fails, having taken what there is.
         let output = Command::new("fallocate").args(["-l", "8G"]).arg(&filler).output()?;
         ensure!(!output.status.success() && filler.exists(), "cannot fill the disk: {output:?}");
-        Ok(filler)
+        Ok(())
+    }
+
+    pub fn make_room(&self) -> Result<()> {
+        fs::remove_file(self.mount_point.join(FILLER))?;
+        // Or the next power loss would bring the filler back.
+        Ok(fs::File::open(&self.mount_point)?.sync_all()?)
     }
 
     /// Flips one bit in every page that holds exactly one of `blocks`, and counts those.
