@@ -5,6 +5,7 @@ use twinvol_mirror::{Answer, CommandId, CopyId, Export, Node, Refusal, RequestEr
 use super::Oracle;
 use super::lineage::{Blocks, Lineage, NEVER};
 use super::requests::Pending;
+use super::sight::Generation;
 use crate::Side;
 use crate::content::WriteId;
 
@@ -21,6 +22,8 @@ pub(super) struct Kept {
     /// Blocks that the holder's clients wrote, which its map must show.
     pub(super) written: Blocks,
     pub(super) required: bool,
+    /// The adoption that made it, if one did.
+    pub(super) adoption: Option<Generation>,
     released: bool,
     freezes: u32,
     /// Both nodes have been level since it was made.
@@ -38,6 +41,7 @@ impl Kept {
             holes,
             own: 0,
             written: 0,
+            adoption: None,
             freezes: 0,
             required,
             released,
@@ -65,6 +69,12 @@ impl Oracle {
     pub(super) fn forget_unreplicated_copies(&mut self, replaced: Side) {
         let alone = |copy: &&mut Kept| copy.holder == replaced && !copy.replicated;
         self.copies.values_mut().filter(alone).for_each(|copy| copy.orphaned = true);
+    }
+
+    /// An adoption is undone, so the loser's writes are still in its volume.
+    pub(super) fn forget_copy_made_at(&mut self, adoption: Option<Generation>) {
+        let made = |copy: &&mut Kept| copy.adoption.is_some() && copy.adoption == adoption;
+        self.copies.values_mut().filter(made).for_each(|copy| copy.orphaned = true);
     }
 
     /// Both nodes say that they are connected.

@@ -48,7 +48,9 @@ impl Oracle {
             let is_sure = |write| {
                 // All else in a backup has been through a meeting, and lives or dies by that.
                 let is_its_own = self.replaced != Some(side)
-                    || (now.unmet.contains(write) && self.unreconciled[side].contains(write));
+                    || (now.unmet.contains(write)
+                        && self.unreconciled[side].contains(write)
+                        && !self.set_aside.contains(write));
                 let looks_in_flight = restored_peer_wrote
                     && !self.unreconciled[side].contains(write)
                     && self.writes[write].blocks & !self.nodes[side].doubt == 0;
@@ -187,7 +189,7 @@ impl Oracle {
         if let Some((id, loser)) = copy {
             let mut kept = Kept::new(parties[loser].lineage.clone(), loser, missing[loser]);
             kept.own = surely_displaced & displaced & !missing[loser];
-            kept.written = kept.own;
+            (kept.written, kept.adoption) = (kept.own, Some(generation));
             self.set_aside.add(&kept.lineage.knows);
             self.copies.insert(id, kept);
             // To a loser that goes back to its old volume, the decision itself is a write.
@@ -218,8 +220,12 @@ impl Oracle {
 
     pub(super) fn settled(&mut self, side: Side, undone: bool, node: &Node) {
         self.disowned |= undone && self.replaced.is_some();
+        let sealed = std::mem::replace(&mut self.nodes[side].base, sight::base(node));
+        if undone && self.replaced.is_some() {
+            self.forget_copy_made_at(sealed);
+        }
         let watched = &mut self.nodes[side];
-        let sealed = std::mem::replace(&mut watched.base, sight::base(node));
+        watched.whole_on_disk &= !undone;
         let now = &mut watched.disk.now;
         let had_begun =
             now.before_session.is_some() && now.adopted.iter().all(|(g, _)| Some(*g) != sealed);
@@ -227,7 +233,6 @@ impl Oracle {
             assert!(self.replaced.is_some(), "{side} undoes an adoption that both nodes made");
             now.before_session.take().into_iter().for_each(|before| now.volume = before);
             (now.tried_alone, watched.session) = (Blocks::MAX, None);
-            self.forget_unreplicated_copies(side);
             return self.circumstances_changed(side, true);
         }
         if !undone && now.written_alone == 0 {

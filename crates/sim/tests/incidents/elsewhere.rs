@@ -1,4 +1,4 @@
-//! Faults that other mirroring systems have had, numbered as in `docs/prior-art.md`.
+//! Twenty-six faults that DRBD, md, Longhorn and Crucible have had, retold for two nodes.
 //!
 //! Two more are the search's: 9, a cut or crash at every step of a meeting, and the "every state"
 //! of 6, which the oracle checks by making both nodes' adoptions agree with one plan.
