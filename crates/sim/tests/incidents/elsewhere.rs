@@ -1,7 +1,6 @@
 //! Twenty-six faults that DRBD, md, Longhorn and Crucible have had, retold for two nodes.
 //!
-//! Two more are the search's: 9, a cut or crash at every step of a meeting, and the "every state"
-//! of 6, which the oracle checks by making both nodes' adoptions agree with one plan.
+//! Number 9, a cut or crash at every step of a meeting, is the search in `tests/random.rs`.
 
 use twinvol_mirror::{Answer, Command, Export, Notice, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
