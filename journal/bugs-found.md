@@ -32,7 +32,7 @@
 ## A store with valid hashes and an impossible map opened, and later panicked
 - **Found by:** the `disk` fuzz target, with re-hashed frames: "slot 34 was freed twice", a 266 MB allocation, and an overflow of the ring's position.
 - **Cause:** recovery checked hashes, and trusted what they covered. Two blocks could share a slot, the bitmap of free slots was sized by the largest slot named, and counts could start at their maximum.
-- **Fix:** a start refuses a slot that is shared or lies in the ring, before it writes anything. The bitmap is sized by the file. Marks outside the volume and counts above 2^62 are damage.
+- **Fix:** a start refuses a slot that is shared or lies in the ring, before it writes anything. The bitmap has pages only where slots are used. Marks outside the volume and counts above 2^62 are damage.
 
 ## A count from the peer overflowed in `twinvol status`
 - **Found by:** the `peer` and `disk` fuzz targets.
