@@ -15,9 +15,10 @@ knows the layout of a record or a message, so they need no corpus and follow the
 
 ## The last runs, after the fixes
 
-libFuzzer's own figures. One process each at nice 19, on 32 cores with a load average of 35 to 50,
-so the seconds are wall time and not a whole core. Each went on from the corpus of earlier, shorter
-runs. `peer` and `disk` were built at 6d7d14b, the others at 9d3ec99. None found anything.
+libFuzzer's own figures. One process each at nice 19, on 32 cores with a load average of 35 to 50.
+Seconds are wall time; by `time`, each had about 90% of a core or more. Each went on from the corpus
+of earlier, shorter runs. `peer` and `disk` were built at 6d7d14b, the others at 9d3ec99.
+None found anything.
 
 | Target | Input | Seconds | Executions | Edges | Peak memory |
 |---|---|---|---|---|---|
@@ -54,7 +55,7 @@ All but the last are in [bugs-found.md](bugs-found.md) under fuzzing.
 
 ## Limits
 
-- `peer` and `disk` are slow, and still gained edges at the end. They deserve hours.
+- `peer` and `disk` are slow, and their coverage was still growing. They deserve hours.
 - Their inputs are short, so they do not try floods. A peer with a trusted key can still send
   33 MiB of copy listings or history, or any number of requests, and nothing bounds that work.
   Such a peer can overwrite the volume anyway.
