@@ -181,3 +181,20 @@ fn a_backup_of_lone_writes_that_the_pair_then_lost_is_not_overwritten() {
     pair.heal_until(State::Diverged);
     assert_eq!(pair.read(A, 1), sale);
 }
+
+#[test]
+fn a_failed_write_or_sync_is_never_retried() {
+    // A commit is its data, its frame and a sync. The disk fails one of them, and then works again.
+    for operations in 0..3 {
+        let mut pair = filled_pair(13);
+        pair.separate();
+        pair.run_for(millis(1000));
+        pair.fail_disk(A, Some(operations));
+        assert_eq!(pair.try_write(A, 1), Err(RequestError::DiskFailed));
+        let syncs = pair.status(A).counters.disk_syncs_total;
+        pair.run_for(millis(30_000));
+        assert_eq!(pair.try_write(A, 2), Err(RequestError::DiskFailed));
+        assert_eq!(pair.status(A).counters.disk_syncs_total, syncs);
+        pair.heal_and_settle();
+    }
+}

@@ -64,14 +64,23 @@ fn s04_equal_counts_of_writes_and_restarts_do_not_hide_a_divergence() {
 
 #[test]
 fn s05_writing_more_and_later_wins_nothing() {
-    let mut pair = Pair::level(5);
-    pair.separate();
-    let early = pair.write(A, 0);
-    pair.run_for(millis(30_000));
-    (0..32).for_each(|block| _ = pair.write(B, block));
-    pair.heal_until(State::Diverged);
-    pair.run_for(millis(30_000));
-    assert_eq!((pair.read(A, 0), blocks_copied(&pair)), (early, 0));
+    for slow_clock in Side::BOTH {
+        let mut pair = Pair::level(5);
+        // A simulated clock starts again from zero with its process.
+        pair.run_for(millis(120_000));
+        pair.power_cycle(slow_clock);
+        pair.heal_and_settle();
+        pair.split_writing(slow_clock, &[1], &[]);
+        pair.heal_and_settle();
+
+        pair.separate();
+        let (early, copied) = (pair.write(A, 0), blocks_copied(&pair));
+        pair.run_for(millis(30_000));
+        (0..32).for_each(|block| _ = pair.write(B, block));
+        pair.heal_until(State::Diverged);
+        pair.run_for(millis(30_000));
+        assert_eq!((pair.read(A, 0), blocks_copied(&pair)), (early, copied));
+    }
 }
 
 #[test]

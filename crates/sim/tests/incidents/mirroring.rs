@@ -164,3 +164,21 @@ fn a_node_that_restarts_while_separated_mirrors_nothing_until_a_verdict() {
     pair.write(A, 3);
     assert_eq!((pair.read(B, 1), pair.read(B, 3), blocks_copied(&pair)), (0, 0, 0));
 }
+
+#[test]
+fn only_the_first_lone_write_after_a_cut_or_a_restart_begins_a_generation() {
+    let mut pair = Pair::level(12);
+    let generations = |pair: &Pair| pair.status(A).history.len();
+    let shared = generations(&pair);
+    pair.separate();
+    pair.power_cycle(A);
+    assert_eq!(generations(&pair), shared);
+    for restarts in 1..=2 {
+        (0..3).for_each(|block| _ = pair.write(A, block));
+        pair.power_cycle(A);
+        assert_eq!(generations(&pair), shared + restarts);
+    }
+    pair.heal_and_settle();
+    let [ours, theirs] = Side::BOTH.map(|side| pair.status(side).history.pop().unwrap());
+    assert_eq!((generations(&pair), ours.node, ours.id), (shared + 3, None, theirs.id));
+}

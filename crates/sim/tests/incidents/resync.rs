@@ -1,8 +1,8 @@
 //! Meetings that need no operator, and cuts in the middle of their resyncs.
 
 use twinvol_mirror::{Answer, Command, Export, Notice, Refusal, RequestError, State};
-use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{blocks_copied, filled_pair, millis, noticed, until_notice};
 
@@ -148,4 +148,36 @@ fn an_operator_can_revert_a_used_target_whose_peer_is_gone() {
     };
     assert_eq!((pair.read(B, 1), pair.read(B, 9)), (2, 10), "as first filled");
     assert_eq!(pair.read_copy(B, copy, 9), sale);
+}
+
+#[test]
+fn a_block_that_was_only_in_flight_comes_from_the_longer_log() {
+    let mut pair = filled_pair(12);
+    // The second node's log is the longer one only if the first loses what it has sent.
+    pair.hang_disk(A, true);
+    pair.begin_write(A, 1);
+    pair.run_for(millis(100));
+    pair.cut_link();
+    Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+    let longer = pair.read(B, 1);
+    assert_ne!(pair.read(A, 1), longer);
+    pair.heal_and_settle();
+    assert_eq!(pair.read(A, 1), longer);
+}
+
+#[test]
+fn a_batch_that_a_write_has_overtaken_does_not_overwrite_it() {
+    for writer in Side::BOTH {
+        let mut setup = Setup::new(13, Layout::dense(32));
+        setup.link_time_per_block = millis(20);
+        let mut pair = Pair::level_with(setup);
+        pair.split_writing(A, &Vec::from_iter(0..32), &[]);
+        pair.heal_until(State::Resyncing);
+        // The source reads every batch at once, and they queue for the link.
+        pair.run_for(millis(50));
+        let newer = pair.write(writer, 31);
+        assert!(pair.status(B).missing_blocks > 8);
+        pair.heal_and_settle();
+        assert_eq!(pair.read(B, 31), newer);
+    }
 }

@@ -149,6 +149,7 @@ fn prometheus_and_a_browser_see_the_state() {
         response
     };
     assert_mentions(&get("/metrics"), r#"state="connected"} 1"#);
+    assert_mentions(&get("/metrics"), "twinvol_changed_bytes{");
     assert_mentions(&get("/metrics"), "# eof");
     assert_mentions(&get("/"), "state: connected");
 }

@@ -106,6 +106,30 @@ fn a_backup_from_beyond_the_history_is_recognised() {
 }
 
 #[test]
+fn a_restore_of_only_some_files_is_refused_or_recognised() {
+    for files in [&["blocks"][..], &["checkpoint-a", "checkpoint-b"]] {
+        let pair = depot().start();
+        let mut record = Record::written(&pair.a, 0..1000);
+        let backup = back_up(&pair);
+        // More commits than the ring holds, so that the checkpoint moves on too.
+        (0..3000).for_each(|n| record.write(&pair.a, [n % 500]));
+        pair.b.stop();
+        for name in files {
+            let (old, new) = (backup.join("data").join(name), data_dir(&pair.b).join(name));
+            std::fs::copy(old, new).unwrap();
+        }
+        match pair.b.try_start() {
+            Err(exit) => assert_eq!(exit.code(), Some(1), "a crash, not a refusal"),
+            Ok(()) => {
+                record.assert_on(&pair.b);
+                pair.assert_level(&record);
+            }
+        }
+        record.assert_on(&pair.a);
+    }
+}
+
+#[test]
 fn sales_made_on_a_restored_backup_are_kept() {
     let pair = depot().cuttable().start();
     let mut current = Record::written(&pair.a, 0..1000);

@@ -154,6 +154,7 @@ fn forty_flaps_under_load_leave_a_short_history_and_need_no_operator() {
     load.finish(&mut record);
     pair.assert_level(&record);
     assert!(pair.a.log().matches("linked with").count() > 40);
+    assert!(pair.a.count("separations_total") > 10, "the first flap, and each after a level one");
     assert!(history().iter().all(|&length| length <= MAX_HISTORY), "{:?}", history());
     assert!(pair.resync_bytes() < 20_000 * BLOCK, "{} bytes copied", pair.resync_bytes());
     assert!(pair.a.copies().is_empty());
