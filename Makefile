@@ -28,6 +28,7 @@ lint: toolchain
 .PHONY: test
 test: lint
 	scripts/need-packages $(TEST_PACKAGES)
+	scripts/planted --check
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 
 # The long simulation. `make test` runs a few thousand of the same seeds.
@@ -52,6 +53,12 @@ drill: build
 	scripts/need-packages e2fsprogs fuse3 iproute2 mount nftables util-linux
 	cargo run --release --locked -p twinvol-drill $(AS_ROOT) -- run --twinvol $(TWINVOL) \
 		--pairs $(PAIRS) --passes 8 --power-losses 500 $(FLAGS)
+
+# Shows that the checks can fail. For example: make planted FLAGS='--drill 1 --jobs 4 no-sync'.
+.PHONY: planted
+planted: toolchain
+	scripts/need-packages e2fsprogs fuse3 iproute2 mount nftables python3 util-linux
+	scripts/planted $(FLAGS)
 
 .PHONY: toolchain
 toolchain:
