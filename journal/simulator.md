@@ -1,0 +1,114 @@
+# The simulator
+
+`crates/sim` runs two real nodes on a seeded disk, link and clock. `make sim` is the long run; `make test`
+runs 3,000 of the same seeds, the search with single faults, and the scripted incidents.
+
+## The problem: an oracle that does not share the node's mistakes
+
+The model behind the design knew every node's marks. An oracle built that way agrees with a node that
+keeps its books wrongly. Three designs were thought through, and only the last was built:
+
+- *Rules over the whole history* ("no read is older than..."). Forks, merges and restored disks each need
+  exceptions, and the exceptions would have swallowed the rules.
+- *A set of possible worlds*, pruned by reads. It needs no hints, but it branches at every crash.
+- *One expectation for each disk.* For each cell, the writes that a read may return, and for each volume, the
+  acknowledged writes that it descends from. The node says only **when** it adopts, forks or mirrors, and which
+  blocks it lacks or doubts. The oracle works out who wrote what, the direction, and what each copy must hold.
+
+Real power losses alone missed a slot that was reused one commit too early (0 of 3,000 seeds). So the oracle
+also recovers a *copy* of the disk, torn at a random moment, and reads it offline: 22 of 30,000.
+
+The first schedules chose `resolve` blindly, and 200,000 seeds reached 1,004 forks that lacked writes and 30
+refusals for an incomplete winner. With a compound "split" act and an operator who waits for a divergence,
+100,000 seeds reach 4,966 and 399.
+
+## Results
+
+Wall time on 16 threads of a 32-thread machine that was busy with other work.
+
+| Run | Commit | Cases | Failed | Time |
+|---|---|---|---|---|
+| Random schedules, seeds 0 to 999,999 | 159e42f | 1,000,000 | 0 | 242 s |
+| The same, before the oracle's last correction (e9e6625) | 7a5970d | 1,000,000 | 8 | 251 s |
+| Search: 15 faults at every step of 22 situations | 159e42f | 45,165 | 0 | 3 s |
+| Search: every pair of 7 faults, at every two polls (`search --faults 2`) | 7a5970d | 6,134,800 | 0 | 803 s, suspended for about 260 |
+
+The bugs that it found are in `bugs-found.md`. A seed quoted there replays only at the commit before its
+fix, because any change to the core or the schedules changes every run.
+
+How often the million reached each thing:
+
+| | |
+|---|---|
+| answer | Compared 15,184; Done 4,794,134; Frozen 156,417; Resolved 331,007; Reverted 20,643; Verified 88,428 |
+| damaged | repaired 26,989; unrepaired 70,321 |
+| ending | level 999,953; neither disk holds a whole volume 47 |
+| error | DiskFailed 1,388,507; NoSpace 145,923; NoSuchExport 97,864; Replaced 76,428; Unavailable 702,069 |
+| fork | behind 49,062; level 20,940; reverted 20,824 |
+| link lost | Closed 6,566,508; DiskFailed 89,058; DiskFull 13,526; DiskHung 18,880; Forked 21,558; Paused 70,127; Silent 554,152; Stopping 99,241; Stuck **never** |
+| notice | Adopted 8,131,342; CopyMade 723,878; CopyReleased 686,163; DiskFailed 124,716; DiskFull 20,763; DiskHasRoom 14,721; JudgedAgain 234,672; Level 5,925,889; Mirroring 7,099,730; SurroundingsGivenUp 9,563; Used 755,171; WholeImageGivenUp 3,259; WritingAlone 2,266,746 |
+| recovery | clean 5,184,829; interrupted 603,326; refused 5,154; torn 88,320 |
+| refusal | Busy 337,464; Interrupted 405,775; LoserHasClients 5,325; NoLink 674,439; NoSpace 9,821; NoSuchCopy 452,388; NoWholeImage 621,680; NotDiverged 1,715,250; NotLevel 129,275; NotServing 138,053; PeerReachable 53,326; WinnerIncomplete 4,090; TooManyCopies **never** |
+| rule | BothNew 2,069,599; BothWrote 1,466,174; EmptyDisk 202,738; Forked 242,854; NeitherWrote 3,487,352; NoSharedHistory 84; NoWholeSource 71,554; OldDisk 200,060; OldDiskWrote 16,945; OneWrote 2,873,460; OtherSize 22,914; OtherVolume 23,640; SameNode 22,887 |
+| settled | kept 861,201; undone 212,852 |
+
+`TooManyCopies` has a scripted test. `Stuck`, the meeting's last-resort timeout, has none here.
+
+## Can it fail?
+
+Each bug below was planted alone in a copy of the tree at ce5f23e. The count is of failing seeds in 3,000.
+
+| Planted bug | Caught |
+|---|---|
+| no sync | 2470 |
+| reply before the peer's | 781 |
+| reply before own sync | 724 |
+| lost doubt | 1380 |
+| no promotion | 1253 |
+| early slot reuse | 0 |
+| slot reuse under a read | 3 |
+| no torn data check | 83 |
+| reversed direction | 569 |
+| stale resync block | 502 |
+| no copy | 325 |
+| forgotten seal | 141 |
+| no fork flag | 47 |
+| read does not mark used | 7 |
+| read does not wait for durability | 99 |
+| old disk unnoticed | 14 |
+| replica ignores missing_at_start | 591 |
+| surrender drops own | 11 |
+| adopt announced early | 348 |
+| hello before durable | 1 |
+| merge takes wrong side | 242 |
+| full copy | 290 |
+| whole image leaks | 2051 |
+| checkpoint unsynced | 1964 |
+| interrupted writes readable | 0 |
+| no sync at recovery | 2 |
+
+Early slot reuse is now caught, as above. The other survivor lets a read see a write that a cut interrupted,
+before it is applied again. The promises allow that, since such a write may take effect twice.
+
+## Where the oracle was wrong
+
+It was wrong far more often than the core, nearly always about a restored or emptied disk combined with a
+crash or a fork. Each correction that lets more pass is its own commit, with its reason: 703e594, 0274e64,
+d45213f, 84234a6, 2c22116, f8a1702, ce5f23e, 3e2a15b, 61f281d and e9e6625. The standing excuses head
+`crates/sim/src/oracle/mod.rs`. These are limits of the system and not just of the oracle:
+
+- A backup that lacks only the last writes of a session, which the peer never heard confirmed, looks like a
+  node that crashed before syncing them. If it then writes alone, they are overwritten without a copy. A cut
+  is enough to lose the confirmation. Closing this would cost a second sync for every write.
+- If a source's disk dies in the middle of a resync, and the target goes back to its image and fills a new
+  disk, a backup of the dead disk *taken after that adoption* is then treated as merely old.
+- After a restore or a fork, a merge does not count a block of zeros as something to keep.
+- A disk too full for a checkpoint stops the log. The node then reports a hung disk, and its writes wait,
+  until there is room.
+
+## What it does not cover
+
+The daemon's sockets, TLS and disk engines. Requests longer than eight blocks, except zeroes. A failed sync
+that loses pages which a later one reports as saved. Bit flips in a commit that nothing has vouched for yet.
+The loss of a second disk before the first is refilled. The search tries each fault at each step of one order
+of events, not every order.
