@@ -29,6 +29,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u16, &[u8])| {
     while !outbox.is_empty() {
         let mut more = Vec::new();
         outbox.take(&mut more, 1000);
+        outbox.take_bulk(&mut more);
         again.extend(more);
     }
     assert_eq!(receive(&again, usize::MAX), (received, Ok(())));

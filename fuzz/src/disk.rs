@@ -55,7 +55,6 @@ impl Disk for MemoryDisk {
                 self.extend(file, offset);
             }
             Op::Reserve { file, offset, bytes } => self.extend(file, offset + bytes),
-            Op::Clear { file } => self.cut(file, 0),
             Op::Sync { .. } => {}
         }
         Ok(Bytes::new())

@@ -39,7 +39,7 @@ impl Default for Config {
         Config {
             link_timeout: Duration::from_millis(700),
             disk_timeout: Duration::from_secs(5),
-            peer_search: Duration::from_secs(3),
+            peer_search: Duration::from_secs(2),
             missing_wait: Duration::from_secs(10),
             auto_merge: false,
             // A full 4 TiB in about three weeks.

@@ -66,7 +66,7 @@ impl Session {
             peer_durable: 0,
             syncing: VecDeque::new(),
             inbox: VecDeque::new(),
-            sender: Sender::new(owed, in_flight, peer.by_hash),
+            sender: Sender::new(local.now, owed, in_flight, peer.by_hash),
             receiver: Receiver::default(),
             replicas: Replicas::new(local),
             verifier: Verifier::default(),
@@ -136,7 +136,10 @@ impl Session {
             Message::Lacking(lacks) => self.peer_lacks = lacks,
             Message::Write(message) => self.receive_write(local, writes, message)?,
             Message::Resync(message) => match message {
-                ResyncMessage::Batch(batch) => self.receiver.receive(local, *batch)?,
+                ResyncMessage::Batch(batch) => {
+                    self.sender.pacer.batch_received(local.now);
+                    self.receiver.receive(local, *batch)?;
+                }
                 ResyncMessage::Hashes { batch, hashes } => {
                     Receiver::compare(local, reader, batch, hashes)?
                 }
@@ -280,8 +283,8 @@ impl Session {
     }
 
     pub(crate) fn deadline(&self, local: &Local) -> Option<Duration> {
-        let replicas = self.replicas.can_go_on().then_some(local.now);
-        replicas.into_iter().chain(self.sender.deadline(local)).min()
+        let at_once = (self.replicas.can_go_on() || self.receiver.can_go_on()).then_some(local.now);
+        at_once.into_iter().chain(self.sender.deadline(local)).min()
     }
 
     pub(crate) fn end(self, local: &mut Local) {

@@ -16,7 +16,6 @@ type Pages = Vec<Option<Bytes>>;
 enum Change {
     Page(usize, Bytes),
     Grow(usize),
-    Clear,
 }
 
 impl Change {
@@ -27,7 +26,6 @@ impl Change {
                 pages[*index] = Some(bytes.clone());
             }
             Change::Grow(length) => pages.resize(pages.len().max(*length), None),
-            Change::Clear => pages.clear(),
         }
     }
 }
@@ -131,7 +129,6 @@ impl SimDisk {
                 }
             }
             Op::Reserve { file, offset, bytes } => self.grow(file, pages(offset + bytes))?,
-            Op::Clear { file } => self.change(file, Change::Clear),
         }
         Ok(Bytes::new())
     }

@@ -133,7 +133,7 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
     setup.config.auto_merge = rng.u8(..5) == 0;
     setup.config.resync_batch_blocks = pick(rng, &[1, 1, 2, 4, 64]);
     setup.config.scrub_bytes_per_second = pick(rng, &[0, 0, 0, 32 << 10]);
-    setup.config.store.commits_in_flight = pick(rng, &[1, 2, 2, 3]);
+    setup.config.store.overlap_blocks = pick(rng, &[usize::MAX, 1, 2, 0]);
     setup.config.store.growth_blocks = pick(rng, &[4, 16]);
     setup
 }

@@ -26,6 +26,8 @@ pub(crate) struct Batch {
     pub(crate) records: Vec<u8>,
     /// The slots to write, whose data is in `unwritten`.
     slots: Vec<u32>,
+    /// How many of them are not resync.
+    pub(crate) client_blocks: usize,
     pub(crate) freed: Vec<u32>,
     /// Something waits for it. Otherwise it can ride along with the next one.
     pub(crate) urgent: bool,

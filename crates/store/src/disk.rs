@@ -43,8 +43,6 @@ pub enum Op {
     Sync { file: File },
     /// `fallocate`: the file covers this range afterwards, and what it held is unchanged.
     Reserve { file: File, offset: u64, bytes: u64 },
-    /// Empties the file.
-    Clear { file: File },
 }
 
 /// Names an outstanding [`Op`].

@@ -39,7 +39,7 @@ impl Io {
             Op::Write { parts, .. } => {
                 self.written_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
             }
-            Op::Read { .. } | Op::Reserve { .. } | Op::Clear { .. } => {}
+            Op::Read { .. } | Op::Reserve { .. } => {}
         }
         self.issued += 1;
         self.outstanding.insert(OpId(self.issued), purpose);

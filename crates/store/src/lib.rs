@@ -64,8 +64,9 @@ pub fn zeros(blocks: usize) -> impl Iterator<Item = bytes::Bytes> {
 pub struct Tuning {
     /// The length of the commit ring. Fixed when the store is created.
     pub ring_blocks: u32,
-    /// How many commits may be on their way to the disk at once.
-    pub commits_in_flight: usize,
+    /// With this many of the clients' blocks waiting, the next commit is written while the last is
+    /// synced. For fewer, the extra operations cost more than the overlap gains.
+    pub overlap_blocks: usize,
     /// After this long without a commit, an empty one vouches for the last.
     pub idle_commit_after: Duration,
     /// A journal shorter than this is not worth a snapshot.
@@ -83,7 +84,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Tuning {
             ring_blocks: 2048,
-            commits_in_flight: 2,
+            overlap_blocks: 32,
             idle_commit_after: Duration::from_millis(50),
             min_journal_bytes: 2 << 20,
             snapshot_frame_bytes: 256 << 10,
@@ -103,6 +104,7 @@ impl Tuning {
             snapshot_frame_bytes: 64,
             growth_blocks: 16,
             warm_blocks: 4,
+            overlap_blocks: 1,
             ..Tuning::default()
         }
     }

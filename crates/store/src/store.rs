@@ -124,6 +124,7 @@ impl Store {
         }
         let entry = Entry { slot: self.slots.allocate(), checksum: checksum(block, &data) };
         self.commits.add_data(entry.slot(), data);
+        self.commits.open.client_blocks += usize::from(!matches!(mark, Mark::Resync(_)));
         self.log(Record::Put { block, entry, mark });
     }
 
@@ -279,7 +280,8 @@ impl Store {
     fn commit(&mut self, now: Duration) {
         let commits = &mut self.commits;
         let due = if commits.open.urgent {
-            commits.in_flight() < self.tuning.commits_in_flight && !commits.is_writing()
+            let may_overlap = commits.open.client_blocks >= self.tuning.overlap_blocks;
+            commits.in_flight() <= usize::from(may_overlap) && !commits.is_writing()
         } else {
             let slots_are_wanted = self.space.wanted > 0 && commits.holds_freed_slots();
             commits.in_flight() == 0

@@ -11,8 +11,8 @@ use crate::{Lane, LinkLoss};
 
 #[derive(Default)]
 pub(crate) struct Receiver {
-    /// Waiting for room in the store.
     batches: VecDeque<Batch>,
+    waits_for_room: bool,
     syncing: VecDeque<(Ticket, u64)>,
     /// Blocks of the volume that the peer could not read. They stay missing until overwritten.
     pub(crate) unavailable: BlockSet,
@@ -28,25 +28,37 @@ impl Receiver {
         Ok(())
     }
 
+    pub(crate) fn can_go_on(&self) -> bool {
+        !self.batches.is_empty() && !self.waits_for_room
+    }
+
+    /// Takes in one batch, so that clients get their turn before the next.
     pub(crate) fn poll(&mut self, local: &mut Local) -> Result<(), LinkLoss> {
         let durable = local.store.durable();
-        while let Some(next) = self.batches.front_mut() {
-            let view = local.view_of(next.target);
-            next.data.retain(|(block, _)| {
-                view.is_some_and(|view| local.set(Set::Missing(view)).contains(*block))
-            });
-            match local.room(next.data.len(), true) {
-                Room::Yes => {}
-                Room::Later => break,
-                Room::No => return Err(LinkLoss::DiskFull),
-            }
-            let batch = self.batches.pop_front().expect("it was just seen");
-            let id = batch.id;
-            view.into_iter().zip([batch]).for_each(|(view, batch)| self.apply(local, view, batch));
-            self.syncing.push_back((local.store.ticket(), id));
-        }
         while let Some((_, id)) = self.syncing.pop_front_if(|(ticket, _)| *ticket <= durable) {
             local.send(Lane::Control, ResyncMessage::Received(id));
+        }
+        let Some(next) = self.batches.front_mut() else { return Ok(()) };
+        let view = local.view_of(next.target);
+        next.data.retain(|(block, _)| {
+            view.is_some_and(|view| local.set(Set::Missing(view)).contains(*block))
+        });
+        self.waits_for_room = match local.room(next.data.len(), true) {
+            Room::Yes => false,
+            Room::Later => true,
+            Room::No => return Err(LinkLoss::DiskFull),
+        };
+        if let Some(batch) = self.batches.pop_front_if(|_| !self.waits_for_room) {
+            let id = batch.id;
+            if let Some(view) = view {
+                self.apply(local, view, batch);
+            }
+            match local.store.ticket() {
+                ticket if ticket <= durable => {
+                    local.send(Lane::Control, ResyncMessage::Received(id))
+                }
+                ticket => self.syncing.push_back((ticket, id)),
+            }
         }
         Ok(())
     }

@@ -29,16 +29,17 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub(crate) fn new(owed: BlockSet, urgent: BlockSet, by_hash: bool) -> Sender {
+    pub(crate) fn new(now: Duration, owed: BlockSet, urgent: BlockSet, by_hash: bool) -> Sender {
         let mut stream = Stream::default();
         stream.owed = owed;
         stream.start(urgent);
         let streams = BTreeMap::from([(Target::Volume, stream)]);
-        Sender { streams, under_way: BTreeMap::new(), batches: 0, by_hash, pacer: Pacer::default() }
+        Sender { streams, under_way: BTreeMap::new(), batches: 0, by_hash, pacer: Pacer::new(now) }
     }
 
     /// A mirrored write will bring the peer these blocks.
     pub(crate) fn overwritten(&mut self, blocks: Range<u32>) {
+        self.pacer.write_started();
         if let Some(stream) = self.streams.get_mut(&Target::Volume)
             && stream.owed.intersects(blocks.clone())
         {
@@ -93,30 +94,33 @@ impl Sender {
         Ok(())
     }
 
-    pub(crate) fn deadline(&self, local: &Local) -> Option<Duration> {
-        let has_work = self.streams.values().any(Stream::has_work);
-        let in_bulk = self.under_way.values().filter(|batch| batch.lane == Lane::Bulk).count();
-        self.pacer.next_batch(local.now, in_bulk, local.resync_limit).filter(|_| has_work)
+    /// The batches that count against the window, if there are more to send.
+    fn in_bulk(&self) -> Option<usize> {
+        let in_bulk = || self.under_way.values().filter(|batch| batch.lane == Lane::Bulk).count();
+        self.streams.values().any(Stream::has_work).then(in_bulk)
     }
 
+    pub(crate) fn deadline(&self, local: &Local) -> Option<Duration> {
+        self.pacer.next_batch(local.now, self.in_bulk()?, local.resync_limit)
+    }
+
+    /// Starts one batch, or sorts one slice, so that clients get their turn before the next.
     pub(crate) fn poll(&mut self, local: &mut Local, reader: &mut Reader) {
-        while self.deadline(local).is_some_and(|due| due <= local.now) {
-            let Some((&target, stream)) = self.streams.iter_mut().find(|(_, s)| s.has_work())
-            else {
-                return;
-            };
-            let picked = match local.view_of(target) {
-                Some(view) => stream.pick(local.contents(), view, local.config.resync_batch_blocks),
-                None => stream.pick_unavailable(),
-            };
-            let blocks = picked.entries.len();
-            self.pacer.started(local.now, blocks, local.resync_limit);
-            self.start(local, reader, target, picked, Lane::Bulk);
-            if blocks == 0 {
-                // That was a slice of sorting. Clients get their turn before the next.
-                return;
-            }
+        let Some(in_bulk) = self.in_bulk() else { return };
+        self.pacer.adjust(local.now, in_bulk);
+        if self.deadline(local).is_none_or(|due| local.now < due) {
+            return;
         }
+        let Some((&target, stream)) = self.streams.iter_mut().find(|(_, s)| s.has_work()) else {
+            return;
+        };
+        let most = self.pacer.batch_blocks(local.now).min(local.config.resync_batch_blocks);
+        let picked = match local.view_of(target) {
+            Some(view) => stream.pick(local.contents(), view, most),
+            None => stream.pick_unavailable(),
+        };
+        self.pacer.started(local.now, picked.entries.len(), local.resync_limit);
+        self.start(local, reader, target, picked, Lane::Bulk);
     }
 
     fn start(

@@ -68,7 +68,6 @@ impl Disk for MemoryDisk {
                 self.cover(file, offset, data.len()).copy_from_slice(&data);
             }
             Op::Reserve { file, offset, bytes } => _ = self.cover(file, offset + bytes, 0),
-            Op::Clear { file } => self.file(file).clear(),
             Op::Sync { .. } => {}
         }
         Ok(Bytes::new())

@@ -41,6 +41,7 @@ pub(super) fn init(args: Init) -> Result<()> {
         peer_search: None,
         missing_wait: None,
         scrub_per_second: None,
+        busy_poll: None,
         disk_engine: None,
     };
     // `serve` checks these again, but a mistake is cheaper to correct now.

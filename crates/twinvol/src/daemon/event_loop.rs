@@ -4,7 +4,7 @@
 //! what it decided. A busier node has longer turns, and so larger batches, with no timer involved.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -21,7 +21,8 @@ use twinvol_mirror::{
 use twinvol_store::disk::{Op, OpId};
 
 use super::handle::{Call, Handle};
-use super::{notices, token};
+use super::waiter::Waiter;
+use super::{LARGE_STORE_BYTES, notices, token};
 use crate::clients::Clients;
 use crate::control::{CopyReport, Report};
 use crate::disk::{self, Engine, Files};
@@ -29,8 +30,10 @@ use crate::link::{Credentials, Link};
 use crate::settings::Settings;
 use crate::units;
 
-/// The most that one read of a socket takes: some sixty 4 KiB writes.
-const SCRATCH_BYTES: usize = 256 << 10;
+/// The most that a turn reads of the link, and of one client. Short turns keep both nodes and both
+/// disks at work together; long ones send the clients' whole queues round in one convoy.
+const SCRATCH_BYTES: usize = 128 << 10;
+const CLIENT_READ_BYTES: usize = 64 << 10;
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 const RESUBMIT_DELAY: Duration = Duration::from_millis(1);
 /// Once the node has stopped, clients have this long to take their last replies.
@@ -131,13 +134,10 @@ impl EventLoop {
 
     pub(super) fn run(mut self) -> Result<()> {
         let mut events = Events::with_capacity(256);
-        let mut deadline = Duration::ZERO;
+        let (mut waiter, mut deadline) = (Waiter::new(self.settings.busy_poll), Duration::ZERO);
         loop {
-            // The wait is rounded up to whole milliseconds, so a near deadline does not spin.
-            match self.poll.poll(&mut events, Some(deadline.saturating_sub(self.now()))) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
-                waited => waited.context("cannot wait for events")?,
-            }
+            let timeout = deadline.saturating_sub(self.now());
+            waiter.wait(&mut self.poll, &mut events, timeout).context("cannot wait for events")?;
             self.notice(&events);
             let now = self.gather();
             self.node.poll(now, &mut self.effects);
@@ -185,7 +185,8 @@ impl EventLoop {
         // Clients come first. Anything else may make the node disconnect them, and no request may
         // slip in between that decision and its effect.
         let now = self.now();
-        self.clients.receive(now, &mut self.node, self.poll.registry(), &mut self.scratch);
+        let scratch = &mut self.scratch[..CLIENT_READ_BYTES];
+        self.clients.receive(now, &mut self.node, self.poll.registry(), scratch);
         self.disk.reap(&mut |id, outcome| self.node.handle(now, Event::Disk { id, outcome }));
         while let Ok(call) = self.calls.try_recv() {
             self.take_call(now, call);
@@ -207,6 +208,7 @@ impl EventLoop {
         self.disk_ops.drain(..).for_each(|(id, op)| self.disk.queue(id, op));
         let resubmit = if self.disk.submit() { now + RESUBMIT_DELAY } else { Duration::MAX };
         self.clients.send(now);
+        self.link.send_bulk();
 
         if now >= self.next_tidy {
             self.tidy(now);
@@ -277,8 +279,10 @@ impl EventLoop {
         self.next_tidy = now + TIDY_INTERVAL;
         self.clients.tidy(now);
         self.disk.shrink();
-        let resyncing = self.node.state() == State::Resyncing;
-        self.resync_rate.sample(now, resyncing.then(|| self.node.status().resync_remaining_blocks));
+        let status = self.node.status();
+        let resyncing = status.state == State::Resyncing;
+        self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
+        crate::use_huge_pages(status.used_bytes >= LARGE_STORE_BYTES);
     }
 
     fn report(&self, now: Duration) -> Report {

@@ -4,6 +4,7 @@ mod event_loop;
 mod handle;
 mod notices;
 pub(crate) mod token;
+mod waiter;
 
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
@@ -14,6 +15,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::Socket;
 use twinvol_mirror::Node;
+use twinvol_store::disk::{Disk, File};
 
 use self::event_loop::{EventLoop, Parts};
 pub use self::handle::{Handle, Pending};
@@ -21,6 +23,9 @@ use crate::directory::Directory;
 use crate::link::Credentials;
 use crate::settings::{HostPort, NbdAddress, Settings};
 use crate::{clients, control, http, keys, net, units};
+
+/// From here on, the map is too large for the TLB.
+const LARGE_STORE_BYTES: u64 = 256 << 20;
 
 pub fn serve(directory: &Directory) -> Result<()> {
     let settings = directory.settings()?;
@@ -34,6 +39,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         directory.create_store(&lock, &settings.identity())?;
     }
     let mut files = directory.open_store(&lock, true)?;
+    crate::use_huge_pages(files.length(File::Blocks)? >= LARGE_STORE_BYTES);
     if !files.is_direct() {
         log!("this file system refuses direct I/O; using the page cache");
     }

@@ -61,7 +61,6 @@ impl Files {
                         rustix::fs::fallocate(file, FallocateFlags::empty(), offset, bytes);
                     reserved.map(|()| 0).map_err(Into::into)
                 }
-                Call::Clear => file.set_len(0).map(|()| 0),
             };
             match job.advance(result) {
                 Progress::Unfinished(rest) => job = rest,

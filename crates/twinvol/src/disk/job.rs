@@ -20,7 +20,6 @@ enum Action {
     Write { offset: u64, buffer: Buffer },
     Sync,
     Reserve { offset: u64, bytes: u64 },
-    Clear,
 }
 
 /// The system call that a job needs next.
@@ -29,7 +28,6 @@ pub(super) enum Call<'a> {
     Write { offset: u64, from: &'a [u8] },
     Sync,
     Reserve { offset: u64, bytes: u64 },
-    Clear,
 }
 
 pub(super) enum Progress {
@@ -54,7 +52,6 @@ impl Job {
             }
             Op::Sync { file } => (file, Action::Sync),
             Op::Reserve { file, offset, bytes } => (file, Action::Reserve { offset, bytes }),
-            Op::Clear { file } => (file, Action::Clear),
         };
         Job { file, action, done: 0 }
     }
@@ -70,7 +67,6 @@ impl Job {
             }
             Action::Sync => Call::Sync,
             Action::Reserve { offset, bytes } => Call::Reserve { offset: *offset, bytes: *bytes },
-            Action::Clear => Call::Clear,
         }
     }
 

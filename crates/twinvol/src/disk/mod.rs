@@ -39,14 +39,13 @@ pub fn engine(
     waker: Arc<Waker>,
 ) -> io::Result<Box<dyn Engine>> {
     let files = Arc::new(files);
-    let threads = Threads::new(files.clone(), waker)?;
     if choice == DiskEngine::IoUring {
         match ring::open(registry, token) {
-            Ok(ring) => return Ok(Box::new(Ring::new(ring, files, threads))),
+            Ok(ring) => return Ok(Box::new(Ring::new(ring, files))),
             Err(error) => log!("io_uring is not available ({error}); using threads for the disk"),
         }
     }
-    Ok(Box::new(threads))
+    Ok(Box::new(Threads::new(files, waker)?))
 }
 
 #[cfg(test)]
@@ -94,8 +93,6 @@ mod tests {
         // The buffers are dirty by now, and what lies past the end must still read as zeros.
         drop(blocks);
         assert_eq!(run(vec![read(599, 8192)])[0], [&block(599)[..], &[0; 4096]].concat());
-        run(vec![Op::Clear { file }]);
-        assert_eq!(run(vec![read(7, 4096)])[0], vec![0; 4096]);
     }
 
     #[test]

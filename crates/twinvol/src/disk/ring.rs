@@ -13,7 +13,6 @@ use mio::{Interest, Registry, Token};
 use twinvol_store::disk::{Op, OpId, Outcome};
 
 use super::job::{Call, Job, Progress};
-use super::threads::Threads;
 use super::{Engine, Files};
 
 /// Operations in flight. Never having more keeps both of the ring's queues from overflowing.
@@ -44,28 +43,22 @@ pub(super) struct Ring {
     /// Indexed by an entry's user data. The kernel owns a job's buffer while the job is here.
     in_flight: Vec<Option<(OpId, Job)>>,
     free_slots: Vec<usize>,
-    /// Empties files, which the ring cannot do before Linux 6.9.
-    threads: Threads,
 }
 
 impl Ring {
-    pub(super) fn new(ring: IoUring, files: Arc<Files>, threads: Threads) -> Ring {
+    pub(super) fn new(ring: IoUring, files: Arc<Files>) -> Ring {
         let in_flight = (0..DEPTH).map(|_| None).collect();
         let free_slots = (0..DEPTH as usize).collect();
-        Ring { ring, files, queued: VecDeque::new(), in_flight, free_slots, threads }
+        Ring { ring, files, queued: VecDeque::new(), in_flight, free_slots }
     }
 }
 
 impl Engine for Ring {
     fn queue(&mut self, id: OpId, op: Op) {
-        match op {
-            Op::Clear { .. } => self.threads.queue(id, op),
-            _ => self.queued.push_back((id, Job::new(op, &self.files.pool))),
-        }
+        self.queued.push_back((id, Job::new(op, &self.files.pool)));
     }
 
     fn submit(&mut self) -> bool {
-        self.threads.submit();
         let mut submission = self.ring.submission();
         while !self.queued.is_empty()
             && let Some(slot) = self.free_slots.pop()
@@ -90,7 +83,6 @@ impl Engine for Ring {
     }
 
     fn reap(&mut self, finished: &mut dyn FnMut(OpId, Outcome)) {
-        self.threads.reap(finished);
         for completion in self.ring.completion() {
             let slot = usize::try_from(completion.user_data()).expect("it was a slot number");
             let (id, job) = self.in_flight[slot].take().expect("each entry completes once");
@@ -120,7 +112,9 @@ fn entry(files: &Files, job: &mut Job) -> squeue::Entry {
     let fd = types::Fd(files.get(job.file).as_raw_fd());
     // The job goes on after a short transfer, so a huge one can simply be cut.
     let length = |bytes: &[u8]| u32::try_from(bytes.len().min(1 << 30)).expect("it is under 2^32");
-    let entry = match job.next_call() {
+    // The kernel first tries each on our thread, without waiting, and otherwise gives it to a worker.
+    // Should a file system sleep all the same, this node falls silent and its peer goes on alone.
+    match job.next_call() {
         Call::Read { offset, into } => {
             let length = length(into);
             opcode::Read::new(fd, into.as_mut_ptr(), length).offset(offset).build()
@@ -130,9 +124,5 @@ fn entry(files: &Files, job: &mut Job) -> squeue::Entry {
         }
         Call::Sync => opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build(),
         Call::Reserve { offset, bytes } => opcode::Fallocate::new(fd, bytes).offset(offset).build(),
-        Call::Clear => unreachable!("`queue` gives these to the threads"),
-    };
-    // Without this flag the kernel first tries the operation on our thread, where a file system
-    // may still sleep, for its journal or an extent block, for as long as the disk hangs.
-    entry.flags(squeue::Flags::ASYNC)
+    }
 }

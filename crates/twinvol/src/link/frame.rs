@@ -68,12 +68,19 @@ impl Outbox {
         self.lanes.iter().all(|queue| queue.unsent.is_empty())
     }
 
-    /// Adds frames to `out` until it has `enough` bytes, which the last frame may overshoot.
-    /// Nothing can overtake them afterwards, so resync is given only one frame's worth.
+    /// Adds frames of the clients' lanes to `out` until it has `enough` bytes, which the last frame
+    /// may overshoot.
     pub fn take(&mut self, out: &mut Vec<u8>, enough: usize) {
-        let limits = [enough, enough, enough.min(MAX_FRAME_BYTES)];
-        for ((queue, limit), lane) in self.lanes.iter_mut().zip(limits).zip(0..) {
-            while out.len() < limit && queue.take_frame(lane, out) {}
+        for lane in [Lane::Control, Lane::Writes] {
+            while out.len() < enough && self.lanes[lane as usize].take_frame(lane as u8, out) {}
+        }
+    }
+
+    /// Adds one frame of resync, unless something more urgent is waiting.
+    pub fn take_bulk(&mut self, out: &mut Vec<u8>) {
+        let [control, writes, bulk] = &mut self.lanes;
+        if control.unsent.is_empty() && writes.unsent.is_empty() {
+            bulk.take_frame(Lane::Bulk as u8, out);
         }
     }
 }
@@ -179,11 +186,12 @@ mod tests {
         let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
         outbox.push(Lane::Bulk, vec![bulk.slice(..7), Bytes::new(), bulk.slice(7..)]);
         outbox.push(Lane::Bulk, vec![]);
-        outbox.take(&mut wire, 1 << 20);
+        outbox.take_bulk(&mut wire);
         outbox.push(Lane::Writes, vec!["write".into()]);
         outbox.push(Lane::Control, vec!["beat".into()]);
         while !outbox.is_empty() {
             let mut more = Vec::new();
+            outbox.take_bulk(&mut more);
             outbox.take(&mut more, 1 << 20);
             wire.extend(more);
         }

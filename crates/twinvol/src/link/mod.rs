@@ -28,9 +28,10 @@ use crate::log::Throttle;
 use crate::net::{Listener, Stream};
 use crate::settings::HostPort;
 
-/// A fair share of one turn, in each direction: about a megabyte.
-const CALLS_PER_TURN: usize = 4;
-const WRITE_BYTES: usize = 256 << 10;
+/// The peer can start on each write as soon as it is out, so they are small. A turn has room for
+/// a megabyte of them.
+const WRITE_BYTES: usize = 64 << 10;
+const WRITES_PER_TURN: usize = 16;
 const _: () = assert!(WRITE_BYTES + 2 * MAX_FRAME_BYTES <= Stream::MAX_ENCRYPTED_BYTES);
 
 /// After this long the link is read even without an event, in case the turn or the wait for
@@ -143,11 +144,23 @@ impl Link {
         }
     }
 
+    /// Sends what clients are waiting for.
     pub(crate) fn send(&mut self) {
+        for _ in 0..WRITES_PER_TURN {
+            self.send_once(|outbox, staging| outbox.take(staging, WRITE_BYTES));
+        }
+    }
+
+    /// Sends one frame of resync. More would hold up the next turn, and the clients with it.
+    pub(crate) fn send_bulk(&mut self) {
+        self.send_once(Outbox::take_bulk);
+    }
+
+    fn send_once(&mut self, take: impl FnOnce(&mut Outbox, &mut Vec<u8>)) {
         if let Some(live) = &mut self.live
             && live.failure.is_none()
         {
-            live.failure = live.send(&mut self.staging).err();
+            live.failure = live.send(&mut self.staging, take).err();
         }
     }
 
@@ -207,12 +220,8 @@ impl Live {
             stream.assume_readable();
         }
         self.last_read = now;
-        let mut heard = !inbox.is_empty();
-        let outcome = (0..CALLS_PER_TURN).try_for_each(|_| {
-            heard |=
-                stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other))? > 0;
-            Ok(())
-        });
+        let outcome = stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other));
+        let heard = !inbox.is_empty() || outcome.as_ref().is_ok_and(|&bytes| bytes > 0);
         if heard {
             deliver(Event::Heard(self.id));
         }
@@ -220,19 +229,20 @@ impl Live {
             let Received::Message(bytes) = received else { return Err(rendezvous::out_of_turn()) };
             deliver(Event::Message { link: self.id, bytes });
         }
-        self.failure.take().map_or(outcome, Err)
+        self.failure.take().map_or(outcome.map(drop), Err)
     }
 
     /// Frames are cut and encrypted only when the socket has room, so that a more urgent message
     /// can still get ahead of the rest.
-    fn send(&mut self, staging: &mut Vec<u8>) -> io::Result<()> {
+    fn send(
+        &mut self,
+        staging: &mut Vec<u8>,
+        take: impl FnOnce(&mut Outbox, &mut Vec<u8>),
+    ) -> io::Result<()> {
         let stream = &mut self.connection.stream;
-        for _ in 0..CALLS_PER_TURN {
-            if !stream.flush()? || self.outbox.is_empty() {
-                break;
-            }
+        if stream.flush()? {
             staging.clear();
-            self.outbox.take(staging, WRITE_BYTES);
+            take(&mut self.outbox, staging);
             if stream.send(&mut &staging[..])? < staging.len() {
                 return Err(io::Error::other("TLS took only part of a frame"));
             }

@@ -49,6 +49,7 @@ impl End {
             _ => {}
         });
         self.link.send();
+        self.link.send_bulk();
         let made = self.link.connect(self.now, true, self.poll.registry(), &mut scratch);
         if let Some(Event::LinkUp(id)) = made {
             self.up = Some(id);
