@@ -51,3 +51,13 @@ fn a_slot_is_not_reused_under_a_read() {
     bench.complete(slow);
     assert_eq!(bench.store.finished_reads()[0].1[0].data, Some(data(1)));
 }
+
+#[test]
+fn a_freed_slot_waits_for_a_commit_that_vouches_for_its_freeing() {
+    let mut bench = Bench::new();
+    bench.write(0, 1);
+    bench.write(0, 2);
+    assert_eq!(bench.store.used_bytes(), offset_of(2), "the old slot may not be written yet");
+    bench.write(1, 1);
+    assert_eq!(bench.store.used_bytes(), offset_of(2), "now it is free");
+}

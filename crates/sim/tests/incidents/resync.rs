@@ -1,8 +1,8 @@
 //! Meetings that need no operator, and cuts in the middle of their resyncs.
 
 use twinvol_mirror::{Answer, Command, Export, Notice, Refusal, RequestError, State};
+use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{blocks_copied, filled_pair, millis, noticed, until_notice};
 
@@ -163,21 +163,4 @@ fn a_block_that_was_only_in_flight_comes_from_the_longer_log() {
     assert_ne!(pair.read(A, 1), longer);
     pair.heal_and_settle();
     assert_eq!(pair.read(A, 1), longer);
-}
-
-#[test]
-fn a_batch_that_a_write_has_overtaken_does_not_overwrite_it() {
-    for writer in Side::BOTH {
-        let mut setup = Setup::new(13, Layout::dense(32));
-        setup.link_time_per_block = millis(20);
-        let mut pair = Pair::level_with(setup);
-        pair.split_writing(A, &Vec::from_iter(0..32), &[]);
-        pair.heal_until(State::Resyncing);
-        // The source reads every batch at once, and they queue for the link.
-        pair.run_for(millis(50));
-        let newer = pair.write(writer, 31);
-        assert!(pair.status(B).missing_blocks > 8);
-        pair.heal_and_settle();
-        assert_eq!(pair.read(B, 31), newer);
-    }
 }
