@@ -162,10 +162,14 @@ impl Lineage {
         self.cells[cell].iter().any(|&write| writes.shows(write, value))
     }
 
-    /// The blocks with a cell whose candidates `wanted` accepts.
-    pub(super) fn blocks_with(&self, wanted: impl Fn(&[WriteId]) -> bool) -> Blocks {
-        let holds = |&cell: &usize| wanted(&self.cells[cell]);
-        (0..self.cells.len()).filter(holds).fold(0, |blocks, cell| blocks | 1 << (cell / CELLS))
+    /// The blocks with a cell that `wanted` accepts.
+    pub(super) fn blocks_with(&self, wanted: impl Fn(usize) -> bool) -> Blocks {
+        let cells = (0..self.cells.len()).filter(|&cell| wanted(cell));
+        cells.fold(0, |blocks, cell| blocks | 1 << (cell / CELLS))
+    }
+
+    pub(super) fn zeros(&self, writes: &Writes) -> Blocks {
+        self.blocks_with(|cell| self.admits(cell, 0, writes))
     }
 
     /// The blocks that certainly read differently in `other`.

@@ -4,7 +4,7 @@ use twinvol_mirror::Node;
 use twinvol_store::{Place, Set, View};
 
 use super::Oracle;
-use super::lineage::{Blocks, has};
+use super::lineage::{Blocks, ELSEWHERE, has};
 use super::sight::blocks_in;
 use crate::Side;
 use crate::content::WriteId;
@@ -12,7 +12,13 @@ use crate::content::WriteId;
 impl Oracle {
     fn marked(&self, node: &Node, sets: &[Set]) -> Blocks {
         let contents = node.inspect().contents();
-        sets.iter().fold(0, |all, &set| all | blocks_in(contents.set(set), &self.layout))
+        let marked =
+            sets.iter().fold(0, |all, &set| all | blocks_in(contents.set(set), &self.layout));
+        assert!(
+            marked & ELSEWHERE == 0 || self.zeroed_elsewhere,
+            "a block that nobody wrote is marked"
+        );
+        marked
     }
 
     pub(super) fn check_lone_marks(&self, side: Side, node: &Node) {

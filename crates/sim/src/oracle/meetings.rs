@@ -3,12 +3,12 @@
 use twinvol_mirror::{Command, CopyId, Node, Resolution, Rule};
 
 use super::copies::Kept;
-use super::lineage::{Blocks, Lineage, Write, WriteSet};
+use super::lineage::{Blocks, Lineage, Write, WriteSet, has};
 use super::plan::{Method, Party};
 use super::sight::{self, Generation, Sight};
 use super::{Contents, Oracle};
 use crate::Side::{self, A, B};
-use crate::content::WriteId;
+use crate::content::{CELLS, WriteId};
 use crate::rules::{Meaning, meaning};
 
 /// Something that a node announces before it is durable.
@@ -45,6 +45,8 @@ impl Oracle {
                 (&self.nodes[side].disk.now, lineages[side], lineages[side.peer()]);
             let restored_peer_wrote = self.replaced == Some(side.peer())
                 && self.nodes[side.peer()].disk.now.tried_alone != 0;
+            // The node's word alone would let it excuse the loss of any write by doubting it.
+            let in_flight = self.nodes[side].doubt & self.recent_when_replaced;
             let is_sure = |write| {
                 // All else in a backup has been through a meeting, and lives or dies by that.
                 let is_its_own = self.replaced != Some(side)
@@ -53,7 +55,7 @@ impl Oracle {
                         && !self.set_aside.contains(write));
                 let looks_in_flight = restored_peer_wrote
                     && !self.unreconciled[side].contains(write)
-                    && self.writes[write].blocks & !self.nodes[side].doubt == 0;
+                    && self.writes[write].blocks & !in_flight == 0;
                 is_its_own && !looks_in_flight && !theirs.may_know.contains(write)
             };
             let surely_ahead = ours.knows.blocks_beyond(&theirs.knows, &self.writes, is_sure);
@@ -62,8 +64,12 @@ impl Oracle {
                     && !theirs.knows.contains(write)
                     && !self.set_aside.contains(write)
             };
-            let has_data_only_here = |cell: &[WriteId]| {
-                cell.iter().any(is_only_here) && !cell.iter().any(|&write| self.writes[write].zero)
+            // Zeros take nothing from zeros: those that the peer has, or went back to and overwrote.
+            let peers_old_zeros = self.nodes[side.peer()].disk.now.went_back_to_zeros;
+            let has_data_only_here = |cell: usize| {
+                let zeros_on_both = ours.admits(cell, 0, &self.writes)
+                    && (theirs.admits(cell, 0, &self.writes) || has(peers_old_zeros, cell / CELLS));
+                ours.cells[cell].iter().any(is_only_here) && !zeros_on_both
             };
             let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
             Party {
@@ -143,7 +149,7 @@ impl Oracle {
         now.written_alone = 0;
         // Should it fork in this same poll, what it was missing in between is never seen.
         watched.last_sight.missing = Blocks::MAX;
-        watched.whole_on_disk = false;
+        watched.whole_on_disk &= watched.sight.missing == 0 && node.status().missing_blocks == 0;
         (watched.base, watched.adopted_on_link) = (Some(generation), true);
     }
 
@@ -225,7 +231,7 @@ impl Oracle {
             self.forget_copy_made_at(sealed);
         }
         let watched = &mut self.nodes[side];
-        watched.whole_on_disk &= !undone;
+        watched.whole_on_disk &= !(undone && self.replaced.is_some());
         let now = &mut watched.disk.now;
         let had_begun =
             now.before_session.is_some() && now.adopted.iter().all(|(g, _)| Some(*g) != sealed);
@@ -255,7 +261,7 @@ impl Oracle {
         let (_, adopted) = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict"));
         now.before_session = Some(std::mem::replace(&mut now.volume, adopted));
         (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
-        now.unmet = WriteSet::default();
+        (now.unmet, now.went_back_to_zeros) = (WriteSet::default(), 0);
         for (copy, needs) in now.new_copies.drain(..) {
             if needs.is_none() || needs == base {
                 self.copies.get_mut(&copy).expect("it was recorded when made").required = true;
@@ -301,6 +307,7 @@ impl Oracle {
         }
         now.adopted.clear();
         now.before_session = None;
+        now.went_back_to_zeros |= image.zeros(&self.writes);
         (now.volume, now.went_back, now.written_alone) = (image, true, 0);
         self.reverted |= by_operator;
         self.circumstances_changed(side, true);

@@ -41,8 +41,8 @@ use self::sight::{Generation, Sight};
 use crate::content::{Layout, WriteId};
 use crate::{Setup, Side};
 
-/// More generations than this in a node's history count as unbounded.
-const MOST_GENERATIONS: usize = 128;
+/// The documented bound on a node's history.
+const MOST_GENERATIONS: usize = 32;
 
 /// What should be on one disk.
 #[derive(Clone, Default)]
@@ -67,6 +67,8 @@ struct Contents {
     tried_alone: Blocks,
     /// Forked, restored or emptied since the last session: more may differ than clients wrote.
     went_back: bool,
+    /// Blocks in which what it went back to may have held zeros.
+    went_back_to_zeros: Blocks,
     emptied: bool,
     /// The peer has shown it to be an old disk, so it may refuse to serve.
     known_old: bool,
@@ -108,7 +110,7 @@ struct Watched {
     /// At its last verdict, the blocks that it had not heard its peer confirm.
     doubt: Blocks,
     checked_level: bool,
-    /// It has been connected since its last adoption, so its disk holds the whole volume.
+    /// It has been connected since it last missed a block, so its disk holds the whole volume.
     whole_on_disk: bool,
     disk_erred: bool,
     disk_hung: bool,
@@ -151,6 +153,10 @@ pub(crate) struct Oracle {
     aged_at: Tick,
     /// A client has zeroed blocks between those of the layout, and the oracle does not count them.
     zeroed_elsewhere: bool,
+    /// A disk has failed an operation since the oldest verify that is still running began.
+    erred_in_verify: bool,
+    /// The blocks written just before the last replacement of a disk.
+    recent_when_replaced: Blocks,
 }
 
 impl Oracle {
@@ -179,6 +185,8 @@ impl Oracle {
             recent: [0; 4],
             aged_at: 0,
             zeroed_elsewhere: false,
+            erred_in_verify: false,
+            recent_when_replaced: 0,
         }
     }
 
@@ -201,7 +209,7 @@ impl Oracle {
     }
 
     pub(crate) fn disk_erred(&mut self, side: Side) {
-        self.nodes[side].disk_erred = true;
+        (self.nodes[side].disk_erred, self.erred_in_verify) = (true, true);
     }
 
     pub(crate) fn disk_hung(&mut self, side: Side) {
@@ -259,6 +267,7 @@ impl Oracle {
     /// `side`'s disk is now a backup, or an empty one, which may answer nothing.
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Expectation>) {
         let tried_alone = self.nodes[side].disk.now.tried_alone;
+        self.recent_when_replaced = self.recent.iter().fold(0, |all, blocks| all | blocks);
         let mut disk = backup.unwrap_or_else(|| {
             let volume = Lineage::filled(self.layout.cells(), &[]);
             let now = Contents { volume, may_be_used: true, emptied: true, ..Contents::default() };
@@ -266,6 +275,7 @@ impl Oracle {
         });
         for contents in disk.before.iter_mut().map(|(_, c)| c).chain([&mut disk.now]) {
             contents.went_back = true;
+            contents.went_back_to_zeros |= contents.volume.zeros(&self.writes);
             contents.tried_alone |= tried_alone;
             contents.new_copies.clear();
         }
@@ -303,8 +313,9 @@ impl Oracle {
         if state == State::Failed {
             // A disk too full for a checkpoint stops the log, which counts as a hang until there is room.
             let watched = &self.nodes[side];
+            let may_hang = watched.disk_hung || watched.disk_filled;
             assert!(
-                watched.disk_erred || watched.disk_hung || watched.disk_filled,
+                watched.disk_erred || (may_hang && node.inspect().failure().is_none()),
                 "{side} has failed, but its disk has not"
             );
         }
@@ -349,6 +360,10 @@ impl Oracle {
             Command::Resolve(resolution) => self.merge_ordered |= resolution.merge,
             Command::Release(copy) => self.releasing(*copy),
             Command::Freeze => self.freezing(side, id),
+            Command::Verify => {
+                let mut running = self.nodes.iter().flat_map(|node| node.commands.values());
+                self.erred_in_verify &= running.any(|other| matches!(other, Command::Verify));
+            }
             Command::Stop => self.nodes[side].stopping = true,
             Command::Thaw(image) => self.thawing(side, *image),
             _ => {}
@@ -362,8 +377,7 @@ impl Oracle {
             (Command::Resolve(resolution), Ok(_)) => self.resolved(&resolution),
             (Command::Freeze, result) => self.frozen(side, id, result),
             (Command::Verify, Ok(Answer::Verified(found))) => assert!(
-                found.differing_blocks <= self.damaged.count_ones().into()
-                    || self.nodes.iter().any(|node| node.disk_erred),
+                found.differing_blocks <= self.damaged.count_ones().into() || self.erred_in_verify,
                 "a level pair differs: {found:?}"
             ),
             _ => {}

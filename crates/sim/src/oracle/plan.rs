@@ -16,7 +16,7 @@ pub(super) struct Party<'a> {
     pub(super) surely_ahead: Blocks,
     /// Those whose contents would be lost if they were overwritten. That is all of them, unless a
     /// node went back to writes that the other has moved on from, or that an operator set
-    /// aside. Zeros then hold nothing to lose.
+    /// aside. Zeros that the other side also had then hold nothing to lose.
     pub(super) at_stake: Blocks,
     /// Blocks that it may have changed without acknowledging anything.
     pub(super) tried: Blocks,
