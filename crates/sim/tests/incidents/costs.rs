@@ -84,6 +84,8 @@ fn a_resync_keeps_less_under_way_while_clients_write() {
         pair.split_writing(A, &Vec::from_iter(1..120), &[]);
         pair.limit_resync(Some(0));
         pair.heal_until(State::Resyncing);
+        // A resync starts as if there were clients.
+        pair.run_for(millis(200));
         if writing {
             pair.write(A, 0);
         }
