@@ -316,7 +316,7 @@ impl Node {
                 self.releases.confirmed(local, id)
             }
             (Message::Copies(CopiesMessage::Listings(listings)), Phase::Meeting(_)) if has_peer => {
-                local.learn_copies(listings);
+                local.learn_copies(listings)?;
             }
             (Message::Working(work), Phase::Meeting(meeting)) => meeting.peer_worked(work),
             (Message::Meeting(message), Phase::Meeting(meeting)) => {
@@ -561,8 +561,7 @@ impl Node {
         // These leave the volume before they are durable, so they must not be acknowledged.
         self.writes.fail_applied(local, RequestError::Replaced);
         let copy = local.ledger.whole.is_some().then(|| local.fork(true)).flatten();
-        local.ledger.outdated = false;
-        local.save_ledger();
+        local.set_outdated(false);
         local.clients_must_go = true;
         local.answer_when_durable(id, Answer::Reverted { copy });
     }

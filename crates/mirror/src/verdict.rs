@@ -90,16 +90,23 @@ pub(crate) enum Verdict {
     Refuse(Rule),
 }
 
+/// Why two nodes cannot be a pair, whatever their histories.
+pub(crate) fn mismatch(a: &Standing, b: &Standing) -> Option<Rule> {
+    if a.identity.volume != b.identity.volume {
+        Some(Rule::OtherVolume)
+    } else if a.identity.size_bytes != b.identity.size_bytes {
+        Some(Rule::OtherSize)
+    } else if a.identity.node == b.identity.node || a.disk_id == b.disk_id {
+        Some(Rule::SameNode)
+    } else {
+        None
+    }
+}
+
 pub(crate) fn relate(nodes: &[Standing; 2]) -> Relation {
     let [first, second] = nodes;
-    if first.identity.volume != second.identity.volume {
-        return Relation::Strangers(Rule::OtherVolume);
-    }
-    if first.identity.size_bytes != second.identity.size_bytes {
-        return Relation::Strangers(Rule::OtherSize);
-    }
-    if first.identity.node == second.identity.node || first.disk_id == second.disk_id {
-        return Relation::Strangers(Rule::SameNode);
+    if let Some(rule) = mismatch(first, second) {
+        return Relation::Strangers(rule);
     }
     match (first.history.base(), second.history.base()) {
         (None, None) => Relation::BothNew,
@@ -223,7 +230,8 @@ impl fmt::Display for Rule {
             }
             Rule::NoWholeSource => {
                 "one node is empty or old, and the other is still missing blocks; bring back the \
-                 disk that has them, or run `twinvol revert` on the incomplete node"
+                 disk that has them, or run `twinvol revert` on the incomplete node, or if it has no \
+                 whole image, save what it has with `twinvol export --zero-unreadable`"
             }
             Rule::OtherVolume => "the peer serves another volume; check both nodes' peer addresses",
             Rule::OtherSize => {

@@ -7,7 +7,7 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use twinvol_store::BlockSet;
 
-use crate::history::{Generation, History};
+use crate::history::Generation;
 use crate::ledger::Listing;
 use crate::plan::{Decision, Marks};
 use crate::requests::{Change, Span};
@@ -45,7 +45,8 @@ pub(crate) enum Message {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum MeetingMessage {
     /// Sent once everything in it is durable, since the peer settles by it.
-    Hello(History),
+    Hello(Box<Standing>),
+    /// The same again, once settled.
     Standing(Box<Standing>),
     Marks(Box<MarksUpdate>),
     MarksReceived,

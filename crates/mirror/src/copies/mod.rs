@@ -7,8 +7,11 @@ use twinvol_store::{ImageId, Record, Set, Ticket, View};
 pub(crate) use self::replicas::Replicas;
 use crate::ledger::{Copy, Listing};
 use crate::local::Local;
-use crate::wire::CopiesMessage;
-use crate::{Answer, CommandId, CopyId, Lane, Notice, Refusal};
+use crate::wire::{CopiesMessage, require};
+use crate::{Answer, CommandId, CopyId, Lane, LinkLoss, Notice, Refusal};
+
+/// Each copy slows overwrites a little, and lengthens the ledger.
+pub(crate) const MAX_COPIES: usize = 64;
 
 impl Local {
     pub(crate) fn list_copy(&mut self, listing: Listing, image: Option<ImageId>) {
@@ -37,14 +40,23 @@ impl Local {
         self.send(Lane::Control, CopiesMessage::Listings(listings));
     }
 
-    pub(crate) fn learn_copies(&mut self, listings: Vec<Listing>) {
+    pub(crate) fn learn_copies(&mut self, listings: Vec<Listing>) -> Result<(), LinkLoss> {
         for listing in listings {
-            if self.ledger.copy(listing.id).is_none()
-                && !self.ledger.tombstones.contains(&listing.id)
-            {
-                self.list_copy(listing, None);
+            match self.ledger.copies.iter_mut().find(|copy| copy.listing.id == listing.id) {
+                // The disk that had it may be back.
+                Some(copy) if copy.lost => {
+                    copy.lost = false;
+                    self.save_ledger();
+                }
+                None if !self.ledger.tombstones.contains(&listing.id) => {
+                    // Forks and restored disks can take an honest pair past the limit, but not far.
+                    require(self.ledger.copies.len() < 4 * MAX_COPIES && listing.node.len() < 256)?;
+                    self.list_copy(listing, None);
+                }
+                Some(_) | None => {}
             }
         }
+        Ok(())
     }
 
     /// What the peer owes this node, in the volume and in the copies.

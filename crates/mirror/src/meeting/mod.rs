@@ -17,23 +17,21 @@ use twinvol_store::Ticket;
 
 use self::exchange::Exchange;
 use self::round::{Round, Stage};
-use crate::history::{Base, Generation, GenerationId, History, Kind};
+use crate::copies::MAX_COPIES;
+use crate::history::{Base, Generation, GenerationId, Kind, MAX_GENERATIONS};
 use crate::local::Local;
 use crate::plan::{Decision, Method};
 use crate::session::Session;
-use crate::verdict::{Relation, Seat, Standing, Verdict, relate};
+use crate::verdict::{Relation, Seat, Standing, Verdict, mismatch, relate};
 use crate::wire::{Adopted, MeetingMessage, Proposal, require};
 use crate::{Answer, CommandId, CopyId, Lane, LinkLoss, Notice, Refusal, Resolution, Rule};
-
-/// Each copy slows overwrites a little, and lengthens the ledger.
-const MAX_COPIES: usize = 64;
 
 enum Step {
     /// `flushed` must be durable before we say hello.
     Greeting {
         flushed: Ticket,
         said_hello: bool,
-        theirs: Option<History>,
+        theirs: Option<Box<Standing>>,
     },
     Settled(Box<Standing>),
     Exchanging(Box<Exchange>),
@@ -144,13 +142,20 @@ impl Meeting {
         message: MeetingMessage,
     ) -> Result<(), LinkLoss> {
         match (&mut self.step, message) {
-            (Step::Greeting { theirs: theirs @ None, .. }, MeetingMessage::Hello(history)) => {
-                *theirs = Some(history);
+            (Step::Greeting { theirs: theirs @ None, .. }, MeetingMessage::Hello(standing)) => {
+                *theirs = Some(standing);
                 self.greet(local);
             }
             (Step::Settled(ours), MeetingMessage::Standing(theirs)) => {
-                self.step =
-                    Step::Exchanging(Box::new(Exchange::new(local, (**ours).clone(), *theirs)));
+                require(theirs.history.iter().count() <= MAX_GENERATIONS)?;
+                let exchange = Exchange::new(local, (**ours).clone(), *theirs);
+                // The verdict waits for a list of every block with data, which can take a while.
+                if relate(&exchange.nodes) == Relation::Old(exchange.seat)
+                    && !local.has_written_alone()
+                {
+                    local.set_outdated(true);
+                }
+                self.step = Step::Exchanging(Box::new(exchange));
                 if self.is_related() {
                     local.announce_copies();
                 }
@@ -261,18 +266,14 @@ impl Meeting {
         let Step::Greeting { flushed, said_hello, theirs } = &mut self.step else { return };
         if !*said_hello && local.store.durable() >= *flushed {
             *said_hello = true;
-            local.send(Lane::Control, MeetingMessage::Hello(local.ledger.history.clone()));
+            local.send(Lane::Control, MeetingMessage::Hello(local.standing()));
         }
         if let Some(theirs) = theirs.as_ref().filter(|_| *said_hello) {
-            local.settle(theirs);
-            let standing = Box::new(Standing {
-                identity: local.ledger.identity.clone(),
-                disk_id: local.ledger.disk_id,
-                history: local.ledger.history.clone(),
-                last_write: local.contents().last_write(),
-                confirmed: local.contents().confirmed(),
-                auto_merge: local.config.auto_merge,
-            });
+            // A clone, or another volume's node, says nothing about what our peer did.
+            if mismatch(&local.standing(), theirs).is_none() {
+                local.settle(&theirs.history);
+            }
+            let standing = local.standing();
             local.send(Lane::Control, MeetingMessage::Standing(standing.clone()));
             self.step = Step::Settled(standing);
         }
@@ -287,9 +288,8 @@ impl Meeting {
         let relation = relate(&exchange.nodes);
         let outdated =
             relation == Relation::Old(exchange.seat) && !matches!(verdict, Verdict::Diverged(_));
-        if local.ledger.outdated != outdated && !matches!(relation, Relation::Strangers(_)) {
-            local.ledger.outdated = outdated;
-            local.save_ledger();
+        if !matches!(relation, Relation::Strangers(_)) {
+            local.set_outdated(outdated);
         }
         self.verdict = Some(verdict);
         local.last_rule = Some(verdict.rule());
@@ -515,5 +515,24 @@ impl Meeting {
 
     fn refuse_commands(&mut self, local: &mut Local, refusal: &Refusal) {
         self.commands.drain(..).for_each(|(id, _)| local.answer(id, Err(refusal.clone())));
+    }
+}
+
+impl Local {
+    fn standing(&self) -> Box<Standing> {
+        Box::new(Standing {
+            identity: self.ledger.identity.clone(),
+            disk_id: self.ledger.disk_id,
+            history: self.ledger.history.clone(),
+            last_write: self.contents().last_write(),
+            confirmed: self.contents().confirmed(),
+            auto_merge: self.config.auto_merge,
+        })
+    }
+
+    pub(crate) fn set_outdated(&mut self, outdated: bool) {
+        if std::mem::replace(&mut self.ledger.outdated, outdated) != outdated {
+            self.save_ledger();
+        }
     }
 }
