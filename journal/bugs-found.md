@@ -84,3 +84,8 @@
 - **Found by:** `a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers`, in a run that by accident still had an unrelated planted bug, which changed its timing.
 - **Cause:** the store remembered a refused `fallocate` for 250 ms and failed writes on that memory.
 - **Fix:** a write that needs space now fails only on a fresh refusal. `the_first_write_after_room_is_made_succeeds` covers it.
+
+## Three gaps around the start of a meeting
+- **Found by:** reading the core.
+- **Cause:** a pending adoption was settled by whoever connected, even a clone or another volume's node. An old disk went on serving until the verdict, which waits for a list of all its blocks. A copy marked lost stayed lost when the disk that held it came back.
+- **Fix:** the hello carries the node's identity, an old disk falls silent as soon as the histories show it, and each meeting looks for lost copies again.

@@ -235,6 +235,8 @@ pub enum Notice {
     Judged {
         rule: Rule,
     },
+    /// The peer's history shows this disk to be an old one. It serves nothing until it catches up.
+    Outdated,
     /// Writes during the meeting changed the verdict, so the plan was dropped.
     JudgedAgain,
     Adopted {

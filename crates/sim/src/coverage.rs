@@ -15,7 +15,7 @@ const EXPECTED: [(&str, &str); 9] = [
     (
         "notice",
         "Adopted CopyMade CopyReleased DiskFailed DiskFull DiskHasRoom JudgedAgain Level Mirroring \
-         SurroundingsGivenUp Used WholeImageGivenUp WritingAlone",
+         Outdated SurroundingsGivenUp Used WholeImageGivenUp WritingAlone",
     ),
     ("recovery", "clean interrupted refused torn"),
     (

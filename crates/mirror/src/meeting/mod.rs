@@ -533,6 +533,9 @@ impl Local {
     pub(crate) fn set_outdated(&mut self, outdated: bool) {
         if std::mem::replace(&mut self.ledger.outdated, outdated) != outdated {
             self.save_ledger();
+            if outdated {
+                self.notice(Notice::Outdated);
+            }
         }
     }
 }

@@ -327,6 +327,7 @@ impl Oracle {
     pub(crate) fn notice(&mut self, side: Side, notice: &Notice, node: &Node) {
         match *notice {
             Notice::LinkLost { .. } => self.left_session(side),
+            Notice::Outdated => self.nodes[side].disk.now.known_old |= self.replaced == Some(side),
             Notice::Judged { rule } => {
                 self.nodes[side].doubt = sight::doubt(node, &self.layout);
                 self.judged(side, rule);

@@ -21,6 +21,9 @@ pub(super) fn describe(notice: &Notice) -> String {
             "both nodes had adopted the interrupted reconciliation, so it stands".into()
         }
         Notice::Judged { rule } => format!("verdict: {rule}"),
+        Notice::Outdated => {
+            "this disk is an old one; serving nothing until it has caught up".into()
+        }
         Notice::JudgedAgain => "writes during the meeting changed the verdict".into(),
         Notice::Adopted { generation, missing_blocks, peer_missing_blocks, .. } => format!(
             "adopted generation {generation}: {} to receive, {} to send",
