@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 
-use parts::{Through, Traffic, aged, cycle, full, peak, peers, steady};
+use parts::{Through, Traffic, aged, cycle, full, large, peak, peers, steady};
 use report::Report;
 use setup::Subject;
 
@@ -66,6 +66,8 @@ enum Part {
     Steady(steady::Args),
     /// 18 million changed blocks on one side, then on both
     Full(full::Args),
+    /// Memory, restarts, snapshots and meetings with a large synthetic map
+    Large(large::Args),
     /// Only the load, against any NBD servers, with a line for each second
     Load(parts::load::Args),
 }
@@ -117,6 +119,7 @@ impl Cli {
             }
             Part::Steady(args) => self.each("steady", |s| steady::run(args, s, report)),
             Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
+            Part::Large(args) => self.each("large", |s| large::run(args, s, report)),
             Part::Load(args) => parts::load::run(args, report),
             Part::All { unmarked } => {
                 self.subjects()?;

@@ -228,8 +228,18 @@ impl BlockMap {
         self.scan.is_some()
     }
 
+    /// Adds the scan's next leaves to `body`, until that has `enough` bytes or the scan has ended.
+    pub(crate) fn scan_leaves(&mut self, enough: usize, body: &mut Vec<u8>) {
+        while body.len() < enough && self.is_scanning() {
+            self.scan_leaf(|index, leaf| {
+                crate::format::encode(&(index, leaf.len()), body);
+                body.extend_from_slice(leaf);
+            });
+        }
+    }
+
     /// Hands the scan's next leaf to `save`. Returns false, and ends the scan, if there is none.
-    pub(crate) fn scan_leaf(&mut self, save: impl FnOnce(u32, &[u8])) -> bool {
+    fn scan_leaf(&mut self, save: impl FnOnce(u32, &[u8])) -> bool {
         let Some(mut scan) = self.scan.take() else { return false };
         let changed = scan.before.keys().next().map(|block| block / LEAF_BLOCKS);
         let unchanged = self.first_leaf(scan.next_leaf..changed.unwrap_or(u32::MAX));

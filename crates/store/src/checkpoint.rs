@@ -17,6 +17,13 @@ use crate::{BlockSet, Contents, Record, Set, SetOp, Ticket, Tuning, View};
 const MAX_JOURNAL_BYTES: u64 = 512 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
+impl Checkpoint {
+    /// The journal's length at which a snapshot is due.
+    pub(crate) fn journal_limit(&self, tuning: &Tuning) -> u64 {
+        (self.snapshot_bytes / 2).min(MAX_JOURNAL_BYTES).max(tuning.min_journal_bytes)
+    }
+}
+
 struct Snapshot {
     checkpoint: Checkpoint,
     /// It shows the contents as of this commit.
@@ -121,7 +128,7 @@ impl Checkpoints {
 
     fn wants_snapshot(&self, now: Duration, tuning: &Tuning) -> bool {
         let Checkpoint { bytes, snapshot_bytes, .. } = self.superblock.checkpoint;
-        let limit = (snapshot_bytes / 2).min(MAX_JOURNAL_BYTES).max(tuning.min_journal_bytes);
+        let limit = self.superblock.checkpoint.journal_limit(tuning);
         // During an update, the other file may be the one that the superblocks are leaving.
         self.update.is_none()
             && now >= self.next_snapshot
@@ -204,16 +211,8 @@ impl Snapshot {
         let mut body = Vec::new();
         let part = if let Some(&view) = self.maps_left.last() {
             let map = contents.map_mut(view).expect("a map outlives its scan");
-            while body.len() < tuning.snapshot_frame_bytes {
-                let saved = map.scan_leaf(|index, leaf| {
-                    format::encode(&(index, leaf.len()), &mut body);
-                    body.extend_from_slice(leaf);
-                });
-                if !saved {
-                    self.maps_left.pop();
-                    break;
-                }
-            }
+            map.scan_leaves(tuning.snapshot_frame_bytes, &mut body);
+            self.maps_left.pop_if(|_| !map.is_scanning());
             Part::Leaves(view)
         } else if !self.sets_left.is_empty() {
             while let Some((set, left)) = self.sets_left.last_mut()

@@ -26,6 +26,8 @@ mod recovery;
 mod slots;
 mod space;
 mod store;
+#[cfg(feature = "synthetic")]
+pub mod synthetic;
 #[cfg(test)]
 mod tests;
 

@@ -82,8 +82,8 @@ pub struct Recovered {
     /// Commits replayed from the ring, and those dropped from its end.
     pub commits: u64,
     pub torn_commits: u64,
-    superblock: Superblock,
-    end: Position,
+    pub(crate) superblock: Superblock,
+    pub(crate) end: Position,
     unjournaled: Vec<u8>,
 }
 

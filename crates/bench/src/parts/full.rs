@@ -213,7 +213,7 @@ fn both_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     Ok(())
 }
 
-fn phase(row: &str, window: Range<Duration>, record: &Record, sheet: &mut Sheet) {
+pub(super) fn phase(row: &str, window: Range<Duration>, record: &Record, sheet: &mut Sheet) {
     sheet.put(row, Lower("seconds"), (window.end - window.start).as_secs_f64());
     sheet.latency(row, record.latency(window));
 }

@@ -1,0 +1,200 @@
+//! Memory, restarts, meetings and snapshots with a map larger than the disk could hold data for.
+//!
+//! This is the one part that knows the store's format, so it measures only a twinvol that reads
+//! the same. The synthetic blocks hold zeros: the source of a resync reads and sends them like any
+//! data, but the target stores none, so its memory is better seen in `full`.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use clap::ValueEnum;
+use twinvol_rig::{Node, PATIENCE};
+use twinvol_store::Tuning;
+use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
+use twinvol_store::synthetic::{self, Shape};
+
+use super::full::{BRIEF_BLOCKS, phase};
+use super::seconds;
+use crate::load::{Endpoint, Spec, now};
+use crate::report::Measure::Lower;
+use crate::report::{Report, Sheet};
+use crate::setup::{DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BYTES, bytes_of, mib};
+
+/// Two checkpoint files, at 12 bytes a block and a little more.
+const DISK_BYTES_PER_BLOCK: u64 = 26;
+/// How long the load runs before the meeting, or before the snapshot.
+const LEAD_IN: Duration = Duration::from_secs(10);
+const JOURNAL_BYTES_PER_WRITE: u64 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub(crate) enum Case {
+    /// One node alone, with its journal nearly at its longest: a restart, then a snapshot under load
+    Snapshot,
+    /// Both have the map, and one has changed all of it: a meeting and a resync under load
+    Resync,
+}
+
+#[derive(clap::Args, Clone, Debug)]
+pub(crate) struct Args {
+    /// Mapped blocks. The whole volume is 1073741824
+    #[arg(long, default_value_t = BRIEF_BLOCKS)]
+    blocks: u64,
+    /// The longest that each case's load may run. Each second takes 60 MB of disk on each node
+    #[arg(long, default_value = "40", value_parser = seconds)]
+    seconds: Duration,
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "snapshot,resync")]
+    cases: Vec<Case>,
+}
+
+pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
+    let spare_slots = args.seconds.as_secs() * u64::from(DEPOT_RATE);
+    let shape = Shape {
+        blocks: args.blocks.try_into()?,
+        changed: true,
+        spare_slots: spare_slots.try_into()?,
+        journal_room_bytes: LEAD_IN.as_secs() * u64::from(DEPOT_RATE) * JOURNAL_BYTES_PER_WRITE,
+    };
+    for case in &args.cases {
+        let bytes = args.blocks * DISK_BYTES_PER_BLOCK + bytes_of(spare_slots);
+        let depot = subject.depot(VOLUME_BYTES, bytes)?;
+        depot.separate();
+        depot.pair.nodes().into_iter().for_each(Node::stop);
+        match case {
+            Case::Snapshot => snapshot(
+                args,
+                shape,
+                &depot.pair.a,
+                &mut report.sheet(&subject.name, "large, alone"),
+            )?,
+            Case::Resync => {
+                resync(args, shape, &depot, &mut report.sheet(&subject.name, "large, resync"))?
+            }
+        }
+    }
+    Ok(())
+}
+
+fn snapshot(args: &Args, shape: Shape, node: &Node, sheet: &mut Sheet) -> Result<()> {
+    // No split lasts for long enough to change the whole volume.
+    let changed = bytes_of(args.blocks) < VOLUME_BYTES;
+    StoreFiles::of(node)?.fill(Shape { changed, ..shape })?;
+    let endpoint = Endpoint::volume_of(node);
+    let started_at = now();
+    node.spawn();
+    node.wait_until("recovery", 10 * PATIENCE, |_| true);
+    sheet.key(Lower("start to status, s"), (now() - started_at).as_secs_f64());
+    endpoint.connect()?.read(0, 4096)?;
+    sheet.key(Lower("start to first read, no peer, s"), (now() - started_at).as_secs_f64());
+    memory("after recovery", node, sheet);
+
+    let files = StoreFiles::of(node)?;
+    // The synthetic snapshot is the store's second, so the next goes to the first file.
+    let untouched = files.modified(File::CheckpointA)?;
+    let load = Spec::per_second(DEPOT_RATE).start(&endpoint)?;
+    let loaded_at = now();
+    let is_touched = || files.modified(File::CheckpointA).is_ok_and(|time| time != untouched);
+    anyhow::ensure!(twinvol_rig::within(args.seconds, is_touched), "no snapshot began");
+    let began_at = now() - FOREWARNING;
+    let limit = args.seconds.saturating_sub(began_at - loaded_at);
+    node.wait_until("the snapshot", limit, |status| status["checkpoints_total"] != 0);
+    let ended_at = now() + FOREWARNING;
+    thread::sleep(Duration::from_secs(3));
+    let record = load.finish()?;
+    phase("before the snapshot", loaded_at..began_at, &record, sheet);
+    phase("during", began_at..ended_at, &record, sheet);
+    phase("after", ended_at..now(), &record, sheet);
+    memory("after", node, sheet);
+    Ok(())
+}
+
+fn resync(args: &Args, shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
+    let (source, target) = (&depot.pair.a, &depot.pair.b);
+    StoreFiles::of(source)?.fill(shape)?;
+    StoreFiles::of(target)?.fill(Shape { changed: false, ..shape })?;
+    depot.pair.start();
+    let load = Spec::per_second(DEPOT_RATE).start(&Endpoint::volume_of(source))?;
+    let loaded_at = now();
+    thread::sleep(LEAD_IN / 2);
+    memory("apart", source, sheet);
+    let healed_at = now();
+    depot.pair.link().heal();
+    source.wait_until("the nodes meet", PATIENCE, |status| status["state"] != "separated");
+    let met_at = now() + FOREWARNING;
+    twinvol_rig::within(args.seconds.saturating_sub(met_at - loaded_at), || {
+        thread::sleep(Duration::from_secs(1));
+        source.state() == "connected"
+    });
+    let record = load.finish()?;
+    phase("apart", loaded_at..healed_at, &record, sheet);
+    phase("meeting", healed_at..met_at, &record, sheet);
+    phase("resync", met_at..now(), &record, sheet);
+    memory("source", source, sheet);
+    memory("target", target, sheet);
+    sheet.key(Lower("blocks still missing at the end"), target.count("missing_blocks") as f64);
+    Ok(())
+}
+
+fn memory(row: &str, node: &Node, sheet: &mut Sheet) {
+    let usage = node.usage();
+    sheet.put(row, Lower("RSS, MiB"), mib(usage.rss_bytes));
+    sheet.put(row, Lower("peak RSS, MiB"), mib(usage.peak_rss_bytes));
+}
+
+/// In the order of [`File::ALL`].
+struct StoreFiles(Vec<fs::File>);
+
+impl StoreFiles {
+    fn of(node: &Node) -> Result<StoreFiles> {
+        let open = |file: File| {
+            let path = node.settings.dir.join("data").join(file.name());
+            let opened = fs::File::options().read(true).write(true).open(&path);
+            opened.with_context(|| format!("cannot open {}", path.display()))
+        };
+        File::ALL.into_iter().map(open).collect::<Result<_>>().map(StoreFiles)
+    }
+
+    fn fill(mut self, shape: Shape) -> Result<()> {
+        synthetic::fill(&mut self, shape, &Tuning::default())?;
+        // Direct writes would have to evict these pages one by one.
+        let forget = |file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        Ok(self.0.iter().try_for_each(forget)?)
+    }
+
+    fn modified(&self, file: File) -> Result<SystemTime> {
+        Ok(self.0[file as usize].metadata()?.modified()?)
+    }
+
+    fn try_run(&self, op: Op) -> std::io::Result<Bytes> {
+        match op {
+            Op::Read { file, offset, bytes } => {
+                let mut data = vec![0; bytes];
+                self.0[file as usize].read_exact_at(&mut data, offset)?;
+                return Ok(data.into());
+            }
+            Op::Write { file, offset, parts } => {
+                self.0[file as usize].write_all_at(&parts.concat(), offset)?
+            }
+            Op::Sync { file } => self.0[file as usize].sync_data()?,
+            Op::Reserve { file, offset, bytes } => {
+                let flags = rustix::fs::FallocateFlags::empty();
+                rustix::fs::fallocate(&self.0[file as usize], flags, offset, bytes)?
+            }
+        }
+        Ok(Bytes::new())
+    }
+}
+
+impl Disk for StoreFiles {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        let metadata = self.0[file as usize].metadata();
+        metadata.map(|found| found.len()).map_err(|error| DiskError::Io(error.to_string()))
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        self.try_run(op).map_err(|error| DiskError::Io(error.to_string()))
+    }
+}
