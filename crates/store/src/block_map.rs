@@ -91,8 +91,9 @@ impl Leaf {
             (Err(_), None) => None,
             (Err(at), Some(_)) if list.len() < MAX_SPARSE => {
                 if list.len() == list.capacity() {
-                    // Doubling would waste a third of the map.
-                    list.reserve_exact((list.len() / 8).max(6));
+                    // Doubling would waste a third of the map. The allocator rounds sizes up
+                    // anyway, so most of these steps move nothing.
+                    list.reserve_exact(2);
                 }
                 list.insert(at, keyed);
                 None

@@ -13,14 +13,16 @@ use crate::format::{self, Checkpoint, Part, Superblock};
 use crate::io::{Io, Purpose};
 use crate::{BlockSet, Contents, Record, Set, SetOp, Ticket, Tuning, View};
 
-/// About 30 million writes, which take a few seconds to replay.
-const MAX_JOURNAL_BYTES: u64 = 512 << 20;
+/// About a million writes, which take a second to replay: each one misses the cache many times.
+const QUICK_JOURNAL_BYTES: u64 = 16 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 impl Checkpoint {
-    /// The journal's length at which a snapshot is due.
+    /// The journal's length at which a snapshot is due. A larger map is allowed a longer one, so
+    /// that snapshots never cost more than about 1 KiB for each write.
     pub(crate) fn journal_limit(&self, tuning: &Tuning) -> u64 {
-        (self.snapshot_bytes / 2).min(MAX_JOURNAL_BYTES).max(tuning.min_journal_bytes)
+        let longest = QUICK_JOURNAL_BYTES + self.snapshot_bytes / 64;
+        (self.snapshot_bytes / 2).min(longest).max(tuning.min_journal_bytes)
     }
 }
 
@@ -30,8 +32,11 @@ struct Snapshot {
     as_of: Ticket,
     maps_left: Vec<View>,
     sets_left: Vec<(Set, BlockSet)>,
-    /// Durable records since `as_of`, which start its journal.
-    records: Vec<u8>,
+    /// Durable records since `as_of`, which start its journal, in pieces of about `frame_bytes`.
+    records: VecDeque<Vec<u8>>,
+    /// The pieces that had piled up when the maps were done. They too go a frame at a time.
+    backlog: usize,
+    frame_bytes: usize,
     /// `None` while a frame is being written.
     next_frame: Option<Duration>,
 }
@@ -83,7 +88,10 @@ impl Checkpoints {
     pub(crate) fn add(&mut self, commit: &Commit) {
         self.unjournaled.extend_from_slice(&commit.batch.records);
         if let Some(snapshot) = self.snapshot.as_mut().filter(|s| commit.ticket > s.as_of) {
-            snapshot.records.extend_from_slice(&commit.batch.records);
+            match snapshot.records.back_mut().filter(|piece| piece.len() < snapshot.frame_bytes) {
+                Some(piece) => piece.extend_from_slice(&commit.batch.records),
+                None => snapshot.records.push_back(commit.batch.records.clone()),
+            }
         }
     }
 
@@ -99,7 +107,7 @@ impl Checkpoints {
         let wants_snapshot = self.wants_snapshot(now, tuning);
         match &mut self.snapshot {
             Some(snapshot) if snapshot.next_frame.is_some_and(|due| now >= due) => {
-                snapshot.write_frame(store_id, contents, tuning, io);
+                snapshot.write_frame(store_id, contents, io);
             }
             Some(_) => {}
             // With nothing in the open batch, the contents are exactly those of a commit.
@@ -108,9 +116,16 @@ impl Checkpoints {
                 let number = self.superblock.checkpoint.number + 1;
                 let mut checkpoint = Checkpoint { number, ..Checkpoint::default() };
                 io.submit(Purpose::Snapshot, checkpoint.append(store_id, &Part::Head(head), &[]));
-                let (as_of, records, next_frame) = (commits.ticket(), Vec::new(), None);
-                self.snapshot =
-                    Some(Snapshot { checkpoint, as_of, maps_left, sets_left, records, next_frame });
+                self.snapshot = Some(Snapshot {
+                    checkpoint,
+                    as_of: commits.ticket(),
+                    maps_left,
+                    sets_left,
+                    records: VecDeque::new(),
+                    backlog: 0,
+                    frame_bytes: tuning.snapshot_frame_bytes,
+                    next_frame: None,
+                });
             }
             None => {}
         }
@@ -118,9 +133,8 @@ impl Checkpoints {
             return;
         }
         let is_ready = |s: &mut Snapshot| s.is_written() && commits.durable >= s.as_of;
-        if let Some(Snapshot { mut checkpoint, records, .. }) = self.snapshot.take_if(is_ready) {
-            checkpoint.snapshot_bytes = checkpoint.bytes;
-            self.start_update(checkpoint, Some(&records), commits, io);
+        if let Some(Snapshot { checkpoint, records, .. }) = self.snapshot.take_if(is_ready) {
+            self.start_update(checkpoint, Some(&Vec::from(records).concat()), commits, io);
         } else if self.wants_journal(now, commits) {
             self.start_update(self.superblock.checkpoint, None, commits, io);
         }
@@ -198,35 +212,38 @@ impl Checkpoints {
 
 impl Snapshot {
     fn is_written(&self) -> bool {
-        self.maps_left.is_empty() && self.sets_left.is_empty() && self.next_frame.is_some()
+        self.maps_left.is_empty() && self.backlog == 0 && self.next_frame.is_some()
     }
 
-    fn write_frame(
-        &mut self,
-        store_id: u64,
-        contents: &mut Contents,
-        tuning: &Tuning,
-        io: &mut Io,
-    ) {
+    /// The sets go first: until a chunk is saved, a write to it makes a second copy in memory.
+    fn write_frame(&mut self, store_id: u64, contents: &mut Contents, io: &mut Io) {
         let mut body = Vec::new();
-        let part = if let Some(&view) = self.maps_left.last() {
-            let map = contents.map_mut(view).expect("a map outlives its scan");
-            map.scan_leaves(tuning.snapshot_frame_bytes, &mut body);
-            self.maps_left.pop_if(|_| !map.is_scanning());
-            Part::Leaves(view)
-        } else if !self.sets_left.is_empty() {
+        let part = if !self.sets_left.is_empty() {
             while let Some((set, left)) = self.sets_left.last_mut()
-                && body.len() < tuning.snapshot_frame_bytes
+                && body.len() < self.frame_bytes
             {
                 let blocks = left.take_front(1);
                 format::encode(&Record::Edit { set: *set, op: SetOp::Union, blocks }, &mut body);
                 self.sets_left.pop_if(|(_, left)| left.is_empty());
             }
             Part::Records
+        } else if let Some(&view) = self.maps_left.last() {
+            let map = contents.map_mut(view).expect("a map outlives its scan");
+            map.scan_leaves(self.frame_bytes, &mut body);
+            self.maps_left.pop_if(|_| !map.is_scanning());
+            Part::Leaves(view)
+        } else if self.backlog > 0 {
+            self.backlog -= 1;
+            body = self.records.pop_front().expect("the backlog counts pieces");
+            Part::Records
         } else {
             return;
         };
         self.next_frame = None;
         io.submit(Purpose::Snapshot, self.checkpoint.append(store_id, &part, &body));
+        if matches!(part, Part::Leaves(_)) && self.maps_left.is_empty() {
+            self.checkpoint.snapshot_bytes = self.checkpoint.bytes;
+            self.backlog = self.records.len().saturating_sub(1);
+        }
     }
 }

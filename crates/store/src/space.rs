@@ -12,8 +12,11 @@ use crate::{BLOCK_BYTES, Tuning, offset_of, zeros};
 
 /// 256 MiB. Reserving locks the file for a moment, so large stores do it rarely.
 const MAX_GROWTH_BLOCKS: u32 = 1 << 16;
-/// A map entry, a mark or two, and half as much again for the journal.
-const CHECKPOINT_BYTES_PER_SLOT: u64 = 24;
+const ENTRY_BYTES: u64 = 10;
+/// For a few marks, and the journal. Neither keeps up with a large map: sets become bitmaps, and
+/// the journal is a sixty-fourth of the snapshot.
+const EXTRA_BYTES_PER_SLOT: u64 = 14;
+const MAX_EXTRA_BYTES: u64 = 1 << 30;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 struct Growth {
@@ -40,7 +43,8 @@ pub(crate) struct Space {
 /// What each checkpoint file reserves for a `blocks` file that ends here. Without it, slots
 /// could take the last of the disk, and nothing could be recorded to free them.
 pub(crate) fn checkpoint_bytes(end: u32, tuning: &Tuning) -> u64 {
-    (u64::from(end) * CHECKPOINT_BYTES_PER_SLOT + 2 * tuning.min_journal_bytes)
+    let extra = (u64::from(end) * EXTRA_BYTES_PER_SLOT).min(MAX_EXTRA_BYTES);
+    (u64::from(end) * ENTRY_BYTES + extra + 2 * tuning.min_journal_bytes)
         .next_multiple_of(BLOCK_BYTES as u64)
 }
 

@@ -116,6 +116,8 @@ fn resync(args: &Args, shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result
     StoreFiles::of(source)?.fill(shape)?;
     StoreFiles::of(target)?.fill(Shape { changed: false, ..shape })?;
     depot.pair.start();
+    // A starting node looks for its peer before it answers.
+    Endpoint::volume_of(source).connect()?.read(0, 4096)?;
     let load = Spec::per_second(DEPOT_RATE).start(&Endpoint::volume_of(source))?;
     let loaded_at = now();
     thread::sleep(LEAD_IN / 2);
