@@ -66,7 +66,7 @@ pub struct Link {
 
 impl Link {
     /// Each side's address on the link.
-    pub const HOSTS: [&str; 2] = ["10.77.0.1", "10.77.0.2"];
+    pub const HOSTS: [&str; 2] = ["192.0.2.1", "192.0.2.2"];
 
     pub(crate) fn new() -> Link {
         let rooms = [Namespace::new(), Namespace::new()];

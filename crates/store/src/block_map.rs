@@ -229,9 +229,14 @@ impl BlockMap {
         self.scan.is_some()
     }
 
-    /// Adds the scan's next leaves to `body`, until that has `enough` bytes or the scan has ended.
+    /// Adds a slice of the scan's next leaves to `body`, and no more once that has `enough` bytes.
     pub(crate) fn scan_leaves(&mut self, enough: usize, body: &mut Vec<u8>) {
-        while body.len() < enough && self.is_scanning() {
+        // However little a leaf holds, it costs a cache miss. This many take about 50 us.
+        const SLICE_LEAVES: usize = 128;
+        for _ in 0..SLICE_LEAVES {
+            if body.len() >= enough {
+                break;
+            }
             self.scan_leaf(|index, leaf| {
                 crate::format::encode(&(index, leaf.len()), body);
                 body.extend_from_slice(leaf);

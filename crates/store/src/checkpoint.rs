@@ -15,6 +15,11 @@ use crate::{BlockSet, Contents, Record, Set, SetOp, Ticket, Tuning, View};
 
 /// About a million writes, which take a second to replay: each one misses the cache many times.
 const QUICK_JOURNAL_BYTES: u64 = 16 << 20;
+/// A snapshot's work comes in slices, with a pause between, so that no write waits behind much.
+const SLICE_BLOCKS: u64 = 256;
+const SLICE_PAUSE: Duration = Duration::from_micros(100);
+/// A longer append would hold up the disk for more than a commit does.
+const MAX_APPEND_BYTES: usize = 256 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 impl Checkpoint {
@@ -37,6 +42,8 @@ struct Snapshot {
     /// The pieces that had piled up when the maps were done. They too go a frame at a time.
     backlog: usize,
     frame_bytes: usize,
+    /// The next frame, which is filled a slice at a time.
+    body: Vec<u8>,
     /// `None` while a frame is being written.
     next_frame: Option<Duration>,
 }
@@ -107,7 +114,7 @@ impl Checkpoints {
         let wants_snapshot = self.wants_snapshot(now, tuning);
         match &mut self.snapshot {
             Some(snapshot) if snapshot.next_frame.is_some_and(|due| now >= due) => {
-                snapshot.write_frame(store_id, contents, io);
+                snapshot.advance(now, store_id, contents, io);
             }
             Some(_) => {}
             // With nothing in the open batch, the contents are exactly those of a commit.
@@ -124,6 +131,7 @@ impl Checkpoints {
                     records: VecDeque::new(),
                     backlog: 0,
                     frame_bytes: tuning.snapshot_frame_bytes,
+                    body: Vec::new(),
                     next_frame: None,
                 });
             }
@@ -154,7 +162,8 @@ impl Checkpoints {
         match self.refused {
             Some(retry) => now >= retry,
             None => {
-                held * 2 >= u64::from(self.superblock.ring_blocks)
+                self.unjournaled.len() >= MAX_APPEND_BYTES
+                    || held * 2 >= u64::from(self.superblock.ring_blocks)
                     || (held > 0 && commits.wants_ring)
             }
         }
@@ -216,31 +225,30 @@ impl Snapshot {
     }
 
     /// The sets go first: until a chunk is saved, a write to it makes a second copy in memory.
-    fn write_frame(&mut self, store_id: u64, contents: &mut Contents, io: &mut Io) {
-        let mut body = Vec::new();
-        let part = if !self.sets_left.is_empty() {
-            while let Some((set, left)) = self.sets_left.last_mut()
-                && body.len() < self.frame_bytes
-            {
-                let blocks = left.take_front(1);
-                format::encode(&Record::Edit { set: *set, op: SetOp::Union, blocks }, &mut body);
-                self.sets_left.pop_if(|(_, left)| left.is_empty());
-            }
-            Part::Records
+    fn advance(&mut self, now: Duration, store_id: u64, contents: &mut Contents, io: &mut Io) {
+        let (part, is_last) = if let Some((set, left)) = self.sets_left.last_mut() {
+            let blocks = left.take_front(SLICE_BLOCKS);
+            format::encode(&Record::Edit { set: *set, op: SetOp::Union, blocks }, &mut self.body);
+            self.sets_left.pop_if(|(_, left)| left.is_empty());
+            (Part::Records, self.sets_left.is_empty())
         } else if let Some(&view) = self.maps_left.last() {
             let map = contents.map_mut(view).expect("a map outlives its scan");
-            map.scan_leaves(self.frame_bytes, &mut body);
-            self.maps_left.pop_if(|_| !map.is_scanning());
-            Part::Leaves(view)
+            map.scan_leaves(self.frame_bytes, &mut self.body);
+            (Part::Leaves(view), self.maps_left.pop_if(|_| !map.is_scanning()).is_some())
         } else if self.backlog > 0 {
             self.backlog -= 1;
-            body = self.records.pop_front().expect("the backlog counts pieces");
-            Part::Records
+            self.body = self.records.pop_front().expect("the backlog counts pieces");
+            (Part::Records, true)
         } else {
             return;
         };
+        if !is_last && self.body.len() < self.frame_bytes {
+            self.next_frame = Some(now + SLICE_PAUSE);
+            return;
+        }
         self.next_frame = None;
-        io.submit(Purpose::Snapshot, self.checkpoint.append(store_id, &part, &body));
+        io.submit(Purpose::Snapshot, self.checkpoint.append(store_id, &part, &self.body));
+        self.body.clear();
         if matches!(part, Part::Leaves(_)) && self.maps_left.is_empty() {
             self.checkpoint.snapshot_bytes = self.checkpoint.bytes;
             self.backlog = self.records.len().saturating_sub(1);

@@ -21,14 +21,8 @@ pub mod disk;
 pub mod http;
 pub mod keys;
 pub mod link;
+pub mod memory;
 pub mod net;
 pub mod settings;
 pub mod summary;
 pub mod units;
-
-/// Huge pages speed up a large map, whose every lookup would miss the TLB. But they would take a
-/// small node from 8 MiB to 38, so a node starts without them.
-pub fn use_huge_pages(wanted: bool) {
-    // A kernel that refuses only makes the node a little larger, or a little slower.
-    let _ = rustix::thread::disable_transparent_huge_pages(!wanted);
-}

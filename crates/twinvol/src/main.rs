@@ -1,8 +1,9 @@
-/// It can use huge pages for the map, and gives memory back after a burst.
+use twinvol::memory;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: memory::Allocator = memory::Allocator;
 
 fn main() -> std::process::ExitCode {
-    twinvol::use_huge_pages(false);
+    memory::suit_store_of(0);
     twinvol::cli::main()
 }

@@ -22,13 +22,13 @@ use twinvol_store::disk::{Op, OpId};
 
 use super::handle::{Call, Handle};
 use super::waiter::Waiter;
-use super::{LARGE_STORE_BYTES, notices, token};
+use super::{notices, token};
 use crate::clients::Clients;
 use crate::control::{CopyReport, Report};
 use crate::disk::{self, Engine, Files};
 use crate::link::{Credentials, Link};
 use crate::settings::Settings;
-use crate::units;
+use crate::{memory, units};
 
 /// The most that a turn reads of the link, and of one client. Short turns keep both nodes and both
 /// disks at work together; long ones send the clients' whole queues round in one convoy.
@@ -74,6 +74,7 @@ pub(super) struct EventLoop {
     phase: Phase,
     stop_limit: Duration,
     next_tidy: Duration,
+    work_at_tidy: u64,
     resync_rate: ResyncRate,
 
     calls: Receiver<Call>,
@@ -120,6 +121,7 @@ impl EventLoop {
             // Long enough to find that the disk is hung or the link is cut, and to act on it.
             stop_limit: config.disk_timeout + config.link_timeout + Duration::from_secs(2),
             next_tidy: Duration::ZERO,
+            work_at_tidy: 0,
             resync_rate: ResyncRate::default(),
             calls,
             next_call: FIRST_CALL,
@@ -282,7 +284,11 @@ impl EventLoop {
         let status = self.node.status();
         let resyncing = status.state == State::Resyncing;
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
-        crate::use_huge_pages(status.used_bytes >= LARGE_STORE_BYTES);
+        memory::suit_store_of(status.used_bytes);
+        let work = status.counters.disk_syncs_total + status.counters.client_reads_total;
+        if std::mem::replace(&mut self.work_at_tidy, work) == work && !resyncing {
+            memory::give_back();
+        }
     }
 
     fn report(&self, now: Duration) -> Report {

@@ -22,10 +22,7 @@ pub use self::handle::{Handle, Pending};
 use crate::directory::Directory;
 use crate::link::Credentials;
 use crate::settings::{HostPort, NbdAddress, Settings};
-use crate::{clients, control, http, keys, net, units};
-
-/// From here on, the map is too large for the TLB.
-const LARGE_STORE_BYTES: u64 = 256 << 20;
+use crate::{clients, control, http, keys, memory, net, units};
 
 pub fn serve(directory: &Directory) -> Result<()> {
     let settings = directory.settings()?;
@@ -39,7 +36,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         directory.create_store(&lock, &settings.identity())?;
     }
     let mut files = directory.open_store(&lock, true)?;
-    crate::use_huge_pages(files.length(File::Blocks)? >= LARGE_STORE_BYTES);
+    memory::suit_store_of(files.length(File::Blocks)?);
     if !files.is_direct() {
         log!("this file system refuses direct I/O; using the page cache");
     }
