@@ -1,0 +1,81 @@
+# Fault tests that were changed after they failed: a second reader's review
+
+A fault test that fails means that the system gets fixed, unless the test is itself wrong. Then its
+replacement must be as strict, and someone else checks that. I wrote none of these tests, nor the code
+under them. I read each diff, and asked whether the old test was wrong and what the new one lets pass.
+Where an excuse looked wider than its reason, I narrowed it and ran the simulator to see what failed.
+
+**Each change had a real reason, but many excused or dropped more than it called for.** Those are
+tightened, apart from what is listed at the end. One (61f281d) excuses a real limit of the system that
+`docs/guarantees.md` denied. Narrowing the others uncovered no bug in the system.
+
+## End-to-end tests
+
+| Commit | Was the test wrong? | As strict? |
+|---|---|---|
+| d39169b, forty flaps | Yes. `separated` is also the state during a meeting, so some cuts were never noticed | The workload is harsher, but the new count of links follows from the loop itself. **Added:** more than 10 ends of mirroring, which the workload does imply |
+| ea379e6, wording | Yes, it guessed words that nothing promises | Stricter, but the metric for changed data was no longer checked. **Added** under its real name |
+
+## The drill
+
+| Commit | Was the test wrong? | As strict? |
+|---|---|---|
+| 641ad85, date of a power loss | Yes. The kill came before the event that explained it | Yes. Only the start moved, to when the disk is hung; separations still count from the end |
+| 90a2ce9, `--disconnect-clients` | Yes, though the documents mention only the disconnection and not the EIO before it | Stricter: only that node and flag excuse anything, and copies are compared whole on both nodes |
+| 73c8dc9, old disk | Yes. The status that vouched for the disk came from the one before | Yes, and its unit test no longer hides the samples |
+| 3c15fec, full disks | A new scenario | Errors are judged more strictly. The size of a resync is no longer checked in any round with a disk fault; see below |
+| 7a5970d, the filler file | Yes. The cause is inferred, since the disks were not kept, but its return is reproduced in a test | Yes. No rule changed |
+| 285be9c | Only adds a scenario | Yes |
+
+## The simulator
+
+| Commit | Was the oracle wrong? | As strict? |
+|---|---|---|
+| 703e594 | Yes, on all four counts. A write applied again may still arrive by its first attempt | Yes |
+| eb65fa4 | No: the system was fixed, and the oracle learned to count freezes | Stricter |
+| 0274e64 | Yes. A copy is owed only once both have adopted | Yes, once 3e2a15b had narrowed its excuse to merges |
+| d45213f | Yes. Each excuse needs a replaced disk, and the writes that may now fail are still judged by the oracle | Yes. The backup that it excuses is refused, which loses nothing |
+| 84234a6 | Yes | No: after one EIO at any time, `verify` could report any difference for ever. **Now** only if a disk erred during that verify |
+| 2c22116, f8a1702, ce5f23e: zeros | At first: zeros that replace zeros lose nothing | No. It grew until no acknowledged trim was protected once either node had forked or been restored. **Now** only where the other side has zeros too, or went back to zeros and wrote over them |
+| ce5f23e: writes in flight | Yes: such a backup looks like a crash | No. It took the node's word for what was in doubt, so a node could excuse any loss. **Now** those blocks must also be among the last written. The documents said that it takes a power loss; a cut is enough, and they now say so |
+| 3e2a15b | Yes | No: a disk that was ever full excused any failure. **Now** only a stall is excused, never an error. The documents now mention the stall |
+| 752ccb4 | Not a correction: a stronger audit | It stopped auditing the *source* of a resync. **Restored** |
+| a98b030 | Not a correction: wider zeroes | It dropped "a block that nobody wrote is marked" for every layout. **Restored** for all runs without such zeroes |
+| f8a1702, 61f281d: backups | **Only in part.** See below | It is as narrow as the limit is |
+| e9e6625 | Yes | It also stopped auditing a disk after *any* undone adoption, which its message does not say. **Now** only beside a replaced disk |
+| bb19994, b33ef60, 5072f17 | Not corrections: more kinds of schedule, tracing, a renamed setting | Yes |
+
+The oracle also allowed 128 generations where the documents promise 32. It now allows 32.
+
+**The limit behind 61f281d.** Without that excuse, 1 seed in 150,000 fails (67808, at 2a60751). B writes
+alone and is backed up after both have adopted. B's disk dies before the block has crossed. A goes back
+to its image and fills a new disk. The backup is then restored, judged merely old, and overwritten
+without a copy. The write was already lost with its only disk, as promise 2 allows, so the pair loses
+nothing that it had. But the documents said that such a backup diverges. They now state the limit. Keeping
+a copy of every old disk that is overwritten would close it, at the price of a `release` after each restore.
+
+**How the tightened oracle was checked.** Seeds 0 to 599,999 pass at f9ab716 (without the check restored from
+a98b030). Of seeds 600,000 to 999,999 at 5c965be, one fails; see below. My first rule for zeros was wrong.
+Seed 119584 showed a trim of a blank block, then a write over it on the fork, which loses nothing.
+
+**Open: seed 921803 fails at 5c965be**, with the oracle tightened or not. It extends the limit behind ce5f23e.
+B is restored from a backup that lacks only writes which A never heard confirmed. They meet, and A is to send
+those blocks as merely in flight. The link is lost first, and B writes, so it forks to an image that it takes
+to lack nothing acknowledged. The next verdict is automatic, and A's acknowledged writes go without a copy. The
+documents excuse this only if B writes *before* they meet. I changed neither the oracle nor the documents for it.
+
+## Left as it is
+
+- The drill does not check the size of a resync after a hung or failing disk, because its record does not
+  tell those from a full one. The simulator does check it.
+- In the drill, a node that was stopped, or whose disk was faulty, is excused for the rest of that round.
+- The oracle's "this disk has erred" and "has been full" last for a whole run, and excuse unreadable blocks.
+- If a node forks in the very poll in which it adopts, the oracle asks nothing of the copy that this makes.
+
+## Changes of my own, for the next reader
+
+All are in `crates/sim/tests/incidents/costs.rs`. Two tests failed as first written, before they were
+committed, because I had misjudged the simulated link: it adds jitter, and lets a lane overtake only half
+the time. One now blocks the link after a single crossing instead of timing it. The other needs one quick
+fetch in eight seeds, and fails if fetches use the bulk lane. A third failed once the pacer began each
+resync as if there were clients (5072f17). It now waits 200 ms first, and asserts the same.

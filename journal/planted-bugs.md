@@ -1,0 +1,49 @@
+# Can the checks fail? Planted bugs
+
+A check that has never failed proves little. `make planted` plants each bug of
+`scripts/planted-bugs.toml` alone, and runs the simulator's random schedules, the named tests (the
+simulator's incidents and the store's) and, with `FLAGS='--drill 1'`, the drill.
+
+A bug is one exact text substitution in a scratch copy of the tree. Cargo features or switches at run time
+would have put the bugs into the product's source, and patch files break on every nearby edit. `make test`
+fails if a substitution no longer applies exactly once.
+
+## Result
+
+**All 15 are caught by the random schedules, and by a named test. The drill catches 10 in one pass, and 12
+in four.** With no bug, all three pass. Measured at 6569264, in 5 minutes on 8 cores of a busy machine. Seeds
+are tried in order, up to 30,000. One pass of the drill is every scenario once, about 27 rounds; its
+numbers are those of `crates/drill/PROMISES.md`.
+
+| Bug | First seed, and the oracle's complaint | Named tests that fail | Drill |
+|---|---|---|---|
+| No sync | 0: the log would not survive a power loss | 83 | Round 6, 14 s: 4, 7 |
+| Reply before the peer's | 1: a power loss on the peer would lose it | 59 | Round 4, 11 s: 1, 15 |
+| A lost mark | 1: acknowledged alone, but unmarked | 59 | Round 2, 4 s: 1, 8, 12, 13 |
+| No promotion at a cut | 1: acknowledged alone, but unmarked | 10 | Round 5, 11 s: 20 |
+| Early slot reuse | 0: a power loss would bring back old data | 1 | Missed, also in four passes* |
+| Slot reuse under a read | 10,879: a sound block is found damaged | 1 | Missed |
+| Reversed direction | 7: an acknowledged write is gone from a disk | 10 | Round 2, 4 s: 1, 3, 8, 12 |
+| A stale resync block | 6: a stale read | 3 | Round 2, 5 s: 1, 8, 12, 13 |
+| No copy before overwrite | 9: writes overwritten, and no copy | 12 | Round 5, 12 s: 22 |
+| A copy that does not keep its blocks | 9: a wrong read from the copy | 12 | Round 7, 19 s: 22, 23 |
+| Forgotten seal: a lone adoption is not undone | 1: a sound peer is refused | 6 | Missed; then round 94, 325 s: 22* |
+| Forgotten seal: the old marks are dropped | 1: acknowledged alone, but unmarked | 56 | Missed; then round 45, 139 s: 13* |
+| No doubt | 1: a block differs, unmarked | 8 | Round 6, 14 s: 13 |
+| No fork flag | 194: automatic, although both wrote | 2 | Missed, also in four passes* |
+| Skipped checksum | 0: torn data would be recovered | 45 | Round 15, 37 s: 5, 12 |
+
+\* Four passes, at f9ab716.
+
+## What it showed
+
+- **Early slot reuse had no named test**, and at 159e42f the first seed to catch it was 470. It now has
+  `a_freed_slot_waits_for_a_commit_that_vouches_for_its_freeing`.
+- **Slot reuse under a read** escapes the 3,000 seeds of `make test`. There, the store's unit test holds it.
+- **The drill is weak at narrow windows.** It needs a power loss between the two adoptions, or inside one
+  particular commit. For the fork flag it needs a source that stays quiet after a cut resync, and `cut-resync`
+  always makes the source write. For those bugs the evidence is the simulator's.
+- **A new incident for the stale resync block passed with that bug planted**, and was deleted. `s19` fails.
+- Five more bugs were planted once, to test the new incidents for the design's rules: the shorter log wins, blocks
+  in flight do not go first, fetches use the bulk lane, the resync never yields, and a restart keeps its generation.
+  Each failed the incident that was written for it.
