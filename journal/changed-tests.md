@@ -43,6 +43,7 @@ tightened, apart from what is listed at the end. One (61f281d) excuses a real li
 | a98b030 | Not a correction: wider zeroes | It dropped "a block that nobody wrote is marked" for every layout. **Restored** for all runs without such zeroes |
 | f8a1702, 61f281d: backups | **Only in part.** See below | It is as narrow as the limit is |
 | e9e6625 | Yes | It also stopped auditing a disk after *any* undone adoption, which its message does not say. **Now** only beside a replaced disk |
+| 0b0bad4 | Yes. An old disk now falls silent before the verdict, and the oracle knew of that only from the verdict | Yes. The notice counts only on a disk that really was replaced |
 | bb19994, b33ef60, 5072f17 | Not corrections: more kinds of schedule, tracing, a renamed setting | Yes |
 
 The oracle also allowed 128 generations where the documents promise 32. It now allows 32.
