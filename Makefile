@@ -54,6 +54,12 @@ drill: build
 	cargo run --release --locked -p twinvol-drill $(AS_ROOT) -- run --twinvol $(TWINVOL) \
 		--pairs $(PAIRS) --passes 8 --power-losses 500 $(FLAGS)
 
+# The flap storm: see docs/storm.md. For example: make storm FLAGS='--pairs 20 --storm-seconds 120'.
+.PHONY: storm
+storm: build
+	scripts/need-packages iproute2 nftables util-linux
+	@cargo run --release --locked -p twinvol-storm $(AS_ROOT) -- local --twinvol $(TWINVOL) $(FLAGS)
+
 # Shows that the checks can fail. For example: make planted FLAGS='--drill 1 --jobs 4 no-sync'.
 .PHONY: planted
 planted: toolchain

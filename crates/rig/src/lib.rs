@@ -17,13 +17,16 @@
 //! Pairs share no name, address or port, so any number can run at once. Processes and network
 //! namespaces end with the program that made them, even if it is killed. Files go under `$TMPDIR`.
 
+mod build;
 mod link;
 mod node;
 mod pair;
+pub mod plot;
 mod process;
 
 use std::time::{Duration, Instant};
 
+pub use build::build_daemon;
 pub use link::{Link, Namespace};
 pub use node::{Node, Settings, Usage};
 pub use pair::{Builder, Pair, Side, unused_address};

@@ -68,7 +68,8 @@ impl Link {
     /// Each side's address on the link.
     pub const HOSTS: [&str; 2] = ["192.0.2.1", "192.0.2.2"];
 
-    pub(crate) fn new() -> Link {
+    #[expect(clippy::new_without_default, reason = "it needs root, and runs programs")]
+    pub fn new() -> Link {
         let rooms = [Namespace::new(), Namespace::new()];
         let far = rooms[1].path();
         rooms[0].ip(&format!("link add {DEVICE} type veth peer name {DEVICE} netns {far}"));

@@ -10,10 +10,16 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-/// A command that the kernel kills when the thread that spawned it ends.
+/// A command that the kernel kills when the thread that spawned it ends. On a bare machine,
+/// without util-linux, it is an ordinary command.
 pub fn tied_command(program: impl AsRef<OsStr>) -> Command {
-    let mut command = Command::new("setpriv");
-    command.args(["--pdeathsig", "KILL", "--"]).arg(program).stdin(Stdio::null());
+    static CAN_TIE: LazyLock<bool> =
+        LazyLock::new(|| Command::new("setpriv").arg("--version").output().is_ok());
+    let mut command = Command::new(if *CAN_TIE { "setpriv".as_ref() } else { program.as_ref() });
+    if *CAN_TIE {
+        command.args(["--pdeathsig", "KILL", "--"]).arg(program);
+    }
+    command.stdin(Stdio::null());
     command
 }
 

@@ -154,7 +154,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     let title = format!("Latency of {} durable 4 KiB writes a second, {variant}", args.rate);
     let file =
         subject.out.join(format!("cycle-{}-{}.svg", subject.name, variant.replace(' ', "-")));
-    std::fs::write(&file, plot::latency_over_time(&title, &record, &cycle.phases.windows())?)
+    std::fs::write(&file, plot::latency_over_time(&title, &record, &cycle.phases.windows()))
         .with_context(|| format!("cannot write {}", file.display()))?;
     eprintln!("plot: {}", file.display());
     sheet.key(Higher("blocks read back and right"), verify(&depot, &record, &divergence)? as f64);

@@ -68,7 +68,7 @@ pub(crate) fn run(args: &Args, report: &mut Report) -> Result<()> {
         sheet.put(&uri.to_string(), Lower("sent late p99 us"), record.lateness().p99);
     }
     if let Some(file) = &args.plot {
-        std::fs::write(file, plot::latency_over_time("Write latency", &records[0], &[])?)?;
+        std::fs::write(file, plot::latency_over_time("Write latency", &records[0], &[]))?;
     }
     outcomes.into_iter().collect::<Result<()>>()?;
     for uri in &args.check {

@@ -46,7 +46,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     Meter::read(&depot.pair, side).report_since(&before, &row, sheet);
     let title = format!("Latency of {} durable 4 KiB writes a second, connected", args.rate);
     let file = subject.out.join(format!("steady-{}.svg", subject.name));
-    std::fs::write(file, plot::latency_over_time(&title, &record, &[])?)?;
+    std::fs::write(file, plot::latency_over_time(&title, &record, &[]))?;
 
     depot.reach("connected", None);
     for node in depot.pair.nodes() {

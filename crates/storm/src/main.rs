@@ -1,0 +1,61 @@
+//! The flap storm. `docs/storm.md` says how to run it and what its figures mean.
+//!
+//! Nothing directs a storm. Each [`room`] holds one node and its load, works out its part from
+//! the [`plan`], follows the [`clock`], and leaves an [`outcome`], which [`report`] merges with the
+//! others. [`local`] runs all rooms on one machine, and [`machine`] runs one.
+
+mod clock;
+mod firewall;
+mod histogram;
+mod local;
+mod machine;
+mod outcome;
+mod plan;
+mod report;
+mod room;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+use outcome::Outcome;
+
+/// Cuts many pairs together, again and again, under load, and then reads everything back.
+#[derive(Parser)]
+#[command(after_help = "Exit status: 0 every promise held, 1 one was broken, 2 bad usage or the \
+    storm could not run, 3 none was broken but some nodes could not be checked.")]
+enum Cli {
+    /// The whole storm on this machine, in two network namespaces. Needs root
+    Local(local::Args),
+    /// This machine's part of a storm on many. Needs root
+    Machine(machine::Args),
+    /// Merges the machines' results into a table and a plot
+    Report {
+        /// Searched for the *.outcome files of one storm
+        results: PathBuf,
+        /// Where report.md, pairs.csv and storm.svg go
+        #[arg(long, default_value = "out/storm")]
+        out: PathBuf,
+    },
+}
+
+fn join<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn run(cli: Cli) -> Result<ExitCode> {
+    match cli {
+        Cli::Local(args) => local::run(&args),
+        Cli::Machine(args) => machine::run(&args),
+        Cli::Report { results, out } => report::publish(&Outcome::load_all(&results)?, &out),
+    }
+}
+
+fn main() -> ExitCode {
+    run(Cli::parse()).unwrap_or_else(|error| {
+        eprintln!("twinvol-storm: {error:#}");
+        ExitCode::from(2)
+    })
+}

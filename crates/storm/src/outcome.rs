@@ -1,0 +1,187 @@
+//! What one room found. Its size does not depend on the rate, and is bounded for any duration.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use twinvol_rig::Side;
+
+use crate::histogram::{Coarse, Fine};
+use crate::plan::Plan;
+
+const EXTENSION: &str = "outcome";
+const MAX_EXAMPLES: usize = 8;
+const MAX_EXAMPLE_CHARS: usize = 300;
+
+/// The ways in which a promise can break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Breach {
+    LostWrite,
+    WrongRead,
+    FailedRequest,
+    NeedlessDivergence,
+    FullCopy,
+    NotHeld,
+    NeverLevel,
+    Crash,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Breaches {
+    counts: [u64; Breach::Crash as usize + 1],
+    /// The first of each kind, and a few more.
+    pub examples: Vec<String>,
+}
+
+impl Breaches {
+    pub(crate) fn add(&mut self, breach: Breach, what: impl std::fmt::Display) {
+        if self.count(breach) == 0 || self.examples.len() < MAX_EXAMPLES {
+            let example = format!("{breach:?}: {what}");
+            self.examples.push(example.chars().take(MAX_EXAMPLE_CHARS).collect());
+        }
+        self.counts[breach as usize] += 1;
+    }
+
+    pub(crate) fn absorb(&mut self, other: Breaches) {
+        self.counts.iter_mut().zip(other.counts).for_each(|(sum, count)| *sum += count);
+        self.examples.extend(other.examples);
+    }
+
+    pub(crate) fn count(&self, breach: Breach) -> u64 {
+        self.counts[breach as usize]
+    }
+
+    pub(crate) fn total(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    pub plan: Plan,
+    pub pair: u16,
+    /// The index of its side.
+    pub side: usize,
+    /// Why the node could not be checked to the end.
+    pub trouble: Option<String>,
+    pub breaches: Breaches,
+    pub figures: Figures,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Figures {
+    /// The latency of all acknowledged writes.
+    pub all: Fine,
+    pub calm: Fine,
+    /// From a verdict until level, without the writes that a cut stalled.
+    pub resyncing: Fine,
+    /// In the two seconds after each heal, whatever this pair was doing, and likewise.
+    pub after_heals: Fine,
+    /// When the slowest write was due.
+    pub slowest_at: f64,
+    /// Writes acknowledged before the load was due to end.
+    pub writes_in_time: u64,
+    pub reads: u64,
+    pub blocks_read_back: u64,
+    /// From a kill to the node's next answer, at most.
+    pub outage_seconds: f64,
+
+    pub tally: Tally,
+    pub kills: u64,
+    pub kills_mid_resync: u64,
+    pub was_diverged: bool,
+    /// From the last heal; `None` if the pair was not level when the load's last idle spell ended.
+    pub level_seconds: Option<f64>,
+    pub firewall_late_seconds: f64,
+
+    /// As in [`Timeline::idle`](crate::plan::Timeline::idle).
+    pub idle: [Option<Cost>; 3],
+    /// At even steps through the storm.
+    pub sizes: Vec<Size>,
+    pub slots: Vec<Slot>,
+    /// For each slot, from one room on each machine.
+    pub machine: Vec<MachineUse>,
+}
+
+/// From the node's log, while the load ran.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub splits: u64,
+    pub meetings_cut: u64,
+    pub resyncs: u64,
+    pub resyncs_cut: u64,
+    pub blocks_to_send: u64,
+    pub resync_seconds: f64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Cost {
+    pub cores: f64,
+    pub rss_bytes: u64,
+    /// With the kernel's io_uring workers.
+    pub threads: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Size {
+    pub at: f64,
+    pub generations: u64,
+    /// All the node's files but the one that holds the blocks.
+    pub metadata_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    /// Of the writes that were due in it.
+    pub latency: Coarse,
+    pub was_apart: bool,
+    pub was_resyncing: bool,
+    pub cpu_millis: usize,
+    pub rss_kib: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MachineUse {
+    pub cpu_percent: u64,
+    pub memory_mib: u64,
+}
+
+impl Outcome {
+    pub(crate) fn new(plan: &Plan, pair: u16, side: Side) -> Outcome {
+        let (breaches, figures) = Default::default();
+        Outcome { plan: plan.clone(), pair, side: side.index(), trouble: None, breaches, figures }
+    }
+
+    pub(crate) fn name(&self) -> String {
+        format!("{}{}", self.pair, Side::BOTH[self.side].name())
+    }
+
+    pub(crate) fn is_clean(&self) -> bool {
+        self.trouble.is_none() && self.breaches.total() == 0
+    }
+
+    pub(crate) fn save(&self, dir: &Path) -> Result<()> {
+        let path = dir.join(self.name()).with_extension(EXTENSION);
+        fs::write(&path, postcard::to_stdvec(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// All at or below `path`.
+    pub(crate) fn load_all(path: &Path) -> Result<Vec<Outcome>> {
+        let mut all = Vec::new();
+        if path.is_dir() {
+            for entry in fs::read_dir(path)? {
+                all.extend(Outcome::load_all(&entry?.path())?);
+            }
+        } else if path.extension().is_some_and(|extension| extension == EXTENSION) {
+            // A damaged file costs one node's result, which the report then says is missing.
+            match postcard::from_bytes(&fs::read(path)?) {
+                Ok(outcome) => all.push(outcome),
+                Err(error) => eprintln!("{} is not of this version: {error}", path.display()),
+            }
+        }
+        Ok(all)
+    }
+}

@@ -1,0 +1,173 @@
+//! Each target, judged on the whole and on the worst pair.
+
+use super::{Pair, Spread, Storm, duration, mib, table};
+use crate::clock::floor;
+use crate::outcome::{Breach, Cost, Figures, Outcome, Size};
+use crate::plan::Timeline;
+
+const MAX_GENERATIONS: f64 = 32.0;
+/// With fewer writes than this, a 99th percentile is only the slowest one.
+const MIN_WRITES_FOR_P99: u64 = 100;
+/// A working set goes on filling for a while, and an allocator keeps some slack.
+const GROWTH_ALLOWED: f64 = 1.25;
+
+pub(super) struct Verdict {
+    pub is_met: bool,
+    figure: String,
+}
+
+pub(super) struct Target {
+    name: String,
+    pub whole: Verdict,
+    pub worst: Verdict,
+}
+
+/// Where nothing was measured, the target is not met.
+fn at_most(name: &str, limit: f64, whole: f64, each: &Spread, show: fn(f64) -> String) -> Target {
+    let over = each.0.iter().filter(|(value, _)| *value > limit).count();
+    let mut worst = show(each.max());
+    if each.max() > 0.0 {
+        worst += &format!(", {}", each.whose_max());
+    }
+    if over > 0 {
+        worst += &format!(" ({over} of {} miss)", each.0.len());
+    }
+    Target {
+        name: name.to_owned(),
+        whole: Verdict { is_met: whole <= limit, figure: show(whole) },
+        worst: Verdict { is_met: each.max() <= limit, figure: worst },
+    }
+}
+
+fn count(value: f64) -> String {
+    format!("{:.0}", value.abs())
+}
+
+fn times(ratio: f64) -> String {
+    format!("{ratio:.2}x")
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.2}%", share * 100.0)
+}
+
+fn never(name: &str, each: &Spread) -> Target {
+    at_most(name, 0.0, each.0.iter().map(|(value, _)| value).sum(), each, count)
+}
+
+fn promises(storm: &Storm) -> Vec<Target> {
+    let promise = |(name, kinds): (&str, &[Breach])| {
+        let broken = |node: &Outcome| kinds.iter().map(|&it| node.breaches.count(it)).sum::<u64>();
+        let each =
+            storm.outcomes.iter().map(|it| (broken(it) as f64, format!("node {}", it.name())));
+        never(name, &Spread::of(each))
+    };
+    let promises: [(&str, &[Breach]); 7] = [
+        ("No acknowledged write is lost", &[Breach::LostWrite]),
+        ("No read is wrong", &[Breach::WrongRead]),
+        ("No request fails, and no node crashes", &[Breach::FailedRequest, Breach::Crash]),
+        ("No one-writer pair diverges", &[Breach::NeedlessDivergence]),
+        ("No pair needs a full copy", &[Breach::FullCopy]),
+        ("Every pair where both wrote is held", &[Breach::NotHeld]),
+        ("Every pair ends level", &[Breach::NeverLevel]),
+    ];
+    promises.map(promise).into()
+}
+
+fn speeds(storm: &Storm) -> Vec<Target> {
+    let uncut = storm.pairs.iter().filter(|pair| !pair.role.is_cut);
+    let splits = Spread::of_pairs(uncut, |pair| pair.most(|it| it.tally.splits as f64));
+
+    let slowdown = Spread::of_pairs(&storm.pairs, |pair| {
+        let (during, before) = (pair.latency(|it| &it.resyncing), pair.latency(|it| &it.calm));
+        let is_known = during.count().min(before.count()) >= MIN_WRITES_FOR_P99;
+        if is_known { during.percentile(99) / before.percentile(99) } else { f64::NAN }
+    });
+    let whole_slowdown = storm.latency(|it| &it.resyncing).percentile(99)
+        / storm.latency(|it| &it.calm).percentile(99);
+    let waits = Spread::of_pairs(&storm.pairs, |pair| pair.most(|it| it.all.max_seconds()));
+
+    let resynced = storm.pairs.iter().filter(|pair| pair.role.is_cut && !pair.role.both_write());
+    let level = Spread::of_pairs(resynced, |pair| pair.level_seconds());
+
+    let shortfall = |taken: f64, offered: f64| (1.0 - taken / offered).max(0.0);
+    let short = |pair: &Pair| {
+        shortfall(pair.writes_per_second(&storm.timeline), pair.role.writes_per_second)
+    };
+    let offered = storm.pairs.iter().map(|pair| pair.role.writes_per_second).sum();
+    vec![
+        never("No pair that was not cut splits", &splits),
+        at_most("p99 in resyncs is at most 2x that before", 2.0, whole_slowdown, &slowdown, times),
+        at_most("No write waits over 1.5 s", 1.5, waits.max(), &waits, duration),
+        at_most("Level within 60 s of the last flap", 60.0, level.max(), &level, duration),
+        at_most(
+            "Throughput is within 10% of the rate offered",
+            0.1,
+            shortfall(storm.writes_per_second(), offered),
+            &Spread::of_pairs(&storm.pairs, short),
+            percent,
+        ),
+    ]
+}
+
+/// The most in each half of the storm.
+fn halves(timeline: &Timeline, samples: impl Iterator<Item = (f64, u64)>) -> [f64; 2] {
+    let (storm, mut most) = (&timeline.storm, [f64::NAN; 2]);
+    for (time, value) in samples.filter(|(time, _)| storm.contains(time)) {
+        let half = floor(2.0 * (time - storm.start) / (storm.end - storm.start));
+        most[half] = most[half].max(value as f64);
+    }
+    most
+}
+
+fn growth(storm: &Storm, what: &str, halves: impl Fn(&Figures) -> [f64; 2]) -> Target {
+    let sum = |half: usize| Spread::of_nodes(storm.nodes(), |it| halves(it)[half]).mean();
+    let each = Spread::of_nodes(storm.nodes(), |it| halves(it)[1] / halves(it)[0]);
+    let name = format!("{what} in the second half is at most {GROWTH_ALLOWED}x the first");
+    at_most(&name, GROWTH_ALLOWED, sum(1) / sum(0), &each, times)
+}
+
+fn sizes(storm: &Storm) -> Vec<Target> {
+    let timeline = &storm.timeline;
+    let history = Spread::of_nodes(storm.nodes(), |figures| {
+        figures.sizes.iter().map(|size| size.generations as f64).fold(f64::NAN, f64::max)
+    });
+    let idle = |name, limit, of: fn(&Cost) -> f64, show| {
+        let most = |it: &Figures| it.idle.iter().flatten().map(of).fold(f64::NAN, f64::max);
+        let each = Spread::of_nodes(storm.nodes(), most);
+        at_most(name, limit, each.mean(), &each, show)
+    };
+    vec![
+        at_most(
+            "History is at most 32 generations",
+            MAX_GENERATIONS,
+            history.max(),
+            &history,
+            count,
+        ),
+        growth(storm, "Metadata", |figures| {
+            halves(
+                timeline,
+                figures.sizes.iter().map(|&Size { at, metadata_bytes, .. }| (at, metadata_bytes)),
+            )
+        }),
+        growth(storm, "Memory", |figures| {
+            let ends = (1..).map(|slot| f64::from(slot) * timeline.slot_seconds);
+            halves(timeline, ends.zip(figures.slots.iter().map(|slot| slot.rss_kib)))
+        }),
+        idle("An idle node has at most 32 MiB", f64::from(32 << 20), |it| it.rss_bytes as f64, mib),
+        idle("An idle node uses at most 0.5% of a core", 0.005, |it| it.cores, percent),
+        idle("An idle node has at most 6 threads", 6.0, |it| it.threads as f64, count),
+    ]
+}
+
+pub(super) fn judge(storm: &Storm) -> Vec<Target> {
+    [promises(storm), speeds(storm), sizes(storm)].into_iter().flatten().collect()
+}
+
+pub(super) fn render(targets: &[Target]) -> String {
+    let cell =
+        |it: &Verdict| format!("{}: {}", if it.is_met { "met" } else { "MISSED" }, it.figure);
+    let row = |target: &Target| [target.name.clone(), cell(&target.whole), cell(&target.worst)];
+    table(["Target", "The whole", "The worst"], targets.iter().map(row))
+}

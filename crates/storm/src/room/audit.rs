@@ -1,0 +1,157 @@
+//! After the storm: resolving, and reading every block of the working set back on this node.
+
+use std::fs::File;
+use std::process::Stdio;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value as Json;
+use twinvol_drill::content::Value;
+use twinvol_rig::nbd::{self, Client, Request, Uri};
+use twinvol_rig::{PATIENCE, Process};
+
+use super::Room;
+use super::ledger::{self, BLOCK_BYTES, Ledger};
+use crate::outcome::{Breach, Outcome};
+
+/// For a pair to become level, with no load, before it counts as stuck.
+const SETTLE_LIMIT: Duration = Duration::from_secs(180);
+const DEPTH: usize = 32;
+
+/// What each place holds.
+type Image = Vec<Value>;
+
+impl Room {
+    /// Both rooms take the same path through this, since they swap what they decide by.
+    pub(super) fn audit(&self, ours: &Ledger, outcome: &mut Outcome) -> Result<()> {
+        let theirs = self.post.swap(ours)?;
+        let state = self.wait_for(&["connected", "diverged"], SETTLE_LIMIT);
+        let their_state = self.post.swap(&state)?;
+        let volume = self.read_back(&self.node.uri(), outcome)?;
+        let their_volume = self.post.swap(&volume)?;
+        check(outcome, "the volume", &volume, |place, found| ours.check(place, found));
+
+        let must_be_held = self.role.is_cut && self.role.both_write();
+        match (state.as_str(), their_state.as_str()) {
+            ("connected", "connected") => {
+                if must_be_held {
+                    outcome.breaches.add(Breach::NotHeld, "both wrote alone, yet it is connected");
+                }
+                check(outcome, "the volume", &volume, |place, found| theirs.check(place, found));
+                compare(outcome, "the two nodes", &volume, &their_volume);
+                Ok(())
+            }
+            ("diverged", "diverged") => {
+                outcome.figures.was_diverged = true;
+                match self.side == self.role.winner {
+                    true => self.resolve([&volume, &their_volume], outcome),
+                    false => self.resolve([&their_volume, &volume], outcome),
+                }
+            }
+            _ => {
+                let what = format!("it is {state}, and its peer is {their_state}");
+                outcome.breaches.add(Breach::NeverLevel, what);
+                Ok(())
+            }
+        }
+    }
+
+    /// The volume must become the winner's image, and a copy must keep the loser's.
+    fn resolve(&self, [winners, losers]: [&Image; 2], outcome: &mut Outcome) -> Result<()> {
+        let refusal = (self.side == self.role.winner).then(|| self.decide().err()).flatten();
+        let refusal = refusal.map(|error| format!("{error:#}"));
+        if let Some(refusal) = self.post.swap(&refusal)?.or(refusal) {
+            outcome.breaches.add(Breach::NeverLevel, format!("resolve failed: {refusal}"));
+            return Ok(());
+        }
+        let state = self.wait_for(&["connected"], SETTLE_LIMIT);
+        if state != "connected" {
+            outcome.breaches.add(Breach::NeverLevel, format!("after resolve it is {state}"));
+        }
+        let volume = self.read_back(&self.node.uri(), outcome)?;
+        compare(outcome, "the resolved volume", &volume, winners);
+        let status = self.node.try_status().unwrap_or_default();
+        let newest = status["copies"].as_array().and_then(|copies| copies.last());
+        match newest.and_then(|copy| copy["uri"].as_str()) {
+            Some(uri) => {
+                let copy = self.read_back(&uri.parse()?, outcome)?;
+                compare(outcome, "the divergence copy", &copy, losers);
+            }
+            None => outcome.breaches.add(Breach::LostWrite, "resolve left no divergence copy"),
+        }
+        // This node must stay up until the other has been read.
+        self.post.swap(&())
+    }
+
+    fn decide(&self) -> Result<()> {
+        let errors = self.node.settings.dir.join("resolve.log");
+        let mut command = self.node.twinvol("resolve");
+        command.args(["--winner", self.side.name(), "--disconnect-clients", "--yes"]);
+        command.stdout(Stdio::null()).stderr(File::create(&errors)?);
+        let status = Process::spawn(command).wait(SETTLE_LIMIT).context("it did not end")?;
+        ensure!(status.success(), "{}", std::fs::read_to_string(errors)?.trim());
+        Ok(())
+    }
+
+    /// Returns the last state seen.
+    pub(super) fn wait_for(&self, states: &[&str], limit: Duration) -> String {
+        let (start, mut pause) = (Instant::now(), Duration::from_millis(50));
+        loop {
+            let status = self.node.try_status().unwrap_or(Json::Null);
+            let state = status["state"].as_str().unwrap_or("not answering");
+            if states.contains(&state) || start.elapsed() > limit {
+                return state.to_owned();
+            }
+            thread::sleep(pause);
+            pause = (pause * 2).min(Duration::from_secs(2));
+        }
+    }
+
+    /// A block that cannot be read is garbage.
+    fn read_back(&self, uri: &Uri, outcome: &mut Outcome) -> Result<Image> {
+        let read = || -> nbd::Result<Image> {
+            let (mut sender, mut receiver) = Client::connect(uri, PATIENCE)?.split();
+            let mut image = vec![Value::GARBAGE; self.role.blocks];
+            for places in Vec::from_iter(0..image.len()).chunks(DEPTH) {
+                for &place in places {
+                    let (offset, length) = (ledger::offset(place), BLOCK_BYTES);
+                    sender.queue(place as u64, Request::Read { offset, length })?;
+                }
+                sender.push()?;
+                for _ in places {
+                    let nbd::Reply { cookie, result } = receiver.receive()?;
+                    let place = places.iter().find(|&&place| place as u64 == cookie);
+                    let &place = place.ok_or(nbd::Error::Protocol("a reply to nothing"))?;
+                    if let Ok(data) = result {
+                        image[place] = ledger::identify(self.content, place, &data);
+                    }
+                }
+            }
+            Ok(image)
+        };
+        let image = read().context("cannot read back").inspect_err(|error| {
+            outcome.breaches.add(Breach::FailedRequest, format!("{error:#}"));
+        })?;
+        outcome.figures.blocks_read_back += image.len() as u64;
+        Ok(image)
+    }
+}
+
+fn check(
+    outcome: &mut Outcome,
+    what: &str,
+    image: &Image,
+    judge: impl Fn(usize, Value) -> Result<(), String>,
+) {
+    for wrong in image.iter().enumerate().filter_map(|(place, &found)| judge(place, found).err()) {
+        outcome.breaches.add(Breach::LostWrite, format!("in {what}, {wrong}"));
+    }
+}
+
+fn compare(outcome: &mut Outcome, what: &str, image: &Image, wanted: &Image) {
+    check(outcome, what, image, |place, found| match wanted[place] {
+        wanted if wanted == found => Ok(()),
+        wanted => Err(ledger::mismatch(place, found, wanted)),
+    });
+}

@@ -1,0 +1,183 @@
+//! What a node went through, from its log. Most resyncs end within a second, and asking hundreds
+//! of nodes for their status often enough to see them would be a storm of its own.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::ops::Range;
+use std::path::Path;
+
+use crate::clock::Clock;
+use crate::outcome::Tally;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Event {
+    /// It was mirroring, and no longer is.
+    Separated,
+    /// The link was lost before mirroring began.
+    MeetingEnded,
+    /// A verdict that copies at most what changed.
+    Reconciling,
+    /// A verdict that copies or compares the whole volume.
+    Refilling,
+    /// Any other verdict.
+    Diverged,
+    Adopted {
+        to_receive: u64,
+        to_send: u64,
+    },
+    Mirroring,
+    Level,
+    Killed,
+}
+
+fn parse(message: &str) -> Option<Event> {
+    let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| message.starts_with(prefix));
+    Some(match message {
+        "mirroring" => Event::Mirroring,
+        "level with the other node" => Event::Level,
+        _ if starts(&["separated, "]) => Event::Separated,
+        _ if starts(&["lost the link: "]) => Event::MeetingEnded,
+        _ if starts(&["verdict: only one", "verdict: neither", "verdict: both nodes are new"]) => {
+            Event::Reconciling
+        }
+        _ if starts(&["verdict: one node is empty, ", "verdict: one node's disk is an old"]) => {
+            Event::Refilling
+        }
+        _ if starts(&["verdict: "]) => Event::Diverged,
+        _ => {
+            let (_, amounts) = message.strip_prefix("adopted generation ")?.split_once(": ")?;
+            let (receive, send) = amounts.split_once(" to receive, ")?;
+            let count = |text: &str| match text.split_once(' ')?.0 {
+                "no" => Some(0),
+                number => number.parse().ok(),
+            };
+            Event::Adopted { to_receive: count(receive)?, to_send: count(send)? }
+        }
+    })
+}
+
+pub(super) struct Story {
+    log: BufReader<File>,
+    /// The daemon may be in the middle of writing a line.
+    line: String,
+    clock: Clock,
+    pub events: Vec<(f64, Event)>,
+}
+
+/// The story of the time under load.
+#[derive(Default)]
+pub(super) struct Summary {
+    pub tally: Tally,
+    /// Not mirroring.
+    pub apart: Vec<Range<f64>>,
+    /// From a verdict until level, or until interrupted.
+    pub resyncing: Vec<Range<f64>>,
+    /// The blocks that each resync set out to move, and the time since the pair was last level.
+    pub debts: Vec<(u64, Range<f64>)>,
+    /// `None` if it is not level now.
+    pub level_since: Option<f64>,
+}
+
+impl Story {
+    pub(super) fn open(log: &Path, clock: Clock) -> io::Result<Story> {
+        Ok(Story {
+            log: BufReader::new(File::open(log)?),
+            line: String::new(),
+            clock,
+            events: vec![],
+        })
+    }
+
+    pub(super) fn catch_up(&mut self) {
+        while self.log.read_line(&mut self.line).is_ok() && self.line.ends_with('\n') {
+            if let Some((time, message)) = self.line.trim_end().split_once(' ')
+                && let (Ok(time), Some(event)) = (humantime::parse_rfc3339(time), parse(message))
+            {
+                self.events.push((self.clock.time_of(time), event));
+            }
+            self.line.clear();
+        }
+    }
+
+    pub(super) fn last(&self) -> Option<Event> {
+        self.events.last().map(|&(_, event)| event)
+    }
+
+    pub(super) fn first(&self, wanted: Event) -> Option<f64> {
+        self.events.iter().find(|(_, event)| *event == wanted).map(|&(time, _)| time)
+    }
+}
+
+/// Only what happened within `span` is counted.
+pub(super) fn summarise(events: &[(f64, Event)], span: &Range<f64>) -> Summary {
+    let mut summary = Summary::default();
+    let (mut apart, mut resyncing, mut unlevel) = (None, None, None);
+    let mut previous = Event::Level;
+    for &(time, event) in events {
+        let (tally, counts) = (&mut summary.tally, u64::from(span.contains(&time)));
+        match event {
+            Event::Separated | Event::Killed => {
+                tally.splits += counts * u64::from(event == Event::Separated);
+                tally.resyncs_cut += counts * u64::from(previous == Event::Mirroring);
+                apart.get_or_insert(time);
+                unlevel.get_or_insert(time);
+                summary.level_since = None;
+            }
+            Event::MeetingEnded => {
+                tally.meetings_cut += counts * u64::from(previous != Event::Diverged);
+            }
+            Event::Reconciling | Event::Refilling => drop(resyncing.get_or_insert(time)),
+            Event::Diverged => {}
+            Event::Adopted { to_receive, to_send } => {
+                tally.resyncs += counts * u64::from(to_send > 0);
+                tally.blocks_to_send += counts * to_send;
+                summary.debts.push((to_receive + to_send, unlevel.unwrap_or(time)..time));
+            }
+            Event::Mirroring => summary.apart.extend(apart.take().map(|since| since..time)),
+            Event::Level => {
+                unlevel = None;
+                summary.level_since.get_or_insert(time);
+            }
+        }
+        use Event::{Adopted, Mirroring, Reconciling, Refilling};
+        if !matches!(event, Reconciling | Refilling | Adopted { .. } | Mirroring) {
+            summary.resyncing.extend(resyncing.take().map(|since| since..time));
+        }
+        previous = event;
+    }
+    summary.apart.extend(apart.map(|since| since..f64::INFINITY));
+    summary.resyncing.extend(resyncing.map(|since| since..f64::INFINITY));
+    let within =
+        |spell: &Range<f64>| (spell.end.min(span.end) - spell.start.max(span.start)).max(0.0);
+    summary.tally.resync_seconds = summary.resyncing.iter().map(within).sum();
+    summary
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resync_that_is_cut_and_resumed_is_told_from_the_log() {
+        let log = [
+            "separated, with 1 write(s) in flight: the other node fell silent",
+            "lost the link: the other node fell silent",
+            "verdict: only one side wrote alone, so it is the source",
+            "adopted generation 1f: no blocks to receive, 300 blocks (1.2 MiB) to send",
+            "mirroring",
+            "separated, with 0 write(s) in flight: the connection was closed",
+            "verdict: neither side wrote alone",
+            "adopted generation 2e: no blocks to receive, 1 block (4 KiB) to send",
+            "mirroring",
+            "level with the other node",
+        ];
+        let events = Vec::from_iter((0..).map(f64::from).zip(log.map(|it| parse(it).unwrap())));
+        let summary = summarise(&events, &(0.0..20.0));
+        let Tally { splits, meetings_cut, resyncs, resyncs_cut, .. } = summary.tally;
+        assert_eq!([splits, meetings_cut, resyncs, resyncs_cut], [2, 1, 2, 1]);
+        assert_eq!(summary.apart, [0.0..4.0, 5.0..8.0]);
+        assert_eq!(summary.resyncing, [2.0..5.0, 6.0..9.0]);
+        assert_eq!(summary.debts, [(300, 0.0..3.0), (1, 0.0..7.0)]);
+        assert_eq!(summary.level_since, Some(9.0));
+    }
+}
