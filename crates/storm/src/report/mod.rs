@@ -218,8 +218,8 @@ pub(crate) fn publish(outcomes: &[Outcome], out: &Path) -> Result<ExitCode> {
         storm.total(|figures| figures.all.count()),
         storm.total(|figures| figures.blocks_read_back),
         targets.len(),
-        met(|target| target.whole.is_met),
-        met(|target| target.worst.is_met),
+        met(|target| target.whole.is_met == Some(true)),
+        met(|target| target.worst.is_met == Some(true)),
     )?;
     fs::create_dir_all(out)?;
     fs::write(out.join("report.md"), &text)?;

@@ -12,7 +12,8 @@ const MIN_WRITES_FOR_P99: u64 = 100;
 const GROWTH_ALLOWED: f64 = 1.25;
 
 pub(super) struct Verdict {
-    pub is_met: bool,
+    /// `None` if there was nothing to measure.
+    pub is_met: Option<bool>,
     figure: String,
 }
 
@@ -22,7 +23,6 @@ pub(super) struct Target {
     pub worst: Verdict,
 }
 
-/// Where nothing was measured, the target is not met.
 fn at_most(name: &str, limit: f64, whole: f64, each: &Spread, show: fn(f64) -> String) -> Target {
     let over = each.0.iter().filter(|(value, _)| *value > limit).count();
     let mut worst = show(each.max());
@@ -32,15 +32,16 @@ fn at_most(name: &str, limit: f64, whole: f64, each: &Spread, show: fn(f64) -> S
     if over > 0 {
         worst += &format!(" ({over} of {} miss)", each.0.len());
     }
+    let is_met = |value: f64| (!value.is_nan()).then_some(value <= limit);
     Target {
         name: name.to_owned(),
-        whole: Verdict { is_met: whole <= limit, figure: show(whole) },
-        worst: Verdict { is_met: each.max() <= limit, figure: worst },
+        whole: Verdict { is_met: is_met(whole), figure: show(whole) },
+        worst: Verdict { is_met: is_met(each.max()), figure: worst },
     }
 }
 
 fn count(value: f64) -> String {
-    format!("{:.0}", value.abs())
+    format!("{value:.0}")
 }
 
 fn times(ratio: f64) -> String {
@@ -52,7 +53,7 @@ fn percent(share: f64) -> String {
 }
 
 fn never(name: &str, each: &Spread) -> Target {
-    at_most(name, 0.0, each.0.iter().map(|(value, _)| value).sum(), each, count)
+    at_most(name, 0.0, each.mean() * each.0.len() as f64, each, count)
 }
 
 fn promises(storm: &Storm) -> Vec<Target> {
@@ -166,8 +167,11 @@ pub(super) fn judge(storm: &Storm) -> Vec<Target> {
 }
 
 pub(super) fn render(targets: &[Target]) -> String {
-    let cell =
-        |it: &Verdict| format!("{}: {}", if it.is_met { "met" } else { "MISSED" }, it.figure);
+    let cell = |verdict: &Verdict| match verdict.is_met {
+        Some(true) => format!("met: {}", verdict.figure),
+        Some(false) => format!("MISSED: {}", verdict.figure),
+        None => "open: too little to measure".to_owned(),
+    };
     let row = |target: &Target| [target.name.clone(), cell(&target.whole), cell(&target.worst)];
     table(["Target", "The whole", "The worst"], targets.iter().map(row))
 }
