@@ -14,6 +14,7 @@
 
 mod block_map;
 mod block_set;
+mod census;
 mod checkpoint;
 mod commit;
 mod contents;

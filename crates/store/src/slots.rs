@@ -12,6 +12,7 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 
 use crate::block_map::BlockMap;
+use crate::census::Census;
 use crate::{Contents, ReadId};
 
 pub(crate) struct Slots {
@@ -35,36 +36,18 @@ impl Slots {
     /// Whatever `contents` does not refer to is free. Returns `None` if a slot cannot be one, or
     /// holds two different things: freeing it for one would then overwrite the other.
     pub(crate) fn rebuild(contents: &Contents, file: Range<u32>) -> Option<Slots> {
-        // A bit for each unused slot, in pages that exist only where some slot is used. A slot may
-        // lie beyond a file that was cut short; reads of it will report the damage.
-        const PAGE_SLOTS: u32 = 1 << 16;
-        let mut pages: Vec<Vec<u8>> = Vec::new();
-        let (mut last, mut is_sound) = (0, true);
+        let mut census = Census::default();
         for (index, map) in contents.maps().enumerate() {
             map.visit(0..1 << 31, |block, entry| {
-                let (slot, bit) = (entry.slot(), 1 << (entry.slot() % 8));
-                let number = (slot / PAGE_SLOTS) as usize;
-                pages.resize_with(pages.len().max(number + 1), Vec::new);
-                let page = &mut pages[number];
-                page.resize(PAGE_SLOTS as usize / 8, u8::MAX);
-                let byte = &mut page[(slot % PAGE_SLOTS) as usize / 8];
-                let is_new = std::mem::replace(byte, *byte & !bit) & bit != 0;
                 let shares = |earlier: &BlockMap| earlier.get(block) == Some(entry);
-                is_sound &= (file.start..u32::MAX).contains(&slot)
-                    && (is_new || contents.maps().take(index).any(shares));
-                last = last.max(slot);
+                if index == 0 || !contents.maps().take(index).any(shares) {
+                    census.add(entry.slot());
+                }
             });
         }
-        is_sound.then_some(())?;
-        let written = file.start..(last + 1).max(file.start);
-        let mut free = RoaringBitmap::new();
-        for (start, page) in (0..written.end).step_by(PAGE_SLOTS as usize).zip(pages) {
-            if page.is_empty() {
-                free.insert_range(start..=start + (PAGE_SLOTS - 1));
-            } else {
-                free |= &RoaringBitmap::from_lsb0_bytes(start, &page);
-            }
-        }
+        // A slot may lie beyond a file that was cut short; reads of it will report the damage.
+        let (mut free, last) = census.finish(file.start..u32::MAX)?;
+        let written = file.start..last.map_or(file.start, |last| last + 1);
         free.remove_range(..written.start);
         free.remove_range(written.end..);
         let free_count = u32::try_from(free.len()).expect("a subset of `written`");

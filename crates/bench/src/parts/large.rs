@@ -60,7 +60,8 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     };
     for case in &args.cases {
         let bytes = args.blocks * DISK_BYTES_PER_BLOCK + bytes_of(spare_slots);
-        let depot = subject.depot(VOLUME_BYTES, bytes)?;
+        let average = if *case == Case::Snapshot { bytes / 2 } else { bytes };
+        let depot = subject.depot(VOLUME_BYTES, average)?;
         depot.separate();
         depot.pair.nodes().into_iter().for_each(Node::stop);
         match case {
@@ -83,13 +84,17 @@ fn snapshot(args: &Args, shape: Shape, node: &Node, sheet: &mut Sheet) -> Result
     let changed = bytes_of(args.blocks) < VOLUME_BYTES;
     StoreFiles::of(node)?.fill(Shape { changed, ..shape })?;
     let endpoint = Endpoint::volume_of(node);
-    let started_at = now();
-    node.spawn();
-    node.wait_until("recovery", 10 * PATIENCE, |_| true);
-    sheet.key(Lower("start to status, s"), (now() - started_at).as_secs_f64());
-    endpoint.connect()?.read(0, 4096)?;
-    sheet.key(Lower("start to first read, no peer, s"), (now() - started_at).as_secs_f64());
-    memory("after recovery", node, sheet);
+    // Under a hypervisor, the first start may also pay for memory that the host has yet to supply.
+    for row in ["first start", "after a crash"] {
+        let ended_at = now();
+        node.kill();
+        node.spawn();
+        node.wait_until("recovery", 10 * PATIENCE, |_| true);
+        sheet.put(row, Lower("to status, s"), (now() - ended_at).as_secs_f64());
+        endpoint.connect()?.read(0, 4096)?;
+        sheet.put(row, Lower("to first read, s"), (now() - ended_at).as_secs_f64());
+        memory(row, node, sheet);
+    }
 
     let files = StoreFiles::of(node)?;
     // The synthetic snapshot is the store's second, so the next goes to the first file.
