@@ -54,19 +54,37 @@ impl Slots {
         Some(Slots {
             free,
             free_count,
-            run: 0..0,
+            run: written.end..written.end,
             cold: written.end..file.end.max(written.end),
             behind_reads: VecDeque::new(),
             used: count(written.len()) - free_count,
         })
     }
 
-    pub(crate) fn warm(&self) -> u32 {
-        self.free_count + count(self.run.len())
+    pub(crate) fn available(&self) -> u32 {
+        self.free_count + count(self.run.len()) + count(self.cold.len())
     }
 
-    pub(crate) fn available(&self) -> u32 {
-        self.warm() + count(self.cold.len())
+    /// Freed slots are left to gather until there are enough of them to lie in runs. Reusing each
+    /// at once would make every block a disk operation of its own.
+    fn lets_free_slots_gather(&self) -> bool {
+        /// 16 GiB.
+        const MAX_SLACK: u32 = 1 << 22;
+        self.free_count < (self.used / 4).min(MAX_SLACK)
+    }
+
+    /// About how many slots will be handed out before a cold one is wanted.
+    pub(crate) fn before_cold(&self) -> u32 {
+        let free = if self.lets_free_slots_gather() {
+            self.cold.start - self.run.end
+        } else {
+            self.free_count
+        };
+        free + count(self.run.len())
+    }
+
+    pub(crate) fn cold(&self) -> u32 {
+        count(self.cold.len())
     }
 
     /// The file's length, in blocks.
@@ -83,14 +101,18 @@ impl Slots {
             self.take_run();
         }
         self.used += 1;
-        let slot = self.run.next().or_else(|| self.cold.next()).and_then(NonZeroU32::new);
+        let slot = self.run.next().and_then(NonZeroU32::new);
         slot.expect("the caller checked for room")
     }
 
     fn take_run(&mut self) {
         const LONGEST: usize = 256;
-        let first = self.free.range(self.run.end..).next().or_else(|| self.free.min());
-        let Some(first) = first else { return };
+        let appends = self.lets_free_slots_gather() && !self.cold.is_empty();
+        let from_the_start = || self.free.min().filter(|_| !appends);
+        let Some(first) = self.free.range(self.run.end..).next().or_else(from_the_start) else {
+            self.run = self.take_cold(1);
+            return;
+        };
         let length =
             (first..u32::MAX).take(LONGEST).take_while(|&slot| self.free.contains(slot)).count();
         self.run = first..first + count(length);

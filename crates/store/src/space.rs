@@ -84,9 +84,11 @@ impl Space {
         let step = if self.cautious { tuning.growth_blocks } else { usual };
         let wanted = std::mem::take(&mut self.wanted);
         let short = slots.available() < wanted.max(step / 2);
+        // Room for slack is welcome, but the disk is not full without it.
+        let wants_slack = !self.cautious && slots.before_cold() + slots.cold() < step / 2;
         let ask_again = !std::mem::take(&mut self.just_refused) && wanted > 0;
         if self.growth.is_none() && self.refused.is_none_or(|retry| ask_again || now >= retry) {
-            if short {
+            if short || wants_slack {
                 self.grow(
                     now,
                     slots.end(),
@@ -98,7 +100,7 @@ impl Space {
                 self.refused = None;
             }
         }
-        if !self.warming && !busy && wanted == 0 && slots.warm() < tuning.growth_blocks / 4 {
+        if !self.warming && !busy && wanted == 0 && slots.before_cold() < tuning.growth_blocks / 4 {
             let cold = slots.take_cold(tuning.warm_blocks);
             if !cold.is_empty() {
                 self.warming = true;
