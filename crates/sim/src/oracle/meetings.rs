@@ -46,7 +46,10 @@ impl Oracle {
             let restored_peer_wrote = self.replaced == Some(side.peer())
                 && self.nodes[side.peer()].disk.now.tried_alone != 0;
             // The node's word alone would let it excuse the loss of any write by doubting it.
-            let in_flight = self.nodes[side].doubt & self.recent_when_replaced;
+            // A meeting passes that doubt on to the restored node, which keeps it if it forks.
+            let passed_on = &self.nodes[side.peer()];
+            let passed_on = if passed_on.disk.now.went_back { passed_on.doubt } else { 0 };
+            let in_flight = (self.nodes[side].doubt | passed_on) & self.recent_when_replaced;
             let is_sure = |write| {
                 // All else in a backup has been through a meeting, and lives or dies by that.
                 let is_its_own = self.replaced != Some(side)

@@ -13,7 +13,8 @@
 //!   Restoring a backup brings back those of them that had not been through a meeting.
 //! - A restored disk that cannot reach its peer serves what the backup held.
 //! - A backup that lacks only a session's last writes, which the peer had not heard confirmed, looks
-//!   like a node that crashed before syncing them. If it then writes alone, they are overwritten.
+//!   like a node that crashed before syncing them. If it then writes alone before a resync has
+//!   brought it level, they are overwritten.
 //! - A block in which a bit was flipped may be unreadable. It is never wrong.
 //! - A block that is still on the other node is unreadable while there is no link, unless the node
 //!   can serve its last whole image.
