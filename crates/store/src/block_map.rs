@@ -1,8 +1,10 @@
 //! Which slot holds each block: 10 bytes a block while sparse, 8 once dense.
 
 use std::collections::BTreeMap;
+use std::iter::Flatten;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::sync::mpsc;
 
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +51,34 @@ const GROUP_LEAVES: usize = 256;
 const DENSE_BYTES: usize = LEAF_BLOCKS as usize * size_of::<Packed>();
 /// Beyond this a sparse leaf would be larger than a dense one.
 const MAX_SPARSE: usize = DENSE_BYTES / size_of::<Keyed>();
+
+fn new_table() -> Box<[Packed]> {
+    vec![pack(None); LEAF_BLOCKS as usize].into()
+}
+
+/// Memory for dense leaves, which other threads have touched already. Under a hypervisor, the
+/// page faults take three times as long as all the rest of loading a map, but they run in parallel.
+pub(crate) struct Tables(Flatten<mpsc::IntoIter<Vec<Box<[Packed]>>>>);
+
+impl Tables {
+    /// The threads end when this is dropped. Without any, tables are made on demand.
+    pub(crate) fn made_by(threads: u64) -> Tables {
+        let (sender, receiver) = mpsc::sync_channel(4);
+        for sender in (0..threads).map(|_| sender.clone()) {
+            // Not zeros, which the allocator could supply without touching anything.
+            let touched = || vec![vec![[u8::MAX; 8]; LEAF_BLOCKS as usize].into(); 128];
+            let supply = move || while sender.send(touched()).is_ok() {};
+            let _ = std::thread::Builder::new().spawn(supply);
+        }
+        Tables(receiver.into_iter().flatten())
+    }
+
+    fn copy_of(&mut self, entries: &[Packed]) -> Box<[Packed]> {
+        let mut table = self.0.next().unwrap_or_else(new_table);
+        table.copy_from_slice(entries);
+        table
+    }
+}
 
 #[derive(Clone)]
 enum Leaf {
@@ -99,7 +129,7 @@ impl Leaf {
                 None
             }
             (Err(_), Some(_)) => {
-                let mut table = vec![pack(None); LEAF_BLOCKS as usize].into_boxed_slice();
+                let mut table = new_table();
                 list.iter().for_each(|keyed| table[key_of(keyed)] = pack(entry_of(*keyed)));
                 *self = Leaf::Dense(table);
                 self.set(key, entry)
@@ -131,9 +161,9 @@ impl Leaf {
         }
     }
 
-    fn from_bytes(bytes: &[u8]) -> Option<Leaf> {
+    fn from_bytes(bytes: &[u8], tables: &mut Tables) -> Option<Leaf> {
         if bytes.len() == DENSE_BYTES {
-            return Some(Leaf::Dense(bytes.as_chunks().0.into()));
+            return Some(Leaf::Dense(tables.copy_of(bytes.as_chunks().0)));
         }
         let (list, rest): (&[Keyed], _) = bytes.as_chunks();
         let valid = rest.is_empty()
@@ -273,14 +303,20 @@ impl BlockMap {
     }
 
     /// The reverse of [`Self::scan_leaf`]. Returns false if the bytes are no leaf.
-    pub(crate) fn load_leaf(&mut self, index: u32, bytes: &[u8], volume_blocks: u32) -> bool {
+    pub(crate) fn load_leaf(
+        &mut self,
+        index: u32,
+        bytes: &[u8],
+        volume_blocks: u32,
+        tables: &mut Tables,
+    ) -> bool {
         let is_inside = |leaf: &Leaf| {
             let keys = (volume_blocks - index * LEAF_BLOCKS).min(LEAF_BLOCKS);
             let mut is_inside = true;
             leaf.visit(keys as usize..LEAF_BLOCKS as usize, |_, _| is_inside = false);
             is_inside
         };
-        let leaf = Leaf::from_bytes(bytes)
+        let leaf = Leaf::from_bytes(bytes, tables)
             .filter(|leaf| index < volume_blocks.div_ceil(LEAF_BLOCKS) && is_inside(leaf));
         leaf.map(|leaf| *self.leaf_mut(index) = leaf).is_some()
     }
@@ -340,8 +376,11 @@ mod tests {
         (0..40_000).for_each(|_| change(&mut map, &mut model));
         assert!(matches!(map.leaf(1), Some(Leaf::Dense(_))));
         let (at_start, mut loaded) = (model.clone(), BlockMap::default());
+        let mut tables = Tables::made_by(2);
         map.begin_scan();
-        while map.scan_leaf(|index, bytes| assert!(loaded.load_leaf(index, bytes, 1 << 30))) {
+        while map
+            .scan_leaf(|index, bytes| assert!(loaded.load_leaf(index, bytes, 1 << 30, &mut tables)))
+        {
             (0..20).for_each(|_| change(&mut map, &mut model));
         }
         assert_eq!(entries(&loaded), at_start);

@@ -4,55 +4,81 @@
 //! cache every time. Instead they queue by region, and a region's queue is ticked off in one go.
 
 use std::ops::Range;
+use std::sync::Mutex;
 
 use roaring::RoaringBitmap;
 
+use crate::Contents;
+use crate::block_map::BlockMap;
+
 /// A bitmap of 512 KiB.
 const REGION_SLOTS: u32 = 1 << 22;
-const QUEUE_SLOTS: usize = 1 << 15;
+const REGIONS: usize = (u32::MAX / REGION_SLOTS) as usize + 1;
+const QUEUE_SLOTS: usize = 1 << 14;
+/// The threads take the volume in turns of this many blocks.
+const TURN_BLOCKS: u32 = 1 << 25;
 
-#[derive(Default)]
 pub(crate) struct Census {
-    regions: Vec<Region>,
+    regions: Vec<Mutex<Region>>,
 }
 
+/// Its slots are counted from its own start.
 #[derive(Default)]
 struct Region {
-    /// Counted from the region's start, like the bits of `unused`.
-    queue: Vec<u32>,
-    /// Only as long as it has had to be.
+    /// A bit for each slot. Only as long as it has had to be.
     unused: Vec<u8>,
     last: Option<u32>,
     has_duplicate: bool,
 }
 
 impl Census {
-    #[inline]
-    pub(crate) fn add(&mut self, slot: u32) {
-        let number = (slot / REGION_SLOTS) as usize;
-        if number >= self.regions.len() {
-            self.regions.resize_with(number + 1, Region::default);
-        }
-        let region = &mut self.regions[number];
-        region.queue.push(slot % REGION_SLOTS);
-        if region.queue.len() == QUEUE_SLOTS {
-            region.tick_off();
-        }
+    /// The number of threads, this one included, makes no difference to the result.
+    pub(crate) fn of(contents: &Contents, threads: u32) -> Census {
+        let census = Census { regions: (0..REGIONS).map(|_| Mutex::default()).collect() };
+        let share = |thread| {
+            let starts = (thread * TURN_BLOCKS..1 << 31).step_by((threads * TURN_BLOCKS) as usize);
+            census.count(contents, starts.map(|start| start..start + TURN_BLOCKS));
+        };
+        std::thread::scope(|scope| {
+            (1..threads).for_each(|thread| _ = scope.spawn(move || share(thread)));
+            share(0);
+        });
+        census
     }
 
-    /// The slots that were not added, at least up to the last one that was, and that one. Returns
-    /// `None` if any was added twice, or is not `allowed`.
-    pub(crate) fn finish(self, allowed: Range<u32>) -> Option<(RoaringBitmap, Option<u32>)> {
-        let (mut unused, mut last) = (RoaringBitmap::new(), None);
-        for (start, mut region) in (0..=u32::MAX).step_by(REGION_SLOTS as usize).zip(self.regions) {
-            region.tick_off();
-            (!region.has_duplicate).then_some(())?;
-            unused |= RoaringBitmap::from_lsb0_bytes(start, &region.unused);
-            let covered = u32::try_from(region.unused.len() * 8).expect("at most a region");
-            if covered < REGION_SLOTS {
-                unused.insert_range(start + covered..=start + (REGION_SLOTS - 1));
+    fn count(&self, contents: &Contents, turns: impl Iterator<Item = Range<u32>>) {
+        let mut queues = vec![Vec::new(); REGIONS];
+        let tick_off = |region: usize, queue: &mut Vec<u32>| {
+            self.regions[region].lock().expect("no other thread has failed").tick_off(queue);
+        };
+        for blocks in turns {
+            for (index, map) in contents.maps().enumerate() {
+                map.visit(blocks.clone(), |block, entry| {
+                    let shares = |earlier: &BlockMap| earlier.get(block) == Some(entry);
+                    if index == 0 || !contents.maps().take(index).any(shares) {
+                        let region = (entry.slot() / REGION_SLOTS) as usize;
+                        queues[region].push(entry.slot() % REGION_SLOTS);
+                        if queues[region].len() == QUEUE_SLOTS {
+                            tick_off(region, &mut queues[region]);
+                        }
+                    }
+                });
             }
-            last = region.last.map(|last| start + last).or(last);
+        }
+        queues.iter_mut().enumerate().for_each(|(region, queue)| tick_off(region, queue));
+    }
+
+    /// The unused slots, at least up to the last used one, and that one. Returns `None` if any
+    /// holds two different things, or is not `allowed`.
+    pub(crate) fn finish(self, allowed: Range<u32>) -> Option<(RoaringBitmap, Option<u32>)> {
+        let (mut unused, mut last, mut covered) = (RoaringBitmap::new(), None, 0);
+        for (start, region) in (0..=u32::MAX).step_by(REGION_SLOTS as usize).zip(self.regions) {
+            let region = region.into_inner().ok().filter(|region| !region.has_duplicate)?;
+            let Some(region_last) = region.last else { continue };
+            unused.insert_range(covered..start);
+            unused |= RoaringBitmap::from_lsb0_bytes(start, &region.unused);
+            last = Some(start + region_last);
+            covered = (start + region_last).saturating_add(1);
         }
         let is_allowed = |last| allowed.contains(&last) && unused.contains_range(..allowed.start);
         last.is_none_or(is_allowed).then_some((unused, last))
@@ -60,17 +86,14 @@ impl Census {
 }
 
 impl Region {
-    #[inline(never)]
-    fn tick_off(&mut self) {
-        let Some(last) = self.queue.iter().copied().max().max(self.last) else { return };
+    fn tick_off(&mut self, queue: &mut Vec<u32>) {
+        let Some(last) = queue.iter().copied().max().max(self.last) else { return };
         self.last = Some(last);
         self.unused.resize((last as usize / 8 + 1).next_power_of_two(), u8::MAX);
-        // Reading it in order brings it into the cache far faster than the ticks would.
-        if self.queue.len() == QUEUE_SLOTS {
-            std::hint::black_box(self.unused.iter().step_by(64).fold(0, |all, byte| all | byte));
-        }
         let (unused, mut again) = (&mut self.unused[..], 0);
-        for slot in self.queue.drain(..) {
+        // Reading it in order brings it into the cache far faster than the ticks would.
+        std::hint::black_box(unused.iter().step_by(64).fold(0, |all, byte| all | byte));
+        for slot in queue.drain(..) {
             let (byte, bit) = (&mut unused[slot as usize / 8], 1 << (slot % 8));
             again |= !*byte & bit;
             *byte &= !bit;
@@ -82,11 +105,15 @@ impl Region {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Entry, Mark, Record};
 
     fn census(slots: impl IntoIterator<Item = u32>) -> Option<(RoaringBitmap, Option<u32>)> {
-        let mut census = Census::default();
-        slots.into_iter().for_each(|slot| census.add(slot));
-        census.finish(10..u32::MAX)
+        let mut contents = Contents::default();
+        for (block, slot) in (0..).step_by(1000).zip(slots) {
+            let entry = Entry { slot: slot.try_into().unwrap(), checksum: 0 };
+            contents.apply(&Record::Put { block, entry, mark: Mark::Alone });
+        }
+        Census::of(&contents, 3).finish(10..u32::MAX)
     }
 
     #[test]

@@ -8,6 +8,7 @@
 
 use bytes::Bytes;
 
+use crate::block_map::Tables;
 use crate::disk::{Disk, DiskError, File, Op};
 use crate::format::{
     self, Checkpoint, CommitHead, Part, Position, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
@@ -195,13 +196,16 @@ fn read_superblock(disk: &mut dyn Disk) -> Result<Superblock, OpenError> {
 }
 
 fn read_checkpoint(disk: &mut dyn Disk, superblock: &Superblock) -> Result<Contents, OpenError> {
-    const READ_BYTES: usize = 8 << 20;
+    // Small enough for the daemon to reuse its buffers.
+    const READ_BYTES: usize = 4 << 20;
     const DAMAGED: OpenError = OpenError::Damaged("checkpoint");
     let (checkpoint, file) = (superblock.checkpoint, superblock.checkpoint.file());
     if checkpoint.bytes > disk.length(file)? || !checkpoint.bytes.is_multiple_of(BLOCK_BYTES as u64)
     {
         return Err(DAMAGED);
     }
+    // A thread for each GiB, since below that they would save a second at most.
+    let mut tables = Tables::made_by((checkpoint.snapshot_bytes >> 30).min(4));
     let (mut contents, mut offset, mut ahead) = (None, 0, Bytes::new());
     while offset < checkpoint.bytes {
         let left = usize::try_from(checkpoint.bytes - offset).map_err(|_| DAMAGED)?;
@@ -214,7 +218,7 @@ fn read_checkpoint(disk: &mut dyn Disk, superblock: &Superblock) -> Result<Conte
         let frame = ahead.split_to(needed);
         let seed = checkpoint.seed(superblock.store_id, offset);
         let (part, body, _) = format::unframe(seed, &frame).ok_or(DAMAGED)?;
-        load(&mut contents, part, body, superblock.volume_blocks).ok_or(DAMAGED)?;
+        load(&mut contents, part, body, superblock.volume_blocks, &mut tables).ok_or(DAMAGED)?;
         offset += needed as u64;
     }
     contents.ok_or(DAMAGED)
@@ -225,6 +229,7 @@ fn load(
     part: Part,
     mut body: &[u8],
     volume_blocks: u32,
+    tables: &mut Tables,
 ) -> Option<()> {
     match part {
         Part::Head(head) if !head.is_sound(volume_blocks) => return None,
@@ -233,19 +238,30 @@ fn load(
             let map = contents.as_mut()?.map_mut(view)?;
             while !body.is_empty() {
                 let ((index, leaf), rest) = postcard::take_from_bytes(body).ok()?;
-                map.load_leaf(index, leaf, volume_blocks).then_some(())?;
+                map.load_leaf(index, leaf, volume_blocks, tables).then_some(())?;
                 body = rest;
             }
         }
         Part::Records => {
             let contents = contents.as_mut()?;
-            for record in records(body, volume_blocks) {
-                contents.apply(&record?);
+            let mut records = records(body, volume_blocks).peekable();
+            while records.peek().is_some() {
+                replay(contents, &records.by_ref().take(64).collect::<Option<Vec<_>>>()?);
             }
             contents.forget_dropped();
         }
     }
     Some(())
+}
+
+/// Nearly all the time goes on cache misses. In a loop of mere lookups, many overlap.
+fn replay(contents: &mut Contents, records: &[Record]) {
+    for record in records {
+        if let &Record::Put { block, .. } = record {
+            std::hint::black_box(contents.underlying(block));
+        }
+    }
+    records.iter().for_each(|record| contents.apply(record));
 }
 
 /// Yields `None` for a record that cannot be decoded, or that no store would have logged.

@@ -11,7 +11,6 @@ use std::ops::Range;
 
 use roaring::RoaringBitmap;
 
-use crate::block_map::BlockMap;
 use crate::census::Census;
 use crate::{Contents, ReadId};
 
@@ -36,17 +35,9 @@ impl Slots {
     /// Whatever `contents` does not refer to is free. Returns `None` if a slot cannot be one, or
     /// holds two different things: freeing it for one would then overwrite the other.
     pub(crate) fn rebuild(contents: &Contents, file: Range<u32>) -> Option<Slots> {
-        let mut census = Census::default();
-        for (index, map) in contents.maps().enumerate() {
-            map.visit(0..1 << 31, |block, entry| {
-                let shares = |earlier: &BlockMap| earlier.get(block) == Some(entry);
-                if index == 0 || !contents.maps().take(index).any(shares) {
-                    census.add(entry.slot());
-                }
-            });
-        }
+        let threads = (count(file.len()) >> 25).clamp(1, 4);
         // A slot may lie beyond a file that was cut short; reads of it will report the damage.
-        let (mut free, last) = census.finish(file.start..u32::MAX)?;
+        let (mut free, last) = Census::of(contents, threads).finish(file.start..u32::MAX)?;
         let written = file.start..last.map_or(file.start, |last| last + 1);
         free.remove_range(..written.start);
         free.remove_range(written.end..);
