@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use io_uring::{IoUring, Probe, opcode, squeue, types};
 use mio::unix::SourceFd;
@@ -19,6 +20,13 @@ use super::{Engine, Files};
 const DEPTH: u32 = 256;
 /// Kernel workers. They only start a direct transfer, but wait out a sync or a reservation.
 const MAX_WORKERS: u32 = 8;
+
+/// The kernel starts an operation on our own thread, which is quickest. But it sleeps there while
+/// the device's queue is full, and a node that sleeps for long falls silent. So it is given only
+/// this many at once, and if they take longer than `SLEPT`, its workers get all for `CONGESTION`.
+const INLINE_BATCH: usize = 16;
+const SLEPT: Duration = Duration::from_millis(5);
+const CONGESTION: Duration = Duration::from_secs(1);
 
 pub(super) fn open(registry: &Registry, token: Token) -> io::Result<IoUring> {
     // Cooperative completion spares the loop an interrupt each time; it needs Linux 5.19.
@@ -43,13 +51,37 @@ pub(super) struct Ring {
     /// Indexed by an entry's user data. The kernel owns a job's buffer while the job is here.
     in_flight: Vec<Option<(OpId, Job)>>,
     free_slots: Vec<usize>,
+    congested_until: Instant,
 }
 
 impl Ring {
     pub(super) fn new(ring: IoUring, files: Arc<Files>) -> Ring {
         let in_flight = (0..DEPTH).map(|_| None).collect();
         let free_slots = (0..DEPTH as usize).collect();
-        Ring { ring, files, queued: VecDeque::new(), in_flight, free_slots }
+        let (queued, congested_until) = (VecDeque::new(), Instant::now());
+        Ring { ring, files, queued, in_flight, free_slots, congested_until }
+    }
+
+    /// Fills the submission queue, and says whether there is anything in it.
+    fn prepare(&mut self, is_inline: bool) -> bool {
+        let (most, flags) = match is_inline {
+            true => (INLINE_BATCH, squeue::Flags::empty()),
+            false => (usize::MAX, squeue::Flags::ASYNC),
+        };
+        let mut submission = self.ring.submission();
+        while submission.len() < most
+            && !self.queued.is_empty()
+            && let Some(slot) = self.free_slots.pop()
+        {
+            self.in_flight[slot] = self.queued.pop_front();
+            let (_, job) = self.in_flight[slot].as_mut().expect("the queue was not empty");
+            let entry = entry(&self.files, job).flags(flags).user_data(slot as u64);
+            // SAFETY: the entry points into the job's buffer, which is on the heap and is neither
+            // touched nor freed while the job is in `in_flight`. It leaves only in `reap`, on its
+            // completion; `drop` leaks it otherwise. `files` keeps the descriptor open.
+            unsafe { submission.push(&entry) }.expect("the queue has an entry for every slot");
+        }
+        !submission.is_empty()
     }
 }
 
@@ -59,27 +91,22 @@ impl Engine for Ring {
     }
 
     fn submit(&mut self) -> bool {
-        let mut submission = self.ring.submission();
-        while !self.queued.is_empty()
-            && let Some(slot) = self.free_slots.pop()
-        {
-            self.in_flight[slot] = self.queued.pop_front();
-            let (_, job) = self.in_flight[slot].as_mut().expect("the queue was not empty");
-            let entry = entry(&self.files, job).user_data(slot as u64);
-            // SAFETY: the entry points into the job's buffer, which is on the heap and is neither
-            // touched nor freed while the job is in `in_flight`. It leaves only in `reap`, on its
-            // completion; `drop` leaks it otherwise. `files` keeps the descriptor open.
-            unsafe { submission.push(&entry) }.expect("the queue has an entry for every slot");
+        loop {
+            let start = Instant::now();
+            let is_inline = start >= self.congested_until;
+            if !self.prepare(is_inline) {
+                return false;
+            }
+            // What the kernel cannot take now, for lack of memory, stays queued for the next call.
+            // If it never can, the node sees a hung disk.
+            let _ = self.ring.submit();
+            if is_inline && start.elapsed() > SLEPT {
+                self.congested_until = Instant::now() + CONGESTION;
+            }
+            if !self.ring.submission().is_empty() {
+                return true;
+            }
         }
-        let idle = submission.is_empty();
-        drop(submission);
-        if idle {
-            return false;
-        }
-        // What the kernel cannot take now, for lack of memory, stays queued for the next call.
-        // If it never can, the node sees a hung disk.
-        let _ = self.ring.submit();
-        !self.ring.submission().is_empty()
     }
 
     fn reap(&mut self, finished: &mut dyn FnMut(OpId, Outcome)) {
@@ -112,8 +139,6 @@ fn entry(files: &Files, job: &mut Job) -> squeue::Entry {
     let fd = types::Fd(files.get(job.file).as_raw_fd());
     // The job goes on after a short transfer, so a huge one can simply be cut.
     let length = |bytes: &[u8]| u32::try_from(bytes.len().min(1 << 30)).expect("it is under 2^32");
-    // The kernel first tries each on our thread, without waiting, and otherwise gives it to a worker.
-    // Should a file system sleep all the same, this node falls silent and its peer goes on alone.
     match job.next_call() {
         Call::Read { offset, into } => {
             let length = length(into);
