@@ -89,3 +89,13 @@
 - **Found by:** reading the core.
 - **Cause:** a pending adoption was settled by whoever connected, even a clone or another volume's node. An old disk went on serving until the verdict, which waits for a list of all its blocks. A copy marked lost stayed lost when the disk that held it came back.
 - **Fix:** the hello carries the node's identity, an old disk falls silent as soon as the histories show it, and each meeting looks for lost copies again.
+
+## A pair's only writer could not read blocks that it had
+- **Found by:** the first full storm: one read in 578,825 waited 10 s and failed with EIO.
+- **Cause:** after a brief split in which nobody wrote alone, the blocks in flight came from the longer log. The first node numbers the writes, so its log is the longer one even when the second has all the clients. The second became the target for 1,024 blocks of which it held the last acknowledged version, and the next cut came before they had all arrived.
+- **Fix:** the only node that has clients, and has stayed up since it mirrored, is the source. The longer log still decides after a restart, where it protects against an unrecognised backup, so a writer that was killed remains exposed for that one short resync. `the_only_node_with_clients_does_not_wait_for_blocks_that_were_only_in_flight` covers it.
+
+## A busy disk looked like a paused process, and split pairs whose link was whole
+- **Found by:** the first full storm: "this process was paused" 22 times in its first five minutes, three of them before any flap.
+- **Cause:** io_uring starts an operation on the submitting thread, and sleeps there for a tag when the device's queue is full (68 of the 72 sampled stacks that were not back in `epoll_wait`). A turn with hundreds of writes then outlasted the link timeout.
+- **Fix:** at most 16 operations are submitted inline at once, and if that takes over 5 ms, the kernel's workers get everything for a second. Only the storm exercises it.

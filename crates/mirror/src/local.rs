@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinvol_store::{BlockSet, Contents, ImageId, Record, Room, Set, SetOp, Store, Ticket, View};
 
+use crate::history::GenerationId;
 use crate::ledger::Ledger;
 use crate::wire::Message;
 use crate::{Answer, CommandId, Config, Counters, Effect, Lane, LinkId, Notice, Refusal, Rule};
@@ -24,6 +25,8 @@ pub(crate) struct Local {
     pub(crate) counters: Counters,
     pub(crate) clients: u32,
     pub(crate) last_rule: Option<Rule>,
+    /// The last generation in which it has mirrored since it started.
+    pub(crate) mirrored_in: Option<GenerationId>,
     pub(crate) resync_limit: Option<u64>,
     /// A lone generation has been started since the last cut or restart.
     pub(crate) in_lone_generation: bool,

@@ -107,6 +107,7 @@ impl Node {
             counters: Counters::default(),
             clients: 0,
             last_rule: None,
+            mirrored_in: None,
             resync_limit: None,
             in_lone_generation: false,
             disk_full: false,

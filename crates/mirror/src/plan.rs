@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use twinvol_store::{BlockSet, Contents, Set, View};
 
-use crate::verdict::{Flags, Relation, Seat, Standing, Verdict, further, relate};
+use crate::verdict::{Flags, Relation, Seat, Standing, Verdict, relate, source_of_doubt};
 use crate::{LosersClients, Refusal, Resolution};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -167,7 +167,7 @@ impl Plan {
         if decision.merges() {
             gain[loser] = written[winner].clone();
             gain[winner] = written[loser].clone().without(&written[winner]);
-            gain[further(nodes).other()].union_with(&doubt.without(&any_written));
+            gain[source_of_doubt(nodes).other()].union_with(&doubt.without(&any_written));
             plan.copy = written[0].intersection(&written[1]);
         } else {
             gain[loser] = any_written.union(&doubt);

@@ -59,6 +59,7 @@ impl Session {
         peer: Adopted,
     ) -> Session {
         local.resync_limit = local.resync_limit.into_iter().chain(peer.resync_limit).min();
+        local.mirrored_in = local.ledger.history.base().map(|base| base.id);
         local.notice(Notice::Mirroring);
         let lacks = local.lacking_blocks();
         Session {

@@ -57,6 +57,9 @@ pub(crate) struct Standing {
     /// How far its log reaches in the base, and how far it knows that the peer's did.
     pub(crate) last_write: u64,
     pub(crate) confirmed: u64,
+    /// It had clients when the meeting began, and has been running since it mirrored in the base.
+    /// So it is no backup, and holds every write that was acknowledged there.
+    pub(crate) in_service: bool,
     pub(crate) auto_merge: bool,
 }
 
@@ -128,9 +131,11 @@ pub(crate) fn relate(nodes: &[Standing; 2]) -> Relation {
     }
 }
 
-/// The node whose log reaches further. Blocks that were only in flight come from it.
-pub(crate) fn further(nodes: &[Standing; 2]) -> Seat {
-    if nodes[1].last_write > nodes[0].last_write { Seat::Second } else { Seat::First }
+/// Where blocks that were only in flight come from: the only node in service, whose clients the
+/// next cut would otherwise leave without them, or else the one whose log reaches further.
+pub(crate) fn source_of_doubt(nodes: &[Standing; 2]) -> Seat {
+    let [first, second] = nodes.each_ref().map(|node| (node.in_service, node.last_write));
+    if second > first { Seat::Second } else { Seat::First }
 }
 
 pub(crate) fn judge(nodes: &[Standing; 2], flags: &[Flags; 2]) -> Verdict {
@@ -155,7 +160,7 @@ pub(crate) fn judge(nodes: &[Standing; 2], flags: &[Flags; 2]) -> Verdict {
         }
         Relation::SameBase if flags[0].forked || flags[1].forked => Verdict::Diverged(Rule::Forked),
         Relation::SameBase => match (flags[0].wrote, flags[1].wrote) {
-            (false, false) => automatic(Rule::NeitherWrote, further(nodes)),
+            (false, false) => automatic(Rule::NeitherWrote, source_of_doubt(nodes)),
             (true, false) => automatic(Rule::OneWrote, Seat::First),
             (false, true) => automatic(Rule::OneWrote, Seat::Second),
             (true, true) => Verdict::Diverged(Rule::BothWrote),
@@ -263,7 +268,15 @@ mod tests {
         }
         let identity = Identity { volume: "v".into(), node: node.into(), size_bytes: 4096 };
         let disk_id = node.len() as u64;
-        Standing { identity, disk_id, history, last_write, confirmed, auto_merge: false }
+        Standing {
+            identity,
+            disk_id,
+            history,
+            last_write,
+            confirmed,
+            in_service: false,
+            auto_merge: false,
+        }
     }
 
     fn every_state(node: &str) -> Vec<(Standing, Flags)> {

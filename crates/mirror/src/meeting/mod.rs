@@ -520,12 +520,15 @@ impl Meeting {
 
 impl Local {
     fn standing(&self) -> Box<Standing> {
+        let base = self.ledger.history.base();
+        let stayed_up = base.is_some_and(|base| self.mirrored_in == Some(base.id));
         Box::new(Standing {
             identity: self.ledger.identity.clone(),
             disk_id: self.ledger.disk_id,
             history: self.ledger.history.clone(),
             last_write: self.contents().last_write(),
             confirmed: self.contents().confirmed(),
+            in_service: stayed_up && self.clients > 0,
             auto_merge: self.config.auto_merge,
         })
     }

@@ -164,3 +164,22 @@ fn a_block_that_was_only_in_flight_comes_from_the_longer_log() {
     pair.heal_and_settle();
     assert_eq!(pair.read(A, 1), longer);
 }
+
+#[test]
+fn the_only_node_with_clients_does_not_wait_for_blocks_that_were_only_in_flight() {
+    let mut pair = filled_pair(5);
+    let acknowledged = pair.read(B, 7);
+    pair.set_clients(B, 1);
+    pair.limit_resync(Some(0));
+    // The first node's log is the longer one, by a write that nobody was told is saved.
+    pair.block_towards(B, true);
+    pair.begin_write(A, 7);
+    pair.run_for(millis(100));
+    pair.cut_link();
+    pair.power_cycle(A);
+    pair.separate();
+    pair.heal_until(State::Resyncing);
+    pair.write(B, 0);
+    pair.separate();
+    assert_eq!(pair.try_read(B, Export::Volume, 7), Ok(acknowledged));
+}
