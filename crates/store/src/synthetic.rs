@@ -18,8 +18,6 @@ pub struct Shape {
     pub blocks: u32,
     /// All of them count as written alone.
     pub changed: bool,
-    /// Free slots that are really written, so that a load does not measure the filling of holes.
-    pub spare_slots: u32,
     /// The journal is this much shorter than the length at which a snapshot is due.
     pub journal_room_bytes: u64,
 }
@@ -65,17 +63,11 @@ pub fn fill(disk: &mut dyn Disk, shape: Shape, tuning: &Tuning) -> Result<(), Op
     let layout = Layout {
         blocks: shape.blocks.into(),
         volume_blocks: superblock.volume_blocks.into(),
-        first_slot: superblock.first_slot() + shape.spare_slots,
+        first_slot: superblock.first_slot(),
         checksum_of_zeros: checksum(0, &[0; BLOCK_BYTES]),
     };
-    let mut write_zeros = |slot, count: u32| {
-        let parts = zeros(count as usize).collect();
-        disk.run(Op::Write { file: File::Blocks, offset: offset_of(slot), parts })
-    };
-    for slot in (superblock.first_slot()..layout.first_slot).step_by(256) {
-        write_zeros(slot, (layout.first_slot - slot).min(256))?;
-    }
-    write_zeros(layout.first_slot + shape.blocks, 1)?;
+    let offset = offset_of(layout.first_slot + shape.blocks);
+    disk.run(Op::Write { file: File::Blocks, offset, parts: zeros(1).collect() })?;
 
     let number = superblock.checkpoint.number + 1;
     let checkpoint = Checkpoint { number, through: end, ..Checkpoint::default() };
@@ -86,11 +78,6 @@ pub fn fill(disk: &mut dyn Disk, shape: Shape, tuning: &Tuning) -> Result<(), Op
     write_journal(&mut out, &layout, shape, tuning)?;
 
     (superblock.checkpoint, superblock.synced) = (out.checkpoint, end.block);
-    // The next snapshot finds its space reserved, as it would in a store that had grown.
-    let (file, bytes) =
-        (Checkpoint { number: number + 1, ..checkpoint }.file(), out.checkpoint.bytes);
-    disk.run(Op::Reserve { file, offset: 0, bytes })?;
-    disk.run(Op::Reserve { file: checkpoint.file(), offset: bytes, bytes: bytes / 64 })?;
     disk.run(Op::Sync { file: checkpoint.file() })?;
     Ok(superblock.rewrite().into_iter().try_for_each(|op| disk.run(op).map(drop))?)
 }

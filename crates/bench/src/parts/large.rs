@@ -7,9 +7,9 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::ValueEnum;
 use twinvol_rig::{Node, PATIENCE};
@@ -24,8 +24,8 @@ use crate::report::Measure::Lower;
 use crate::report::{Report, Sheet};
 use crate::setup::{DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BYTES, bytes_of, mib};
 
-/// Two checkpoint files, at 12 bytes a block and a little more.
-const DISK_BYTES_PER_BLOCK: u64 = 26;
+/// Both checkpoint files of a very large store.
+const DISK_BYTES_PER_BLOCK: u64 = 22;
 /// How long the load runs before the meeting, or before the snapshot.
 const LEAD_IN: Duration = Duration::from_secs(10);
 const JOURNAL_BYTES_PER_WRITE: u64 = 16;
@@ -51,15 +51,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
-    let spare_slots = args.seconds.as_secs() * u64::from(DEPOT_RATE);
+    let writes = args.seconds.as_secs() * u64::from(DEPOT_RATE);
     let shape = Shape {
         blocks: args.blocks.try_into()?,
         changed: true,
-        spare_slots: spare_slots.try_into()?,
         journal_room_bytes: LEAD_IN.as_secs() * u64::from(DEPOT_RATE) * JOURNAL_BYTES_PER_WRITE,
     };
     for case in &args.cases {
-        let bytes = args.blocks * DISK_BYTES_PER_BLOCK + bytes_of(spare_slots);
+        let bytes = args.blocks * DISK_BYTES_PER_BLOCK + bytes_of(writes);
         let average = if *case == Case::Snapshot { bytes / 2 } else { bytes };
         let depot = subject.depot(VOLUME_BYTES, average)?;
         depot.separate();
@@ -97,15 +96,18 @@ fn snapshot(args: &Args, shape: Shape, node: &Node, sheet: &mut Sheet) -> Result
     }
 
     let files = StoreFiles::of(node)?;
-    // The synthetic snapshot is the store's second, so the next goes to the first file.
-    let untouched = files.modified(File::CheckpointA)?;
+    // The synthetic snapshot is the store's second, so the next overwrites the first file.
+    let head = || files.try_run(Op::Read { file: File::CheckpointA, offset: 0, bytes: 4096 }).ok();
+    let old_head = head();
     let load = Spec::per_second(DEPOT_RATE).start(&endpoint)?;
     let loaded_at = now();
-    let is_touched = || files.modified(File::CheckpointA).is_ok_and(|time| time != untouched);
-    anyhow::ensure!(twinvol_rig::within(args.seconds, is_touched), "no snapshot began");
+    ensure!(twinvol_rig::within(args.seconds, || head() != old_head), "no snapshot began");
     let began_at = now() - FOREWARNING;
     let limit = args.seconds.saturating_sub(began_at - loaded_at);
-    node.wait_until("the snapshot", limit, |status| status["checkpoints_total"] != 0);
+    let is_made = twinvol_rig::within(limit, || {
+        thread::sleep(FOREWARNING);
+        node.count("checkpoints_total") > 0
+    });
     let ended_at = now() + FOREWARNING;
     thread::sleep(Duration::from_secs(3));
     let record = load.finish()?;
@@ -113,6 +115,8 @@ fn snapshot(args: &Args, shape: Shape, node: &Node, sheet: &mut Sheet) -> Result
     phase("during", began_at..ended_at, &record, sheet);
     phase("after", ended_at..now(), &record, sheet);
     memory("after", node, sheet);
+    sheet.key(Lower("checkpoint files, MiB"), mib(files.checkpoint_bytes()?));
+    ensure!(is_made, "the snapshot needs more --seconds");
     Ok(())
 }
 
@@ -171,8 +175,8 @@ impl StoreFiles {
         Ok(self.0.iter().try_for_each(forget)?)
     }
 
-    fn modified(&self, file: File) -> Result<SystemTime> {
-        Ok(self.0[file as usize].metadata()?.modified()?)
+    fn checkpoint_bytes(&self) -> Result<u64> {
+        self.0[1..].iter().map(|file| Ok(file.metadata()?.len())).sum()
     }
 
     fn try_run(&self, op: Op) -> std::io::Result<Bytes> {
