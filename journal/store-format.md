@@ -8,7 +8,7 @@ would force an 8 GiB write every 50 s, and a fresh node may take only 32 MiB of 
 |---|---|
 | Log, then whole-map checkpoint | The arithmetic above |
 | Write back dirty map pages | Uniform writes dirty a page each: doubles the writes |
-| **Ring, then packed journal, then snapshot** | The journal costs about 15 bytes a write. A snapshot is due only when the journal is half its size, or 512 MiB |
+| **Ring, then packed journal, then snapshot** | The journal costs about 15 bytes a write. A snapshot is due only when the journal is half its size, or 512 MiB (since [shortened](large-maps.md)) |
 
 All three are estimates; only the last was built.
 

@@ -143,7 +143,7 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
         at_full_size(fixed(full::RSS, AtMost(512.0))),
         at_full_size(fixed(full::RESTART, AtMost(5.0))),
         Target {
-            short_of: Some("not measurable from outside".to_owned()),
+            short_of: Some("see the part `large`".to_owned()),
             ..Target::new("4 TiB mapped: 9 GiB, serving in 30 s", None, None)
         },
     ]);
