@@ -36,10 +36,10 @@ pub enum Scale {
     Linear,
 }
 
-/// The least of 1, 2, 5, 10, 20 ... that is at least `value`.
+/// The least of 1, 2, 2.5, 5, 10, 20 ... that is at least `value`.
 fn round_up(value: f64) -> f64 {
     let decade = 10f64.powf(value.max(1.0).log10().floor());
-    [1.0, 2.0, 5.0].into_iter().find(|step| step * decade >= value).unwrap_or(10.0) * decade
+    [1.0, 2.0, 2.5, 5.0].into_iter().find(|step| step * decade >= value).unwrap_or(10.0) * decade
 }
 
 impl Panel {
