@@ -96,6 +96,6 @@
 - **Fix:** the only node that has clients, and has stayed up since it mirrored, is the source. The longer log still decides after a restart, where it protects against an unrecognised backup, so a writer that was killed remains exposed for that one short resync. `the_only_node_with_clients_does_not_wait_for_blocks_that_were_only_in_flight` covers it.
 
 ## A busy disk looked like a paused process, and split pairs whose link was whole
-- **Found by:** the first full storm: "this process was paused" 22 times in its first five minutes, three of them before any flap.
+- **Found by:** the first full storm: "this process was paused" 245 times, three of them before any flap.
 - **Cause:** io_uring starts an operation on the submitting thread, and sleeps there for a tag when the device's queue is full (68 of the 72 sampled stacks that were not back in `epoll_wait`). A turn with hundreds of writes then outlasted the link timeout.
 - **Fix:** at most 16 operations are submitted inline at once, and if that takes over 5 ms, the kernel's workers get everything for a second. Only the storm exercises it.

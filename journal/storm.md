@@ -1,0 +1,53 @@
+# The flap storm
+
+## One design for one machine and for a thousand
+
+The machines allow no remote shell, so nothing can direct the drill. Each *room* (a node and its client)
+derives its part from the seed and follows the clock. On one machine the same rooms are threads, so the local
+run tests nearly all the code that the large one uses. The benchmark's load was not reused: it ends at its
+first broken connection and checks no reads as it goes. The drill's blocks and the benchmark's plot are.
+
+Resyncs are timed from the nodes' logs. Many last under a second, and polling 620 nodes for their status that
+often would have been a load of its own. The price is that the drill depends on a dozen log lines; the small
+storm in `make test` fails if it no longer sees splits and resyncs.
+
+## Runs
+
+All with 310 pairs and 15,170 writes/s, each once, on a 32-core virtual machine that other jobs were using.
+
+| Run | Flaps | p50, p99 before | p99 in resyncs | Slowest | Level | |
+|---|---|---|---|---|---|---|
+| 1. Disk | 40 | 78 ms, 3.8 s | 6.2 s | 27.7 s | 46 s | **Failed**: one read got EIO |
+| 2. Disk, inline submission bounded, slots gathered | 40 | 45 ms, 650 ms | 3.9 s | 11.0 s | 14 s | Passed |
+| 3. Disk, scrub off, the EIO fixed | 5 | 10 ms, 150 ms | 490 ms | 2.3 s | 2.6 s | Passed |
+| 4. tmpfs, scrub on | 5 | 0.6 ms, 1.5 ms | 250 ms | 750 ms | 0.6 s | Passed |
+
+No run lost a write, gave a wrong read, needed a full copy or diverged with one writer. Run 2 did not have
+the fix for the EIO, so its passing shows only that the failure is rare; a simulated incident holds the fix.
+
+## What broke at scale
+
+- **The disk, before any flap.** A lone write is two disk writes on each node, data and record, and a pair at
+  24 writes/s has nothing to batch. `/proc/diskstats` showed 62,700 writes/s and the device always busy.
+- **A full device queue stopped the event loop**, and split pairs. Nodes logged "this process was paused" 245
+  times in run 1 and 4 times in run 2, three of those during the read-back. See [bugs-found.md](bugs-found.md).
+- **A pair's only writer could not read its own blocks**, after a brief split and then a cut. Also there.
+- **The scrub, probably.** Runs 1 and 2 both have a tenfold hump in latency 60 s after the nodes started, with
+  no cut near. That is when every scrub ends its rest, and 620 of them at 2 MiB/s want 317,000 reads a second.
+  Run 3, without it, was at most 390 ms through the same time. It was also a later commit.
+- **Pacing each resync by its own clients does not protect 300.** On tmpfs, p99 rose 160-fold and the CPU
+  was full, while the resyncs used 0.6 s of the 60 allowed. The likely reason is that a pair with a write
+  every 40 ms gives the pacer hardly a sample, and counts as idle after any gap of 100 ms.
+- **Memory after a restart or a heavy load.** A new idle node has 13 MiB, but after run 2, 24 of 620 kept
+  over 32. Of the 48 pairs that passed 32 MiB at any time, 32 had been killed. Single samples showed 146 and
+  258 MiB, the latter just after a restart. On a small storm, `MIMALLOC_PURGE_DELAY=0` took the median idle
+  node from 22.6 to 18.0 MiB; its cost at peak was not measured. Not fixed.
+
+## Can it fail?
+
+Five bugs of `scripts/planted-bugs.toml` were run through the small storm, once each. It caught `lost-mark`,
+`reversed-direction`, `no-copy` and `copy-overwritten`. It missed `stale-resync-block`, whose resyncs there last
+about 10 ms and meet few writes.
+
+The storm kills processes, and cuts no power; `make drill` does that. It does not read on a node that takes no
+writes until the end, and it resolves without `--merge`.
