@@ -59,7 +59,7 @@ a copy of every old disk that is overwritten would close it, at the price of a `
 a98b030). Of seeds 600,000 to 999,999 at 5c965be, one fails; see below. My first rule for zeros was wrong.
 Seed 119584 showed a trim of a blank block, then a write over it on the fork, which loses nothing.
 
-**Open: seed 921803 fails at 5c965be**, with the oracle tightened or not. It extends the limit behind ce5f23e.
+**Seed 921803 fails at 5c965be** (since excused; see the last section), with the oracle tightened or not. It extends the limit behind ce5f23e.
 B is restored from a backup that lacks only writes which A never heard confirmed. They meet, and A is to send
 those blocks as merely in flight. The link is lost first, and B writes, so it forks to an image that it takes
 to lack nothing acknowledged. The next verdict is automatic, and A's acknowledged writes go without a copy. The
@@ -80,3 +80,36 @@ committed, because I had misjudged the simulated link: it adds jitter, and lets 
 the time. One now blocks the link after a single crossing instead of timing it. The other needs one quick
 fetch in eight seeds, and fails if fetches use the bulk lane. A third failed once the pacer began each
 resync as if there were clients (5072f17). It now waits 200 ms first, and asserts the same.
+
+## The next reader's verdicts
+
+I wrote none of the project. Bugs were planted in a scratch copy of 7747470, unless another commit is named.
+
+| Commit | Was the test wrong? | As strict? |
+|---|---|---|
+| 6b42faf, seed 921803 | **Only in part.** It excuses a chosen limit of the system, not an impossibility; see below | No. A narrower excuse is enough |
+| 5897d7e | Not a correction | Stricter in every hunk: each adds an assertion, lowers a bound or adds a condition to an excuse. `went_back_to_zeros` is kept by block, so one blank cell still excuses a trim of its neighbours |
+| 31a8f2f, one round trip | Yes, by its author's account; the first version was never committed | Yes. With one direction blocked after a single crossing, a second round trip cannot finish. Read, not tried with a planted bug |
+| 31a8f2f, the fetch | Likewise | **Not at 7747470.** With fetches on the bulk lane it passes (171 ms against its limit of 200), because a resync now starts with a narrow window, and 50 ms queue too little. With a wait of 200 ms it tells them apart: 41 ms against 621 |
+| 6569264, the wait of 200 ms | Yes. It measured "idle" within the 100 ms in which a new resync yields on purpose | Yes. The assertion is the same, and it fails both for a pacer that never yields and for one that always does |
+| c14fd44, the storm's report | Not a fault check: a target with no figure is now "open" rather than "missed" | Yes. An open target is not counted as met |
+| b115210, fb8f12e, b0a6d56 | Not corrections: a helper moved to `crates/rig`, other addresses for the link, a new incident | Yes |
+
+Nothing else in the oracle, the drill, the storm or the end-to-end tests changed between 0b0bad4 and 05deb16.
+
+**6b42faf.** Seed 921803 fails at 5897d7e, which is 5c965be with the tighter oracle, and passes with this change
+applied. Its message says that the nodes cannot tell the history from a crash with writes in flight, and that the
+oracle forbids a divergence there.
+
+- *The first half is true of what the nodes remember.* The backup is what a power loss at that moment would have
+  left, and A never heard the writes confirmed. In this seed, though, A had met the real B just before the restore,
+  and had been told of its longer log. A keeps nothing from a meeting that ends before the adoption.
+- *The second half is false.* The oracle allows a divergence after any fork (`own_past` in `judged`). With one line
+  changed so that every fork diverges, the oracle **without** the excuse passes that seed and seeds 0 to 19,999
+  (at 5897d7e), and all 90 incidents pass.
+- So the system could keep these writes. The price is that a pair with one writer would need an operator after a
+  crash and a second cut, which the third promise rules out. That is a good reason for the excuse, and
+  `docs/guarantees.md` states the limit. But no test of the simulator holds that side of the bargain.
+- *It is wider than its reason.* `went_back` is true of every restored disk, so no fork is needed, and the backup's own
+  doubt excuses losses too. Excusing only what the **other** node doubted at an adoption which the restored node
+  then **forked** from passes that seed at 5897d7e, and seeds 0 to 999,999 at 7747470.
