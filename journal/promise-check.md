@@ -2,7 +2,7 @@
 
 `crates/drill` was written from the requirements, `docs/guarantees.md`, `docs/architecture.md` and
 `twinvol --help`, by someone who read none of the store, the mirror, the daemon or the simulator.
-`crates/drill/PROMISES.md` lists 40 promises: 30 are checked, and 10 are not, each with the reason.
+`crates/drill/PROMISES.md` lists 46 promises: 30 are checked, and 16 are not, each with the reason.
 
 ## Result
 
@@ -132,7 +132,7 @@ Each was a wrong test, and so was changed. No load, seed or limit was changed to
 
 ## Not covered
 
-Promises 31 to 40 of `PROMISES.md`, and:
+Promises 31 to 46 of `PROMISES.md`, and:
 
 - The load is a few thousand writes a second for each pair, not 15,000: the FUSE disk is slow. Sets
   hold at most about 8,500 blocks, so whatever the nodes do differently for large ones is untested.
@@ -142,3 +142,57 @@ Promises 31 to 40 of `PROMISES.md`, and:
   After a disk has been full, so is any error on that node.
 - Only ext4, and no delay or reordering on the link.
 - `load` and `audit`, for separate machines, have been tried only on loopback, with kills.
+
+## Repeated after the last fixes
+
+By a second person, who wrote none of the project. The promises were listed again from the requirements,
+`docs/guarantees.md`, the README and `twinvol --help`. That added 41 to 46, none of which the drill checks.
+
+`make drill FLAGS='--seed 1144'` at 05deb16, from a fresh clone: 8 pairs, 2 min 35 s with the build, on a shared
+32-thread virtual machine that ran `make sim` at the same time. One run, nothing changed. **No promise was broken.**
+
+It had 516 power losses: 291 with unflushed writes at stake, 165 during recovery, 124 together with the peer, 70 while
+resyncing and 33 in a checkpoint. Beside them: 89 kills, 29 pauses, 495 cuts, 8 old disks, 8 empty ones, 16 that
+failed, hung or filled, and 27 resolutions with a fault in the middle. 1,521,406 reads were answered.
+
+```text
+promise                                                           tested   broken
+ 1 a write acknowledged while connected is on the peer            231213        0
+ 2 ... and still is after the peer loses power                     23177        0
+ 3 a read returns the node's latest acknowledged write            787740        0
+ 4 ... also after the node loses power                             45674        0
+ 5 a read returns only what was written to that place            1521406        0
+ 6 a write is atomic for each block                              1073789        0
+ 7 what a connected node serves is on both disks                    3587        0
+ 8 a node that has served new data never serves old               260612        0
+ 9 a returning node catches up before it answers                   25245        0
+10 a node without its peer goes on writing                           983        0
+11 requests fail only for the documented reasons                 3490001        0
+12 once level, the volume has every acknowledged write            946239        0
+13 level nodes are identical, and verify agrees                      604        0
+14 once faults stop, the pair settles by itself                     2252        0
+15 resync copies only what changed                                     8        0
+16 changed_blocks covers what was acknowledged alone                3699        0
+17 if both wrote, the pair says diverged                              91        0
+18 ... and neither side is overwritten meanwhile                   92376        0
+19 no divergence unless both wrote alone                             207        0
+20 diff shows every block that each side wrote                        64        0
+21 resolve gives the winner's volume, or the merge                 15603        0
+22 the loser's writes stay readable in a copy                    1344520        0
+23 ... and on the winner too                                     1223861        0
+24 both nodes list a copy until it is released                      1062        0
+25 resolve refuses while the loser has clients                        32        0
+26 a node restarted without its peer knows it                       2338        0
+27 no node says connected after writing alone                       3699        0
+28 the history stays bounded                                       41448        0
+29 a block with flipped bits is repaired from the peer                 8        0
+30 a node never exits unasked, and always starts                     335        0
+PASS: 0 promises broken, 30 of 30 tested; 334 rounds, 1958132 acknowledged writes, 516 power losses
+```
+
+All of "Not covered" still holds. Thin in this run: promises 15 and 29 (8 observations each), cuts that left a target
+missing blocks (8), and power losses on a joining node (1). Earlier drills passed with the two bugs
+that the flap storm then found, so this run does not show that they are fixed.
+
+One sentence of `docs/guarantees.md` at that commit promised more than the system does. After a fork, there is a copy
+and a divergence only if the image is known to lack acknowledged writes, not if the target was owed only blocks in flight.
