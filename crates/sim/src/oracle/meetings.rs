@@ -47,8 +47,7 @@ impl Oracle {
                 && self.nodes[side.peer()].disk.now.tried_alone != 0;
             // The node's word alone would let it excuse the loss of any write by doubting it.
             // A meeting passes that doubt on to the restored node, which keeps it if it forks.
-            let passed_on = &self.nodes[side.peer()];
-            let passed_on = if passed_on.disk.now.went_back { passed_on.doubt } else { 0 };
+            let passed_on = self.nodes[side.peer()].doubt & self.doubt_kept_by_fork;
             let in_flight = (self.nodes[side].doubt | passed_on) & self.recent_when_replaced;
             let is_sure = |write| {
                 // All else in a backup has been through a meeting, and lives or dies by that.
@@ -116,6 +115,9 @@ impl Oracle {
     pub(super) fn adopted(&mut self, side: Side, rule: Rule, node: &Node) {
         let generation = sight::base(node).expect("an adoption makes a shared generation");
         let was_missing = sight::missing_before_adoption(node, &self.layout);
+        if self.replaced == Some(side) {
+            self.doubt_passed_on |= self.nodes[side.peer()].doubt;
+        }
         match self.plans.iter().find(|plan| plan.generation == generation) {
             Some(Plan { objection: Some(objection), .. }) => panic!("{rule:?}: {objection}"),
             Some(_) => {}
@@ -286,6 +288,9 @@ impl Oracle {
 
     pub(super) fn forked(&mut self, side: Side, by_operator: bool, node: &Node) {
         let copy = self.new_copy(node);
+        if self.replaced == Some(side) {
+            self.doubt_kept_by_fork = self.doubt_passed_on;
+        }
         let watched = &mut self.nodes[side];
         let now = &mut watched.disk.now;
         assert!(by_operator || !now.used, "{side} drops data that a client has relied on");

@@ -158,6 +158,10 @@ pub(crate) struct Oracle {
     erred_in_verify: bool,
     /// The blocks written just before the last replacement of a disk.
     recent_when_replaced: Blocks,
+    /// What the other node doubted whenever that disk has adopted since.
+    doubt_passed_on: Blocks,
+    /// As much of that as there was when that disk last forked.
+    doubt_kept_by_fork: Blocks,
 }
 
 impl Oracle {
@@ -188,6 +192,8 @@ impl Oracle {
             zeroed_elsewhere: false,
             erred_in_verify: false,
             recent_when_replaced: 0,
+            doubt_passed_on: 0,
+            doubt_kept_by_fork: 0,
         }
     }
 
@@ -269,6 +275,7 @@ impl Oracle {
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Expectation>) {
         let tried_alone = self.nodes[side].disk.now.tried_alone;
         self.recent_when_replaced = self.recent.iter().fold(0, |all, blocks| all | blocks);
+        (self.doubt_passed_on, self.doubt_kept_by_fork) = (0, 0);
         let mut disk = backup.unwrap_or_else(|| {
             let volume = Lineage::filled(self.layout.cells(), &[]);
             let now = Contents { volume, may_be_used: true, emptied: true, ..Contents::default() };

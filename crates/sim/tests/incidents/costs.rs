@@ -68,7 +68,7 @@ fn a_fetch_can_overtake_the_resync() {
         pair.split_writing(A, &Vec::from_iter(0..120), &[]);
         pair.heal_until(State::Resyncing);
         // After this, the link has more than a second of resync queued.
-        pair.run_for(millis(50));
+        pair.run_for(millis(200));
         let began = pair.now();
         pair.read(B, 119);
         pair.now() - began
