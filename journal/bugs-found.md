@@ -99,3 +99,8 @@
 - **Found by:** the first full storm: "this process was paused" 245 times, three of them before any flap.
 - **Cause:** io_uring starts an operation on the submitting thread, and sleeps there for a tag when the device's queue is full (68 of the 72 sampled stacks that were not back in `epoll_wait`). A turn with hundreds of writes then outlasted the link timeout.
 - **Fix:** at most 16 operations are submitted inline at once, and if that takes over 5 ms, the kernel's workers get everything for a second. Only the storm exercises it.
+
+## A restored disk was sent blocks that it already had
+- **Found by:** three end-to-end tests of old disks: 6 to 8 MB crossed for 500 blocks that differed.
+- **Cause:** a block that a client was waiting for skipped the comparison of hashes. The resync used to outrun the reader; once it started cautiously, the reader won.
+- **Fix:** those blocks are offered by hash too, at the price of one more round trip.

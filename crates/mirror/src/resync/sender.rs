@@ -151,16 +151,12 @@ impl Sender {
                 None => batch.unavailable.insert(block.number),
             }
         }
-        if self.by_hash
-            && batch.target == Target::Volume
-            && *lane == Lane::Bulk
-            && !batch.data.is_empty()
-        {
+        if self.by_hash && batch.target == Target::Volume && !batch.data.is_empty() {
             let hashes: Vec<_> =
                 batch.data.iter().map(|(block, data)| (*block, hash(data))).collect();
             local.counters.resync_bytes_sent_total +=
                 (hashes.len() * size_of::<(u32, Hash)>()) as u64;
-            local.send(Lane::Bulk, ResyncMessage::Hashes { batch: id, hashes });
+            local.send(*lane, ResyncMessage::Hashes { batch: id, hashes });
         } else {
             self.send(local, id);
         }
