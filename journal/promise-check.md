@@ -196,3 +196,17 @@ that the flap storm then found, so this run does not show that they are fixed.
 
 One sentence of `docs/guarantees.md` at that commit promised more than the system does. After a fork, there is a copy
 and a divergence only if the image is known to lack acknowledged writes, not if the target was owed only blocks in flight.
+
+## On separate machines
+
+At a673134: two 8-core servers and a client, with `twinvol-drill load` and `audit`. The machines' power loss keeps
+direct writes, so this tests the real network and restarts, not the syncs.
+
+| Round | Faults | Acknowledged writes | Reads | Broken |
+|---|---|---|---|---|
+| One writer, 85 s | 3 partitions (one of them one-way), 6 power losses, a pause | 95,863 | 156,063 | none of 8 promises tested |
+| Both write, 36 s | a partition, 4 power losses; diverged, and resolved | 90,041 | 57,571 | none of 9; 28,122 checks of the copy |
+
+`verify` found the nodes equal after each. The first round's faults were started on a timer, so the first of them may
+have come before the recording. A first try at the second round recorded nothing, because a power loss hit the drill's
+preparation; it was started again with the same seed and faults.
