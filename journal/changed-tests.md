@@ -113,3 +113,5 @@ oracle forbids a divergence there.
 - *It is wider than its reason.* `went_back` is true of every restored disk, so no fork is needed, and the backup's own
   doubt excuses losses too. Excusing only what the **other** node doubted at an adoption which the restored node
   then **forked** from passes that seed at 5897d7e, and seeds 0 to 999,999 at 7747470.
+
+8745b77 applies that narrower excuse and the longer wait in the fetch test, exactly as tried here. Both only tighten.

@@ -148,53 +148,55 @@ Promises 31 to 46 of `PROMISES.md`, and:
 By a second person, who wrote none of the project. The promises were listed again from the requirements,
 `docs/guarantees.md`, the README and `twinvol --help`. That added 41 to 46, none of which the drill checks.
 
-`make drill FLAGS='--seed 1144'` at 05deb16, from a fresh clone: 8 pairs, 2 min 35 s with the build, on a shared
-32-thread virtual machine that ran `make sim` at the same time. One run, nothing changed. **No promise was broken.**
+`make drill FLAGS='--seed 1152'` at 001210a, from a fresh clone: 8 pairs, 3 min 2 s with the build, on a shared
+32-thread virtual machine that ran `make sim` at the same time. **No promise was broken.** Nor was one at 05deb16,
+before the last fix (seed 1144: 334 rounds, 1,958,132 acknowledged writes, 516 power losses). Each was run once.
 
-It had 516 power losses: 291 with unflushed writes at stake, 165 during recovery, 124 together with the peer, 70 while
-resyncing and 33 in a checkpoint. Beside them: 89 kills, 29 pauses, 495 cuts, 8 old disks, 8 empty ones, 16 that
-failed, hung or filled, and 27 resolutions with a fault in the middle. 1,521,406 reads were answered.
+It had 514 power losses: 284 with unflushed writes at stake, 157 during recovery, 116 together with the peer, 78 while
+resyncing and 25 in a checkpoint. Beside them: 89 kills, 33 pauses, 514 cuts, 8 old disks, 8 empty ones, 16 that
+failed, hung or filled, and 28 resolutions with a fault in the middle. 1,263,505 reads were answered.
 
 ```text
 promise                                                           tested   broken
- 1 a write acknowledged while connected is on the peer            231213        0
- 2 ... and still is after the peer loses power                     23177        0
- 3 a read returns the node's latest acknowledged write            787740        0
- 4 ... also after the node loses power                             45674        0
- 5 a read returns only what was written to that place            1521406        0
- 6 a write is atomic for each block                              1073789        0
- 7 what a connected node serves is on both disks                    3587        0
- 8 a node that has served new data never serves old               260612        0
- 9 a returning node catches up before it answers                   25245        0
-10 a node without its peer goes on writing                           983        0
-11 requests fail only for the documented reasons                 3490001        0
-12 once level, the volume has every acknowledged write            946239        0
-13 level nodes are identical, and verify agrees                      604        0
-14 once faults stop, the pair settles by itself                     2252        0
-15 resync copies only what changed                                     8        0
-16 changed_blocks covers what was acknowledged alone                3699        0
-17 if both wrote, the pair says diverged                              91        0
-18 ... and neither side is overwritten meanwhile                   92376        0
-19 no divergence unless both wrote alone                             207        0
-20 diff shows every block that each side wrote                        64        0
-21 resolve gives the winner's volume, or the merge                 15603        0
-22 the loser's writes stay readable in a copy                    1344520        0
-23 ... and on the winner too                                     1223861        0
-24 both nodes list a copy until it is released                      1062        0
-25 resolve refuses while the loser has clients                        32        0
-26 a node restarted without its peer knows it                       2338        0
-27 no node says connected after writing alone                       3699        0
-28 the history stays bounded                                       41448        0
+ 1 a write acknowledged while connected is on the peer            209502        0
+ 2 ... and still is after the peer loses power                     24662        0
+ 3 a read returns the node's latest acknowledged write            578483        0
+ 4 ... also after the node loses power                             46082        0
+ 5 a read returns only what was written to that place            1263505        0
+ 6 a write is atomic for each block                               842193        0
+ 7 what a connected node serves is on both disks                    2012        0
+ 8 a node that has served new data never serves old               247378        0
+ 9 a returning node catches up before it answers                   27258        0
+10 a node without its peer goes on writing                          1004        0
+11 requests fail only for the documented reasons                 3235789        0
+12 once level, the volume has every acknowledged write           1006509        0
+13 level nodes are identical, and verify agrees                      620        0
+14 once faults stop, the pair settles by itself                     2295        0
+15 resync copies only what changed                                    10        0
+16 changed_blocks covers what was acknowledged alone                3868        0
+17 if both wrote, the pair says diverged                              90        0
+18 ... and neither side is overwritten meanwhile                  116258        0
+19 no divergence unless both wrote alone                             214        0
+20 diff shows every block that each side wrote                        68        0
+21 resolve gives the winner's volume, or the merge                 14807        0
+22 the loser's writes stay readable in a copy                    1558124        0
+23 ... and on the winner too                                     1456591        0
+24 both nodes list a copy until it is released                      1078        0
+25 resolve refuses while the loser has clients                        34        0
+26 a node restarted without its peer knows it                       2833        0
+27 no node says connected after writing alone                       3868        0
+28 the history stays bounded                                       42229        0
 29 a block with flipped bits is repaired from the peer                 8        0
-30 a node never exits unasked, and always starts                     335        0
-PASS: 0 promises broken, 30 of 30 tested; 334 rounds, 1958132 acknowledged writes, 516 power losses
+30 a node never exits unasked, and always starts                     330        0
+PASS: 0 promises broken, 30 of 30 tested; 344 rounds, 1962060 acknowledged writes, 514 power losses
 ```
 
-All of "Not covered" still holds. Thin in this run: promises 15 and 29 (8 observations each), cuts that left a target
+All of "Not covered" still holds. Thin in this run: promises 15 and 29 (10 and 8 observations), cuts that left a target
 missing blocks (8), and power losses on a joining node (1). Earlier drills passed with the two bugs
-that the flap storm then found, so this run does not show that they are fixed.
+that the flap storm then found, and the one at 05deb16 passed with the bug that 001210a fixes (needless copying to an
+old disk). So this run does not show that those three are fixed.
 
-One sentence of `docs/guarantees.md` at that commit promised more than the system does. After a fork, there is a copy
+One sentence of `docs/guarantees.md` promised more than the system does, until 001210a. After a fork, there is a copy
 and a divergence only if the image is known to lack acknowledged writes, not if the target was owed only blocks in flight.
 
 ## On separate machines

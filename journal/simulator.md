@@ -32,8 +32,9 @@ Wall time on 16 threads of a 32-thread machine that was busy with other work.
 | The same, before the oracle's last correction (e9e6625) | 7a5970d | 1,000,000 | 8 | 251 s |
 | Search: 15 faults at every step of 22 situations | 159e42f | 45,165 | 0 | 3 s |
 | Search: every pair of 7 faults, at every two polls (`search --faults 2`) | 7a5970d | 6,134,800 | 0 | 803 s, suspended for about 260 |
-| `make sim` after the last fixes, by someone else, on 32 threads beside the drill: seeds 0 to 999,999 | 05deb16 | 1,000,000 | 0 | 166 s |
-| The same run's search with single faults | 05deb16 | 44,520 | 0 | 2 s |
+| `make sim` after the last fixes, by someone else, on 32 threads beside the drill: seeds 0 to 999,999 | 001210a | 1,000,000 | 0 | 173 s |
+| The same run's search with single faults | 001210a | 44,520 | 0 | 2 s |
+| Both, before the last fix and the narrower excuse (8745b77) | 05deb16 | 1,044,520 | 0 | 168 s |
 
 The bugs that it found are in `bugs-found.md`. A seed quoted there replays only at the commit before its
 fix, because any change to the core or the schedules changes every run.
