@@ -57,11 +57,13 @@ after, of 9,216 allowed. Each checkpoint file reserves 11 GiB, where the old rul
 |---|---|---|---|---|---|
 | First run, before the snapshot | 11 | 0.33 ms | 0.9 ms | 4.4 ms | 8.9 ms |
 | During it, with compilers running beside it | 78 | 0.38 ms | 9.4 ms | 32 ms | 60 ms |
+| On the idle machine, at 001210a: before | 9 | 0.32 ms | 0.9 ms | 3.9 ms | 7.0 ms |
+| During it | 75 | 0.34 ms | 0.9 ms | 5.2 ms | 19 ms |
 
-**So that target is not shown to be met**: the one usable run misses it, and whether the snapshot or the
-neighbours made the tail is not known. Three more runs* were spoilt. In the two that gave figures, p99 was
-over 130 ms before the snapshot began, and it took 109 and 133 s; the third gave up after 130 s. This needs
-a quiet machine. No pair was measured with a full map, for lack of disk.
+So the first run's tail was the neighbours', and one run on an idle machine meets the target. It also gave the
+first read 12.6 s after a crash, and a peak of 9,002 MiB. Three more runs* were spoilt, with a p99 over 130 ms before
+the snapshot began, and one on another machine did not finish in the 230 s allowed. No pair was measured with a full
+map, for lack of disk.
 
 ## The brief's case, by `twinvol-bench full`
 

@@ -30,8 +30,12 @@ turn. They are now scanned 128 leaves at a time.
 
 **What remains** is about 25 syncs a second that take 2 to 5 ms, on one node at a time. Wrong guesses: our polling
 starving the kernel's worker (yielding every turn, and not polling at all, changed nothing), and the daemon's huge pages.
+Part of it is the benchmark itself, which runs `twinvol status` every 20 ms while it waits: starting any twinvol command
+that often took a connected p99 from 2.0 to 3.4 ms. I blamed a huge page that the allocator took before `main`, and
+removed it, but the effect remains (2.8 to 3.7 ms). Asking every 700 ms instead gave a resync p99 of 2.0 and 2.4 times
+connected, in two runs. Why a starting process delays a sync is not known.
 
 Result, three runs: p99 5.5 (6.5) ms, which is 3.3 times connected, and level in 0.24 (0.33) of the split. Both
-miss. On two machines (one run) p99 was 1.4 times connected, and level took 0.40: resync and writes together sent
+miss. Skewed traffic through the second node (one run) gave 2.6 times and 0.17. On two machines (one run) p99 was 1.4 times connected, and level took 0.40: resync and writes together sent
 about 1.7 Gbit/s, and that link saturates near 1.7. Not tried: a second connection and thread for resync, which would
 take its encryption and socket work (about 4 us a block) off the event loop.

@@ -67,4 +67,6 @@ The marks cost nothing measurable: separated, 101,000 (worst 93,000) writes/s, a
 line that sets them removed.
 
 The link timeout stays at 700 ms, which is the whole of the stall at a cut. Two TCP retransmissions in a row take
-600 ms, so a shorter one would turn lost packets into splits. That is reasoning; other values were not measured.
+600 ms, so a shorter one would turn lost packets into splits. That is reasoning; other values were not measured. At 700 ms, two separate
+machines ran 30 minutes with their link saturated (54,600 writes/s, 98 million in all) and never split, though one
+write took 508 ms. The file stayed at 2.7 GiB for a working set of 1.9.

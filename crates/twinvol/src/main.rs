@@ -3,8 +3,8 @@ use twinvol::memory;
 #[global_allocator]
 static ALLOCATOR: memory::Allocator = memory::Allocator;
 
-/// Runs before the allocator's own constructor, which would take a huge page. In a virtual machine
-/// that stops a core for milliseconds, so every `twinvol status` showed in the clients' latency.
+/// Runs before the allocator's own constructor, which would otherwise take a 2 MiB huge page in
+/// every node and every command.
 // SAFETY: the section holds pointers to functions that take and return nothing, and this one only
 // makes a system call, which needs no part of the runtime.
 #[allow(unsafe_code)]
