@@ -10,6 +10,7 @@
 //! | mirroring | `session` | Writes take one order on both, while `resync` drains what is missing |
 
 mod adoption;
+mod asker;
 mod comparison;
 mod config;
 mod copies;
@@ -32,6 +33,7 @@ mod verdict;
 mod verify;
 mod wire;
 
+pub use asker::Asker;
 pub use comparison::{Comparison, Preview, Side};
 pub use config::{Config, Identity};
 pub use event::*;

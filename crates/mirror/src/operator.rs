@@ -31,6 +31,13 @@ pub enum Command {
     Stop,
 }
 
+impl Command {
+    /// The audit log must say who asked for it.
+    pub fn is_decision(&self) -> bool {
+        matches!(self, Command::Resolve(_) | Command::Release(_) | Command::Revert)
+    }
+}
+
 #[derive(Debug)]
 pub enum Answer {
     Done,

@@ -49,7 +49,12 @@ impl Connection {
     pub fn ask(&mut self, query: &Query) -> Result<Response> {
         let prompt = matches!(query, Query::Status | Query::ReloadKeys);
         self.0.get_ref().set_read_timeout(prompt.then_some(PROMPT_ANSWER))?;
-        write_line(self.0.get_mut(), query).context(LOST)?;
+        let decides = matches!(query, Query::Resolve(_) | Query::Release(_) | Query::Revert);
+        let query = match std::env::var("SUDO_USER") {
+            Ok(user) if decides => Query::Sudo { user, query: query.clone().into() },
+            _ => query.clone(),
+        };
+        write_line(self.0.get_mut(), &query).context(LOST)?;
         self.next_response()
     }
 

@@ -3,6 +3,7 @@
 //! A connection carries one [`Query`] and its [`Response`], each a line of JSON. Only an export
 //! has more than one response.
 
+mod caller;
 pub mod client;
 mod export;
 mod report;
@@ -18,7 +19,7 @@ pub use self::report::{Changes, CopyReport, Diff, Plan, Range, Report, SideRepor
 /// The longest real query is a resolution, of a few hundred bytes.
 const MAX_QUERY_BYTES: u64 = 4096;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Query {
     Status,
@@ -39,6 +40,11 @@ pub enum Query {
         copy: Option<CopyId>,
     },
     ReloadKeys,
+    /// A query, and who the caller says is behind it.
+    Sudo {
+        user: String,
+        query: Box<Query>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,15 +3,15 @@
 use std::io::{self, BufReader};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use socket2::Socket;
 use twinvol_mirror::{Answer, Command, Comparison, Resolution};
 
-use super::{Diff, Plan, Query, Response, export, read_query, write_line};
+use super::{Diff, Plan, Query, Response, caller, export, read_query, write_line};
 use crate::daemon::Handle;
 use crate::directory::Directory;
 use crate::link::Credentials;
-use crate::{net, units};
+use crate::net;
 
 const MAX_CONNECTIONS: usize = 64;
 const QUERY_LIMIT: Duration = Duration::from_secs(5);
@@ -27,18 +27,18 @@ pub(crate) fn start(listener: Socket, handle: Handle, directory: Directory) -> i
 }
 
 fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Response> {
-    // The socket's mode says the same, but is set only after it has begun to listen.
-    let caller = rustix::net::sockopt::socket_peercred(socket)?.uid;
-    ensure!(
-        caller.is_root() || caller == rustix::process::geteuid(),
-        "only the daemon's own user may control it; run this as that user or as root"
-    );
+    let uid = caller::admit(socket)?;
     socket.set_read_timeout(Some(QUERY_LIMIT))?;
     socket.set_write_timeout(Some(SEND_LIMIT))?;
     let query = read_query(BufReader::new(socket))
         .context("the daemon did not understand; use the twinvol version that it runs")?;
 
-    let (command, wish) = match query {
+    let (query, sudo_user) = match query {
+        Query::Sudo { user, query } => (*query, Some(user)),
+        query => (query, None),
+    };
+
+    let command = match query {
         Query::Status => return Ok(Response::Status(handle.report()?.into())),
         Query::Diff { max_ranges } => {
             return Ok(Response::Diff(Diff::new(&compare(handle)?, max_ranges).into()));
@@ -52,23 +52,14 @@ fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Re
             handle.set_credentials(Credentials::new(&directory.key()?, &trusted)?)?;
             return Ok(Response::Done);
         }
-        Query::Resolve(resolution) => {
-            let wish = format!("resolve with {}", serde_json::to_string(&resolution)?);
-            (Command::Resolve(resolution), wish)
-        }
-        Query::Release(copy) => (Command::Release(copy), format!("release divergence copy {copy}")),
-        Query::Verify => (Command::Verify, "verify the pair".to_owned()),
-        Query::Revert => (Command::Revert, "go back to the last whole image".to_owned()),
-        Query::LimitResync { bytes_per_second } => {
-            let wish = match bytes_per_second {
-                Some(limit) => format!("limit the resync to {}/s", units::size(limit)),
-                None => "lift the limit on the resync".to_owned(),
-            };
-            (Command::LimitResync { bytes_per_second }, wish)
-        }
+        Query::Resolve(resolution) => Command::Resolve(resolution),
+        Query::Release(copy) => Command::Release(copy),
+        Query::Verify => Command::Verify,
+        Query::Revert => Command::Revert,
+        Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },
+        Query::Sudo { .. } => bail!("a query may name one sudo user only"),
     };
-    log!("user {} asks to {wish}", caller.as_raw());
-    Ok(match handle.command(command)? {
+    Ok(match handle.order(command, &caller::asker(uid, sudo_user.as_deref()))? {
         Answer::Done => Response::Done,
         Answer::Resolved { copy } | Answer::Reverted { copy } => Response::Decided { copy },
         Answer::Verified(verification) => Response::Verified(verification),

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use mio::Waker;
-use twinvol_mirror::{Answer, Command, Refusal, Reply, Request, RequestError};
+use twinvol_mirror::{Answer, Asker, Command, Refusal, Reply, Request, RequestError};
 
+use super::notices;
 use crate::control::Report;
 use crate::link::Credentials;
 
@@ -39,7 +40,15 @@ impl Handle {
         self.call(Call::Report).wait()
     }
 
+    /// What an operator has asked for.
+    pub fn order(&self, command: Command, asker: &Asker) -> Result<Answer> {
+        log!("{asker} asks to {}", notices::wish(&command));
+        Ok(self.call(|answer| Call::Command(command, answer)).wait()??)
+    }
+
+    /// For looking. A decision needs an asker, and so [`Self::order`].
     pub fn command(&self, command: Command) -> Result<Answer> {
+        ensure!(!command.is_decision(), "a decision came without its asker; report this bug");
         Ok(self.call(|answer| Call::Command(command, answer)).wait()??)
     }
 

@@ -1,8 +1,27 @@
 //! The node's notices, as lines for the log.
 
-use twinvol_mirror::{LinkLoss, Notice};
+use twinvol_mirror::{Command, LinkLoss, Notice};
 
-use crate::units::blocks;
+use crate::units::{blocks, size};
+
+/// Completes "... asks to".
+pub(super) fn wish(command: &Command) -> String {
+    match command {
+        Command::Resolve(resolution) => {
+            format!("resolve with {}", serde_json::to_string(resolution).unwrap_or_default())
+        }
+        Command::Release(copy) => format!("release divergence copy {copy}"),
+        Command::Verify => "verify the pair".to_owned(),
+        Command::Revert => "go back to the last whole image".to_owned(),
+        Command::LimitResync { bytes_per_second: Some(limit) } => {
+            format!("limit the resync to {}/s", size(*limit))
+        }
+        Command::LimitResync { bytes_per_second: None } => {
+            "lift the limit on the resync".to_owned()
+        }
+        other => format!("{other:?}").to_lowercase(),
+    }
+}
 
 pub(super) fn describe(notice: &Notice) -> String {
     match notice {

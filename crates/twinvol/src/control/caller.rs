@@ -1,0 +1,24 @@
+//! Who is at the other end of the control socket.
+
+use anyhow::{Result, ensure};
+use socket2::Socket;
+use twinvol_mirror::Asker;
+
+/// The caller's user id, as the kernel tells it, if that user may control the daemon.
+pub(super) fn admit(socket: &Socket) -> Result<u32> {
+    // The socket's mode says the same, but is set only after it has begun to listen.
+    let caller = rustix::net::sockopt::socket_peercred(socket)?.uid;
+    ensure!(
+        caller.is_root() || caller == rustix::process::geteuid(),
+        "only the daemon's own user may control it; run this as that user or as root"
+    );
+    Ok(caller.as_raw())
+}
+
+pub(super) fn asker(uid: u32, sudo_user: Option<&str>) -> Asker {
+    let (passwd, uid) =
+        (std::fs::read_to_string("/etc/passwd").unwrap_or_default(), uid.to_string());
+    let account = passwd.lines().find(|account| account.split(':').nth(2) == Some(&uid));
+    let name = account.and_then(|account| account.split(':').next()).unwrap_or(&uid);
+    Asker::new(name, &format!("uid {uid} on the control socket"), sudo_user)
+}
