@@ -64,6 +64,11 @@ impl Local {
             self.save_ledger();
             self.notice(Notice::WritingAlone { generation: id.to_string() });
         }
+        // At most once a second, and in the write's own commit. No read needs to wait for it.
+        let now = Some(self.unix_seconds());
+        if std::mem::replace(&mut self.ledger.last_lone_write_unix_seconds, now) != now {
+            self.store.log(Record::Ledger(self.ledger.to_bytes()));
+        }
     }
 
     /// Takes the proposal's generation and the staged missing set, and seals what they replace.

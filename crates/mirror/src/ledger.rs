@@ -25,6 +25,9 @@ pub(crate) struct Ledger {
     pub(crate) copies: Vec<Copy>,
     /// Copies released here that the peer may still hold.
     pub(crate) tombstones: Vec<CopyId>,
+    /// Stored after the rest, where the first ledgers ended.
+    #[serde(skip)]
+    pub(crate) last_lone_write_unix_seconds: Option<u64>,
 }
 
 /// What it takes to undo an adoption, kept until the peer is known to have made it too.
@@ -80,15 +83,25 @@ impl Ledger {
             outdated: false,
             copies: Vec::new(),
             tombstones: Vec::new(),
+            last_lone_write_unix_seconds: None,
         }
     }
 
     pub(crate) fn read(contents: &Contents) -> Result<Ledger, OpenError> {
-        postcard::from_bytes(contents.ledger()).map_err(|_| OpenError::Damaged("ledger"))
+        Ledger::from_bytes(contents.ledger()).map_err(|_| OpenError::Damaged("ledger"))
+    }
+
+    fn from_bytes(bytes: &[u8]) -> postcard::Result<Ledger> {
+        let (mut ledger, rest) = postcard::take_from_bytes::<Ledger>(bytes)?;
+        if !rest.is_empty() {
+            ledger.last_lone_write_unix_seconds = postcard::from_bytes(rest)?;
+        }
+        Ok(ledger)
     }
 
     pub(crate) fn to_bytes(&self) -> bytes::Bytes {
-        postcard::to_stdvec(self).expect("writing to memory cannot fail").into()
+        let all = (self, self.last_lone_write_unix_seconds);
+        postcard::to_stdvec(&all).expect("writing to memory cannot fail").into()
     }
 
     /// New, or not yet sure that the peer took it in.
@@ -175,7 +188,7 @@ mod tests {
         if std::env::var_os("REGENERATE").is_some() {
             std::fs::write(FIXTURE, full_ledger().to_bytes()).unwrap();
         }
-        let found: Ledger = postcard::from_bytes(&std::fs::read(FIXTURE).unwrap()).unwrap();
+        let found = Ledger::from_bytes(&std::fs::read(FIXTURE).unwrap()).unwrap();
         assert_eq!(format!("{found:?}"), format!("{:?}", full_ledger()));
     }
 }

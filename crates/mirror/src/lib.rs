@@ -22,6 +22,7 @@ mod meeting;
 mod node;
 mod offline;
 mod operator;
+mod peek;
 mod plan;
 mod reader;
 mod requests;

@@ -9,6 +9,7 @@ use crate::copies::Releases;
 use crate::ledger::Ledger;
 use crate::local::Local;
 use crate::meeting::Meeting;
+use crate::peek::Peeks;
 use crate::reader::{Finished, Job, Reader};
 use crate::requests::{Body, Gate, Read, Reads, Route, Span, Writes};
 use crate::scrub::Scrub;
@@ -16,7 +17,7 @@ use crate::session::Session;
 use crate::wire::{CopiesMessage, Message};
 use crate::{
     Answer, Command, CommandId, Config, Counters, Effect, Event, Export, Identity, Lane, LinkLoss,
-    Notice, Refusal, Request, RequestError, RequestId,
+    Notice, Refusal, Request, RequestError, RequestId, Whose,
 };
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 7;
@@ -37,6 +38,7 @@ pub struct Node {
     reads: Reads,
     reader: Reader,
     releases: Releases,
+    peeks: Peeks,
     scrub: Scrub,
     last_run: Option<Duration>,
     last_heard: Duration,
@@ -123,6 +125,7 @@ impl Node {
             reads: Reads::default(),
             reader: Reader::default(),
             releases: Releases::default(),
+            peeks: Peeks::default(),
             scrub: Scrub::new(),
             last_run: None,
             last_heard: Duration::ZERO,
@@ -252,6 +255,7 @@ impl Node {
             self.writes.fail_applied(&mut self.local, RequestError::DiskFailed);
             self.writes.fail_unapplied(&mut self.local, RequestError::DiskFailed);
             self.reads.fail(&mut self.local, RequestError::DiskFailed, |_| true);
+            self.peeks.give_up(&mut self.local, Whose::Own);
         }
         self.disk_hung =
             !self.failed && self.local.store.stalled_for(now) > self.local.config.disk_timeout;
@@ -286,6 +290,7 @@ impl Node {
         }
         self.reader.link_lost(&mut self.local);
         self.releases.link_lost(&mut self.local);
+        self.peeks.give_up(&mut self.local, Whose::Peers);
         self.local.notice(Notice::LinkLost { cause, was_mirroring, writes_in_flight });
 
         let now = self.local.now;
@@ -309,6 +314,9 @@ impl Node {
         let (local, has_peer) = (&mut self.local, self.phase.has_peer());
         match (message, &mut self.phase) {
             (Message::Repair(message), _) if has_peer => self.reader.receive(local, message)?,
+            (Message::Peek(message), _) if has_peer => {
+                self.peeks.receive(local, &mut self.reader, message)?
+            }
             (Message::LimitResync(limit), _) => local.resync_limit = limit,
             (Message::Copies(CopiesMessage::Release(id)), _) if has_peer => {
                 self.releases.asked_by_peer(local, id)
@@ -372,6 +380,7 @@ impl Node {
             match (job, self.phase.session()) {
                 (Job::Client(token), _) => self.reads.data_read(token, blocks),
                 (Job::Edges(token), _) => self.writes.edges_read(token, blocks),
+                (Job::Peek(asker), _) => self.peeks.read(local, asker, blocks),
                 (Job::Scrub, _) => self.scrub.read(local.now),
                 (Job::Session(link, job), Some(session)) if link == local.link => {
                     session.read_finished(local, job, blocks, repaired);
@@ -510,11 +519,18 @@ impl Node {
             (Command::Resolve(resolution), Phase::Meeting(meeting)) => {
                 meeting.resolve(id, resolution)
             }
-            (Command::Compare | Command::Resolve(_), Phase::Mirroring(_)) => {
+            (Command::Compare | Command::OwnSide | Command::Resolve(_), Phase::Mirroring(_)) => {
                 return Err(Refusal::NotDiverged);
             }
             (Command::Compare | Command::Resolve(_) | Command::Verify, Phase::Alone) => {
                 return Err(Refusal::NoLink);
+            }
+            (Command::OwnSide, _) => local.answer(id, Ok(Answer::OwnSide(local.own_side().into()))),
+            (Command::Peek { whose: Whose::Peers, .. }, _) if !has_peer => {
+                return Err(Refusal::NoLink);
+            }
+            (Command::Peek { whose, block }, _) => {
+                self.peeks.start(local, &mut self.reader, id, whose, block)
             }
             (Command::Verify, Phase::Mirroring(session)) if session.is_level() => {
                 session.verifier.start(local, session.seat, id);

@@ -3,14 +3,22 @@
 use std::fmt;
 use std::str::FromStr;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Comparison, Export, Rule};
+use crate::{Comparison, Export, Rule, Side};
 
 #[derive(Clone, Debug)]
 pub enum Command {
     /// What each side wrote, up to now. Needs a diverged pair.
     Compare,
+    /// What this node has written alone. Needs no link.
+    OwnSide,
+    /// One block of a side's volume, as that side serves it while the two are apart.
+    Peek {
+        whose: Whose,
+        block: u32,
+    },
     /// Answered once both nodes hold the decision.
     Resolve(Resolution),
     /// Answered once both nodes have dropped the copy.
@@ -38,12 +46,25 @@ impl Command {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Whose {
+    Own,
+    Peers,
+}
+
 #[derive(Debug)]
 pub enum Answer {
     Done,
     Compared(Box<Comparison>),
-    Resolved { copy: Option<CopyId> },
-    Reverted { copy: Option<CopyId> },
+    OwnSide(Box<Side>),
+    /// `None` if the block is missing or damaged there.
+    Peeked(Option<Bytes>),
+    Resolved {
+        copy: Option<CopyId>,
+    },
+    Reverted {
+        copy: Option<CopyId>,
+    },
     Verified(Verification),
     Frozen(Export),
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use twinvol_store::{BLOCK_BYTES, Block, Entry, ReadId, checksum};
 
 use crate::local::Local;
+use crate::peek::Asker;
 use crate::wire::{Hash, RepairMessage, require};
 use crate::{Lane, LinkId, LinkLoss, MAX_REQUEST_BYTES, Notice};
 
@@ -23,6 +24,7 @@ pub(crate) enum Job {
     /// To repair the peer's blocks.
     Lend(Option<LinkId>, u64),
     Mend,
+    Peek(Asker),
 }
 
 pub(crate) enum SessionJob {
@@ -80,7 +82,9 @@ impl Reader {
                     local.send(Lane::Control, RepairMessage::Found { token, data: data.collect() });
                 }
                 Job::Lend(..) => {}
-                Job::Session(_, SessionJob::Compare { .. }) => self.finished.push(read),
+                Job::Session(_, SessionJob::Compare { .. }) | Job::Peek(_) => {
+                    self.finished.push(read)
+                }
                 _ if damaged.is_empty() => self.finished.push(read),
                 _ if peer_can_help => {
                     self.tokens += 1;

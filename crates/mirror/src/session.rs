@@ -168,7 +168,10 @@ impl Session {
             Message::Verify(message) => self.verifier.receive(local, self.seat, message)?,
             // It crossed the adoption.
             Message::Meeting(_) | Message::Working(_) => {}
-            Message::Copies(_) | Message::Repair(_) | Message::LimitResync(_) => {
+            Message::Copies(_)
+            | Message::Repair(_)
+            | Message::Peek(_)
+            | Message::LimitResync(_) => {
                 return Err(LinkLoss::BadMessage);
             }
         }

@@ -39,6 +39,7 @@ pub(crate) enum Message {
     Repair(RepairMessage),
     Verify(VerifyMessage),
     LimitResync(Option<u64>),
+    Peek(PeekMessage),
 }
 
 /// In the order in which a meeting goes.
@@ -70,6 +71,8 @@ pub(crate) enum MeetingMessage {
 pub(crate) struct MarksUpdate {
     pub(crate) marks: Marks,
     pub(crate) flags: Flags,
+    /// Only ever shown to people.
+    pub(crate) last_lone_write_unix_seconds: Option<u64>,
     /// The sender wants to hear when it has all of our marks up to now.
     pub(crate) asks: u64,
     /// With this update, the receiver has all of the sender's marks as of that question.
@@ -192,6 +195,12 @@ pub(crate) enum RepairMessage {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeekMessage {
+    Ask { id: CommandId, block: u32 },
+    Seen { id: CommandId, data: Option<Bytes> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum VerifyMessage {
     /// From the second node, whose operator asked.
     Start,
@@ -270,5 +279,6 @@ into_message!(
     Resync(ResyncMessage),
     Copies(CopiesMessage),
     Repair(RepairMessage),
+    Peek(PeekMessage),
     Verify(VerifyMessage)
 );

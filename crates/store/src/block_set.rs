@@ -112,6 +112,12 @@ impl BlockSet {
             })
     }
 
+    /// How many of its blocks lie in `range`.
+    pub fn count(&self, range: Range<u32>) -> u64 {
+        let count = |(index, part)| Some(self.chunks.get(&index)?.range_cardinality(part));
+        split(range).filter_map(count).sum()
+    }
+
     pub fn union_with(&mut self, other: &BlockSet) {
         for (&index, theirs) in &other.chunks {
             let union = match self.take(index) {
@@ -337,6 +343,7 @@ mod tests {
             assert_same(&a.intersection(&(0..4 * CHUNK_BLOCKS).into()), &model_a);
             let probe = CHUNK_BLOCKS - rng.u32(..200)..CHUNK_BLOCKS + rng.u32(..2);
             assert_same(&a.within(probe.clone()), &model_a.range(probe.clone()).copied().collect());
+            assert_eq!(a.count(probe.clone()), model_a.range(probe.clone()).count() as u64);
             assert_eq!(a.intersects(probe.clone()), model_a.range(probe).next().is_some());
         }
     }

@@ -23,6 +23,7 @@ pub mod keys;
 pub mod link;
 pub mod memory;
 pub mod net;
+pub mod partitions;
 pub mod settings;
 pub mod summary;
 pub mod units;

@@ -23,6 +23,7 @@ pub(super) struct Exchange {
     /// Ours as last sent, and the peer's as last received.
     pub(super) flags: [Flags; 2],
     theirs: Marks,
+    their_last_write_unix_seconds: Option<u64>,
     held: BlockSet,
     /// The blocks that have yet to be looked through for `held`.
     unlisted: Range<u32>,
@@ -63,6 +64,7 @@ impl Exchange {
             nodes,
             flags: [Flags::default(); 2],
             theirs: Marks::default(),
+            their_last_write_unix_seconds: None,
             held,
             unlisted,
             unsent,
@@ -90,7 +92,10 @@ impl Exchange {
     }
 
     pub(super) fn comparison(&self, local: &Local, rule: Rule) -> Comparison {
-        Comparison::new(rule, self.nodes.clone(), self.flags, self.marks(local, BlockSet::clone))
+        let ours = local.ledger.last_lone_write_unix_seconds;
+        let last_writes = self.seat.pair(ours, self.their_last_write_unix_seconds);
+        let marks = self.marks(local, BlockSet::clone);
+        Comparison::new(rule, self.nodes.clone(), self.flags, marks, last_writes)
     }
 
     /// Asks for the peer's marks up to now.
@@ -122,6 +127,7 @@ impl Exchange {
         require(update.marks.sets().iter().all(|set| local.is_in_volume(set)))?;
         self.theirs.add(&update.marks);
         self.flags[self.seat.other()] = update.flags;
+        self.their_last_write_unix_seconds = update.last_lone_write_unix_seconds;
         self.their_question.0 = update.asks;
         self.our_question.1 = update.answers;
         local.send(Lane::Control, MeetingMessage::MarksReceived);
@@ -175,8 +181,13 @@ impl Exchange {
             self.their_question.1 = self.their_question.0;
         }
         let flags = current_flags(local);
-        let update =
-            MarksUpdate { marks, flags, asks: self.our_question.0, answers: self.their_question.1 };
+        let update = MarksUpdate {
+            marks,
+            flags,
+            last_lone_write_unix_seconds: local.ledger.last_lone_write_unix_seconds,
+            asks: self.our_question.0,
+            answers: self.their_question.1,
+        };
         local.send(Lane::Control, MeetingMessage::Marks(Box::new(update)));
         self.flags[self.seat] = flags;
         self.unacknowledged += 1;

@@ -98,7 +98,7 @@ fn a_write_on_that_image_forks_and_all_that_it_lacks_counts_as_the_peers() {
 
     pair.heal_until(State::Diverged);
     let Ok(Answer::Compared(diff)) = pair.command(B, Command::Compare) else { panic!() };
-    assert_eq!(diff.sides.each_ref().map(|side| side.changed.len()), [3, 1]);
+    assert_eq!(diff.sides().map(|side| side.changed.len()), [3, 1]);
     pair.resolve(B, true).unwrap();
     pair.heal_and_settle();
     assert_eq!(([1, 2, 3].map(|block| pair.read(B, block)), pair.read(A, 9)), (theirs, ours));

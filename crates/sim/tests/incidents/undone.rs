@@ -31,7 +31,7 @@ fn a_resolve_that_was_undone_does_not_cost_its_loser_anything_in_a_later_merge()
 
     pair.heal_until(State::Diverged);
     let Ok(Answer::Compared(diff)) = pair.command(B, Command::Compare) else { panic!() };
-    assert_eq!(diff.sides.each_ref().map(|side| side.changed.len()), [1, 2]);
+    assert_eq!(diff.sides().map(|side| side.changed.len()), [1, 2]);
     assert_eq!(pair.resolve(A, true), Ok(None));
     pair.heal_and_settle();
     assert_eq!(pair.read(A, 3), sale);

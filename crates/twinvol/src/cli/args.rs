@@ -48,14 +48,17 @@ pub(super) enum Command {
         #[arg(long)]
         watch: bool,
     },
-    /// Show what each side of a diverged pair wrote, and where that overlaps
+    /// Show when and where each side wrote, what overlaps, and the ways to decide
+    ///
+    /// Amounts are given by partition if the volume has a GPT or an MBR. On a node that is merely
+    /// separated, it shows that node's own writes.
     Diff {
         #[command(flatten)]
         node: Node,
         /// Print JSON
         #[arg(long)]
         json: bool,
-        /// The most ranges in each list [default: 10, or 10000 with --json]
+        /// The most ranges in each list [default: 5, or 10000 with --json]
         #[arg(long, value_name = "COUNT")]
         ranges: Option<usize>,
     },

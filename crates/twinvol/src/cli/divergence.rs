@@ -6,38 +6,9 @@ use twinvol_mirror::{CopyId, LosersClients, Offline, Refusal, Resolution};
 use super::args::Resolve;
 use super::{confirm, print_json};
 use crate::control::client::{self, Connection, unexpected};
-use crate::control::{Changes, CopyReport, Plan, Query, Response};
+use crate::control::{CopyReport, Plan, Query, Response};
 use crate::directory::Directory;
-use crate::units::{blocks, date, size};
-
-pub(super) fn diff(directory: &Directory, json: bool, ranges: Option<usize>) -> Result<()> {
-    let max_ranges = ranges.unwrap_or(if json { 10_000 } else { 10 });
-    let Response::Diff(diff) = client::ask(directory, &Query::Diff { max_ranges })? else {
-        return Err(unexpected());
-    };
-    if json {
-        return print_json(&diff);
-    }
-    say!("Diverged: {}", diff.rule);
-    for side in &diff.sides {
-        let since = side.first_write_unix_seconds.map(|time| format!(" since {}", date(time)));
-        let (amount, since) = (blocks(side.changes.changed_blocks), since.unwrap_or_default());
-        say!("\n{} wrote {amount}{since}, and has {} client(s)", side.node, side.clients);
-        print_ranges(&side.changes)?;
-    }
-    say!("\nOverlap: {}", blocks(diff.overlap.changed_blocks));
-    print_ranges(&diff.overlap)
-}
-
-fn print_ranges(changes: &Changes) -> Result<()> {
-    for range in &changes.ranges {
-        say!("  {:>10} at byte {} ({})", size(range.length), range.offset, size(range.offset));
-    }
-    if changes.ranges_truncated {
-        say!("  and more; see --ranges");
-    }
-    Ok(())
-}
+use crate::units::{blocks, date};
 
 pub(super) fn resolve(args: &Resolve) -> Result<()> {
     let directory = args.node.directory();

@@ -8,6 +8,7 @@ macro_rules! say {
 }
 
 mod args;
+mod diff;
 mod divergence;
 mod export;
 mod inspect;
@@ -47,7 +48,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status { node, json, watch: true } => inspect::watch(&node.directory(), json),
         Command::Verify(node) => inspect::verify(&node.directory()),
         Command::Resync { node, pace } => inspect::pace_resync(&node.directory(), &pace),
-        Command::Diff { node, json, ranges } => divergence::diff(&node.directory(), json, ranges),
+        Command::Diff { node, json, ranges } => diff::diff(&node.directory(), json, ranges),
         Command::Resolve(args) => divergence::resolve(&args),
         Command::Copies { node, json } => divergence::copies(&node.directory(), json),
         Command::Release { node, id, yes } => divergence::release(&node.directory(), id, yes),

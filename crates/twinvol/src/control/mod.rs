@@ -5,6 +5,7 @@
 
 mod caller;
 pub mod client;
+pub mod diff;
 mod export;
 mod report;
 pub(crate) mod server;
@@ -14,7 +15,8 @@ use std::io::{self, BufRead, Write};
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{CopyId, Resolution, Verification};
 
-pub use self::report::{Changes, CopyReport, Diff, Plan, Range, Report, SideReport};
+pub use self::diff::Diff;
+pub use self::report::{CopyReport, Plan, Range, Report};
 
 /// The longest real query is a resolution, of a few hundred bytes.
 const MAX_QUERY_BYTES: u64 = 4096;

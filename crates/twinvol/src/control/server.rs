@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use socket2::Socket;
 use twinvol_mirror::{Answer, Command, Comparison, Resolution};
 
-use super::{Diff, Plan, Query, Response, caller, export, read_query, write_line};
+use super::{Plan, Query, Response, caller, diff, export, read_query, write_line};
 use crate::daemon::Handle;
 use crate::directory::Directory;
 use crate::link::Credentials;
@@ -41,7 +41,7 @@ fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Re
     let command = match query {
         Query::Status => return Ok(Response::Status(handle.report()?.into())),
         Query::Diff { max_ranges } => {
-            return Ok(Response::Diff(Diff::new(&compare(handle)?, max_ranges).into()));
+            return Ok(Response::Diff(diff::gather(handle, max_ranges)?.into()));
         }
         Query::Preview(resolution) => return preview(handle, &resolution).map(Response::Plan),
         Query::Export { copy } => {
@@ -63,7 +63,7 @@ fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Re
         Answer::Done => Response::Done,
         Answer::Resolved { copy } | Answer::Reverted { copy } => Response::Decided { copy },
         Answer::Verified(verification) => Response::Verified(verification),
-        Answer::Compared(_) | Answer::Frozen(_) => unreachable!("neither was asked for"),
+        other => unreachable!("{other:?} was not asked for"),
     })
 }
 
@@ -75,11 +75,9 @@ fn compare(handle: &Handle) -> Result<Comparison> {
 }
 
 fn preview(handle: &Handle, resolution: &Resolution) -> Result<Plan> {
-    let comparison = compare(handle)?;
-    let preview = comparison.preview(resolution)?;
-    let loser = comparison.sides.iter().find(|side| side.node == preview.loser);
+    let preview = compare(handle)?.preview(resolution)?;
     Ok(Plan {
-        losers_clients: loser.map_or(0, |side| side.clients),
+        losers_clients: preview.losers_clients,
         winner: preview.winner,
         loser: preview.loser,
         to_loser_blocks: preview.to_loser_blocks,

@@ -10,6 +10,7 @@ mod bad_input;
 mod clients;
 mod damage;
 mod demo;
+mod diff;
 mod divergence;
 mod full_disk;
 mod interrupted_resync;

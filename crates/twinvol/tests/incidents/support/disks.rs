@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use twinvol_rig::{Process, run, tied_command, wait_until};
+use twinvol_rig::{Node, Process, run, tied_command, wait_until};
 
 use super::{text, tool};
 
@@ -38,6 +38,13 @@ impl Drop for FuseFile {
         // It exits, and so stops being a client, once the loop device has let go.
         self.nbdfuse.wait(Duration::from_secs(10));
     }
+}
+
+/// Gives the volume a new partition table, from a script for `sfdisk`.
+pub(crate) fn partition(node: &Node, script: &str) {
+    let volume = FuseFile::new(&[&node.uri().to_string()]);
+    let sfdisk = r#"echo "$1" | sfdisk --quiet --no-tell-kernel --wipe always "$2""#;
+    tool("sh", &["-c", sfdisk, "sh", script, text(&volume.path())]);
 }
 
 /// An ext4 image, mounted through a loop device that goes away with the mount.

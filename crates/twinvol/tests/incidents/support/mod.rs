@@ -11,7 +11,7 @@ use serde_json::Value;
 use twinvol_rig::nbd::{Client, Uri};
 use twinvol_rig::{Builder, Node, Output, PATIENCE, Pair, run, tied_command};
 
-pub(crate) use disks::{FaultyDisk, FuseFile, Mount};
+pub(crate) use disks::{FaultyDisk, FuseFile, Mount, partition};
 pub(crate) use load::Load;
 pub(crate) use record::Record;
 pub(crate) use turns::wait_for_turn;
