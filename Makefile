@@ -20,6 +20,13 @@ build: toolchain
 demo: build
 	$(TWINVOL) demo
 
+# A Debian package, in out/. See docs/guide.md.
+DEB_PACKAGES := binutils dpkg-dev
+.PHONY: deb
+deb: build
+	scripts/need-packages $(DEB_PACKAGES)
+	packaging/build-deb $(TWINVOL) out
+
 .PHONY: lint
 lint: toolchain
 	cargo fmt --all --check
@@ -27,7 +34,7 @@ lint: toolchain
 
 .PHONY: test
 test: lint
-	scripts/need-packages $(TEST_PACKAGES)
+	scripts/need-packages $(TEST_PACKAGES) $(DEB_PACKAGES) systemd
 	scripts/planted --check
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 

@@ -54,6 +54,10 @@ impl Directory {
         &self.path
     }
 
+    pub fn has_settings(&self) -> bool {
+        self.path.join(SETTINGS).exists()
+    }
+
     pub fn control_socket(&self) -> PathBuf {
         self.path.join("control")
     }
@@ -66,7 +70,7 @@ impl Directory {
 
         let ensure_unused = || {
             ensure!(
-                !self.path.join(SETTINGS).exists() && !self.has_store()?,
+                !self.has_settings() && !self.has_store()?,
                 "{} already holds a node, which is left as it is; choose another directory",
                 self.path.display()
             );

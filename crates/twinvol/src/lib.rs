@@ -6,7 +6,8 @@
 //!   [`clients`] and the [`disk`] queue, and never waits for any of them.
 //! - [`control`] and [`http`] serve operators from other threads, through a [`daemon::Handle`].
 //! - [`directory`], [`settings`] and [`keys`] are what a node keeps beside its store.
-//! - [`cli`] is the `twinvol` command.
+//! - [`cli`] is the `twinvol` command, and `manual` makes its man pages and completions.
+//! - `service` is what running under systemd needs.
 
 #[macro_use]
 mod log;
@@ -21,9 +22,11 @@ pub mod disk;
 pub mod http;
 pub mod keys;
 pub mod link;
+mod manual;
 pub mod memory;
 pub mod net;
 pub mod partitions;
+mod service;
 pub mod settings;
 pub mod summary;
 pub mod units;

@@ -49,8 +49,8 @@ pub struct Settings {
     pub busy_poll: Option<Duration>,
 }
 
-/// Ends a new file, as its documentation.
-const OPTIONAL_KEYS: &str = r#"
+/// Ends a new file, as its documentation, and goes into twinvol.toml(5).
+pub(crate) const OPTIONAL_KEYS: &str = r#"
 # Optional, shown with their defaults. Restart the daemon after a change.
 
 # Merge a divergence without an operator when nothing overlaps. Set it on both nodes, and only

@@ -20,7 +20,8 @@ pub struct Cli {
 
 #[derive(Args)]
 pub(super) struct Node {
-    /// The node's directory: its settings, key, data and control socket
+    /// The node's directory; NAME alone stands for an existing /var/lib/twinvol/NAME
+    #[arg(value_hint = clap::ValueHint::DirPath)]
     pub(super) dir: PathBuf,
 }
 
@@ -121,6 +122,11 @@ pub(super) enum Command {
         /// Start using the new key
         #[arg(long)]
         finish: bool,
+    },
+    /// Write the man pages and the completions for bash, zsh and fish
+    Manuals {
+        /// Where to put them, such as /usr/local/share
+        share: PathBuf,
     },
     /// Watch a temporary pair mirror, be cut, resync, diverge and keep every sale
     Demo {

@@ -23,7 +23,7 @@ use clap::Parser;
 pub use self::args::Cli;
 use self::args::Command;
 use crate::directory::Directory;
-use crate::{daemon, demo};
+use crate::{daemon, demo, manual, service};
 
 pub fn main() -> ExitCode {
     let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
@@ -31,6 +31,7 @@ pub fn main() -> ExitCode {
     let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
     if outermost.is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {
         eprintln!("twinvol: {}", format!("{error:#}").trim_end());
+        service::advice(&error).inspect(|advice| eprintln!("{advice}"));
     }
     ExitCode::FAILURE
 }
@@ -54,13 +55,14 @@ fn run(command: Command) -> Result<()> {
         Command::Release { node, id, yes } => divergence::release(&node.directory(), id, yes),
         Command::Revert { node, yes } => divergence::revert(&node.directory(), yes),
         Command::Export(args) => export::export(&args),
+        Command::Manuals { share } => manual::write_all(&share),
         Command::Demo { keep } => demo::run(keep),
     }
 }
 
 impl args::Node {
     fn directory(&self) -> Directory {
-        Directory::new(&self.dir)
+        Directory::new(service::locate(&self.dir))
     }
 }
 

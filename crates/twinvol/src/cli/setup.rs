@@ -5,12 +5,12 @@ use std::path::absolute;
 use anyhow::{Context, Result, ensure};
 
 use super::args::Init;
-use crate::clients;
 use crate::control::Query;
 use crate::control::client::Connection;
 use crate::directory::Directory;
 use crate::keys::{PublicKey, SecretKey};
 use crate::settings::{NbdAddress, NbdTls, Settings};
+use crate::{clients, service};
 
 pub(super) fn init(args: Init) -> Result<()> {
     let nbd_tls = match (args.nbd_tls_certificate, args.nbd_tls_key, args.nbd_tls_client_ca) {
@@ -48,8 +48,10 @@ pub(super) fn init(args: Init) -> Result<()> {
     if let NbdAddress::Tcp(address) = &settings.nbd {
         settings.check_nbd_exposure(address.resolve()?[0])?;
     }
+    let directory = args.directory.directory();
+    service::owner::take_for_new(directory.path())?;
     settings.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
-    say!("{}", args.directory.directory().init(&settings)?);
+    say!("{}", directory.init(&settings)?);
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail};
 
 use super::{Query, Report, Response, write_line};
 use crate::directory::Directory;
-use crate::net;
+use crate::{net, service};
 
 /// For queries that a running daemon answers at once. The others take as long as they take.
 const PROMPT_ANSWER: Duration = Duration::from_secs(10);
@@ -39,10 +39,8 @@ impl Connection {
         }
         // A wrong directory is the more useful thing to hear about.
         directory.settings()?;
-        bail!(
-            "the daemon is not running; start it with `twinvol serve {}`",
-            directory.path().display()
-        )
+        let start = service::start_command(directory.path());
+        bail!("the daemon is not running; start it with `{start}`")
     }
 
     /// Returns the first response. A refusal is an error.
@@ -92,5 +90,5 @@ pub fn ask(directory: &Directory, query: &Query) -> Result<Response> {
 }
 
 pub fn unexpected() -> anyhow::Error {
-    anyhow!("the daemon's answer makes no sense; use the twinvol version that it runs")
+    anyhow!("the daemon's answer makes no sense; if twinvol was upgraded, restart the daemon")
 }

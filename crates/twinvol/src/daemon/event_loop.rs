@@ -27,6 +27,7 @@ use crate::clients::Clients;
 use crate::control::{CopyReport, Report};
 use crate::disk::{self, Engine, Files};
 use crate::link::{Credentials, Link};
+use crate::service::Supervisor;
 use crate::settings::Settings;
 use crate::{memory, units};
 
@@ -66,6 +67,7 @@ pub(super) struct EventLoop {
     link: Link,
     clients: Clients,
     disk: Box<dyn Engine>,
+    supervisor: Supervisor,
     settings: Settings,
 
     poll: Poll,
@@ -91,6 +93,7 @@ pub(super) struct EventLoop {
 impl EventLoop {
     pub(super) fn new(
         parts: Parts,
+        supervisor: Supervisor,
         settings: &Settings,
         config: &Config,
     ) -> io::Result<(EventLoop, Handle)> {
@@ -113,6 +116,7 @@ impl EventLoop {
             )?,
             clients: Clients::new(parts.nbd_listener, parts.nbd_tls, registry)?,
             disk: disk::engine(engine, parts.files, registry, token::DISK, waker.clone())?,
+            supervisor,
             settings: settings.clone(),
             poll,
             signals,
@@ -143,7 +147,7 @@ impl EventLoop {
             self.notice(&events);
             let now = self.gather();
             self.node.poll(now, &mut self.effects);
-            deadline = self.carry_out(now);
+            deadline = self.carry_out(now).min(self.supervisor.beat(now));
             match self.phase {
                 Phase::Running => {}
                 Phase::Stopping { until } if now >= until => {
@@ -273,6 +277,7 @@ impl EventLoop {
             let now = self.now();
             self.phase = Phase::Stopping { until: now + self.stop_limit };
             self.clients.stop();
+            self.supervisor.stopping();
             self.node.handle(now, Event::Command { id: STOP, command: Command::Stop });
         }
     }
@@ -282,6 +287,7 @@ impl EventLoop {
         self.clients.tidy(now);
         self.disk.shrink();
         let status = self.node.status();
+        self.supervisor.show(crate::summary::state_name(status.state));
         let resyncing = status.state == State::Resyncing;
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
         memory::suit_store_of(status.used_bytes);

@@ -21,10 +21,13 @@ use self::event_loop::{EventLoop, Parts};
 pub use self::handle::{Handle, Pending};
 use crate::directory::Directory;
 use crate::link::Credentials;
+use crate::service::{Supervisor, owner};
 use crate::settings::{HostPort, NbdAddress, Settings};
 use crate::{clients, control, http, keys, memory, net, units};
 
 pub fn serve(directory: &Directory) -> Result<()> {
+    owner::take(directory.path())?;
+    let supervisor = Supervisor::from_environment().context("correct or unset NOTIFY_SOCKET")?;
     let settings = directory.settings()?;
     let lock = directory.lock()?;
     let credentials = Credentials::new(&directory.key()?, &settings.trusted_keys)?;
@@ -50,6 +53,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let control_listener = socket_files.listen(&directory.control_socket())?;
     std::fs::set_permissions(directory.control_socket(), Permissions::from_mode(0o600))?;
 
+    supervisor.recovering();
     let origin = Instant::now();
     let config =
         settings.node_config(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
@@ -58,7 +62,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     directory.check_identity(&settings, node.identity())?;
 
     let parts = Parts { node, files, credentials, link_listener, nbd_listener, nbd_tls, origin };
-    let (event_loop, handle) = EventLoop::new(parts, &settings, &config)?;
+    let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
     if let Some(listener) = http_listener {
         http::start(listener, handle.clone())?;
     }

@@ -231,8 +231,9 @@ impl Rendezvous {
         if self.complaints[origin as usize].allows(now) {
             log!("{problem}");
         }
-        // A stranger must not be able to advise the operator to trust its key.
-        if origin != Origin::Elsewhere || !matches!(mismatch, Mismatch::UntrustedKey(_)) {
+        // A stranger must not be able to advise the operator to trust its key, or to upgrade.
+        let anyone_can_cause = matches!(mismatch, Mismatch::UntrustedKey(_) | Mismatch::Version);
+        if origin != Origin::Elsewhere || !anyone_can_cause {
             self.mismatch = Some((now, problem));
         }
     }

@@ -36,7 +36,11 @@ pub(super) enum Mismatch {
     OwnKey,
     #[error("the other node does not trust this one; run `twinvol trust DIR {0}` there")]
     Distrusted(PublicKey),
-    #[error("the other end does not speak {PROTOCOL}; run the same twinvol version on both nodes")]
+    #[error(
+        "the other node runs a twinvol version that does not speak {PROTOCOL}, so nothing is \
+         mirrored; upgrade and restart the older node, and until then keep clients where they \
+         are, because the other side lacks their writes"
+    )]
     Version,
 }
 

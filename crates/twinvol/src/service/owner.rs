@@ -1,0 +1,94 @@
+//! Root makes and runs a node as the user who owns it.
+//!
+//! So `sudo twinvol init` and `sudo twinvol serve` never leave a file that the service cannot
+//! open, whichever files a node may come to have.
+
+use std::ffi::CString;
+use std::fs::{self, Metadata, OpenOptions, Permissions};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::path::{Path, absolute};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result};
+use nix::unistd::{Gid, Uid, User, geteuid, initgroups, setgid, setgroups, setuid};
+use rustix::fs::OFlags;
+use rustix::process::{parent_process_death_signal, set_parent_process_death_signal};
+
+static LEFT_ROOT: AtomicBool = AtomicBool::new(false);
+
+/// Before a node is made. If root would make it in a user's directory, it is made by that user.
+pub(crate) fn take_for_new(directory: &Path) -> Result<()> {
+    if !geteuid().is_root() {
+        return Ok(());
+    }
+    let directory = absolute(directory)?;
+    let holder = directory.ancestors().skip(1).find_map(|ancestor| ancestor.metadata().ok());
+    if let Some(holder) = holder.filter(|holder| holder.uid() != 0) {
+        if !directory.exists() {
+            return switch_to(&holder);
+        }
+        hand_over_if_fresh(&directory, &holder)
+            .with_context(|| format!("cannot change the owner of {}", directory.display()))?;
+    }
+    take(&directory)
+}
+
+/// If root runs this, it goes on as the owner of `directory`.
+pub(crate) fn take(directory: &Path) -> Result<()> {
+    match directory.metadata() {
+        Ok(found) if geteuid().is_root() && found.uid() != 0 => switch_to(&found),
+        // Whoever opens the directory next has the better message.
+        _ => Ok(()),
+    }
+}
+
+/// A new file system, mounted for the node, belongs to root and holds nothing.
+fn hand_over_if_fresh(directory: &Path, to: &Metadata) -> Result<()> {
+    // The new owner may have made this name. It must not lead root to give away anything else.
+    let flags = (OFlags::NOFOLLOW | OFlags::DIRECTORY).bits().cast_signed();
+    let Ok(opened) = OpenOptions::new().read(true).custom_flags(flags).open(directory) else {
+        return Ok(());
+    };
+    let inside = format!("/proc/self/fd/{}", opened.as_raw_fd());
+    let mut entries = fs::read_dir(inside)?;
+    let is_fresh = entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
+    if is_fresh && opened.metadata()?.uid() == 0 {
+        fchown(&opened, Some(to.uid()), Some(to.gid()))?;
+        opened.set_permissions(Permissions::from_mode(0o700))?;
+    }
+    Ok(())
+}
+
+fn switch_to(owner: &Metadata) -> Result<()> {
+    let uid = Uid::from_raw(owner.uid());
+    let switch = || -> Result<()> {
+        // The kernel forgets this when the user changes, and whoever asked for it relies on it.
+        let death_signal = parent_process_death_signal()?;
+        match User::from_uid(uid)? {
+            Some(user) => {
+                initgroups(&CString::new(user.name)?, user.gid)?;
+                setgid(user.gid)?;
+            }
+            None => {
+                setgroups(&[])?;
+                setgid(Gid::from_raw(owner.gid()))?;
+            }
+        }
+        setuid(uid)?;
+        Ok(set_parent_process_death_signal(death_signal)?)
+    };
+    switch().with_context(|| {
+        format!("cannot become the node's owner, the user {uid}; run this as that user")
+    })?;
+    LEFT_ROOT.store(true, Ordering::Relaxed);
+    Ok(())
+}
+
+pub(super) fn has_left_root() -> bool {
+    LEFT_ROOT.load(Ordering::Relaxed)
+}
+
+pub(super) fn current_user() -> String {
+    User::from_uid(geteuid()).ok().flatten().map_or(geteuid().to_string(), |user| user.name)
+}

@@ -1,0 +1,169 @@
+//! A node as a service: what it tells systemd, which these tests play, and whose its files are.
+
+use std::fs;
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{MetadataExt, chown, symlink};
+use std::os::unix::net::{UnixDatagram, UnixStream};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use twinvol_rig::nbd::Address;
+use twinvol_rig::{Node, PATIENCE, Process, Settings, Side, wait_until};
+
+use crate::support::*;
+
+const WATCHDOG: Duration = Duration::from_secs(1);
+const NOBODY: u32 = 65_534;
+
+struct Systemd {
+    socket: UnixDatagram,
+    path: PathBuf,
+    _scratch: TempDir,
+}
+
+impl Systemd {
+    fn new() -> Systemd {
+        let scratch = TempDir::with_prefix("twinvol-notify-").unwrap();
+        let path = scratch.path().join("notify");
+        Systemd { socket: UnixDatagram::bind(&path).unwrap(), path, _scratch: scratch }
+    }
+
+    fn serve(&self, node: &Node) -> Command {
+        let mut command = node.twinvol("serve");
+        command.env("NOTIFY_SOCKET", &self.path);
+        command.env("WATCHDOG_USEC", WATCHDOG.as_micros().to_string());
+        command
+    }
+
+    fn hear(&self, limit: Duration) -> Option<String> {
+        let mut message = [0; 256];
+        self.socket.set_read_timeout(Some(limit)).unwrap();
+        let length = self.socket.recv(&mut message).ok()?;
+        Some(String::from_utf8_lossy(&message[..length]).into())
+    }
+
+    /// Returns the first message with this line.
+    #[track_caller]
+    fn wait_for(&self, line: &str) -> String {
+        let start = Instant::now();
+        while let Some(message) = self.hear(PATIENCE).filter(|_| start.elapsed() < PATIENCE) {
+            if message.lines().any(|said| said == line) {
+                return message;
+            }
+        }
+        panic!("the daemon never said {line}");
+    }
+}
+
+#[test]
+fn a_node_is_ready_without_its_peer_and_says_its_state_and_that_it_stops() {
+    let pair = depot().config("peer_search = '1h'").init();
+    let systemd = Systemd::new();
+    let mut daemon = Process::spawn(systemd.serve(&pair.a));
+    assert_eq!(systemd.hear(PATIENCE).unwrap(), "STATUS=opening the store");
+    assert_mentions(&systemd.wait_for("READY=1"), "status=joining");
+    // Ready means that whatever starts next finds the node there.
+    assert_eq!(pair.a.state(), "joining");
+
+    pair.b.start();
+    systemd.wait_for("STATUS=connected");
+    daemon.terminate();
+    systemd.wait_for("STOPPING=1");
+    assert!(daemon.wait(PATIENCE).unwrap().success());
+}
+
+#[test]
+fn the_watchdog_starves_when_only_the_event_loop_is_stuck() {
+    let pair = depot().init();
+    let systemd = Systemd::new();
+    let (mut journal, log) = UnixStream::pair().unwrap();
+    let mut serve = systemd.serve(&pair.a);
+    serve.stderr(OwnedFd::from(log.try_clone().unwrap()));
+    let _daemon = Process::spawn(serve);
+    for _ in 0..10 {
+        systemd.wait_for("WATCHDOG=1");
+    }
+
+    // With its log full, the loop blocks in its next line, and the other threads live on.
+    log.set_nonblocking(true).unwrap();
+    while (&log).write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    pair.b.start();
+    wait_until("the beats stop", || systemd.hear(2 * WATCHDOG).is_none());
+
+    std::thread::spawn(move || io::copy(&mut journal, &mut io::sink()));
+    systemd.wait_for("WATCHDOG=1");
+}
+
+#[test]
+fn a_systemd_that_is_not_reading_stalls_no_write_and_still_hears_that_the_node_is_ready() {
+    let pair = depot().init();
+    let systemd = Systemd::new();
+    // One sender's own buffer may fill before the queue does.
+    let fill = || {
+        let other = UnixDatagram::unbound().unwrap();
+        other.set_nonblocking(true).unwrap();
+        (0..).take_while(|_| other.send_to(b"NOISE=1", &systemd.path).is_ok()).count()
+    };
+    while fill() > 0 {}
+
+    let mut serve = systemd.serve(&pair.a);
+    serve.env_remove("WATCHDOG_USEC");
+    let _daemon = Process::spawn(serve);
+    pair.b.start();
+    pair.b.wait_for("connected");
+    pair.a.client().write(0, b"a sale").unwrap();
+    wait_until("both are connected", || pair.a.state() == "connected");
+    systemd.wait_for("READY=1");
+}
+
+/// A node in a directory that, like /var/lib/twinvol, belongs to the service's user.
+fn node_in(home: &Path, name: &str, like: &Node) -> Node {
+    chown(home, Some(NOBODY), Some(NOBODY)).unwrap();
+    let nbd = Address::Unix(home.join("nbd"));
+    Node::new(Settings { dir: home.join(name), nbd, ..like.settings.clone() })
+}
+
+#[track_caller]
+fn assert_all_nobodys(node: &Node) {
+    let others = tool("find", &[text(&node.settings.dir), "!", "-uid", &NOBODY.to_string()]);
+    assert_eq!(others, "");
+}
+
+#[test]
+fn root_makes_and_runs_a_node_as_the_user_whose_directory_holds_it() {
+    let (pair, home) = (depot().init(), TempDir::with_prefix("twinvol-home-").unwrap());
+    let node = node_in(home.path(), "depot", &pair.a);
+    pair.b.trust(&node.init());
+    node.trust(pair.key(Side::B));
+    assert_all_nobodys(&node);
+
+    // A new disk, and a start by hand with sudo.
+    fs::remove_dir_all(data_dir(&node)).unwrap();
+    node.start();
+    pair.b.start();
+    node.wait_for("connected");
+    node.stop();
+    assert_all_nobodys(&node);
+
+    chown(data_dir(&node), Some(0), Some(0)).unwrap();
+    assert_mentions(&node.run("serve", &[]).refused(), "chown -r nobody:");
+}
+
+#[test]
+fn root_hands_over_a_fresh_mount_point_but_nothing_that_a_link_leads_to() {
+    let (pair, home) = (depot().init(), TempDir::with_prefix("twinvol-home-").unwrap());
+    let mounted = node_in(home.path(), "mounted", &pair.a);
+    fs::create_dir(&mounted.settings.dir).unwrap();
+    mounted.init();
+    assert_all_nobodys(&mounted);
+
+    let roots = TempDir::with_prefix("twinvol-roots-").unwrap();
+    let linked = node_in(home.path(), "linked", &pair.a);
+    symlink(roots.path(), &linked.settings.dir).unwrap();
+    linked.init();
+    assert_eq!(roots.path().metadata().unwrap().uid(), 0);
+}
