@@ -23,10 +23,12 @@ const SEALED: [(Set, Set); 4] = [
 impl Local {
     /// Ends what a crash interrupted: mirroring, a plan being saved, a survey or an export.
     pub(crate) fn recover(&mut self) {
+        self.ledger.precautions.home = self.ledger.precautions.home.or(self.config.home);
         self.separate();
         self.forget_staged();
         self.drop_whole_image_if_level();
         let copies = self.ledger.copies.iter().filter_map(|copy| copy.image);
+        let copies = copies.chain(self.ledger.precautions.doubt_copies.iter().map(|c| c.image));
         let needed: Vec<_> = copies.chain(self.ledger.whole.map(|whole| whole.image)).collect();
         let stray: Vec<_> =
             self.contents().images().filter(|image| !needed.contains(image)).collect();
@@ -84,6 +86,7 @@ impl Local {
         let Proposal { decision, generation, copy: (copy_id, ordinal), .. } = proposal;
         let (loser, relation) = (decision.winner.other(), relate(nodes));
         assert_eq!(self.set(Set::StagedMissing).len(), plan.missing[seat].len());
+        self.note_losses(nodes, flags, seat);
 
         // Both images are frozen before anything new is missing, let alone replaced.
         let copy = (!plan.copy.is_empty()).then(|| {
@@ -174,6 +177,7 @@ impl Local {
     pub(crate) fn break_seal(&mut self) {
         SEALED.into_iter().for_each(|(_, sealed)| self.clear(sealed));
         self.ledger.seal = None;
+        self.drop_oldest_doubt_copies();
         self.save_ledger();
     }
 
@@ -181,6 +185,7 @@ impl Local {
     fn unseal(&mut self) {
         let Seal { history, last_write, confirmed, outdated, copy } =
             self.ledger.seal.take().expect("sealed");
+        self.drop_undone_doubt_copy();
         if self.set(Set::SealedMissing).is_empty() {
             // A fork since then gave up only what this adoption promised, our own writes included.
             self.clear(Set::Forgone);

@@ -31,6 +31,9 @@ pub struct Config {
     pub resync_batch_blocks: usize,
     /// The wall clock when `now` was zero. Only ever shown to people.
     pub unix_time_at_zero: Duration,
+    /// Stands for the very files that hold the store: a copy of them has another, and a reboot
+    /// does not change it. `None` if the driver cannot tell.
+    pub home: Option<u64>,
     pub store: twinvol_store::Tuning,
 }
 
@@ -46,6 +49,7 @@ impl Default for Config {
             scrub_bytes_per_second: 2 << 20,
             resync_batch_blocks: 64,
             unix_time_at_zero: Duration::ZERO,
+            home: None,
             store: twinvol_store::Tuning::default(),
         }
     }

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, ImageId, OpenError, Set, View};
 
+use crate::backups::Precautions;
 use crate::history::History;
 use crate::{CopyId, CopyInfo, Identity};
 
@@ -28,6 +29,8 @@ pub(crate) struct Ledger {
     /// Stored after the rest, where the first ledgers ended.
     #[serde(skip)]
     pub(crate) last_lone_write_unix_seconds: Option<u64>,
+    #[serde(skip)]
+    pub(crate) precautions: Precautions,
 }
 
 /// What it takes to undo an adoption, kept until the peer is known to have made it too.
@@ -84,6 +87,7 @@ impl Ledger {
             copies: Vec::new(),
             tombstones: Vec::new(),
             last_lone_write_unix_seconds: None,
+            precautions: Precautions::default(),
         }
     }
 
@@ -92,15 +96,18 @@ impl Ledger {
     }
 
     fn from_bytes(bytes: &[u8]) -> postcard::Result<Ledger> {
-        let (mut ledger, rest) = postcard::take_from_bytes::<Ledger>(bytes)?;
+        let (mut ledger, mut rest) = postcard::take_from_bytes::<Ledger>(bytes)?;
         if !rest.is_empty() {
-            ledger.last_lone_write_unix_seconds = postcard::from_bytes(rest)?;
+            (ledger.last_lone_write_unix_seconds, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            ledger.precautions = postcard::from_bytes(rest)?;
         }
         Ok(ledger)
     }
 
     pub(crate) fn to_bytes(&self) -> bytes::Bytes {
-        let all = (self, self.last_lone_write_unix_seconds);
+        let all = (self, self.last_lone_write_unix_seconds, &self.precautions);
         postcard::to_stdvec(&all).expect("writing to memory cannot fail").into()
     }
 

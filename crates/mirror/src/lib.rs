@@ -11,6 +11,7 @@
 
 mod adoption;
 mod asker;
+mod backups;
 mod comparison;
 mod config;
 mod copies;
@@ -35,6 +36,7 @@ mod verify;
 mod wire;
 
 pub use asker::Asker;
+pub use backups::MAX_DOUBT_COPIES;
 pub use comparison::{Comparison, Preview, Side};
 pub use config::{Config, Identity};
 pub use event::*;

@@ -34,7 +34,10 @@ impl Offline {
     fn view(&self, export: Export) -> Option<View> {
         match export {
             Export::Volume => Some(self.ledger.view_alone()),
-            Export::Copy(id) => self.ledger.copy(id)?.image.map(View::Image),
+            Export::Copy(id) => {
+                let doubt_copy = self.ledger.precautions.doubt_copy(id);
+                doubt_copy.or_else(|| self.ledger.copy(id)?.image).map(View::Image)
+            }
             Export::Frozen(_) => None,
         }
     }

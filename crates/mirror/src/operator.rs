@@ -190,6 +190,9 @@ pub struct Status {
     /// Separated in the middle of a resync, and serving the last whole image.
     pub serving_whole_image: bool,
     pub has_whole_image: bool,
+    /// Oldest first.
+    #[serde(default)]
+    pub doubt_copies: Vec<DoubtCopyInfo>,
     /// While resyncing: blocks to move in both directions, divergence copies included.
     pub resync_total_blocks: u64,
     pub resync_remaining_blocks: u64,
@@ -240,6 +243,16 @@ pub struct CopyInfo {
     pub unreadable_blocks: u64,
 }
 
+/// What this node had in blocks that were in flight when its peer crashed, before the peer's
+/// version replaced them. It matters only if the peer was in fact rolled back to a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DoubtCopyInfo {
+    /// It is read like the divergence copy of this name.
+    pub id: String,
+    pub blocks: u64,
+    pub created_unix_seconds: u64,
+}
+
 /// Something worth a line in the log. There is never one for an ordinary write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -286,6 +299,11 @@ pub enum Notice {
         id: String,
         node: String,
         changed_blocks: u64,
+    },
+    /// See [`DoubtCopyInfo`].
+    DoubtCopyMade {
+        id: String,
+        blocks: u64,
     },
     CopyReleased {
         id: String,

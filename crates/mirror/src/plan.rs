@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use twinvol_store::{BlockSet, Contents, Set, View};
 
+use crate::backups::is_written_off;
 use crate::verdict::{Flags, Relation, Seat, Standing, Verdict, relate, source_of_doubt};
 use crate::{LosersClients, Refusal, Resolution};
 
@@ -151,6 +152,10 @@ pub(crate) fn written(nodes: &[Standing; 2], marks: &[Marks; 2]) -> [BlockSet; 2
     if let Relation::Old(old) = relate(nodes) {
         written[old.other()].union_with(&marks[0].held);
         written[old.other()].union_with(&marks[1].held);
+        if is_written_off(nodes, old) {
+            // Its marks went when it adopted, so nothing says which blocks it still owed.
+            marks.iter().for_each(|marks| written[old].union_with(&marks.held));
+        }
     }
     written
 }

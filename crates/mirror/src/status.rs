@@ -4,7 +4,7 @@ use twinvol_store::{Set, View};
 
 use crate::history::{Generation, Kind};
 use crate::node::Phase;
-use crate::{CopyInfo, Counters, GenerationInfo, Node, State, Status};
+use crate::{CopyInfo, Counters, DoubtCopyInfo, GenerationInfo, Node, State, Status};
 
 impl Node {
     pub fn state(&self) -> State {
@@ -21,6 +21,11 @@ impl Node {
     /// Oldest first.
     pub fn copies(&self) -> Vec<CopyInfo> {
         self.local.ledger.copy_infos(self.local.contents())
+    }
+
+    /// Oldest first.
+    pub fn doubt_copies(&self) -> Vec<DoubtCopyInfo> {
+        self.local.ledger.precautions.doubt_copy_infos(self.local.contents())
     }
 
     pub fn status(&self) -> Status {
@@ -46,6 +51,7 @@ impl Node {
             missing_blocks: local.missing().len(),
             serving_whole_image: session.is_none() && ledger.view_alone() != View::Volume,
             has_whole_image: ledger.whole.is_some(),
+            doubt_copies: self.doubt_copies(),
             resync_total_blocks: resync.map_or(0, |session| session.resync_total),
             resync_remaining_blocks: resync.map_or(0, |session| session.remaining(local)),
             resync_limit_bytes_per_second: local.resync_limit,

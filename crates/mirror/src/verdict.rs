@@ -8,6 +8,7 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
+use crate::backups::{WriteOff, is_written_off};
 use crate::history::{GenerationId, History};
 
 /// The nodes in the order of their names. The first leads meetings and numbers writes.
@@ -57,9 +58,18 @@ pub(crate) struct Standing {
     /// How far its log reaches in the base, and how far it knows that the peer's did.
     pub(crate) last_write: u64,
     pub(crate) confirmed: u64,
-    /// It had clients when the meeting began, and has been running since it mirrored in the base.
-    /// So it is no backup, and holds every write that was acknowledged there.
+    /// It has been running since it mirrored in the base. So it is no backup, and holds every write
+    /// that was acknowledged there.
+    pub(crate) stayed_up: bool,
+    /// It stayed up, and had clients when the meeting began.
     pub(crate) in_service: bool,
+    /// Its files are copies of those that last mirrored.
+    pub(crate) moved: bool,
+    /// It was missing no block when the meeting began.
+    pub(crate) whole: bool,
+    pub(crate) write_offs: Vec<WriteOff>,
+    /// To be written off if the peer's disk has been replaced.
+    pub(crate) forgone: Option<WriteOff>,
     pub(crate) auto_merge: bool,
 }
 
@@ -106,6 +116,14 @@ pub(crate) fn mismatch(a: &Standing, b: &Standing) -> Option<Rule> {
     }
 }
 
+/// Whether `node` lacks writes of their common base, and a crash is not the reason.
+fn lacks_writes(node: &Standing, peer: &Standing) -> bool {
+    // Files may also have been moved after a crash. To call them old then costs a comparison of
+    // hashes, but beside an incomplete peer it would stop the pair.
+    let is_restored = node.moved && peer.whole;
+    node.last_write < if is_restored { peer.last_write } else { peer.confirmed }
+}
+
 pub(crate) fn relate(nodes: &[Standing; 2]) -> Relation {
     let [first, second] = nodes;
     if let Some(rule) = mismatch(first, second) {
@@ -116,7 +134,7 @@ pub(crate) fn relate(nodes: &[Standing; 2]) -> Relation {
         (None, Some(_)) => Relation::New(Seat::First),
         (Some(_), None) => Relation::New(Seat::Second),
         (Some(a), Some(b)) if a == b => {
-            match (first.last_write < second.confirmed, second.last_write < first.confirmed) {
+            match (lacks_writes(first, second), lacks_writes(second, first)) {
                 (false, false) => Relation::SameBase,
                 (true, false) => Relation::Old(Seat::First),
                 (false, true) => Relation::Old(Seat::Second),
@@ -151,7 +169,7 @@ pub(crate) fn judge(nodes: &[Standing; 2], flags: &[Flags; 2]) -> Verdict {
             let current = old.other();
             // A backup may hold lone writes that have long since been reconciled.
             let known = flags[old].tip.is_some_and(|tip| nodes[current].history.contains(tip));
-            let has_own_writes = flags[old].wrote && !known;
+            let has_own_writes = (flags[old].wrote && !known) || is_written_off(nodes, old);
             if has_own_writes || flags[current].forked {
                 Verdict::Diverged(Rule::OldDiskWrote)
             } else {
@@ -274,7 +292,12 @@ mod tests {
             history,
             last_write,
             confirmed,
+            stayed_up: false,
             in_service: false,
+            moved: false,
+            whole: true,
+            write_offs: Vec::new(),
+            forgone: None,
             auto_merge: false,
         }
     }

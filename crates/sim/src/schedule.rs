@@ -228,7 +228,7 @@ impl Schedule {
             }
             let notices = self.world.take_notices();
             for (_, notice) in &notices {
-                if let Notice::CopyMade { id, .. } = notice {
+                if let Notice::CopyMade { id, .. } | Notice::DoubtCopyMade { id, .. } = notice {
                     self.copies.push(id.parse().expect("a copy's name"));
                 }
             }
@@ -450,7 +450,11 @@ impl Schedule {
             }
             Act::BackUpOrRestore => match &self.backups[side] {
                 Some(backup) if spare_disk && rng.u8(..4) > 0 => {
-                    world.restore(backup);
+                    if world.setup.seed.is_multiple_of(4) {
+                        world.restore_by_copying(backup);
+                    } else {
+                        world.restore(backup);
+                    }
                     &[Mend::Restart(side)]
                 }
                 _ if spare_disk => {

@@ -1,10 +1,11 @@
 //! The end of every run: once faults stop, the pair must become level and hold all that it owes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use twinvol_mirror::{Answer, Command, Export, LosersClients, Refusal, Resolution, Rule, State};
-use twinvol_store::BLOCK_BYTES;
+use twinvol_store::{BLOCK_BYTES, View};
 
 use crate::content::CELLS;
 use crate::rules::{Meaning, meaning};
@@ -172,7 +173,8 @@ impl World {
         }
     }
 
-    /// Releases everything on a level pair. Then each node must use one slot for each block of data.
+    /// Releases everything on a level pair. Then each node must use one slot for each block of data,
+    /// and for each other version in a doubt copy.
     pub fn check_no_leaks(&mut self) {
         if !self.both_are(State::Connected) {
             return;
@@ -188,7 +190,13 @@ impl World {
         }
         let leaked = |world: &World, side| {
             let node = world.node(side).expect("it is connected");
-            let (held, _) = node.inspect().contents().page(twinvol_store::View::Volume, 0, 1000);
+            let contents = node.inspect().contents();
+            let views = contents.images().map(View::Image);
+            let mut views: Vec<_> = views.filter(|&view| contents.is_excerpt(view)).collect();
+            assert_eq!(views.len(), node.doubt_copies().len(), "{side} has leaked a doubt copy");
+            views.push(View::Volume);
+            let entries = views.into_iter().flat_map(|v| contents.page(v, 0, 1000).0);
+            let held: BTreeSet<_> = entries.map(|(_, entry)| entry.slot()).collect();
             node.inspect().used_bytes() / BLOCK_BYTES as u64 - held.len() as u64
         };
         let deadline = self.now() + Duration::from_secs(2);

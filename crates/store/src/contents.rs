@@ -29,6 +29,8 @@ enum Keeps {
     OwnBlocks,
     /// Dropped, and being swept from this block on. Until then it still holds its slots.
     Nothing(u32),
+    /// The entries that it was made with. It takes nothing more from the volume.
+    Excerpt,
 }
 
 struct Image {
@@ -111,6 +113,11 @@ impl Contents {
         self.images.get(&image).is_some_and(|image| image.keeps == Keeps::OwnBlocks)
     }
 
+    pub fn is_excerpt(&self, view: View) -> bool {
+        let View::Image(id) = view else { return false };
+        self.images.get(&id).is_some_and(|image| image.keeps == Keeps::Excerpt)
+    }
+
     pub(crate) fn newest_image(&self) -> ImageId {
         ImageId(self.scalars.images_made)
     }
@@ -125,6 +132,7 @@ impl Contents {
                 Some(_) if self.set(Set::Lost(id)).contains(block) => return Place::Lost,
                 Some(image) => match image.kept.get(block) {
                     Some(entry) => return Place::Slot(entry),
+                    None if image.keeps == Keeps::Excerpt => return Place::Zero,
                     None if self.set(Set::Blank(id)).contains(block) => return Place::Zero,
                     None => {}
                 },
@@ -135,6 +143,9 @@ impl Contents {
 
     /// The blocks of `range` for which [`Self::place`] is a slot, in order.
     pub fn slots_in(&self, view: View, range: Range<u32>, out: &mut Vec<(u32, Entry)>) {
+        if let Some(kept) = self.kept(view).filter(|_| self.is_excerpt(view)) {
+            return kept.visit(range, |block, entry| out.push((block, entry)));
+        }
         let start = out.len();
         let mut push_if_current = |block, entry| {
             if self.place(view, block) == Place::Slot(entry) {
@@ -160,7 +171,8 @@ impl Contents {
             let next = map.page(from, enough, &mut entries);
             entries.get(enough).map(|&(block, _)| block).or(next)
         };
-        let next = end_of(&self.volume).into_iter().chain(self.kept(view).and_then(end_of)).min();
+        let volume = (!self.is_excerpt(view)).then_some(&self.volume);
+        let next = volume.into_iter().chain(self.kept(view)).filter_map(end_of).min();
         let mut entries = Vec::new();
         self.slots_in(view, from..next.unwrap_or(ALL_BLOCKS.end), &mut entries);
         (entries, next)
@@ -240,6 +252,15 @@ impl Contents {
                     .insert(id, Image { kept: BlockMap::default(), keeps: Keeps::Everything });
                 *self.set_mut(Set::Lost(id)) = self.set(Set::Missing(View::Volume)).clone();
             }
+            Record::Excerpt(blocks) => {
+                self.scalars.images_made += 1;
+                let (id, mut kept) = (self.newest_image(), BlockMap::default());
+                for run in blocks.ranges() {
+                    self.volume.visit(run, |block, entry| _ = kept.set(block, Some(entry)));
+                }
+                self.images.insert(id, Image { kept, keeps: Keeps::Excerpt });
+                *self.set_mut(Set::Own(id)) = blocks.clone();
+            }
             &Record::Drop(id) => {
                 self.images.entry(id).and_modify(|image| image.keeps = Keeps::Nothing(0));
                 for set in
@@ -302,7 +323,7 @@ impl Contents {
     fn keep_for_images(&mut self, block: u32, old: Option<Entry>) {
         for (&id, image) in &mut self.images {
             let is_in = |set| set_in(&self.sets, set).contains(block);
-            if matches!(image.keeps, Keeps::Nothing(_))
+            if matches!(image.keeps, Keeps::Nothing(_) | Keeps::Excerpt)
                 || [Set::Missing(View::Image(id)), Set::Lost(id), Set::Blank(id)]
                     .into_iter()
                     .any(is_in)

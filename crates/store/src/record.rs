@@ -107,4 +107,7 @@ pub enum Record {
     },
     /// The owner's own state, which means nothing to the store.
     Ledger(Bytes),
+    /// Makes an image of only these blocks, which are its own. It has zeros everywhere else, so
+    /// it never grows.
+    Excerpt(BlockSet),
 }

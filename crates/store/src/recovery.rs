@@ -272,9 +272,9 @@ fn records(mut body: &[u8], volume_blocks: u32) -> impl Iterator<Item = Option<R
             body = rest;
             let is_sound = match &record {
                 Record::Put { block, .. } => *block < volume_blocks,
-                Record::Zero { blocks, .. } | Record::Edit { blocks, .. } => {
-                    blocks.last().is_none_or(|last| last < volume_blocks)
-                }
+                Record::Zero { blocks, .. }
+                | Record::Edit { blocks, .. }
+                | Record::Excerpt(blocks) => blocks.last().is_none_or(|last| last < volume_blocks),
                 Record::Renumber { last_write, .. } => *last_write < MAX_COUNT,
                 _ => true,
             };

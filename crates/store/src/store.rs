@@ -13,8 +13,8 @@ use crate::read::Reads;
 use crate::slots::Slots;
 use crate::space::Space;
 use crate::{
-    BLOCK_BYTES, Block, Contents, Entry, ImageId, Mark, ReadId, Record, Ticket, Tuning, checksum,
-    offset_of,
+    BLOCK_BYTES, Block, BlockSet, Contents, Entry, ImageId, Mark, ReadId, Record, Ticket, Tuning,
+    checksum, offset_of,
 };
 
 /// Whether more may be written now.
@@ -143,6 +143,11 @@ impl Store {
 
     pub fn freeze(&mut self) -> ImageId {
         self.log(Record::Freeze);
+        self.contents.newest_image()
+    }
+
+    pub fn excerpt(&mut self, blocks: BlockSet) -> ImageId {
+        self.log(Record::Excerpt(blocks));
         self.contents.newest_image()
     }
 

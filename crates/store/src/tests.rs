@@ -38,6 +38,23 @@ fn an_image_holds_its_slots_until_it_is_dropped() {
 }
 
 #[test]
+fn an_excerpt_holds_only_its_own_slots_through_checkpoints_and_restarts() {
+    let mut bench = Bench::new();
+    (0..3).for_each(|block| bench.write(block, 1));
+    let image = bench.store.excerpt([1, 3].into_iter().collect());
+    bench.run();
+    let mut bench = Bench::open(bench.disk);
+    (0..1000).for_each(|round| bench.write(round % 4, 2));
+    assert!(bench.store.totals().2 > 0, "no snapshot was made");
+    let mut bench = Bench::open(bench.disk);
+    assert_eq!(bench.disk.values(View::Image(image), 4), [0, 1, 0, 0]);
+    assert_eq!(bench.store.used_bytes(), offset_of(5));
+    bench.store.log(Record::Drop(image));
+    bench.rest();
+    assert_eq!(bench.store.used_bytes(), offset_of(4));
+}
+
+#[test]
 fn a_slot_is_not_reused_under_a_read() {
     let mut bench = Bench::new();
     bench.write(0, 1);

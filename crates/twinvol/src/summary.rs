@@ -65,6 +65,11 @@ pub fn render(report: &Report) -> String {
         let count = report.copies.len();
         row("copies", &format!("{count} held until released; see `twinvol copies`"));
     }
+    if let Some(newest) = status.doubt_copies.last() {
+        let (count, id) = (status.doubt_copies.len(), &newest.id);
+        let meaning = "They matter only if the other node was rolled back to a snapshot.";
+        row("doubt", &wrap(&format!("{count} small copies, the newest {id}. {meaning}")));
+    }
     text
 }
 

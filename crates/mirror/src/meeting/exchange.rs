@@ -86,6 +86,10 @@ impl Exchange {
         self.seat.pair(Marks::of(local.contents(), &self.held, &part), self.theirs.part(&part))
     }
 
+    pub(super) fn peers_doubt(&self) -> &BlockSet {
+        &self.theirs.doubt
+    }
+
     /// After the adoption, which has sealed ours.
     pub(super) fn doubt(&self, local: &Local) -> BlockSet {
         self.theirs.doubt.clone().union(local.set(Set::SealedDoubt))

@@ -149,6 +149,7 @@ impl Meeting {
             (Step::Settled(ours), MeetingMessage::Standing(theirs)) => {
                 require(theirs.history.iter().count() <= MAX_GENERATIONS)?;
                 let exchange = Exchange::new(local, (**ours).clone(), *theirs);
+                local.note_peers_log(&exchange.nodes, exchange.seat);
                 // The verdict waits for a list of every block with data, which can take a while.
                 if relate(&exchange.nodes) == Relation::Old(exchange.seat)
                     && !local.has_written_alone()
@@ -470,6 +471,9 @@ impl Meeting {
         if let Err(refusal) = stands {
             return self.abandon(local, refusal);
         }
+        let (seat, nodes) = (exchange.seat, &exchange.nodes);
+        let (adoption, replaced) = (round.proposal.generation.id, &round.plan.missing[seat]);
+        local.keep_doubt(adoption, nodes, seat, exchange.peers_doubt(), replaced);
         round.copy = local.adopt(
             &round.proposal,
             &round.plan,
@@ -499,6 +503,7 @@ impl Meeting {
             self.round.take_if(|r| r.stage == Stage::Announced && r.peer_adopted.is_some())?;
         let exchange = self.exchange()?;
         let (seat, in_flight) = (exchange.seat, exchange.doubt(local));
+        local.ledger.precautions.home = local.config.home;
         local.break_seal();
         if let Some((_, id)) = round.proposal.asked_by.filter(|(asker, _)| *asker == seat) {
             self.answer(local, id, Ok(Answer::Resolved { copy: round.copy }));
@@ -528,7 +533,12 @@ impl Local {
             history: self.ledger.history.clone(),
             last_write: self.contents().last_write(),
             confirmed: self.contents().confirmed(),
+            stayed_up,
             in_service: stayed_up && self.clients > 0,
+            moved: self.has_moved(),
+            whole: self.missing().is_empty(),
+            write_offs: self.ledger.precautions.write_offs.clone(),
+            forgone: self.forgone(),
             auto_merge: self.config.auto_merge,
         })
     }

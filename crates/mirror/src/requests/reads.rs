@@ -64,6 +64,11 @@ impl Read {
         local: &mut Local,
         session: Option<&Session>,
     ) -> Result<Option<View>, RequestError> {
+        if let Export::Copy(id) = self.export
+            && let Some(image) = local.ledger.precautions.doubt_copy(id)
+        {
+            return Ok(Some(View::Image(image)));
+        }
         let (view, target) = match self.export {
             Export::Volume if session.is_some() => (View::Volume, Target::Volume),
             Export::Volume => (local.ledger.view_alone(), Target::Volume),

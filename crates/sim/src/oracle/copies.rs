@@ -3,11 +3,11 @@
 use twinvol_mirror::{Answer, CommandId, CopyId, Export, Node, Refusal, RequestError};
 
 use super::Oracle;
-use super::lineage::{Blocks, Lineage, NEVER};
+use super::lineage::{Blocks, Lineage, NEVER, has};
 use super::requests::Pending;
-use super::sight::Generation;
+use super::sight::{self, Generation};
 use crate::Side;
-use crate::content::WriteId;
+use crate::content::{CELLS, WriteId};
 
 /// A version of the volume that must never change again.
 #[derive(Clone)]
@@ -60,6 +60,20 @@ impl Oracle {
     pub(super) fn new_copy(&self, node: &Node) -> Option<(CopyId, Side)> {
         let copy = node.copies().into_iter().rfind(|copy| !self.copies.contains_key(&copy.id))?;
         Some((copy.id, Side::named(&copy.node)))
+    }
+
+    /// It must hold what the volume does in its own blocks, and zeros elsewhere.
+    pub(super) fn doubt_copy_made(&mut self, side: Side, id: &str, node: &Node) {
+        let (own, watched) = (sight::newest_doubt_copy(node, &self.layout), &mut self.nodes[side]);
+        let mut lineage = watched.disk.now.volume.clone();
+        for (cell, writes) in lineage.cells.iter_mut().enumerate() {
+            if !has(own, cell / CELLS) {
+                *writes = vec![0];
+            }
+        }
+        let id = id.parse().expect("a copy's name");
+        watched.doubt_copies.insert(id, Kept::new(lineage, side, 0));
+        watched.in_new_doubt_copy = own;
     }
 
     pub(super) fn releasing(&mut self, copy: CopyId) {
@@ -126,7 +140,9 @@ impl Oracle {
     /// Both nodes share one expectation of a copy, so they cannot answer differently.
     pub(super) fn saw_in_image(&mut self, side: Side, export: Export, cell: usize, value: WriteId) {
         let kept = match export {
-            Export::Copy(id) => self.copies.get_mut(&id),
+            Export::Copy(id) => {
+                self.copies.get_mut(&id).or(self.nodes[side].doubt_copies.get_mut(&id))
+            }
             Export::Frozen(number) => self.nodes[side].frozen.get_mut(&number),
             Export::Volume => None,
         };

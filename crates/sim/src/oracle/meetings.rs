@@ -3,7 +3,7 @@
 use twinvol_mirror::{Command, CopyId, Node, Resolution, Rule};
 
 use super::copies::Kept;
-use super::lineage::{Blocks, Lineage, Write, WriteSet, has};
+use super::lineage::{Blocks, Lineage, Write, has};
 use super::plan::{Method, Party};
 use super::sight::{self, Generation, Sight};
 use super::{Contents, Oracle};
@@ -27,6 +27,7 @@ pub(super) struct Plan {
     objection: Option<String>,
     /// More than one if operators gave several orders at once, and the nodes might be obeying any.
     methods: Vec<Method>,
+    seemingly_in_flight: [Blocks; 2],
 }
 
 impl Contents {
@@ -49,18 +50,26 @@ impl Oracle {
             // A meeting passes that doubt on to the restored node, which keeps it if it forks.
             let passed_on = self.nodes[side.peer()].doubt & self.doubt_kept_by_fork;
             let in_flight = (self.nodes[side].doubt | passed_on) & self.recent_when_replaced;
-            let is_sure = |write| {
-                // All else in a backup has been through a meeting, and lives or dies by that.
-                let is_its_own = self.replaced != Some(side)
-                    || (now.unmet.contains(write)
-                        && self.unreconciled[side].contains(write)
-                        && !self.set_aside.contains(write));
-                let looks_in_flight = restored_peer_wrote
+            // Copied files give themselves away, but an incomplete node cannot be their source.
+            let may_pass_for_a_crash = !self.copied || self.incomplete_since_replaced;
+            let looks_in_flight = |write| {
+                restored_peer_wrote
+                    && may_pass_for_a_crash
                     && !self.unreconciled[side].contains(write)
-                    && self.writes[write].blocks & !in_flight == 0;
-                is_its_own && !looks_in_flight && !theirs.may_know.contains(write)
+                    && self.writes[write].blocks & !in_flight == 0
             };
-            let surely_ahead = ours.knows.blocks_beyond(&theirs.knows, &self.writes, is_sure);
+            let beyond = |in_flight: bool| {
+                ours.knows.blocks_beyond(&theirs.knows, &self.writes, |write| {
+                    // All else in a backup has been in a level pair, and lives or dies by that.
+                    let is_its_own = self.replaced != Some(side)
+                        || (self.unreconciled[side].contains(write)
+                            && !self.set_aside.contains(write));
+                    is_its_own
+                        && looks_in_flight(write) == in_flight
+                        && !theirs.may_know.contains(write)
+                })
+            };
+            let surely_ahead = beyond(false);
             let is_only_here = |&write: &WriteId| {
                 ours.knows.contains(write)
                     && !theirs.knows.contains(write)
@@ -84,6 +93,7 @@ impl Oracle {
                 missing: missing[side],
                 ahead: ours.knows.blocks_beyond(&theirs.knows, &self.writes, |_| true),
                 surely_ahead,
+                seemingly_in_flight: beyond(true),
                 tried: now.tried_alone,
                 went_back: now.went_back,
             }
@@ -118,6 +128,7 @@ impl Oracle {
         if self.replaced == Some(side) {
             self.doubt_passed_on |= self.nodes[side.peer()].doubt;
         }
+        let is_second = self.plans.iter().any(|plan| plan.generation == generation);
         match self.plans.iter().find(|plan| plan.generation == generation) {
             Some(Plan { objection: Some(objection), .. }) => panic!("{rule:?}: {objection}"),
             Some(_) => {}
@@ -128,8 +139,17 @@ impl Oracle {
                 self.plans.push(plan);
             }
         }
-        let plan = self.plans.iter().find(|plan| plan.generation == generation).expect("just made");
+        let plan = self.plans.iter_mut().find(|plan| plan.generation == generation);
+        let plan = plan.expect("just made");
+        let held = plan.copy.filter(|copy| self.copies[copy].holder == side);
         let watched = &mut self.nodes[side];
+        let kept = std::mem::take(&mut watched.in_new_doubt_copy);
+        let overwritten = plan.seemingly_in_flight[side] & watched.sight.missing & !was_missing;
+        if overwritten & !kept != 0 && held.is_none() {
+            let objection = format!("{side} keeps no doubt copy of the writes in {overwritten:#b}");
+            assert!(!is_second, "{objection}");
+            plan.objection = Some(objection);
+        }
         let mut outcome = plan.outcome.clone();
         let open = watched.requests.values().filter_map(|pending| pending.write);
         open.for_each(|write| outcome.offer(write, &self.writes));
@@ -149,7 +169,6 @@ impl Oracle {
             watched.requests.values_mut().for_each(|pending| pending.overtaken = true);
         }
         now.adopted.push((generation, outcome));
-        let held = plan.copy.filter(|copy| self.copies[copy].holder == side);
         now.new_copies.extend(held.map(|copy| (copy, Some(generation))));
         now.written_alone = 0;
         // Should it fork in this same poll, what it was missing in between is never seen.
@@ -189,6 +208,7 @@ impl Oracle {
             )
         });
 
+        let seemingly_in_flight = parties.each_ref().map(|party| party.seemingly_in_flight);
         let never_written = parties.iter().all(|party| party.lineage.knows.is_empty());
         let never_written = never_written && rule == Rule::BothNew;
         let mut outcome =
@@ -206,7 +226,14 @@ impl Oracle {
             // To a loser that goes back to its old volume, the decision itself is a write.
             outcome.knows.insert(self.decision(loser.peer(), surely_displaced & displaced));
         }
-        Plan { generation, outcome, copy: copy.map(|(id, _)| id), objection, methods }
+        Plan {
+            generation,
+            outcome,
+            copy: copy.map(|(id, _)| id),
+            objection,
+            methods,
+            seemingly_in_flight,
+        }
     }
 
     fn decision(&mut self, side: Side, blocks: Blocks) -> WriteId {
@@ -246,9 +273,6 @@ impl Oracle {
             (now.tried_alone, watched.session) = (Blocks::MAX, None);
             return self.circumstances_changed(side, true);
         }
-        if !undone && now.written_alone == 0 {
-            now.unmet = WriteSet::default();
-        }
         for (_, needs) in &mut now.new_copies {
             needs.take_if(|needs| !undone && Some(*needs) == watched.base);
         }
@@ -266,7 +290,7 @@ impl Oracle {
         let (_, adopted) = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict"));
         now.before_session = Some(std::mem::replace(&mut now.volume, adopted));
         (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
-        (now.unmet, now.went_back_to_zeros) = (WriteSet::default(), 0);
+        now.went_back_to_zeros = 0;
         for (copy, needs) in now.new_copies.drain(..) {
             if needs.is_none() || needs == base {
                 self.copies.get_mut(&copy).expect("it was recorded when made").required = true;
@@ -336,7 +360,6 @@ impl Oracle {
         while let Some((_, before)) = disk.before.pop_if(lost) {
             disk.now = Contents {
                 tried_alone: disk.now.tried_alone,
-                unmet: std::mem::take(&mut disk.now.unmet),
                 known_old: disk.now.known_old,
                 may_be_used: disk.now.may_be_used || before.may_be_used,
                 ..before

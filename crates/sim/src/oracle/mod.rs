@@ -10,11 +10,11 @@
 //! - A write that was never acknowledged may or may not have happened, and a meeting may settle that
 //!   either way.
 //! - A replaced disk takes with it the writes and copies that only it held.
-//!   Restoring a backup brings back those of them that had not been through a meeting.
+//!   Restoring a backup brings back those of them that were written alone.
 //! - A restored disk that cannot reach its peer serves what the backup held.
-//! - A backup that lacks only a session's last writes, which the peer had not heard confirmed, looks
-//!   like a node that crashed before syncing them. If it then writes alone before a resync has
-//!   brought it level, they are overwritten.
+//! - A disk rolled back in place, and lacking only a session's last writes, which the peer had not
+//!   heard confirmed, looks like a node that crashed before syncing them. If it then writes alone
+//!   before a resync has brought it level, they may leave the volume, but only for a doubt copy.
 //! - A block in which a bit was flipped may be unreadable. It is never wrong.
 //! - A block that is still on the other node is unreadable while there is no link, unless the node
 //!   can serve its last whole image.
@@ -62,8 +62,6 @@ struct Contents {
     may_be_used: bool,
     /// Blocks acknowledged alone since the last adoption.
     written_alone: Blocks,
-    /// The lone writes that no adoption by both nodes is known to have taken in.
-    unmet: WriteSet,
     /// Blocks that clients tried to write outside a session, since the last session.
     tried_alone: Blocks,
     /// Forked, restored or emptied since the last session: more may differ than clients wrote.
@@ -121,6 +119,9 @@ struct Watched {
     requests: BTreeMap<RequestId, Pending>,
     commands: BTreeMap<CommandId, Command>,
     frozen: BTreeMap<u64, Kept>,
+    doubt_copies: BTreeMap<CopyId, Kept>,
+    /// The blocks in the doubt copy of the adoption that is about to be announced.
+    in_new_doubt_copy: Blocks,
     freezing: BTreeMap<CommandId, Kept>,
 }
 
@@ -142,6 +143,10 @@ pub(crate) struct Oracle {
     damaged: Blocks,
     /// This side's disk was replaced, and the pair has not been level since.
     replaced: Option<Side>,
+    /// It was restored by copying files, which the node can tell.
+    copied: bool,
+    /// The other node was missing blocks then.
+    incomplete_since_replaced: bool,
     /// An operator has reverted a node, which may diverge from a peer that never wrote alone.
     reverted: bool,
     /// Since the last session began. One node may still adopt it after the other has given up.
@@ -184,6 +189,8 @@ impl Oracle {
             unreconciled: Default::default(),
             damaged: 0,
             replaced: None,
+            copied: false,
+            incomplete_since_replaced: false,
             reverted: false,
             merge_ordered: false,
             disowned: false,
@@ -275,7 +282,8 @@ impl Oracle {
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Expectation>) {
         let tried_alone = self.nodes[side].disk.now.tried_alone;
         self.recent_when_replaced = self.recent.iter().fold(0, |all, blocks| all | blocks);
-        (self.doubt_passed_on, self.doubt_kept_by_fork) = (0, 0);
+        (self.doubt_passed_on, self.doubt_kept_by_fork, self.copied) = (0, 0, false);
+        self.incomplete_since_replaced = !self.nodes[side.peer()].whole_on_disk;
         let mut disk = backup.unwrap_or_else(|| {
             let volume = Lineage::filled(self.layout.cells(), &[]);
             let now = Contents { volume, may_be_used: true, emptied: true, ..Contents::default() };
@@ -291,6 +299,10 @@ impl Oracle {
         (self.replaced, self.nodes[side].metadata_damaged) = (Some(side), false);
         self.nodes[side].whole_on_disk = false;
         self.forget_unreplicated_copies(side);
+    }
+
+    pub(crate) fn files_were_copied(&mut self) {
+        self.copied = true;
     }
 
     /// Called after each poll, before its effects.
@@ -348,6 +360,7 @@ impl Oracle {
                 assert!(history <= MOST_GENERATIONS, "{side} remembers {history} generations");
             }
             Notice::Settled { undone } => self.settled(side, undone, node),
+            Notice::DoubtCopyMade { ref id, .. } => self.doubt_copy_made(side, id, node),
             Notice::Mirroring => self.joined_session(side, node),
             Notice::Forked { by_operator, .. } => self.forked(side, by_operator, node),
             Notice::Damaged { block, .. } => {

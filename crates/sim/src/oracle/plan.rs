@@ -14,6 +14,9 @@ pub(super) struct Party<'a> {
     pub(super) ahead: Blocks,
     /// Those that it certainly does not have.
     pub(super) surely_ahead: Blocks,
+    /// Those that it does not have either, but only because it is a backup that passes for a node
+    /// which crashed. If they are overwritten, a doubt copy must keep them.
+    pub(super) seemingly_in_flight: Blocks,
     /// Those whose contents would be lost if they were overwritten. That is all of them, unless a
     /// node went back to writes that the other has moved on from, or that an operator set
     /// aside. Zeros that the other side also had then hold nothing to lose.

@@ -232,7 +232,6 @@ impl Oracle {
         if !mirrored {
             let disk = &mut self.nodes[side].disk;
             disk.now.written_alone |= blocks;
-            disk.now.unmet.insert(id);
             self.unreconciled[side].insert(id);
             disk.now.may_be_used |= disk.now.whole_image.is_none();
         } else {

@@ -41,6 +41,12 @@ pub(super) fn doubt(node: &Node, layout: &Layout) -> Blocks {
     blocks_in(contents.set(Set::Doubt), layout) | blocks_in(contents.set(Set::SealedDoubt), layout)
 }
 
+pub(super) fn newest_doubt_copy(node: &Node, layout: &Layout) -> Blocks {
+    let contents = node.inspect().contents();
+    let newest = contents.images().filter(|&image| contents.is_excerpt(View::Image(image))).last();
+    newest.map_or(0, |image| blocks_in(contents.set(Set::Own(image)), layout))
+}
+
 pub(super) fn blocks_in(set: &BlockSet, layout: &Layout) -> Blocks {
     if set.is_empty() {
         return 0;

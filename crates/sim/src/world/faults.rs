@@ -1,6 +1,6 @@
 //! What can happen to a machine.
 
-use twinvol_mirror::{Identity, Node};
+use twinvol_mirror::{Config, Identity, Node};
 use twinvol_store::BLOCK_BYTES;
 
 use super::{Due, World};
@@ -13,6 +13,7 @@ use crate::oracle::Expectation;
 pub struct Backup {
     side: Side,
     disk: SimDisk,
+    home: u64,
     expectation: Expectation,
 }
 
@@ -37,7 +38,8 @@ impl World {
             return;
         }
         (machine.powered, machine.started) = (true, self.now);
-        match Node::open(&mut machine.disk, self.setup.config.clone(), self.rng.u64(..)) {
+        let config = Config { home: Some(machine.home), ..self.setup.config.clone() };
+        match Node::open(&mut machine.disk, config, self.rng.u64(..)) {
             Ok(node) => {
                 machine.wake = Some(self.now);
                 self.trace(format_args!("{side} starts"));
@@ -166,16 +168,27 @@ impl World {
         self.trace(format_args!("{side} is backed up"));
         let mut disk = self.machines[side].disk.clone();
         disk.limit(None);
-        Backup { side, disk, expectation: self.oracle.back_up(side) }
+        Backup {
+            side,
+            disk,
+            home: self.machines[side].home,
+            expectation: self.oracle.back_up(side),
+        }
     }
 
-    /// Kills the node and puts the backup in place of its disk.
+    /// Kills the node and rolls its disk back to the backup, which leaves no trace.
     pub fn restore(&mut self, backup: &Backup) {
         let side = backup.side;
         self.kill(side);
         self.trace(format_args!("{side} is restored from a backup"));
-        self.machines[side].disk = backup.disk.clone();
+        (self.machines[side].disk, self.machines[side].home) = (backup.disk.clone(), backup.home);
         self.oracle.replaced(side, Some(backup.expectation.clone()));
+    }
+
+    /// Kills the node and replaces its files with copies from the backup.
+    pub fn restore_by_copying(&mut self, backup: &Backup) {
+        self.restore(&Backup { home: self.polls + 1, ..backup.clone() });
+        self.oracle.files_were_copied();
     }
 
     /// Kills the node and gives it an empty disk.

@@ -74,6 +74,8 @@ struct Machine {
     wake: Option<Duration>,
     wanted_link: bool,
     disk: SimDisk,
+    /// Changes when the disk's files are replaced by copies.
+    home: u64,
     outstanding: BTreeMap<u64, (OpId, Op, Moment)>,
     /// While the disk hangs, the operations that would have completed.
     hung: Option<Vec<u64>>,

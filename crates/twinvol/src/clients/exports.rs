@@ -19,7 +19,13 @@ pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
         size_bytes: identity.size_bytes,
         read_only: true,
     });
-    std::iter::once(volume).chain(copies).collect()
+    let doubt_copies = node.doubt_copies().into_iter().map(|copy| nbd::Export {
+        name: format!("{COPY_EXPORT_PREFIX}{}", copy.id),
+        description: "doubt copy: blocks that were in flight, and zeros elsewhere".into(),
+        size_bytes: identity.size_bytes,
+        read_only: true,
+    });
+    std::iter::once(volume).chain(copies).chain(doubt_copies).collect()
 }
 
 /// Takes one that [`list`] gave.

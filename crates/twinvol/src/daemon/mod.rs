@@ -14,7 +14,7 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::Socket;
-use twinvol_mirror::Node;
+use twinvol_mirror::{Config, Node};
 use twinvol_store::disk::{Disk, File};
 
 use self::event_loop::{EventLoop, Parts};
@@ -57,6 +57,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let origin = Instant::now();
     let config =
         settings.node_config(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
+    let config = Config { home: files.home(), ..config };
     let node = Node::open(&mut files, config.clone(), keys::random_seed()?)
         .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
     directory.check_identity(&settings, node.identity())?;

@@ -62,6 +62,11 @@ pub(super) fn describe(notice: &Notice) -> String {
         Notice::CopyMade { id, node, changed_blocks } => {
             format!("divergence copy {id} keeps {} that {node} wrote", blocks(*changed_blocks))
         }
+        Notice::DoubtCopyMade { id, blocks: kept } => format!(
+            "doubt copy {id} keeps {} that were in flight and are now replaced; it matters only if \
+             the other node was rolled back to a snapshot",
+            blocks(*kept)
+        ),
         Notice::CopyReleased { id } => format!("released divergence copy {id}"),
         Notice::SurroundingsGivenUp { id } => format!(
             "WARNING: for lack of space, divergence copy {id} now keeps only the blocks that its \

@@ -2,8 +2,9 @@
 
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{FallocateFlags, OFlags};
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
@@ -43,6 +44,14 @@ impl Files {
     /// False where the file system refuses direct I/O, so that the page cache is used.
     pub fn is_direct(&self) -> bool {
         self.direct
+    }
+
+    /// See [`Config::home`](twinvol_mirror::Config::home). The device's number is left out, since
+    /// a reboot may change it. An inode's number is soon used again, so it needs the birth time.
+    pub fn home(&self) -> Option<u64> {
+        let metadata = self.get(File::Blocks).metadata().ok()?;
+        let born = metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+        Some(metadata.ino().rotate_left(32) ^ u64::try_from(born.as_nanos()).ok()?)
     }
 
     pub fn get(&self, file: File) -> &fs::File {

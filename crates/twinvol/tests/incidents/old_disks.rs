@@ -1,6 +1,7 @@
 //! Disks that are empty, restored from a backup, or cloned.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use twinvol_rig::{Node, Pair, Side};
 
@@ -20,7 +21,7 @@ fn an_empty_replacement_never_answers_from_its_own_disk_and_is_filled() {
         std::thread::scope(|scope| {
             // This client asks while the node is alone, and would see zeros if it were answered.
             let early = scope.spawn(|| record.assert_on(new));
-            let longer_than_the_search_for_a_peer = std::time::Duration::from_secs(4);
+            let longer_than_the_search_for_a_peer = Duration::from_secs(4);
             assert!(!twinvol_rig::within(longer_than_the_search_for_a_peer, || early.is_finished()));
             assert_eq!(new.state(), "joining");
             pair.link().heal();
@@ -149,6 +150,107 @@ fn sales_made_on_a_restored_backup_are_kept() {
     for node in pair.nodes() {
         restored.assert_in(&mut open_copy(node, &node.copies()[0]), "the copy");
     }
+}
+
+struct LastSale {
+    pair: Pair,
+    /// Of `a`'s directory, from just before the sale.
+    snapshot: PathBuf,
+    before: Record,
+    after: Record,
+}
+
+/// `a` acknowledges a sale of block 7 just after a cut, so `b` never hears that `a` has it.
+fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
+    let config = "link_timeout = '4s'\ndisk_timeout = '60s'\npeer_search = '0s'";
+    let pair = depot().dir(Side::A, disk.join("a")).cuttable().config(config).start();
+    let before = Record::written(&pair.a, 0..100);
+    let is_at_rest = |node: &Node| {
+        let syncs = node.count("disk_syncs_total");
+        !twinvol_rig::within(Duration::from_millis(500), || node.count("disk_syncs_total") > syncs)
+    };
+    twinvol_rig::wait_until("both disks rest", || pair.nodes().into_iter().all(is_at_rest));
+    let snapshot = pair.scratch().join("snapshot");
+    copy_dir(&pair.a.settings.dir, &snapshot);
+
+    let (mut after, syncs) = (before.clone(), pair.b.count("disk_syncs_total"));
+    std::thread::scope(|scope| {
+        let _hang = disk.hang();
+        scope.spawn(|| after.write(&pair.a, [7]));
+        twinvol_rig::wait_until("b has the sale", || {
+            pair.b.count("disk_syncs_total") > syncs && is_at_rest(&pair.b)
+        });
+        pair.link().cut();
+    });
+    assert_eq!(pair.a.count("changed_blocks"), 0, "the sale was acknowledged alone");
+    pair.a.kill();
+    pair.b.wait_for("separated");
+    LastSale { pair, snapshot, before, after }
+}
+
+#[test]
+fn copied_files_that_lack_only_the_last_sale_are_recognised() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
+    restore(&pair.a, &snapshot);
+    before.write(&pair.a, [8]);
+    pair.rejoin("diverged");
+    after.assert_on(&pair.b);
+    before.assert_on(&pair.a);
+}
+
+#[test]
+fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_doubt_copy() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
+    // Into the same files, as when a disk is rolled back.
+    copy_dir(&snapshot.join("data"), &data_dir(&pair.a));
+    pair.a.start();
+    before.write(&pair.a, [8]);
+    pair.link().heal();
+    pair.assert_level(&before);
+    assert!(pair.b.copies().is_empty());
+
+    let id = copy_id(&pair.b.status()["doubt_copies"][0]).to_owned();
+    assert_mentions(&pair.b.run("status", &[]).ok(), &id);
+    let export = |name: &str| {
+        let image = pair.scratch().join(name);
+        pair.b.run("export", &["--copy", &id, text(&image)]).ok();
+        after.part(7..8).assert_in_image(&image);
+    };
+    export("running");
+    pair.b.kill();
+    export("stopped");
+}
+
+#[test]
+fn a_backup_from_a_resync_whose_source_then_died_is_not_overwritten() {
+    let mut pair = depot().cuttable().start();
+    let mut survivors = Record::written(&pair.a, 0..100);
+    let mut lost = survivors.clone();
+    pair.separate();
+    lost.write(&pair.b, 0..10);
+    pair.limit_resync(PAUSE);
+    pair.rejoin("resyncing");
+    pair.b.stop();
+    let backup = pair.scratch().join("backup");
+    copy_dir(&data_dir(&pair.b), &backup);
+
+    pair.replace_disk(Side::B);
+    survivors.write(&pair.a, [50]);
+    pair.b.start();
+    pair.limit_resync(RESUME);
+    pair.assert_level(&survivors);
+
+    pair.b.kill();
+    copy_dir(&backup, &data_dir(&pair.b));
+    pair.b.start();
+    pair.wait_for("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.assert_level(&survivors);
+    lost.assert_in(&mut open_copy(&pair.a, &pair.a.copies()[0]), "the copy");
 }
 
 #[test]

@@ -1,0 +1,227 @@
+//! Backups that the histories alone would not give away.
+
+use twinvol_mirror::{Answer, Command, CopyId, MAX_DOUBT_COPIES, Notice, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Backup, Pair, WriteId};
+
+use crate::{filled_pair, millis, until_notice};
+
+/// A backup of `side`, and then a sale of block 1 through it, which the peer never hears confirmed.
+fn last_sale_before_a_cut(seed: u64, side: Side) -> (Pair, Backup, WriteId) {
+    let mut pair = filled_pair(seed);
+    let backup = pair.back_up(side);
+    pair.hang_disk(side, true);
+    let request = pair.begin_write(side, 1);
+    pair.run_for(millis(50));
+    pair.block_towards(side.peer(), true);
+    pair.hang_disk(side, false);
+    let sale = pair.wait_for(request).unwrap()[0];
+    pair.separate();
+    (pair, backup, sale)
+}
+
+/// The same through the peer, which loses power before it has logged the confirmation.
+fn last_sale_before_a_power_loss(seed: u64, side: Side) -> (Pair, Backup, WriteId) {
+    let mut pair = filled_pair(seed);
+    let backup = pair.back_up(side);
+    let sale = pair.write(side.peer(), 1);
+    pair.lose_power(side.peer());
+    pair.separate();
+    pair.start(side.peer());
+    (pair, backup, sale)
+}
+
+fn unconfirmed_sales(seed: u64) -> impl Iterator<Item = (Side, (Pair, Backup, WriteId))> {
+    let ways = [last_sale_before_a_cut, last_sale_before_a_power_loss];
+    ways.into_iter().flat_map(move |way| Side::BOTH.map(|side| (side, way(seed, side))))
+}
+
+fn doubt_copies(pair: &Pair, side: Side) -> Vec<CopyId> {
+    pair.status(side).doubt_copies.iter().map(|copy| copy.id.parse().unwrap()).collect()
+}
+
+/// A crashes with a write to `block` that only B's disk has, and comes back without the link.
+fn crash_with_a_write_in_flight(pair: &mut Pair, block: u32) {
+    pair.hang_disk(A, true);
+    pair.begin_write(A, block);
+    pair.run_for(millis(100));
+    pair.cut_link();
+    pair.power_cycle(A);
+    pair.separate();
+}
+
+#[test]
+fn copied_files_that_lack_only_the_last_sale_are_an_old_disk() {
+    for (side, (mut pair, backup, sale)) in unconfirmed_sales(1) {
+        pair.restore_by_copying(&backup);
+        pair.start(side);
+        let lone = pair.write(side, 2);
+        pair.heal_until(State::Diverged);
+        let copy = pair.resolve(side.peer(), false).unwrap().unwrap();
+        pair.heal_and_settle();
+        assert_eq!((pair.read(side, 1), pair.read_copy(side, copy, 2)), (sale, lone));
+    }
+}
+
+#[test]
+fn files_that_were_moved_and_lack_nothing_are_not_an_old_disk() {
+    let mut pair = filled_pair(2);
+    pair.separate();
+    pair.write(B, 1);
+    pair.kill(B);
+    let files = pair.back_up(B);
+    pair.restore_by_copying(&files);
+    pair.start(B);
+    let lone = pair.write(B, 2);
+    pair.heal_and_settle();
+    assert_eq!(pair.read(A, 2), lone);
+}
+
+#[test]
+fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_doubt_copy() {
+    for (side, (mut pair, backup, sale)) in unconfirmed_sales(3) {
+        pair.restore(&backup);
+        pair.start(side);
+        pair.write(side, 2);
+        pair.heal_and_settle();
+        let [copy] = doubt_copies(&pair, side.peer())[..] else { panic!("no doubt copy") };
+        (0..200).for_each(|round| _ = pair.write(side, round % 4));
+        pair.power_cycle(side.peer());
+        assert_eq!(pair.read_copy(side.peer(), copy, 1), sale);
+        assert_eq!(pair.read_copy(side.peer(), copy, 2), 0);
+    }
+}
+
+#[test]
+fn so_does_one_that_meets_its_peer_and_forks_before_the_sale_arrives() {
+    for (side, (mut pair, backup, sale)) in unconfirmed_sales(4) {
+        pair.restore(&backup);
+        pair.start(side);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        pair.separate();
+        pair.write(side, 2);
+        pair.heal_and_settle();
+        let [copy] = doubt_copies(&pair, side.peer())[..] else { panic!("no doubt copy") };
+        assert_eq!(pair.read_copy(side.peer(), copy, 1), sale);
+    }
+}
+
+#[test]
+fn a_meeting_that_came_to_nothing_still_confirms_the_last_sale() {
+    for (side, (mut pair, backup, sale)) in unconfirmed_sales(5) {
+        pair.heal_link();
+        until_notice(&mut pair, side.peer(), |notice| matches!(notice, Notice::Judged { .. }));
+        pair.separate();
+        pair.restore(&backup);
+        pair.start(side);
+        pair.write(side, 2);
+        pair.heal_until(State::Diverged);
+        assert_eq!(pair.read(side.peer(), 1), sale);
+    }
+}
+
+#[test]
+fn a_writer_that_keeps_crashing_needs_no_operator_and_only_the_newest_doubt_copies_stay() {
+    let (mut pair, mut made) = (filled_pair(6), Vec::new());
+    for block in 0..16 {
+        crash_with_a_write_in_flight(&mut pair, block);
+        pair.write(A, 20);
+        pair.heal_and_settle();
+        made.extend(doubt_copies(&pair, B).last());
+    }
+    // A power loss may spare the write, and then there is nothing to keep.
+    made.dedup();
+    assert!(made.len() > MAX_DOUBT_COPIES);
+    assert_eq!(doubt_copies(&pair, B), made[made.len() - MAX_DOUBT_COPIES..]);
+    assert_eq!(pair.node(B).unwrap().copies(), []);
+    pair.check_no_leaks();
+}
+
+#[test]
+fn a_cut_alone_leaves_no_doubt_copy() {
+    let mut pair = filled_pair(7);
+    pair.block_towards(B, true);
+    pair.begin_write(A, 1);
+    pair.run_for(millis(100));
+    pair.cut_link();
+    pair.power_cycle(A);
+    pair.write(B, 2);
+    pair.heal_and_settle();
+    assert_eq!(Side::BOTH.map(|side| doubt_copies(&pair, side)), [[], []]);
+}
+
+#[test]
+fn a_fork_that_gives_up_only_blocks_in_flight_is_no_divergence() {
+    let mut pair = filled_pair(8);
+    crash_with_a_write_in_flight(&mut pair, 1);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.separate();
+    assert!(pair.status(A).serving_whole_image);
+    pair.write(A, 2);
+    pair.heal_and_settle();
+    assert_eq!(pair.node(A).unwrap().copies(), []);
+}
+
+/// A is backed up while it owes B a sale of block 1.
+fn backed_up_during_a_resync(seed: u64) -> (Pair, Backup, WriteId) {
+    let mut pair = filled_pair(seed);
+    pair.separate();
+    let sale = pair.write(A, 1);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.run_for(millis(100));
+    let backup = pair.back_up(A);
+    (pair, backup, sale)
+}
+
+#[test]
+fn a_backup_from_a_resync_whose_source_then_died_is_not_overwritten() {
+    for (generations, merge) in [(0, false), (0, true), (40, false)] {
+        let (mut pair, backup, sale) = backed_up_during_a_resync(9);
+        pair.empty_disk(A);
+        pair.separate();
+        pair.write(B, 2);
+        pair.heal_and_settle();
+        for _ in 0..generations {
+            pair.separate();
+            pair.heal_and_settle();
+        }
+        // The other disk must know as well.
+        pair.empty_disk(B);
+        pair.heal_and_settle();
+
+        pair.restore(&backup);
+        pair.start(A);
+        pair.heal_until(State::Diverged);
+        let copy = pair.resolve(B, merge).unwrap().unwrap();
+        pair.heal_and_settle();
+        assert_eq!(pair.read_copy(B, copy, 1), sale);
+    }
+}
+
+#[test]
+fn a_backup_from_a_resync_that_ended_needs_no_operator_even_if_the_target_forked() {
+    let (mut pair, backup, sale) = backed_up_during_a_resync(10);
+    pair.separate();
+    assert!(matches!(pair.command(B, Command::Revert), Ok(Answer::Reverted { .. })));
+    pair.heal_until(State::Diverged);
+    pair.resolve(A, true).unwrap();
+    pair.heal_and_settle();
+    pair.restore(&backup);
+    pair.heal_and_settle();
+    assert_eq!(pair.read(A, 1), sale);
+}
+
+#[test]
+fn a_backup_from_before_the_lost_writes_needs_no_operator() {
+    let mut pair = filled_pair(11);
+    let backup = pair.back_up(A);
+    pair.interrupt_resync(A, &[1, 2, 3]);
+    pair.empty_disk(A);
+    pair.write(B, 9);
+    pair.heal_and_settle();
+    pair.restore(&backup);
+    pair.heal_and_settle();
+}
