@@ -7,7 +7,7 @@ use crate::history::History;
 use crate::local::Local;
 use crate::plan::{Decision, Marks, Plan, written};
 use crate::verdict::{Flags, Standing};
-use crate::{Refusal, Resolution, Rule};
+use crate::{DivergenceId, Refusal, Resolution, Rule};
 
 #[derive(Debug)]
 pub struct Comparison {
@@ -92,6 +92,10 @@ impl Comparison {
             let (clients, changed) = (self.flags[seat].clients, std::mem::take(&mut written[seat]));
             Side::new(&identity.node, clients, changed, history, self.last_writes[seat])
         })
+    }
+
+    pub fn divergence(&self) -> DivergenceId {
+        DivergenceId::of(&self.nodes, &self.flags)
     }
 
     pub fn preview(&self, resolution: &Resolution) -> Result<Preview, Refusal> {

@@ -517,8 +517,13 @@ impl Node {
             _ if self.failed || self.stopping.is_some() => return Err(Refusal::NotServing),
             (Command::Compare, Phase::Meeting(meeting)) => meeting.compare(id),
             (Command::Resolve(resolution), Phase::Meeting(meeting)) => {
-                meeting.resolve(id, resolution)
+                meeting.resolve(id, resolution, None)
             }
+            (Command::ResolveExactly(resolution, shown), Phase::Meeting(meeting)) => {
+                meeting.resolve(id, resolution, Some(shown))
+            }
+            (Command::ResolveExactly(..), Phase::Mirroring(_)) => return Err(Refusal::NotDiverged),
+            (Command::ResolveExactly(..), Phase::Alone) => return Err(Refusal::NoLink),
             (Command::Compare | Command::OwnSide | Command::Resolve(_), Phase::Mirroring(_)) => {
                 return Err(Refusal::NotDiverged);
             }

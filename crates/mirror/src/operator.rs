@@ -6,6 +6,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::verdict::{Flags, Standing};
 use crate::{Comparison, Export, Rule, Side};
 
 #[derive(Clone, Debug)]
@@ -21,6 +22,8 @@ pub enum Command {
     },
     /// Answered once both nodes hold the decision.
     Resolve(Resolution),
+    /// The same, but refused unless this is still the divergence that the operator looked at.
+    ResolveExactly(Resolution, DivergenceId),
     /// Answered once both nodes have dropped the copy.
     Release(CopyId),
     /// Compares the two nodes' contents, repairing damaged blocks on the way. Needs a level pair.
@@ -42,7 +45,8 @@ pub enum Command {
 impl Command {
     /// The audit log must say who asked for it.
     pub fn is_decision(&self) -> bool {
-        matches!(self, Command::Resolve(_) | Command::Release(_) | Command::Revert)
+        use Command::{Release, Resolve, ResolveExactly, Revert};
+        matches!(self, Resolve(_) | ResolveExactly(..) | Release(_) | Revert)
     }
 }
 
@@ -136,6 +140,8 @@ pub enum Refusal {
     PeerReachable,
     #[error("this node is not serving; see `twinvol status`")]
     NotServing,
+    #[error("this is no longer the divergence that was shown; look again, and decide afresh")]
+    AnotherDivergence,
 }
 
 /// Names a divergence copy on both nodes. Written as eight hexadecimal digits.
@@ -153,6 +159,29 @@ impl FromStr for CopyId {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         u32::from_str_radix(text, 16).map(CopyId)
+    }
+}
+
+/// Names a divergence by the generation in which each side began to write alone. More writes,
+/// cuts and restarts leave it as it is; the next divergence has another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DivergenceId(pub u32, pub u32);
+
+impl DivergenceId {
+    pub(crate) fn of(nodes: &[Standing; 2], flags: &[Flags; 2]) -> DivergenceId {
+        let [first, second] = [0, 1].map(|seat| {
+            // A standing lacks a generation that began during this meeting.
+            let earliest = nodes[seat].history.since_base().first().map(|generation| generation.id);
+            // Generations' ids are random, so half of each will do.
+            earliest.or(flags[seat].tip).map_or(0, |id| (id.0 >> 32) as u32)
+        });
+        DivergenceId(first, second)
+    }
+}
+
+impl fmt::Display for DivergenceId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}/{:08x}", self.0, self.1)
     }
 }
 

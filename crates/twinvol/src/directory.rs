@@ -15,9 +15,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
 use twinvol_mirror::{Identity, Node};
 use twinvol_store::{Tuning, disk};
 
+use crate::admin::Operator;
 use crate::disk::Files;
 use crate::keys::{self, PublicKey, SecretKey};
 use crate::settings::{NbdAddress, Settings};
@@ -116,6 +118,20 @@ impl Directory {
         let mut document: toml_edit::DocumentMut = self.settings_text()?.parse()?;
         let keys: toml_edit::Array = keys.iter().map(PublicKey::to_string).collect();
         document["trusted_keys"] = toml_edit::value(keys);
+        self.replace(SETTINGS, &document.to_string(), 0o644)
+    }
+
+    /// One to a line, and keeps the rest of the file as it is.
+    pub fn set_operators(&self, operators: &[Operator]) -> Result<()> {
+        let mut document: toml_edit::DocumentMut = self.settings_text()?.parse()?;
+        let mut list = toml_edit::Array::new();
+        for operator in operators {
+            let entry = operator.serialize(toml_edit::ser::ValueSerializer::new())?;
+            list.push_formatted(entry.decorated("\n    ", ""));
+        }
+        list.set_trailing_comma(true);
+        list.set_trailing("\n");
+        document["operators"] = toml_edit::value(list);
         self.replace(SETTINGS, &document.to_string(), 0o644)
     }
 

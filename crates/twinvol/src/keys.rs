@@ -60,6 +60,7 @@ impl From<PublicKey> for String {
     }
 }
 
+#[derive(Clone)]
 pub struct SecretKey([u8; 32]);
 
 impl SecretKey {

@@ -5,6 +5,7 @@
 //! - [`daemon`] is the event loop. Its one thread owns the node, the [`link`], the NBD
 //!   [`clients`] and the [`disk`] queue, and never waits for any of them.
 //! - [`control`] and [`http`] serve operators from other threads, through a [`daemon::Handle`].
+//! - [`admin`] serves them over the network, and `fleet` is its client, for many pairs at once.
 //! - [`directory`], [`settings`] and [`keys`] are what a node keeps beside its store.
 //! - [`cli`] is the `twinvol` command, and `manual` makes its man pages and completions.
 //! - `service` is what running under systemd needs.
@@ -12,6 +13,7 @@
 #[macro_use]
 mod log;
 
+pub mod admin;
 pub mod cli;
 pub mod clients;
 pub mod control;
@@ -19,6 +21,7 @@ pub mod daemon;
 mod demo;
 pub mod directory;
 pub mod disk;
+mod fleet;
 pub mod http;
 pub mod keys;
 pub mod link;

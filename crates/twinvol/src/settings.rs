@@ -11,6 +11,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{Config, CopyId, Identity, MAX_VOLUME_BYTES};
 
+use crate::admin::{self, Operator};
 use crate::keys::PublicKey;
 use crate::units;
 
@@ -30,8 +31,12 @@ pub struct Settings {
     pub nbd_insecure: bool,
     pub nbd_tls: Option<NbdTls>,
     pub http: Option<HostPort>,
+    /// Where the admin API listens.
+    pub admin: Option<HostPort>,
     #[serde(default)]
     pub trusted_keys: Vec<PublicKey>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub operators: Vec<Operator>,
 
     // What follows is optional, and described in `OPTIONAL_KEYS`.
     pub auto_merge: Option<bool>,
@@ -123,6 +128,7 @@ impl Settings {
             "listen and peer are both {}; peer is where the other node listens",
             self.peer
         );
+        admin::check_operators(&self.operators, &self.trusted_keys)?;
         let hour = Duration::from_secs(3600);
         for (name, value, least) in [
             ("link_timeout", self.link_timeout, Duration::from_millis(50)),

@@ -24,7 +24,9 @@ use crate::plan::{Decision, Method};
 use crate::session::Session;
 use crate::verdict::{Relation, Seat, Standing, Verdict, mismatch, relate};
 use crate::wire::{Adopted, MeetingMessage, Proposal, require};
-use crate::{Answer, CommandId, CopyId, Lane, LinkLoss, Notice, Refusal, Resolution, Rule};
+use crate::{
+    Answer, CommandId, CopyId, DivergenceId, Lane, LinkLoss, Notice, Refusal, Resolution, Rule,
+};
 
 enum Step {
     /// `flushed` must be durable before we say hello.
@@ -41,7 +43,7 @@ enum Asked {
     /// For the peer's marks as of this question, once that has been put.
     Compare(Option<u64>),
     /// `None` once it has gone to the first node.
-    Resolve(Option<Resolution>),
+    Resolve(Option<(Resolution, Option<DivergenceId>)>),
 }
 
 pub(crate) struct Meeting {
@@ -132,8 +134,13 @@ impl Meeting {
         self.commands.push((id, Asked::Compare(None)));
     }
 
-    pub(crate) fn resolve(&mut self, id: CommandId, resolution: Resolution) {
-        self.commands.push((id, Asked::Resolve(Some(resolution))));
+    pub(crate) fn resolve(
+        &mut self,
+        id: CommandId,
+        resolution: Resolution,
+        shown: Option<DivergenceId>,
+    ) {
+        self.commands.push((id, Asked::Resolve(Some((resolution, shown)))));
     }
 
     pub(crate) fn receive(
@@ -322,9 +329,14 @@ impl Meeting {
             }
             true
         });
-        let seat = exchange.seat;
-        for (id, resolution) in resolutions {
-            if seat == Seat::Second && self.is_related() {
+        let (seat, divergence) =
+            (exchange.seat, DivergenceId::of(&exchange.nodes, &exchange.flags));
+        for (id, (resolution, shown)) in resolutions {
+            // A command ends with its meeting, and a meeting sees only one divergence. So what is
+            // checked here still holds when the first node decides.
+            if shown.is_some_and(|shown| shown != divergence) {
+                self.answer(local, id, Err(Refusal::AnotherDivergence));
+            } else if seat == Seat::Second && self.is_related() {
                 local.send(Lane::Control, MeetingMessage::Resolve(id, resolution));
             } else if let Err(refusal) = self.propose_resolution(local, &resolution, (seat, id)) {
                 self.answer(local, id, Err(refusal));

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use clap::{Args, Parser, Subcommand};
 use twinvol_mirror::CopyId;
 
+use super::fleet::FleetCommand;
+use super::operators::OperatorCommand;
 use crate::keys::PublicKey;
 use crate::settings::{self, HostPort, NbdAddress, Size};
 
@@ -128,6 +130,12 @@ pub(super) enum Command {
         /// Where to put them, such as /usr/local/share
         share: PathBuf,
     },
+    /// Let an operator's key use this node's admin API, or stop it
+    #[command(subcommand)]
+    Operator(OperatorCommand),
+    /// See and act on many pairs at once, through their admin API
+    #[command(subcommand)]
+    Fleet(FleetCommand),
     /// Watch a temporary pair mirror, be cut, resync, diverge and keep every sale
     Demo {
         /// Afterwards leave the pair running, and print its NBD URIs
@@ -161,6 +169,9 @@ pub(super) struct Init {
     /// Where to serve /metrics and a read-only status page
     #[arg(long, value_name = "HOST:PORT")]
     pub(super) http: Option<HostPort>,
+    /// Where to serve the admin API, for `twinvol fleet`; only operators' keys are let in
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(super) admin: Option<HostPort>,
     /// Require TLS of NBD clients, and show them this certificate
     #[arg(long, value_name = "PEM", requires_all = ["nbd_tls_key", "nbd_tls_client_ca"])]
     pub(super) nbd_tls_certificate: Option<PathBuf>,
@@ -241,7 +252,7 @@ fn volume_size(text: &str) -> Result<Size, String> {
     settings::check_volume_size(text.parse::<Size>()?.0)
 }
 
-fn copy_id(text: &str) -> Result<CopyId, &'static str> {
+pub(super) fn copy_id(text: &str) -> Result<CopyId, &'static str> {
     let digits = text.strip_prefix(settings::COPY_EXPORT_PREFIX).unwrap_or(text);
     digits.parse().map_err(|_| "this is not a copy's id; `twinvol copies DIR` lists them")
 }

@@ -11,7 +11,9 @@ mod args;
 mod diff;
 mod divergence;
 mod export;
+mod fleet;
 mod inspect;
+mod operators;
 mod setup;
 
 use std::io::{self, ErrorKind, IsTerminal};
@@ -56,6 +58,8 @@ fn run(command: Command) -> Result<()> {
         Command::Revert { node, yes } => divergence::revert(&node.directory(), yes),
         Command::Export(args) => export::export(&args),
         Command::Manuals { share } => manual::write_all(&share),
+        Command::Operator(command) => operators::run(command),
+        Command::Fleet(command) => fleet::run(command),
         Command::Demo { keep } => demo::run(keep),
     }
 }

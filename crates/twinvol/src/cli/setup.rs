@@ -10,7 +10,7 @@ use crate::control::client::Connection;
 use crate::directory::Directory;
 use crate::keys::{PublicKey, SecretKey};
 use crate::settings::{NbdAddress, NbdTls, Settings};
-use crate::{clients, service};
+use crate::{admin, clients, service};
 
 pub(super) fn init(args: Init) -> Result<()> {
     let nbd_tls = match (args.nbd_tls_certificate, args.nbd_tls_key, args.nbd_tls_client_ca) {
@@ -34,7 +34,9 @@ pub(super) fn init(args: Init) -> Result<()> {
         nbd_insecure: args.nbd_insecure,
         nbd_tls,
         http: args.http,
+        admin: args.admin,
         trusted_keys: Vec::new(),
+        operators: Vec::new(),
         auto_merge: args.auto_merge.then_some(true),
         link_timeout: None,
         disk_timeout: None,
@@ -70,6 +72,7 @@ pub(super) fn trust(directory: &Directory, key: PublicKey) -> Result<()> {
     );
     if !trusted.contains(&key) {
         trusted.push(key);
+        admin::check_operators(&directory.settings()?.operators, &trusted)?;
         directory.set_trusted_keys(&trusted)?;
     }
     reload(directory)
@@ -114,7 +117,7 @@ pub(super) fn finish_rotation(directory: &Directory) -> Result<()> {
     Ok(())
 }
 
-fn reload(directory: &Directory) -> Result<()> {
+pub(super) fn reload(directory: &Directory) -> Result<()> {
     if let Some(mut daemon) = Connection::open(directory)? {
         let reloaded = daemon.ask(&Query::ReloadKeys);
         reloaded.context("the change is saved, but the running daemon has not taken it up")?;

@@ -13,7 +13,7 @@ pub(crate) mod server;
 use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyId, Resolution, Verification};
+use twinvol_mirror::{CopyId, DivergenceId, Resolution, Verification};
 
 pub use self::diff::Diff;
 pub use self::report::{CopyReport, Plan, Range, Report};
@@ -31,6 +31,8 @@ pub enum Query {
     /// What `Resolve` would do.
     Preview(Resolution),
     Resolve(Resolution),
+    /// Only if the pair is still in the divergence that a `Preview` named.
+    ResolveExactly(Resolution, DivergenceId),
     Release(CopyId),
     Verify,
     Revert,
@@ -74,7 +76,7 @@ pub fn read_query(input: impl BufRead) -> io::Result<Query> {
     Ok(serde_json::from_slice(&line)?)
 }
 
-fn write_line(output: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
+pub(crate) fn write_line(output: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
     let mut line = serde_json::to_vec(message)?;
     line.push(b'\n');
     output.write_all(&line)

@@ -1,7 +1,7 @@
 //! What `--json` prints. Scripts rely on these fields: add to them, and never rename one.
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyInfo, Status};
+use twinvol_mirror::{CopyInfo, DivergenceId, Status};
 
 use crate::keys::PublicKey;
 use crate::settings::Settings;
@@ -12,6 +12,7 @@ pub struct Report {
     pub status: Status,
     pub version: String,
     pub key: PublicKey,
+    pub trusted_keys: Vec<PublicKey>,
     pub uri: String,
     /// Why the last attempt to reach the other node failed.
     pub dial_error: Option<String>,
@@ -55,6 +56,7 @@ pub struct Range {
 /// What a resolution would do, if nothing more were written.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Plan {
+    pub divergence: DivergenceId,
     pub winner: String,
     pub loser: String,
     pub losers_clients: u32,

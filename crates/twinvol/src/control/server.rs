@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use socket2::Socket;
-use twinvol_mirror::{Answer, Command, Comparison, Resolution};
+use twinvol_mirror::{Answer, Asker, Command, Comparison, Resolution};
 
 use super::{Plan, Query, Response, caller, diff, export, read_query, write_line};
+use crate::admin::Roster;
 use crate::daemon::Handle;
 use crate::directory::Directory;
 use crate::link::Credentials;
@@ -18,15 +19,25 @@ const QUERY_LIMIT: Duration = Duration::from_secs(5);
 /// An export that nobody reads would otherwise hold its frozen image for ever.
 const SEND_LIMIT: Duration = Duration::from_secs(600);
 
-pub(crate) fn start(listener: Socket, handle: Handle, directory: Directory) -> io::Result<()> {
+pub(crate) fn start(
+    listener: Socket,
+    handle: Handle,
+    directory: Directory,
+    roster: Roster,
+) -> io::Result<()> {
     net::serve_on_threads("control", listener, MAX_CONNECTIONS, move |socket| {
-        let response = respond(&socket, &handle, &directory)
+        let response = respond(&socket, &handle, &directory, &roster)
             .unwrap_or_else(|error| Response::Error(format!("{error:#}")));
         let _nobody_left_to_tell = write_line(&mut &socket, &response);
     })
 }
 
-fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Response> {
+fn respond(
+    socket: &Socket,
+    handle: &Handle,
+    directory: &Directory,
+    roster: &Roster,
+) -> Result<Response> {
     let uid = caller::admit(socket)?;
     socket.set_read_timeout(Some(QUERY_LIMIT))?;
     socket.set_write_timeout(Some(SEND_LIMIT))?;
@@ -38,28 +49,36 @@ fn respond(socket: &Socket, handle: &Handle, directory: &Directory) -> Result<Re
         query => (query, None),
     };
 
+    match query {
+        Query::Export { copy } => export::send(handle, copy, socket).map(|()| Response::Done),
+        Query::ReloadKeys => {
+            let (settings, key) = (directory.settings()?, directory.key()?);
+            roster.replace(&key, &settings.operators)?;
+            handle.set_credentials(Credentials::new(&key, &settings.trusted_keys)?)?;
+            Ok(Response::Done)
+        }
+        query => answer(query, &caller::asker(uid, sudo_user.as_deref()), handle),
+    }
+}
+
+/// The queries that need only the node. The caller has checked that `asker` may ask this.
+pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Response> {
     let command = match query {
         Query::Status => return Ok(Response::Status(handle.report()?.into())),
         Query::Diff { max_ranges } => {
             return Ok(Response::Diff(diff::gather(handle, max_ranges)?.into()));
         }
         Query::Preview(resolution) => return preview(handle, &resolution).map(Response::Plan),
-        Query::Export { copy } => {
-            return export::send(handle, copy, socket).map(|()| Response::Done);
-        }
-        Query::ReloadKeys => {
-            let trusted = directory.settings()?.trusted_keys;
-            handle.set_credentials(Credentials::new(&directory.key()?, &trusted)?)?;
-            return Ok(Response::Done);
-        }
+        Query::ResolveExactly(resolution, shown) => Command::ResolveExactly(resolution, shown),
         Query::Resolve(resolution) => Command::Resolve(resolution),
         Query::Release(copy) => Command::Release(copy),
         Query::Verify => Command::Verify,
         Query::Revert => Command::Revert,
         Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },
         Query::Sudo { .. } => bail!("a query may name one sudo user only"),
+        _ => bail!("this needs the control socket; run the command on the node itself"),
     };
-    Ok(match handle.order(command, &caller::asker(uid, sudo_user.as_deref()))? {
+    Ok(match handle.order(command, asker)? {
         Answer::Done => Response::Done,
         Answer::Resolved { copy } | Answer::Reverted { copy } => Response::Decided { copy },
         Answer::Verified(verification) => Response::Verified(verification),
@@ -75,8 +94,10 @@ fn compare(handle: &Handle) -> Result<Comparison> {
 }
 
 fn preview(handle: &Handle, resolution: &Resolution) -> Result<Plan> {
-    let preview = compare(handle)?.preview(resolution)?;
+    let comparison = compare(handle)?;
+    let preview = comparison.preview(resolution)?;
     Ok(Plan {
+        divergence: comparison.divergence(),
         losers_clients: preview.losers_clients,
         winner: preview.winner,
         loser: preview.loser,

@@ -305,6 +305,7 @@ impl EventLoop {
             status,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             key: self.link.own_key(),
+            trusted_keys: self.link.trusted_keys().to_vec(),
             uri: self.settings.nbd_uri(None),
             dial_error: self.link.dial_error(),
             resync_bytes_per_second: self.resync_rate.bytes_per_second,

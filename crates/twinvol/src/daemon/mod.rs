@@ -23,7 +23,7 @@ use crate::directory::Directory;
 use crate::link::Credentials;
 use crate::service::{Supervisor, owner};
 use crate::settings::{HostPort, NbdAddress, Settings};
-use crate::{clients, control, http, keys, memory, net, units};
+use crate::{admin, clients, control, http, keys, memory, net, units};
 
 pub fn serve(directory: &Directory) -> Result<()> {
     owner::take(directory.path())?;
@@ -50,6 +50,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let link_listener = listen_tcp(&settings.listen, "listen")?;
     let nbd_listener = listen_nbd(&settings, &mut socket_files)?;
     let http_listener = settings.http.as_ref().map(|at| listen_tcp(at, "http")).transpose()?;
+    let admin_listener = settings.admin.as_ref().map(|at| listen_tcp(at, "admin")).transpose()?;
     let control_listener = socket_files.listen(&directory.control_socket())?;
     std::fs::set_permissions(directory.control_socket(), Permissions::from_mode(0o600))?;
 
@@ -67,7 +68,11 @@ pub fn serve(directory: &Directory) -> Result<()> {
     if let Some(listener) = http_listener {
         http::start(listener, handle.clone())?;
     }
-    control::server::start(control_listener, handle, directory.clone())?;
+    let roster = admin::Roster::new(&directory.key()?, &settings.operators)?;
+    if let Some(listener) = admin_listener {
+        admin::server::start(listener, roster.clone(), handle.clone())?;
+    }
+    control::server::start(control_listener, handle, directory.clone(), roster)?;
     log!(
         "node {} of volume {} ({}) is at {}; listening on {}, peer at {}",
         settings.node,
@@ -80,7 +85,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     event_loop.run()
 }
 
-fn raise_open_file_limit() {
+pub(crate) fn raise_open_file_limit() {
     let limit = getrlimit(Resource::Nofile);
     // If it stays low, clients beyond it wait, and the listener says why.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -7,7 +7,7 @@ use crate::units::{blocks, size};
 /// Completes "... asks to".
 pub(super) fn wish(command: &Command) -> String {
     match command {
-        Command::Resolve(resolution) => {
+        Command::Resolve(resolution) | Command::ResolveExactly(resolution, _) => {
             format!("resolve with {}", serde_json::to_string(resolution).unwrap_or_default())
         }
         Command::Release(copy) => format!("release divergence copy {copy}"),

@@ -3,11 +3,12 @@
 mod metrics;
 
 use std::io::{self, BufRead, BufReader, Read, Write};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use socket2::Socket;
 
 use crate::daemon::Handle;
+use crate::net::Impatient;
 use crate::{net, summary};
 
 const MAX_CONNECTIONS: usize = 16;
@@ -23,8 +24,8 @@ pub(crate) fn start(listener: Socket, handle: Handle) -> io::Result<()> {
     })
 }
 
-fn respond(mut socket: &Socket, handle: &Handle) -> io::Result<()> {
-    let input = Impatient { socket, deadline: Instant::now() + TIME_LIMIT };
+fn respond(socket: &Socket, handle: &Handle) -> io::Result<()> {
+    let input = Impatient::new(socket, TIME_LIMIT);
     let head = BufReader::new(input.take(MAX_REQUEST_BYTES)).lines();
     let head: Vec<String> = head
         .take_while(|line| !line.as_ref().is_ok_and(String::is_empty))
@@ -48,22 +49,5 @@ fn respond(mut socket: &Socket, handle: &Handle) -> io::Result<()> {
         body.len(),
         if method == "HEAD" { "" } else { &body }
     );
-    socket.set_write_timeout(Some(TIME_LIMIT))?;
-    socket.write_all(response.as_bytes())
-}
-
-/// One deadline for the whole request, so that a byte now and then cannot keep a thread.
-struct Impatient<'a> {
-    socket: &'a Socket,
-    deadline: Instant,
-}
-
-impl Read for Impatient<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let left = self.deadline.checked_duration_since(Instant::now());
-        let left = left.ok_or(io::ErrorKind::TimedOut)?;
-        // A timeout of zero would mean none at all.
-        self.socket.set_read_timeout(Some(left.max(Duration::from_millis(1))))?;
-        self.socket.read(buffer)
-    }
+    Impatient::new(socket, TIME_LIMIT).write_all(response.as_bytes())
 }

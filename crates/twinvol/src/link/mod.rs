@@ -189,6 +189,10 @@ impl Link {
         self.rendezvous.credentials.own_key()
     }
 
+    pub(crate) fn trusted_keys(&self) -> &[PublicKey] {
+        self.rendezvous.credentials.trusted()
+    }
+
     /// What keeps the nodes apart, if it is something that needs an operator.
     pub(crate) fn problem(&self, now: Duration) -> Option<String> {
         self.rendezvous.problem(now).filter(|_| self.live.is_none())

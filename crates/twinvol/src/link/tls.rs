@@ -23,7 +23,7 @@ const PROTOCOL: &str = "twinvol/3";
 
 /// A reason for a failed handshake that only an operator can remove.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(super) enum Mismatch {
+pub(crate) enum Mismatch {
     #[error(
         "the key {0} is not trusted here; if `twinvol key DIR` prints it on the other node, run \
          `twinvol trust DIR KEY` on this one"
@@ -61,6 +61,15 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
 
 impl Credentials {
     pub fn new(key: &SecretKey, trusted: &[PublicKey]) -> Result<Credentials, Error> {
+        Credentials::speaking(PROTOCOL, key, trusted)
+    }
+
+    /// For something other than the link. A handshake between two protocols fails.
+    pub(crate) fn speaking(
+        protocol: &str,
+        key: &SecretKey,
+        trusted: &[PublicKey],
+    ) -> Result<Credentials, Error> {
         let provider = provider();
         let algorithms = provider.signature_verification_algorithms;
         let pins = Arc::new(Pins { own: key.public(), trusted: trusted.to_vec(), algorithms });
@@ -78,8 +87,8 @@ impl Credentials {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(pins.clone())
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified)));
-        client.alpn_protocols = vec![PROTOCOL.into()];
-        server.alpn_protocols = vec![PROTOCOL.into()];
+        client.alpn_protocols = vec![protocol.into()];
+        server.alpn_protocols = vec![protocol.into()];
         client.enable_sni = false;
         // A resumed session would skip the check of the key, which may have lost our trust.
         client.resumption = Resumption::disabled();
@@ -95,16 +104,16 @@ impl Credentials {
         &self.pins.trusted
     }
 
-    pub(super) fn dial(&self) -> io::Result<rustls::Connection> {
+    pub(crate) fn dial(&self) -> io::Result<rustls::Connection> {
         let unused = ServerName::try_from("peer").expect("it is a valid name");
         ClientConnection::new(self.client.clone(), unused).map(Into::into).map_err(io::Error::other)
     }
 
-    pub(super) fn answer(&self) -> io::Result<rustls::Connection> {
+    pub(crate) fn answer(&self) -> io::Result<rustls::Connection> {
         ServerConnection::new(self.server.clone()).map(Into::into).map_err(io::Error::other)
     }
 
-    pub(super) fn explain(&self, error: &io::Error) -> Option<Mismatch> {
+    pub(crate) fn explain(&self, error: &io::Error) -> Option<Mismatch> {
         match error.get_ref()?.downcast_ref()? {
             Error::InvalidCertificate(CertificateError::Other(OtherError(reason))) => {
                 reason.downcast_ref().copied()
@@ -123,10 +132,17 @@ impl Credentials {
 
 /// The key that the other side has proved to hold, once the handshake is over.
 pub(super) fn peer_key(tls: &rustls::Connection) -> io::Result<Option<PublicKey>> {
+    peer_key_speaking(PROTOCOL, tls)
+}
+
+pub(crate) fn peer_key_speaking(
+    protocol: &str,
+    tls: &rustls::Connection,
+) -> io::Result<Option<PublicKey>> {
     if tls.is_handshaking() {
         return Ok(None);
     }
-    if tls.alpn_protocol() != Some(PROTOCOL.as_bytes()) {
+    if tls.alpn_protocol() != Some(protocol.as_bytes()) {
         return Err(io::Error::other(Error::NoApplicationProtocol));
     }
     let key = tls.peer_certificates().and_then(|all| PublicKey::from_spki(all.first()?));

@@ -19,6 +19,11 @@ const OTHER_KEYS: &[(&str, &str, &str)] = &[
         "The public keys that the other node may use. `twinvol trust` and `twinvol untrust` change \
          them, with no restart.",
     ),
+    (
+        "operators",
+        r#"[{ name = "NAME", key = "KEY", read_only = false }, ...]"#,
+        "Who may use the admin API. `twinvol operator` changes them, with no restart.",
+    ),
 ];
 
 const INTRODUCTION: &str = r#".SH NAME

@@ -1,5 +1,6 @@
 //! Sockets, as the link, the NBD server and the operators' services all use them.
 
+mod impatient;
 mod listener;
 mod stream;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use socket2::{Domain, SockAddr, Socket, Type};
 
+pub(crate) use self::impatient::Impatient;
 pub(crate) use self::listener::Listener;
 pub(crate) use self::stream::Stream;
 

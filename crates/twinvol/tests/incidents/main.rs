@@ -12,6 +12,7 @@ mod damage;
 mod demo;
 mod diff;
 mod divergence;
+mod fleet;
 mod full_disk;
 mod import;
 mod interrupted_resync;

@@ -1,6 +1,7 @@
 //! What the incidents share: a pair, a record of what it should hold, load, and special disks.
 
 mod disks;
+mod fleet;
 mod load;
 mod record;
 mod turns;
@@ -12,6 +13,7 @@ use twinvol_rig::nbd::{Client, Uri};
 use twinvol_rig::{Builder, Node, Output, PATIENCE, Pair, run, tied_command};
 
 pub(crate) use disks::{FaultyDisk, FuseFile, Mount, partition};
+pub(crate) use fleet::{Fleet, diverge_by_turns};
 pub(crate) use load::Load;
 pub(crate) use record::Record;
 pub(crate) use turns::wait_for_turn;

@@ -1,0 +1,157 @@
+//! `twinvol fleet`.
+
+mod args;
+mod tables;
+
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use twinvol_mirror::{LosersClients, Resolution};
+
+pub(super) use self::args::FleetCommand;
+use self::args::{Action, Fleet, KeyFile, Resolve};
+use super::{confirm, print_json};
+use crate::control::CopyReport;
+use crate::daemon::raise_open_file_limit;
+use crate::directory::Directory;
+use crate::fleet::steps::{self, Outcome, Step};
+use crate::fleet::survey::{Pair, survey};
+use crate::fleet::{inventory, key_file};
+use crate::keys::SecretKey;
+use crate::settings::HostPort;
+
+pub(super) fn run(command: FleetCommand) -> Result<()> {
+    // There is a socket for each node.
+    raise_open_file_limit();
+    match command {
+        FleetCommand::Keygen(file) => keygen(&file.path()?),
+        FleetCommand::Line { node, pair, address } => line(&node.directory(), pair, address),
+        FleetCommand::Status { fleet, pairs, json } => status(&fleet, &pairs, json),
+        FleetCommand::Resolve(args) => resolve(args),
+        FleetCommand::Release { action, older_than, copy: ids } => {
+            let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+            let latest = older_than.map(|age| now.saturating_sub(age).as_secs());
+            let is_wanted = |copy: &CopyReport| {
+                latest.is_none_or(|latest| copy.created_unix_seconds <= latest)
+                    && (ids.is_empty() || ids.iter().any(|id| id.to_string() == copy.id))
+            };
+            let warning = "Each planned copy is destroyed on both nodes, for good.";
+            act(&action, warning, |pairs, _| steps::plan_releases(pairs, is_wanted))
+        }
+    }
+}
+
+impl KeyFile {
+    fn path(&self) -> Result<PathBuf> {
+        self.key.clone().map_or_else(|| key_file::default_path("operator.key"), Ok)
+    }
+}
+
+impl Fleet {
+    fn inventory_path(&self) -> Result<PathBuf> {
+        self.inventory.clone().map_or_else(|| key_file::default_path("inventory"), Ok)
+    }
+
+    fn inventory(&self, patterns: &[String]) -> Result<inventory::Inventory> {
+        inventory::select(inventory::read(&self.inventory_path()?)?, patterns)
+    }
+
+    fn secret_key(&self) -> Result<SecretKey> {
+        key_file::read(&self.key.path()?)
+    }
+}
+
+fn keygen(path: &Path) -> Result<()> {
+    say!("{}", key_file::read_or_create(path)?.public());
+    let path = path.display();
+    eprintln!("The secret half is in {path}. On each node: twinvol operator add DIR NAME KEY");
+    Ok(())
+}
+
+fn line(directory: &Directory, pair: Option<String>, address: Option<HostPort>) -> Result<()> {
+    let settings = directory.settings()?;
+    let admin = settings.admin.context(
+        "this node's admin API is off; set admin = \"HOST:PORT\" in twinvol.toml, and restart it",
+    )?;
+    let address = match (address, admin.literal()) {
+        (None, Some(any)) if any.ip().is_unspecified() => {
+            format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), any.port())
+        }
+        (given, _) => given.unwrap_or(admin).to_string(),
+    };
+    let (pair, key) = (pair.unwrap_or(settings.volume), directory.key()?.public());
+    say!("{pair} {address} {key} # {}", settings.node);
+    Ok(())
+}
+
+fn status(fleet: &Fleet, patterns: &[String], json: bool) -> Result<()> {
+    let pairs = survey(fleet.inventory(patterns)?, &fleet.secret_key()?, fleet.timeout);
+    if json {
+        let health = pairs.first().map(|worst| worst.condition.health());
+        print_json(&json!({ "health": health, "pairs": pairs }))?;
+    } else {
+        say!("{}", tables::status(&pairs));
+    }
+    let unasked = pairs.iter().flat_map(|pair| &pair.nodes).filter(|node| node.error.is_some());
+    let count = unasked.count();
+    ensure!(count == 0, "{count} node(s) could not be asked; each is shown with its reason");
+    Ok(())
+}
+
+fn resolve(args: Resolve) -> Result<()> {
+    let Resolve { action, winner, merge, keep_clients, disconnect_clients, force } = args;
+    let clients = match (keep_clients, disconnect_clients) {
+        (true, _) => LosersClients::Keep,
+        (_, true) => LosersClients::Disconnect,
+        _ => LosersClients::Refuse,
+    };
+    let wish = Resolution { winner, merge, force, clients };
+    let warning =
+        "Each planned pair is resolved. What its loser wrote stays, in a divergence copy.";
+    act(&action, warning, |pairs, key| steps::plan_resolutions(pairs, &wish, key))
+}
+
+fn act(
+    action: &Action,
+    warning: &str,
+    plan: impl FnOnce(&[Pair], &SecretKey) -> Vec<Step>,
+) -> Result<()> {
+    let saved = action.plan.as_deref().map(read_plan).transpose()?;
+    let mut inventory = action.fleet.inventory(&action.pairs)?;
+    if let Some(saved) = &saved {
+        inventory.retain(|pair, _| saved.iter().any(|step| step.pair == *pair));
+    }
+    let key = action.fleet.secret_key()?;
+    let mut steps = plan(&survey(inventory, &key, action.fleet.timeout), &key);
+    if let Some(saved) = &saved {
+        steps::keep_to(&mut steps, saved);
+    }
+    let sort = |steps: &mut [Step]| steps.sort_by_key(|step| (step.outcome, step.pair.clone()));
+    sort(&mut steps);
+
+    if !action.dry_run && steps.iter().any(|step| step.outcome == Outcome::Planned) {
+        confirm(&format!("{}\n{warning}", tables::steps(&steps)), action.yes)?;
+        steps::carry_out(&mut steps, &key);
+        sort(&mut steps);
+    }
+    if action.json {
+        print_json(&steps)?;
+    } else {
+        say!("{}", tables::steps(&steps));
+    }
+    if action.dry_run {
+        eprintln!("This was a dry run: nothing was changed.");
+    }
+    let count = steps.iter().filter(|step| step.outcome <= Outcome::Unknown).count();
+    ensure!(count == 0, "{count} failed, or may have; each is shown with its reason");
+    Ok(())
+}
+
+fn read_plan(path: &Path) -> Result<Vec<Step>> {
+    let read = || -> Result<_> { Ok(serde_json::from_slice(&std::fs::read(path)?)?) };
+    read().with_context(|| {
+        format!("cannot use {} as a plan; save one with --dry-run --json", path.display())
+    })
+}

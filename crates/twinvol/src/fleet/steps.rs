@@ -1,0 +1,241 @@
+//! Acting on many pairs: first a list of steps to show, and then those steps and no others.
+//!
+//! A step names the very divergence or copy that it is about, and the node refuses it if that is
+//! gone. So whatever appears while the operator is thinking is left alone.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinvol_mirror::{CopyId, LosersClients, Refusal, Resolution, State};
+use wildmatch::WildMatch;
+
+use super::ask_all;
+use super::danger::Condition;
+use super::survey::Pair;
+use crate::admin::client::{Endpoint, Failure};
+use crate::control::{CopyReport, Plan, Query, Response};
+use crate::keys::SecretKey;
+use crate::units::{blocks, date};
+
+/// Comparing or adopting millions of blocks takes seconds.
+const DECISION_LIMIT: Duration = Duration::from_secs(60);
+
+/// What `--json` prints, and `--plan` reads. Add fields, and never rename one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub(crate) pair: String,
+    pub(crate) outcome: Outcome,
+    /// Names the divergence or copy, and all of the decision. It holds no count that may grow, so
+    /// that a later run can tell whether it would do the same.
+    pub(crate) action: Option<String>,
+    /// What it does or did, or why not.
+    pub(crate) detail: String,
+    #[serde(skip)]
+    order: Option<(Endpoint, Query)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    Failed,
+    /// It was asked for, but no answer came.
+    Unknown,
+    Planned,
+    Done,
+    /// The saved plan does not have it.
+    Skipped,
+    /// There was nothing to do.
+    Unchanged,
+}
+
+impl Outcome {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Outcome::Failed => "failed",
+            Outcome::Unknown => "unknown",
+            Outcome::Planned => "planned",
+            Outcome::Done => "done",
+            Outcome::Skipped => "skipped",
+            Outcome::Unchanged => "unchanged",
+        }
+    }
+}
+
+impl Step {
+    fn none(pair: &str, outcome: Outcome, detail: impl ToString) -> Step {
+        Step { pair: pair.into(), outcome, action: None, detail: detail.to_string(), order: None }
+    }
+
+    fn planned(pair: &str, action: String, detail: String, order: (Endpoint, Query)) -> Step {
+        let (action, order) = (Some(action), Some(order));
+        Step { action, order, ..Step::none(pair, Outcome::Planned, detail) }
+    }
+}
+
+/// `wish.winner` is a pattern, since each pair may have its own names for its nodes.
+pub(crate) fn plan_resolutions(pairs: &[Pair], wish: &Resolution, key: &SecretKey) -> Vec<Step> {
+    let (mut steps, mut candidates) = (Vec::new(), Vec::new());
+    for pair in pairs {
+        match resolution_for(pair, wish) {
+            Ok((node, resolution)) => candidates.push((&pair.pair, node, resolution)),
+            Err((outcome, detail)) => steps.push(Step::none(&pair.pair, outcome, detail)),
+        }
+    }
+    let previews = (candidates.iter())
+        .map(|(_, node, resolution)| (node.clone(), Query::Preview(resolution.clone())));
+    let answers = ask_all(key, previews.collect(), DECISION_LIMIT);
+    for ((pair, node, resolution), answer) in candidates.into_iter().zip(answers) {
+        steps.push(match answer {
+            Ok(Response::Plan(plan)) => {
+                let (action, detail) = describe(&plan, &resolution);
+                let query = Query::ResolveExactly(resolution, plan.divergence);
+                Step::planned(pair, action, detail, (node, query))
+            }
+            Ok(_) => Step::none(pair, Outcome::Failed, Failure::Nonsense),
+            Err(failure) => Step::none(pair, Outcome::Failed, failure),
+        });
+    }
+    steps
+}
+
+fn resolution_for(
+    pair: &Pair,
+    wish: &Resolution,
+) -> Result<(Endpoint, Resolution), (Outcome, String)> {
+    if let Some(obstacle) = pair.obstacle() {
+        return Err((Outcome::Failed, obstacle));
+    }
+    let diverged = pair.answering().find(|(_, report)| report.status.state == State::Diverged);
+    let Some((node, report)) = diverged else {
+        return Err(match pair.condition {
+            Condition::Diverging => (Outcome::Failed, Refusal::NoLink.to_string()),
+            other => (Outcome::Unchanged, format!("it is {}, not diverged", other.name())),
+        });
+    };
+    let names = [report.status.node.clone(), report.status.peer.clone().unwrap_or_default()];
+    let pattern = WildMatch::new(&wish.winner);
+    let winner = match names.each_ref().map(|name| pattern.matches(name)) {
+        [true, false] => names[0].clone(),
+        [false, true] => names[1].clone(),
+        _ => {
+            let [one, other] = names;
+            let detail = format!("its nodes are {one} and {other}; make --winner match just one");
+            return Err((Outcome::Failed, detail));
+        }
+    };
+    Ok((node.clone(), Resolution { winner, ..wish.clone() }))
+}
+
+fn describe(plan: &Plan, resolution: &Resolution) -> (String, String) {
+    let Resolution { winner, merge, force, clients } = resolution;
+    let Plan { divergence, loser, losers_clients, .. } = plan;
+    let action = format!(
+        "{winner} wins divergence {divergence}{}{}{}",
+        if *merge { ", merging" } else { "" },
+        if *force { ", by force" } else { "" },
+        match clients {
+            LosersClients::Refuse => "",
+            LosersClients::Keep => ", keeping the loser's clients",
+            LosersClients::Disconnect => ", disconnecting the loser's clients",
+        }
+    );
+    let mut parts = vec![format!("{loser} receives {}", blocks(plan.to_loser_blocks))];
+    if plan.to_winner_blocks > 0 {
+        parts.push(format!("{winner} receives {}", blocks(plan.to_winner_blocks)));
+    }
+    if plan.copy_blocks > 0 {
+        parts.push(format!("a copy keeps {} that {loser} wrote", blocks(plan.copy_blocks)));
+    }
+    if *losers_clients > 0 {
+        parts.push(format!("{loser} has {losers_clients} client(s)"));
+    }
+    (action, parts.join("; "))
+}
+
+pub(crate) fn plan_releases(pairs: &[Pair], is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<Step> {
+    let mut steps = Vec::new();
+    for pair in pairs {
+        let copies: Vec<_> = pair.copies().into_iter().filter(|copy| is_wanted(copy)).collect();
+        if let Some(obstacle) = pair.obstacle() {
+            steps.push(Step::none(&pair.pair, Outcome::Failed, obstacle));
+        } else if copies.is_empty() {
+            steps.push(Step::none(&pair.pair, Outcome::Unchanged, "it holds no such copy"));
+        } else {
+            steps.extend(copies.into_iter().map(|copy| release(pair, copy)));
+        }
+    }
+    steps
+}
+
+fn release(pair: &Pair, copy: &CopyReport) -> Step {
+    let action = format!("destroy copy {}", copy.id);
+    let able = pair.answering().find(|(_, report)| {
+        report.status.linked && report.copies.iter().any(|held| held.id == copy.id)
+    });
+    let obstacle = match (able, copy.id.parse::<CopyId>()) {
+        (Some((node, _)), Ok(id)) => {
+            let (amount, date) = (blocks(copy.changed_blocks), date(copy.created_unix_seconds));
+            let detail = format!("{amount} that {} wrote, set aside at {date}", copy.node);
+            return Step::planned(&pair.pair, action, detail, (node.clone(), Query::Release(id)));
+        }
+        (None, _) => Refusal::NoLink.to_string(),
+        (_, Err(_)) => Failure::Nonsense.to_string(),
+    };
+    Step { action: Some(action), ..Step::none(&pair.pair, Outcome::Failed, obstacle) }
+}
+
+/// Leaves planned only what an earlier dry run planned too.
+pub(crate) fn keep_to(steps: &mut [Step], saved: &[Step]) {
+    for step in steps.iter_mut().filter(|step| step.outcome == Outcome::Planned) {
+        let is_same = |shown: &Step| {
+            (shown.outcome, &shown.pair, &shown.action) == (step.outcome, &step.pair, &step.action)
+        };
+        if !saved.iter().any(is_same) {
+            (step.outcome, step.order) = (Outcome::Skipped, None);
+            step.detail = "the saved plan does not have this; make a new one to include it".into();
+        }
+    }
+}
+
+/// All pairs at once, but a pair's steps one after another.
+pub(crate) fn carry_out(steps: &mut [Step], key: &SecretKey) {
+    loop {
+        let mut round: Vec<&mut Step> = Vec::new();
+        for step in steps.iter_mut().filter(|step| step.order.is_some()) {
+            if round.iter().all(|other| other.pair != step.pair) {
+                round.push(step);
+            }
+        }
+        if round.is_empty() {
+            return;
+        }
+        let orders = round.iter_mut().filter_map(|step| step.order.take()).collect();
+        let mut silent = Vec::new();
+        for (step, answer) in round.into_iter().zip(ask_all(key, orders, DECISION_LIMIT)) {
+            if answer.as_ref().is_err_and(|failure| !matches!(failure, Failure::Refused(_))) {
+                silent.push(step.pair.clone());
+            }
+            (step.outcome, step.detail) = conclude(answer, &step.detail);
+        }
+        // Each further step would wait out the whole limit.
+        for step in steps.iter_mut().filter(|step| silent.contains(&step.pair)) {
+            if step.order.take().is_some() {
+                step.outcome = Outcome::Failed;
+                step.detail = "not tried, as the node stopped answering; run this again".into();
+            }
+        }
+    }
+}
+
+fn conclude(answer: Result<Response, Failure>, planned: &str) -> (Outcome, String) {
+    match answer {
+        Ok(Response::Done) => (Outcome::Done, planned.into()),
+        Ok(Response::Decided { copy: None }) => (Outcome::Done, "no copy was needed".into()),
+        Ok(Response::Decided { copy: Some(id) }) => {
+            (Outcome::Done, format!("copy {id} keeps what the loser wrote"))
+        }
+        Ok(_) => (Outcome::Unknown, Failure::Nonsense.to_string()),
+        Err(failure) if failure.leaves_doubt() => (Outcome::Unknown, failure.to_string()),
+        Err(failure) => (Outcome::Failed, failure.to_string()),
+    }
+}

@@ -1,0 +1,123 @@
+//! What every node says of itself now.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::ask_all;
+use super::danger::{self, Condition};
+use super::inventory::{Entry, Inventory};
+use crate::admin::client::{Endpoint, Failure};
+use crate::control::{CopyReport, Query, Report, Response};
+use crate::keys::SecretKey;
+
+/// What `fleet status --json` prints for each pair. Add fields, and never rename one.
+#[derive(Serialize)]
+pub(crate) struct Pair {
+    pub(crate) pair: String,
+    pub(crate) condition: Condition,
+    /// Acknowledged writes that are on one disk only, as far as the nodes that answered know.
+    pub(crate) unmirrored_bytes: u64,
+    /// Each names a node, what is wrong, and the next step.
+    pub(crate) problems: Vec<String>,
+    pub(crate) nodes: Vec<Member>,
+}
+
+/// One line of the inventory. It has a `status` or an `error`.
+#[derive(Serialize)]
+pub(crate) struct Member {
+    pub(crate) line: usize,
+    pub(crate) address: Option<String>,
+    pub(crate) error: Option<String>,
+    pub(crate) status: Option<Report>,
+    #[serde(skip)]
+    endpoint: Option<Endpoint>,
+}
+
+/// The endangered come first.
+pub(crate) fn survey(inventory: Inventory, key: &SecretKey, timeout: Duration) -> Vec<Pair> {
+    let endpoints = inventory.values().flatten().filter_map(|entry| entry.endpoint.clone().ok());
+    let questions = endpoints.map(|endpoint| (endpoint, Query::Status)).collect();
+    let mut answers = ask_all(key, questions, timeout).into_iter();
+    let mut member = |Entry { line, endpoint }| {
+        let answer =
+            endpoint.clone().and_then(|_| match answers.next().expect("each endpoint was asked") {
+                Ok(Response::Status(report)) => Ok(*report),
+                Ok(_) => Err(Failure::Nonsense.to_string()),
+                Err(failure) => Err(failure.to_string()),
+            });
+        let (endpoint, error) = (endpoint.ok(), answer.as_ref().err().cloned());
+        let address = endpoint.as_ref().map(|endpoint| endpoint.address.to_string());
+        Member { line, address, error, status: answer.ok(), endpoint }
+    };
+    let mut pairs: Vec<_> = (inventory.into_iter())
+        .map(|(name, entries)| Pair::new(name, entries.into_iter().map(&mut member).collect()))
+        .collect();
+    pairs.sort_by_key(|pair| (pair.condition, Reverse(pair.unmirrored_bytes)));
+    pairs
+}
+
+impl Member {
+    /// The node's own name for itself, or else how the inventory has it.
+    pub(crate) fn name(&self) -> String {
+        let own = self.status.as_ref().map(|report| report.status.node.clone());
+        own.or_else(|| self.address.clone()).unwrap_or_else(|| format!("line {}", self.line))
+    }
+
+    fn problems(&self) -> impl Iterator<Item = String> {
+        let reported = self.status.iter().flat_map(|report| &report.status.problems);
+        self.error.iter().chain(reported).map(|problem| format!("{}: {problem}", self.name()))
+    }
+}
+
+impl Pair {
+    fn new(pair: String, nodes: Vec<Member>) -> Pair {
+        let reports: Vec<_> = nodes.iter().filter_map(|node| node.status.as_ref()).collect();
+        let mut problems: Vec<_> = nodes.iter().flat_map(Member::problems).collect();
+        if nodes.len() == 1 && !reports.is_empty() {
+            problems.push("the inventory has only one of its nodes; add the other's line".into());
+        }
+        if are_strangers(&reports) {
+            problems.push(STRANGERS.into());
+        }
+        let statuses: Vec<_> = reports.iter().map(|report| &report.status).collect();
+        let condition = Condition::of(&statuses, !problems.is_empty());
+        let unmirrored_bytes = danger::unmirrored_bytes(&statuses);
+        Pair { pair, condition, unmirrored_bytes, problems, nodes }
+    }
+
+    /// The nodes that answered.
+    pub(crate) fn answering(&self) -> impl Iterator<Item = (&Endpoint, &Report)> {
+        self.nodes.iter().filter_map(|node| node.endpoint.as_ref().zip(node.status.as_ref()))
+    }
+
+    /// Why nothing may be done in this pair's name, if so.
+    pub(crate) fn obstacle(&self) -> Option<String> {
+        let reports: Vec<_> = self.answering().map(|(_, report)| report).collect();
+        if reports.is_empty() {
+            return Some(self.problems.join(". "));
+        }
+        are_strangers(&reports).then(|| STRANGERS.into())
+    }
+
+    /// On either node, oldest first.
+    pub(crate) fn copies(&self) -> Vec<&CopyReport> {
+        let mut copies: Vec<&CopyReport> = Vec::new();
+        for copy in self.answering().flat_map(|(_, report)| &report.copies) {
+            if copies.iter().all(|listed| listed.id != copy.id) {
+                copies.push(copy);
+            }
+        }
+        copies
+    }
+}
+
+const STRANGERS: &str = "neither of these two nodes trusts the other's key; correct the \
+    inventory, or if they are meant to be a pair, run `twinvol trust` on each";
+
+/// Names prove nothing, as every depot may call its nodes `a` and `b`.
+fn are_strangers(reports: &[&Report]) -> bool {
+    let trusts = |one: &Report, other: &Report| one.trusted_keys.contains(&other.key);
+    matches!(reports, [one, other] if !trusts(one, other) && !trusts(other, one))
+}

@@ -1,0 +1,278 @@
+//! One operator, many pairs: who may do what, and that only what was shown is done.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::Stdio;
+
+use serde_json::Value;
+use socket2::{Domain, Socket, Type};
+use twinvol_rig::{Node, Output, PATIENCE, Pair, Side, run, tied_command, unused_address};
+
+use crate::support::*;
+
+fn operator(node: &Node, verb: &str, arguments: &[&str]) -> Output {
+    run(tied_command(BINARY).args(["operator", verb]).arg(&node.settings.dir).args(arguments))
+}
+
+/// Like "hull done, york failed", in the order of the pairs' names.
+fn outcomes(steps: &Value) -> String {
+    let name = |step: &Value| format!("{} {}", step["pair"], step["outcome"]).replace('"', "");
+    let mut all = Vec::from_iter(steps.as_array().unwrap().iter().map(name));
+    all.sort();
+    all.join(", ")
+}
+
+fn add_copy(pair: &Pair) {
+    diverge_by_turns(pair, 0..10, 5..20);
+    settle(pair);
+}
+
+fn settle(pair: &Pair) {
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+}
+
+/// Runs `twinvol fleet` on a terminal, does something while it asks, and then gives `answer`.
+fn on_a_terminal(fleet: &Fleet, arguments: &[&str], meanwhile: impl Fn(), answer: &str) -> String {
+    let screen = fleet.file("screen");
+    let mut command = fleet.command("/usr/bin/python3");
+    command.args(["-c", "import pty, sys; pty.spawn(sys.argv[1:])", BINARY, "fleet"]);
+    command.args(arguments).args(["--timeout", "30s"]);
+    command.stdin(Stdio::piped()).stdout(File::create(&screen).unwrap());
+    let mut child = command.spawn().unwrap();
+    let shown = || fs::read_to_string(&screen).unwrap();
+    twinvol_rig::wait_until("it asks", || shown().contains("[y/N]"));
+    meanwhile();
+    let mut keyboard = child.stdin.take().unwrap();
+    writeln!(keyboard, "{answer}").unwrap();
+    child.wait().unwrap();
+    shown().split_once("[y/N]").unwrap().1.to_owned()
+}
+
+#[test]
+fn without_an_operators_key_nothing_can_be_changed() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    add_copy(&pair);
+    diverge_by_turns(&pair, 0..10, 5..20);
+    let assert_refused = |key_file: &str, reason: &str| {
+        for action in [&["resolve", "--winner", "a"][..], &["release"]] {
+            let (code, steps) =
+                fleet.json(&[action, &["--all", "--yes", "--key", key_file]].concat());
+            assert_eq!((code, outcomes(&steps).as_str()), (1, "york failed"));
+            assert_mentions(&steps.to_string(), reason);
+        }
+        for node in pair.nodes() {
+            assert_eq!((node.state().as_str(), node.copies().len()), ("diverged", 1));
+        }
+    };
+    let (file, key) = fleet.keygen("sam.key");
+    let on_both = |verb, arguments: &[&str]| {
+        pair.nodes().iter().for_each(|node| drop(operator(node, verb, arguments).ok()));
+    };
+
+    assert_refused(&file, &format!("twinvol operator add dir name {key}"));
+    // Whoever has broken into b has its key, which a trusts for the link.
+    assert_refused(text(&pair.b.settings.dir.join("key")), "does not know your key");
+    assert_mentions(&operator(&pair.a, "add", &["b", pair.key(Side::B)]).refused(), "both");
+    assert_mentions(&pair.a.run("trust", &[&fleet.key]).refused(), "both");
+
+    on_both("add", &["sam", &key, "--read-only"]);
+    assert_eq!(fleet.json(&["status", "--key", &file]).0, 0);
+    assert_refused(&file, "read-only");
+
+    on_both("revoke", &["kim"]);
+    assert_refused(text(&fleet.file("operator.key")), "does not know your key");
+
+    on_both("revoke", &["sam"]);
+    on_both("add", &["sam", &key]);
+    let (code, steps) = fleet.json(&["resolve", "york", "--winner", "a", "--yes", "--key", &file]);
+    assert_eq!((code, outcomes(&steps).as_str()), (0, "york done"));
+    assert_mentions(&pair.a.log(), &format!("sam (key {key} from 127."));
+}
+
+#[test]
+fn the_endangered_come_first_and_each_bad_node_fails_alone() {
+    let fleet = Fleet::new();
+    let [_bath, derby, hull, leeds, york] =
+        ["bath", "derby", "hull", "leeds", "york"].map(|name| fleet.enlist(name, depot()));
+    diverge_by_turns(&york, 0..10, 5..20);
+    hull.b.kill();
+    Record::written(&hull.a, 0..3);
+    leeds.b.pause();
+    Record::written(&leeds.a, 0..256);
+    derby.b.stop();
+    derby.b.run("rotate-key", &[]).ok();
+    let new_key = derby.b.run("rotate-key", &["--finish"]).ok();
+    derby.a.trust(new_key.trim());
+    derby.b.start();
+    derby.wait_for("connected");
+
+    // Once a listener's queue is full, the kernel drops new connections without a word.
+    let hole: SocketAddr = unused_address().parse().unwrap();
+    let listener = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    listener.bind(&hole.into()).and_then(|()| listener.listen(0)).unwrap();
+    let _filler = TcpStream::connect(hole).unwrap();
+    let key = |digit: &str| format!("ed25519:{}", digit.repeat(64));
+    fleet.append(&format!("ayr {hole} {}\nayr nowhere.invalid:1 {}", key("1"), key("2")));
+    fleet.append(&format!("ely {} {}\nely oops", derby.a.settings.listen, key("3")));
+
+    let output = fleet.run(&["status", "--json", "--timeout", "4s"]);
+    assert_eq!(output.code, Some(1));
+    let status: Value = serde_json::from_str(&output.stdout).unwrap();
+    let expected: [(_, _, u64, &[_]); 7] = [
+        ("york", "diverged", 25, &[]),
+        ("ayr", "unreachable", 0, &["no connection in time", "cannot be looked up"]),
+        ("ely", "unreachable", 0, &["not twinvol's admin api", "line 14: this is not pair"]),
+        ("leeds", "separated", 256, &["frozen"]),
+        ("hull", "separated", 3, &["refused; start twinvol"]),
+        ("derby", "attention", 0, &[new_key.trim()]),
+        ("bath", "connected", 0, &[]),
+    ];
+    let pairs = status["pairs"].as_array().unwrap();
+    assert_eq!((pairs.len(), &status["health"]), (expected.len(), &"ERR".into()));
+    for (found, (pair, condition, blocks, reasons)) in pairs.iter().zip(expected) {
+        assert!(found["pair"] == pair && found["condition"] == condition, "{pair}: {found}");
+        assert_eq!(found["unmirrored_bytes"], blocks * BLOCK, "{pair}");
+        let nodes = found["nodes"].as_array().unwrap();
+        assert_eq!(nodes.iter().filter(|node| node["status"].is_null()).count(), reasons.len());
+        reasons.iter().for_each(|reason| assert_mentions(&found["problems"].to_string(), reason));
+    }
+
+    let table = fleet.run(&["status", "y*", "bath", "--timeout", "30s"]).ok();
+    let last_rows = Vec::from_iter(table.lines().rev().take(2).map(str::split_whitespace));
+    assert_eq!(
+        Vec::from_iter(last_rows.into_iter().map(|words| Vec::from_iter(words).join(" "))),
+        [
+            "bath connected 0 B 0 a connected, b connected",
+            "york diverged 100 KiB 0 a diverged, b diverged"
+        ]
+    );
+}
+
+#[test]
+fn many_pairs_are_resolved_and_released_with_a_result_for_each() {
+    let fleet = Fleet::new();
+    let [_bath, hull, leeds, york] =
+        ["bath", "hull", "leeds", "york"].map(|name| fleet.enlist(name, depot()));
+    let [on_hull, _, on_york] =
+        [&hull, &leeds, &york].map(|pair| diverge_by_turns(pair, 0..10, 5..20));
+    let _till = leeds.a.client();
+    // Two nodes of different pairs, under one name: neither may be touched.
+    let (one, other) = (fleet.enlist("mixed", depot()), fleet.enlist("mixed", depot()));
+    diverge_by_turns(&one, 0..1, 0..1);
+    let inventory = fs::read_to_string(fleet.file("inventory")).unwrap();
+    let kept = inventory
+        .lines()
+        .filter(|line| !line.contains(one.key(Side::B)) && !line.contains(other.key(Side::A)));
+    fs::write(fleet.file("inventory"), Vec::from_iter(kept).join("\n")).unwrap();
+
+    let resolve_all = ["resolve", "--all", "--winner", "b"];
+    let (code, steps) = fleet.json(&[&resolve_all[..], &["--dry-run", "--yes"]].concat());
+    let planned = "bath unchanged, hull planned, leeds failed, mixed failed, york planned";
+    assert_eq!((code, outcomes(&steps).as_str()), (1, planned));
+    assert_mentions(&steps.to_string(), "--disconnect-clients");
+    assert_mentions(
+        &fleet.run(&[&resolve_all[..], &["--timeout", "30s"]].concat()).refused(),
+        "--yes",
+    );
+    assert_mentions(&on_a_terminal(&fleet, &resolve_all, || (), "n"), "nothing was changed");
+    assert_eq!(fleet.run(&["resolve", "--winner", "b", "--yes"]).code, Some(2));
+    let (_, steps) = fleet.json(&["resolve", "york", "--winner", "*", "--yes"]);
+    assert_eq!(outcomes(&steps), "york failed");
+    assert!([&hull, &york].iter().all(|pair| pair.a.state() == "diverged"));
+
+    let (_, steps) = fleet.json(&[&resolve_all[..], &["--yes"]].concat());
+    assert_eq!(outcomes(&steps), planned.replace("planned", "done"));
+    for (pair, [on_a, on_b]) in [(&hull, on_hull), (&york, on_york)] {
+        pair.assert_level(&on_b);
+        on_a.assert_in(&mut open_copy(&pair.b, &pair.b.copies()[0]), "the copy");
+    }
+    assert!([&leeds, &one].iter().all(|pair| pair.a.state() == "diverged"));
+
+    add_copy(&york);
+    add_copy(&york);
+    let release = |more: &[&str]| outcomes(&fleet.json(&[&["release", "--yes"], more].concat()).1);
+    assert_eq!(release(&["york", "--older-than", "1h"]), "york unchanged");
+    let copies = york.a.copies();
+    assert_eq!(release(&["york", "--copy", copy_id(&copies[1])]), "york done");
+    assert_eq!(york.a.copies(), [copies[0].clone(), copies[2].clone()]);
+    assert_eq!(release(&["y*", "--older-than", "0s"]), "york done, york done");
+    assert_eq!([&york.a, &york.b, &hull.a].map(|node| node.copies().len()), [0, 0, 1]);
+}
+
+#[test]
+fn what_appears_after_the_plan_was_shown_is_left_alone() {
+    let fleet = Fleet::new();
+    let [hull, york] = ["hull", "york"].map(|name| fleet.enlist(name, depot()));
+    let diverge = |pair| diverge_by_turns(pair, 0..10, 5..20);
+    let diverge_anew = |pair| {
+        settle(pair);
+        diverge(pair);
+    };
+    diverge(&hull);
+    diverge(&york);
+
+    // While the question is on the screen, hull goes on selling, and york is another story.
+    let meanwhile = || {
+        Record::written(&hull.a, 30..40);
+        diverge_anew(&york);
+    };
+    let screen = on_a_terminal(&fleet, &["resolve", "--all", "--winner", "a"], meanwhile, "y");
+    assert_mentions(&screen, "no longer the divergence that was shown");
+    assert_mentions(&screen, "1 failed, 1 done");
+    hull.wait_for("connected");
+    assert_eq!(york.a.state(), "diverged");
+
+    // The same between a dry run and the real one.
+    let plan = text(&fleet.file("plan.json")).to_owned();
+    let save = |action: &[&str]| {
+        let (_, steps) = fleet.json(&[action, &["--all", "--dry-run"]].concat());
+        fs::write(&plan, steps.to_string()).unwrap();
+    };
+    let follow =
+        |action: &[&str]| outcomes(&fleet.json(&[action, &["--plan", &plan, "--yes"]].concat()).1);
+    save(&["resolve", "--winner", "a"]);
+    assert_eq!(follow(&["resolve", "--winner", "b"]), "hull unchanged, york skipped");
+    diverge(&hull);
+    diverge_anew(&york);
+    assert_eq!(follow(&["resolve", "--winner", "a"]), "hull skipped, york skipped");
+    save(&["release"]);
+    settle(&hull);
+    assert_eq!(follow(&["release"]), "hull done, hull skipped, york done, york done");
+
+    let shown = hull.a.copies();
+    on_a_terminal(&fleet, &["release", "hull"], || add_copy(&hull), "y");
+    let left = hull.a.copies();
+    assert!(shown.len() == 1 && left.len() == 1 && left != shown, "{shown:?} {left:?}");
+}
+
+#[test]
+fn strangers_at_the_admin_port_keep_out_neither_operators_nor_clients() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    let address = fleet.address("york");
+    let held =
+        |kind| fs::read_dir(format!("/proc/{}/{kind}", pair.a.pid().unwrap())).unwrap().count();
+    let descriptors = held("fd");
+
+    // Some say nothing, some begin a long handshake and never end it, and some speak in the clear.
+    let openings: [&[u8]; 3] = [b"", b"\x16\x03\x01\x40\x00\x01\x00\xff\x00", b"\"revert\"\n"];
+    let mut strangers = Vec::from_iter(openings.iter().cycle().take(300).map(|opening| {
+        let mut stream = TcpStream::connect(&address).unwrap();
+        stream.write_all(opening).unwrap();
+        stream
+    }));
+    assert_eq!(fleet.json(&["status"]).0, 0);
+    assert!(held("fd") < descriptors + 80 && held("task") < 30);
+    pair.assert_level(&Record::written(&pair.a, 0..100));
+
+    for stream in &mut strangers {
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut reply = Vec::new();
+        let ending = stream.read_to_end(&mut reply).map_err(|error| error.kind());
+        assert_ne!(ending, Err(std::io::ErrorKind::WouldBlock), "a stranger was never sent away");
+        assert!(reply.len() <= 7, "a stranger is told no more than a TLS alert: {reply:?}");
+    }
+}

@@ -1,0 +1,100 @@
+//! An operator's machine, with a key and an inventory of pairs on loopback.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use twinvol_rig::{Builder, Output, Pair, run, tied_command, unused_address};
+
+use super::{BINARY, Record, text};
+
+pub(crate) struct Fleet {
+    /// Stands for `~/.config`.
+    config: TempDir,
+    /// The public key of `kim`, whom every enlisted node lets decide.
+    pub(crate) key: String,
+}
+
+impl Fleet {
+    pub(crate) fn new() -> Fleet {
+        let config = TempDir::with_prefix("twinvol-fleet-").unwrap();
+        let mut fleet = Fleet { config, key: String::new() };
+        fleet.key = fleet.run(&["keygen"]).ok().trim().to_owned();
+        fleet
+    }
+
+    /// Starts a pair with the admin API, and adds it to the inventory.
+    pub(crate) fn enlist(&self, name: &str, builder: Builder) -> Pair {
+        let pair = builder.config("peer_search = '0s'").init();
+        for node in pair.nodes() {
+            let dir = text(&node.settings.dir);
+            node.configure(&format!("admin = '{}'", unused_address()));
+            run(tied_command(BINARY).args(["operator", "add", dir, "kim", &self.key])).ok();
+            self.append(&self.run(&["line", dir, "--pair", name]).ok());
+        }
+        pair.start();
+        pair.wait_for("connected");
+        pair
+    }
+
+    pub(crate) fn file(&self, name: &str) -> PathBuf {
+        self.config.path().join("twinvol").join(name)
+    }
+
+    pub(crate) fn append(&self, lines: &str) {
+        let file = File::options().create(true).append(true).open(self.file("inventory"));
+        writeln!(file.unwrap(), "{}", lines.trim_end()).unwrap();
+    }
+
+    /// The admin address of a pair's first node.
+    pub(crate) fn address(&self, pair: &str) -> String {
+        let inventory = fs::read_to_string(self.file("inventory")).unwrap();
+        let line = inventory.lines().find(|line| line.starts_with(pair)).unwrap();
+        line.split(' ').nth(1).unwrap().to_owned()
+    }
+
+    /// Makes another key. Returns its file and its public half.
+    pub(crate) fn keygen(&self, name: &str) -> (String, String) {
+        let file = text(&self.file(name)).to_owned();
+        let public = self.run(&["keygen", "--key", &file]).ok().trim().to_owned();
+        (file, public)
+    }
+
+    /// Any program, run as the operator.
+    pub(crate) fn command(&self, program: &str) -> Command {
+        let mut command = tied_command(program);
+        command.env("XDG_CONFIG_HOME", self.config.path());
+        command
+    }
+
+    pub(crate) fn run(&self, arguments: &[&str]) -> Output {
+        run(self.command(BINARY).arg("fleet").args(arguments))
+    }
+
+    /// The exit status and the result, with time enough for a busy machine.
+    #[track_caller]
+    pub(crate) fn json(&self, arguments: &[&str]) -> (i32, Value) {
+        let output = self.run(&[arguments, &["--json", "--timeout", "30s"]].concat());
+        let value = serde_json::from_str(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+        (output.code.unwrap(), value)
+    }
+}
+
+/// Each node writes while the other is stopped, which needs no firewall. Returns what each wrote.
+pub(crate) fn diverge_by_turns(
+    pair: &Pair,
+    on_a: impl IntoIterator<Item = u64>,
+    on_b: impl IntoIterator<Item = u64>,
+) -> [Record; 2] {
+    pair.b.stop();
+    let on_a = Record::written(&pair.a, on_a);
+    pair.a.stop();
+    pair.b.start();
+    let on_b = Record::written(&pair.b, on_b);
+    pair.a.start();
+    pair.wait_for("diverged");
+    [on_a, on_b]
+}
