@@ -28,6 +28,10 @@ fn field(text: &str, key: &str) -> Option<u64> {
 impl Reading {
     pub(super) fn of(node: &Node, at: f64) -> Option<Reading> {
         let pid = node.pid()?;
+        // Just after it is spawned, it may still share our memory, and would report that.
+        if fs::read_link(format!("/proc/{pid}/exe")).ok()? == std::env::current_exe().ok()? {
+            return None;
+        }
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let cpu = ClockId::pid_cpu_clock_id(Pid::from_raw(pid.cast_signed())).ok()?.now().ok()?;
         let (rss_kib, threads) = (field(&status, "VmRSS:")?, field(&status, "Threads:")?);
