@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
@@ -13,7 +14,11 @@ use socket2::{Domain, Socket, Type};
 use crate::settings::HostPort;
 
 /// Random, so that pairs which were cut together do not all come back in the same instant.
-const INTERVAL_MS: std::ops::Range<u64> = 100..250;
+const INTERVAL_MS: Range<u64> = 100..250;
+/// After two seconds or so it is no hiccup, and coming back thinly matters more than coming soon.
+/// The longest stays well under the time for which a starting peer looks for this node.
+const PATIENT_INTERVAL_MS: Range<u64> = 400..1200;
+const EAGER_DIALS: u32 = 12;
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Dialler {
@@ -22,6 +27,7 @@ pub(super) struct Dialler {
     addresses: Vec<SocketAddr>,
     resolver: Option<Resolver>,
     attempts: usize,
+    eager_dials_left: u32,
 }
 
 /// Looks the peer's name up on a thread, since that can take many seconds.
@@ -34,7 +40,13 @@ impl Dialler {
     pub(super) fn new(peer: &HostPort, waker: Arc<Waker>) -> io::Result<Dialler> {
         let addresses = Vec::from_iter(peer.literal());
         let resolver = addresses.is_empty().then(|| Resolver::start(peer.clone(), waker));
-        Ok(Dialler { due: Duration::ZERO, addresses, resolver: resolver.transpose()?, attempts: 0 })
+        Ok(Dialler {
+            due: Duration::ZERO,
+            addresses,
+            resolver: resolver.transpose()?,
+            attempts: 0,
+            eager_dials_left: EAGER_DIALS,
+        })
     }
 
     pub(super) fn deadline(&self) -> Duration {
@@ -42,11 +54,18 @@ impl Dialler {
     }
 
     pub(super) fn hurry(&mut self) {
-        self.due = Duration::ZERO;
+        (self.due, self.eager_dials_left) = (Duration::ZERO, EAGER_DIALS);
+    }
+
+    /// Like [`Self::hurry`], but begins at a random moment of `spell`.
+    pub(super) fn hurry_within(&mut self, spell: Range<Duration>) {
+        self.hurry();
+        self.due = spell.start + (spell.end - spell.start).mul_f64(fastrand::f64());
     }
 
     pub(super) fn wait(&mut self, now: Duration) {
-        self.due = now + Duration::from_millis(fastrand::u64(INTERVAL_MS));
+        let interval = if self.eager_dials_left > 0 { INTERVAL_MS } else { PATIENT_INTERVAL_MS };
+        self.due = now + Duration::from_millis(fastrand::u64(interval));
     }
 
     pub(super) fn is_peer(&self, address: SocketAddr) -> bool {
@@ -71,6 +90,7 @@ impl Dialler {
         }
         let address = self.addresses[self.attempts.checked_rem(self.addresses.len())?];
         self.attempts += 1;
+        self.eager_dials_left = self.eager_dials_left.saturating_sub(1);
         Some((address, connect(address)))
     }
 }

@@ -47,6 +47,7 @@ pub(crate) struct Link {
     live: Option<Live>,
     last_id: LinkId,
     brief_links: u32,
+    timeout: Duration,
     staging: Vec<u8>,
     announcements: Throttle,
 }
@@ -57,6 +58,7 @@ struct Live {
     outbox: Outbox,
     since: Duration,
     last_read: Duration,
+    last_heard: Duration,
     /// Found while sending; reported after what had already arrived.
     failure: Option<io::Error>,
 }
@@ -77,6 +79,7 @@ impl Link {
             live: None,
             last_id: 0,
             brief_links: 0,
+            timeout: link_timeout,
             staging: Vec::new(),
             announcements: Throttle::default(),
         })
@@ -114,8 +117,9 @@ impl Link {
         }
         self.last_id += 1;
         let (id, outbox) = (self.last_id, Outbox::default());
+        let [since, last_read, last_heard] = [now; 3];
         self.live =
-            Some(Live { id, connection, outbox, since: now, last_read: now, failure: None });
+            Some(Live { id, connection, outbox, since, last_read, last_heard, failure: None });
         Some(Event::LinkUp(id))
     }
 
@@ -168,7 +172,11 @@ impl Link {
         let Some(live) = self.live.take_if(|live| live.id == id) else { return };
         live.connection.stream.reset();
         self.brief_links = if now < live.since + BRIEF { self.brief_links + 1 } else { 0 };
-        if self.brief_links < MAX_BRIEF_LINKS {
+        if now > live.last_heard + self.timeout / 2 {
+            // All busy pairs behind one switch fall silent in the same millisecond, and the switch
+            // may be back already. The spell ends before a peer that we reset writes alone.
+            self.rendezvous.dialler.hurry_within(now..now + self.timeout / 5);
+        } else if self.brief_links < MAX_BRIEF_LINKS {
             self.rendezvous.dialler.hurry();
         } else {
             self.rendezvous.dialler.wait(now);
@@ -227,6 +235,7 @@ impl Live {
         let outcome = stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other));
         let heard = !inbox.is_empty() || outcome.as_ref().is_ok_and(|&bytes| bytes > 0);
         if heard {
+            self.last_heard = now;
             deliver(Event::Heard(self.id));
         }
         while let Some(received) = inbox.pop() {
