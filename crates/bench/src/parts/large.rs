@@ -36,6 +36,8 @@ pub(crate) enum Case {
     Snapshot,
     /// Both have the map, and one has changed all of it: a meeting and a resync under load
     Resync,
+    /// What a flap with a few writes costs: on empty stores, and then with the map on both
+    Flaps,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -70,6 +72,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
                 &depot.pair.a,
                 &mut report.sheet(&subject.name, "large, alone"),
             )?,
+            Case::Flaps => flaps(shape, &depot, &mut report.sheet(&subject.name, "large, flaps"))?,
             Case::Resync => {
                 resync(args, shape, &depot, &mut report.sheet(&subject.name, "large, resync"))?
             }
@@ -146,6 +149,57 @@ fn resync(args: &Args, shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result
     memory("source", source, sheet);
     memory("target", target, sheet);
     sheet.key(Lower("blocks still missing at the end"), target.count("missing_blocks") as f64);
+    Ok(())
+}
+
+/// The scrub reads as much whether or not the link flaps, so it is turned off.
+fn flaps(shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
+    const FLAPS: u32 = 20;
+    const WRITES: u64 = 128;
+    const STRIDE: u64 = VOLUME_BYTES / WRITES;
+    let pair = &depot.pair;
+    pair.link().heal();
+    pair.nodes().iter().for_each(|node| node.configure("scrub_per_second = '0'"));
+    for row in ["empty", "large"] {
+        if row == "large" {
+            // A store can be filled only if it holds nothing.
+            let mut client = Endpoint::volume_of(&pair.a).connect()?;
+            (0..WRITES).try_for_each(|n| client.trim(n * STRIDE, 4096))?;
+            pair.nodes().into_iter().for_each(Node::stop);
+            for node in pair.nodes() {
+                StoreFiles::of(node)?.fill(Shape { changed: false, ..shape })?;
+            }
+        }
+        pair.start();
+        depot.reach("connected", None);
+        let mut client = Endpoint::volume_of(&pair.a).connect()?;
+        let totals = || {
+            let sum = |of: &dyn Fn(&Node) -> f64| pair.nodes().into_iter().map(of).sum::<f64>();
+            [
+                ("CPU, ms", sum(&|node| node.usage().cpu.as_secs_f64() * 1000.0)),
+                (
+                    "KiB written",
+                    sum(&|node| node.count("disk_written_bytes_total") as f64 / 1024.0),
+                ),
+                ("syncs", sum(&|node| node.count("disk_syncs_total") as f64)),
+            ]
+        };
+        let before = totals();
+        for _ in 0..FLAPS {
+            pair.link().cut();
+            // The first write waits until the cut is noticed.
+            for n in 0..WRITES {
+                client.write(n * STRIDE, &[1; 4096])?;
+            }
+            pair.link().heal();
+            // Answering `status` is work too, so it is asked only once it should all be over.
+            thread::sleep(Duration::from_millis(500));
+            depot.reach("connected", None);
+        }
+        for ((name, after), (_, before)) in totals().into_iter().zip(before) {
+            sheet.put(row, Lower(name), (after - before) / f64::from(FLAPS));
+        }
+    }
     Ok(())
 }
 
