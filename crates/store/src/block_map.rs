@@ -47,7 +47,7 @@ fn entry_of([_, _, packed @ ..]: Keyed) -> Option<Entry> {
 }
 
 const LEAF_BLOCKS: u32 = 4096;
-const GROUP_LEAVES: usize = 256;
+const GROUP_LEAVES: u32 = u64::BITS;
 const DENSE_BYTES: usize = LEAF_BLOCKS as usize * size_of::<Packed>();
 /// Beyond this a sparse leaf would be larger than a dense one.
 const MAX_SPARSE: usize = DENSE_BYTES / size_of::<Keyed>();
@@ -173,6 +173,39 @@ impl Leaf {
     }
 }
 
+/// Neighbouring leaves. Only those that were ever written take room, so that a few blocks
+/// scattered over a large volume cost what a few blocks do.
+#[derive(Default)]
+struct Group {
+    /// A bit for each of `leaves`.
+    present: u64,
+    leaves: Vec<Leaf>,
+}
+
+impl Group {
+    fn has(&self, place: u32) -> bool {
+        self.present >> place & 1 == 1
+    }
+
+    /// Where in `leaves` the leaf for this place is, or would be.
+    fn rank(&self, place: u32) -> usize {
+        (self.present & ((1 << place) - 1)).count_ones() as usize
+    }
+
+    fn leaf(&self, place: u32) -> Option<&Leaf> {
+        self.has(place).then(|| &self.leaves[self.rank(place)])
+    }
+
+    fn leaf_mut(&mut self, place: u32) -> &mut Leaf {
+        let rank = self.rank(place);
+        if !self.has(place) {
+            self.present |= 1 << place;
+            self.leaves.insert(rank, Leaf::EMPTY);
+        }
+        &mut self.leaves[rank]
+    }
+}
+
 /// A pass over the map as it was when the pass began, while it goes on changing.
 struct Scan {
     next_leaf: u32,
@@ -182,7 +215,7 @@ struct Scan {
 
 #[derive(Default)]
 pub(crate) struct BlockMap {
-    groups: Vec<Option<Box<[Leaf]>>>,
+    groups: Vec<Group>,
     scan: Option<Scan>,
 }
 
@@ -322,28 +355,28 @@ impl BlockMap {
     }
 
     fn leaf(&self, index: u32) -> Option<&Leaf> {
-        let index = index as usize;
-        Some(&self.groups.get(index / GROUP_LEAVES)?.as_ref()?[index % GROUP_LEAVES])
+        self.groups.get((index / GROUP_LEAVES) as usize)?.leaf(index % GROUP_LEAVES)
     }
 
     fn leaf_mut(&mut self, index: u32) -> &mut Leaf {
-        let (group, leaf) = (index as usize / GROUP_LEAVES, index as usize % GROUP_LEAVES);
+        let group = (index / GROUP_LEAVES) as usize;
         if self.groups.len() <= group {
-            self.groups.resize(group + 1, None);
+            self.groups.resize_with(group + 1, Group::default);
         }
-        &mut self.groups[group].get_or_insert_with(|| vec![Leaf::EMPTY; GROUP_LEAVES].into())[leaf]
+        self.groups[group].leaf_mut(index % GROUP_LEAVES)
     }
 
     fn first_leaf(&self, mut among: Range<u32>) -> Option<(u32, &Leaf)> {
-        #[expect(clippy::cast_possible_truncation, reason = "a small constant")]
-        const STRIDE: u32 = GROUP_LEAVES as u32;
         while !among.is_empty() {
-            match self.groups.get(among.start as usize / GROUP_LEAVES)? {
-                None => among.start = (among.start / STRIDE + 1) * STRIDE,
-                Some(group) => match &group[among.start as usize % GROUP_LEAVES] {
-                    leaf if leaf.is_empty() => among.start += 1,
-                    leaf => return Some((among.start, leaf)),
-                },
+            let group = self.groups.get((among.start / GROUP_LEAVES) as usize)?;
+            let place = among.start % GROUP_LEAVES;
+            match group.leaf(place) {
+                Some(leaf) if leaf.is_empty() => among.start += 1,
+                Some(leaf) => return Some((among.start, leaf)),
+                None => {
+                    let absent = (group.present >> place).trailing_zeros();
+                    among.start += absent.min(GROUP_LEAVES - place);
+                }
             }
         }
         None

@@ -128,13 +128,11 @@ impl Recovered {
         let bytes = ring_blocks as usize * BLOCK_BYTES;
         let ring =
             disk.run(Op::Read { file: File::Blocks, offset: offset_of(RING_START), bytes })?;
-        // Twice over, so that a commit which wraps is in one piece.
-        let ring = [&ring[..], &ring[..]].concat();
         let commit_at = |block: u64| {
             let at = usize::try_from(block % u64::from(ring_blocks)).ok()? * BLOCK_BYTES;
-            let (head, body, hash) =
-                format::unframe::<CommitHead>(store_id, &ring[at..at + bytes])?;
-            Some((head, body, hash, (format::frame_bytes(&ring[at..])? / BLOCK_BYTES) as u64))
+            let frame = frame_in_ring(&ring, at)?;
+            let (head, body, hash) = format::unframe::<CommitHead>(store_id, &frame)?;
+            Some((head, frame.slice_ref(body), hash, (frame.len() / BLOCK_BYTES) as u64))
         };
         // Any intact commit can vouch, even one beyond a gap: that is how a gap is told from a tail.
         let mut intact = 0;
@@ -147,19 +145,28 @@ impl Recovered {
             && head.start == self.end
             && self.end.block + blocks <= limit
         {
-            let records: Option<Vec<_>> = records(body, volume_blocks).collect();
+            let records: Option<Vec<_>> = records(&body, volume_blocks).collect();
             let records = records.ok_or(OpenError::Damaged("commit log"))?;
             if self.end.block >= synced && !data_is_intact(disk, &records)? {
                 break;
             }
             records.iter().for_each(|record| self.contents.apply(record));
-            self.unjournaled.extend_from_slice(body);
+            self.unjournaled.extend_from_slice(&body);
             self.end = Position { block: self.end.block + blocks, hash };
             self.commits += 1;
         }
         self.torn_commits = intact.saturating_sub(self.commits);
         if self.end.block < synced { Err(OpenError::Damaged("commit log")) } else { Ok(()) }
     }
+}
+
+/// The frame that claims to start at `at`, in one piece even if it wraps.
+fn frame_in_ring(ring: &Bytes, at: usize) -> Option<Bytes> {
+    let end = at + format::frame_bytes(&ring[at..]).filter(|&bytes| bytes <= ring.len())?;
+    Some(match end.checked_sub(ring.len()) {
+        None => ring.slice(at..end),
+        Some(wrapped) => [&ring[at..], &ring[..wrapped]].concat().into(),
+    })
 }
 
 fn run_all(disk: &mut dyn Disk, steps: [Op; 4]) -> Result<(), OpenError> {

@@ -290,10 +290,11 @@ impl EventLoop {
         self.supervisor.show(crate::summary::state_name(status.state));
         let resyncing = status.state == State::Resyncing;
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
-        memory::suit_store_of(status.used_bytes);
         let work = status.counters.disk_syncs_total + status.counters.client_reads_total;
         if std::mem::replace(&mut self.work_at_tidy, work) == work && !resyncing {
             memory::give_back();
+        } else {
+            memory::suit_store_of(status.used_bytes);
         }
     }
 

@@ -13,6 +13,7 @@ mod demo;
 mod diff;
 mod divergence;
 mod fleet;
+mod footprint;
 mod full_disk;
 mod import;
 mod interrupted_resync;

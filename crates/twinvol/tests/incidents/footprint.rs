@@ -1,0 +1,57 @@
+//! What a node costs once the excitement is over.
+
+use twinvol_rig::{Node, PATIENCE, Pair, within};
+
+use crate::support::*;
+
+const IDLE_BYTES: u64 = 32 * MIB;
+
+/// Spread evenly over 4 TiB, which is the dearest way for a map to hold them.
+fn scattered(count: u64) -> impl Iterator<Item = u64> {
+    (0..count).map(move |n| n * (4 * TIB / BLOCK / count))
+}
+
+#[track_caller]
+fn assert_shrinks_to(node: &Node, bytes: u64) {
+    let is_small = within(PATIENCE, || node.usage().rss_bytes <= bytes);
+    assert!(is_small, "{} stays at {:?}, over {bytes}", node.settings.name, node.usage());
+}
+
+fn flap(pair: &Pair, record: &mut Record) {
+    pair.separate();
+    record.write(&pair.a, scattered(256));
+    pair.rejoin("connected");
+}
+
+#[test]
+fn flapping_does_not_grow_history_files_or_memory() {
+    const FLAPS: usize = 20;
+    let pair = depot().size_bytes(4 * TIB).cuttable().config("link_timeout = '250ms'").start();
+    let mut record = Record::default();
+    // Each flap makes two generations, so these fill the history.
+    (0..FLAPS).for_each(|_| flap(&pair, &mut record));
+    let before = pair.nodes().map(|node| (node.disk_bytes(), node.usage().rss_bytes));
+    (0..FLAPS).for_each(|_| flap(&pair, &mut record));
+
+    // Each flap moves 1 MiB, so whatever kept even a tenth of that would show.
+    for (node, (disk_bytes, rss_bytes)) in pair.nodes().into_iter().zip(before) {
+        assert!(node.count("separations_total") >= 2 * FLAPS as u64);
+        assert_eq!(node.status()["history"].as_array().unwrap().len(), 32);
+        node.wait_until("no image is left", PATIENCE, |status| status["used_bytes"] == 256 * BLOCK);
+        assert!(node.disk_bytes() <= disk_bytes + MIB, "{disk_bytes} to {}", node.disk_bytes());
+        assert_shrinks_to(node, IDLE_BYTES.min(rss_bytes + 2 * MIB));
+    }
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_node_is_small_again_after_a_heavy_load_a_restart_and_a_resync() {
+    let pair = depot().size_bytes(4 * TIB).start();
+    // Large enough to be given huge pages.
+    let mut record = Record::written(&pair.a, scattered(70_000));
+    pair.b.kill();
+    record.write(&pair.a, scattered(30_000));
+    pair.b.start();
+    pair.assert_level(&record);
+    pair.nodes().into_iter().for_each(|node| assert_shrinks_to(node, IDLE_BYTES));
+}
