@@ -87,6 +87,7 @@ impl Local {
         let (loser, relation) = (decision.winner.other(), relate(nodes));
         assert_eq!(self.set(Set::StagedMissing).len(), plan.missing[seat].len());
         self.note_losses(nodes, flags, seat);
+        self.ask_again_for_unread();
 
         // Both images are frozen before anything new is missing, let alone replaced.
         let copy = (!plan.copy.is_empty()).then(|| {

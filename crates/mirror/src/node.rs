@@ -417,11 +417,13 @@ impl Node {
         };
         self.searching_until.take_if(|_| search_is_over);
 
-        while let Err(cause) = self.run_writes() {
+        let asked = || self.writes.has_own_queued() || !self.reads.is_idle();
+        let held = self.phase.session().is_some_and(|s| s.holds_clients(&mut self.local, asked));
+        while !held && let Err(cause) = self.run_writes() {
             self.lose_link(cause);
         }
         self.writes.complete(&mut self.local, self.phase.session());
-        let gate = self.read_gate();
+        let gate = if held { Gate::Hold } else { self.read_gate() };
         self.reads.run(
             &mut self.local,
             &mut self.reader,

@@ -14,7 +14,7 @@ use crate::copies::Replicas;
 use crate::local::Local;
 use crate::reader::{Reader, SessionJob};
 use crate::requests::{Change, Writes};
-use crate::resync::{Receiver, Sender};
+use crate::resync::{HeadStart, Receiver, Sender};
 use crate::verdict::Seat;
 use crate::verify::Verifier;
 use crate::wire::{
@@ -39,6 +39,7 @@ pub(crate) struct Session {
     inbox: VecDeque<InOrder>,
     sender: Sender,
     receiver: Receiver,
+    head_start: HeadStart,
     replicas: Replicas,
     pub(crate) verifier: Verifier,
     /// The commit after which this node lacks nothing, and whether the peer has been told.
@@ -69,6 +70,7 @@ impl Session {
             inbox: VecDeque::new(),
             sender: Sender::new(local.now, owed, in_flight, peer.by_hash),
             receiver: Receiver::default(),
+            head_start: HeadStart::default(),
             replicas: Replicas::new(local),
             verifier: Verifier::default(),
             whole_at: (lacks == 0).then(Ticket::default),
@@ -97,6 +99,10 @@ impl Session {
             let blocks = local.set(Set::Missing(view)).within(blocks);
             local.send(Lane::Control, ResyncMessage::Hurry { target, blocks });
         }
+    }
+
+    pub(crate) fn holds_clients(&mut self, local: &mut Local, asked: impl Fn() -> bool) -> bool {
+        self.head_start.holds(local, &self.receiver.unavailable, asked)
     }
 
     pub(crate) fn cannot_supply(&self, local: &Local, blocks: Range<u32>) -> bool {

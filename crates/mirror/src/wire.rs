@@ -147,6 +147,8 @@ pub(crate) struct Batch {
     pub(crate) zeros: BlockSet,
     /// The sender cannot read these either.
     pub(crate) unavailable: BlockSet,
+    /// Those of them that it has. The read failed, and the next one may not.
+    pub(crate) unread: BlockSet,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

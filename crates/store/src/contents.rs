@@ -263,10 +263,9 @@ impl Contents {
             }
             &Record::Drop(id) => {
                 self.images.entry(id).and_modify(|image| image.keeps = Keeps::Nothing(0));
-                for set in
-                    [Set::Missing(View::Image(id)), Set::Own(id), Set::Lost(id), Set::Blank(id)]
-                {
-                    self.sets.remove(&set);
+                self.sets.remove(&Set::Missing(View::Image(id)));
+                for set in [Set::Own, Set::Lost, Set::Blank, Set::Unread] {
+                    self.sets.remove(&set(id));
                 }
             }
             &Record::Surrender(id) => self.surrender(id),
@@ -360,6 +359,7 @@ impl Contents {
     fn surrender(&mut self, id: ImageId) {
         let Some(image) = self.images.get_mut(&id) else { return };
         image.keeps = Keeps::OwnBlocks;
+        self.combine(Set::Unread(id), SetOp::Intersect, &self.set(Set::Own(id)).clone());
         let view = View::Image(id);
         let mut given_up = self.set(Set::Missing(view)).clone();
         self.images[&id].kept.visit(ALL_BLOCKS, |block, _| given_up.insert(block));

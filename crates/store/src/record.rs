@@ -53,6 +53,8 @@ pub enum Set {
     Lost(ImageId),
     /// Blocks that are zeros in an image, though the volume has moved on.
     Blank(ImageId),
+    /// Lost blocks that the peer has, but failed to read. They are worth asking for again.
+    Unread(ImageId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

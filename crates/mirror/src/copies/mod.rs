@@ -2,7 +2,7 @@
 
 mod replicas;
 
-use twinvol_store::{ImageId, Record, Set, Ticket, View};
+use twinvol_store::{ImageId, Record, Set, SetOp, Ticket, View};
 
 pub(crate) use self::replicas::Replicas;
 use crate::ledger::{Copy, Listing};
@@ -57,6 +57,19 @@ impl Local {
             }
         }
         Ok(())
+    }
+
+    /// Part of an adoption: each session asks once more for what the peer failed to read.
+    pub(crate) fn ask_again_for_unread(&mut self) {
+        let images: Vec<_> = self.ledger.copies.iter().filter_map(|copy| copy.image).collect();
+        for image in images {
+            let unread = Set::Unread(image);
+            if !self.set(unread).is_empty() {
+                self.combine(Set::Missing(View::Image(image)), SetOp::Union, unread);
+                self.combine(Set::Lost(image), SetOp::Subtract, unread);
+                self.clear(unread);
+            }
+        }
     }
 
     /// What the peer owes this node, in the volume and in the copies.

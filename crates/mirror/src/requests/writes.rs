@@ -110,6 +110,10 @@ impl Writes {
             && self.applied.iter().all(|applied| applied.own.is_none())
     }
 
+    pub(crate) fn has_own_queued(&self) -> bool {
+        self.queue.iter().any(|write| matches!(write.origin, Origin::Client(_)))
+    }
+
     pub(crate) fn oldest_queued(&self) -> Option<Duration> {
         self.queue.front().map(|write| write.arrived)
     }

@@ -74,6 +74,11 @@ impl Receiver {
         match view {
             View::Volume => self.unavailable.union_with(&unavailable),
             View::Image(image) => {
+                local.edit(
+                    Set::Unread(image),
+                    SetOp::Union,
+                    batch.unread.intersection(&unavailable),
+                );
                 local.edit(Set::Lost(image), SetOp::Union, unavailable.clone());
                 local.edit(missing, SetOp::Subtract, unavailable);
             }

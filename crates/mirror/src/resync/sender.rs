@@ -136,7 +136,14 @@ impl Sender {
         }
         self.batches += 1;
         let (id, Picked { entries, zeros, unavailable }) = (self.batches, picked);
-        let batch = Some(Batch { id, target, data: Vec::new(), zeros, unavailable });
+        let batch = Some(Batch {
+            id,
+            target,
+            data: Vec::new(),
+            zeros,
+            unavailable,
+            unread: BlockSet::new(),
+        });
         self.under_way.insert(id, UnderWay { batch, lane });
         reader.start(local, entries, Job::Session(local.link, SessionJob::Batch(id)));
     }
@@ -148,9 +155,10 @@ impl Sender {
         for block in blocks {
             match block.data {
                 Some(data) => batch.data.push((block.number, data)),
-                None => batch.unavailable.insert(block.number),
+                None => batch.unread.insert(block.number),
             }
         }
+        batch.unavailable.union_with(&batch.unread);
         if self.by_hash && batch.target == Target::Volume && !batch.data.is_empty() {
             let hashes: Vec<_> =
                 batch.data.iter().map(|(block, data)| (*block, hash(data))).collect();

@@ -1,5 +1,7 @@
 //! What can happen to a machine.
 
+use std::time::Duration;
+
 use twinvol_mirror::{Config, Identity, Node};
 use twinvol_store::BLOCK_BYTES;
 
@@ -120,6 +122,12 @@ impl World {
                 self.schedule(latency, Due::Disk(side, key));
             }
         }
+    }
+
+    pub fn set_disk_latency(&mut self, side: Side, typical: Duration) {
+        self.trace(format_args!("{side}'s disk now takes {typical:?}"));
+        self.oracle.disk_hung(side);
+        self.setup.disk_latency[side] = typical;
     }
 
     /// The operation after `after` more ends in EIO.

@@ -163,6 +163,27 @@ fn a_full_disk_gives_up_a_copys_surroundings_but_never_the_losers_blocks() {
 }
 
 #[test]
+fn a_block_of_a_copy_that_its_holder_once_failed_to_read_is_replicated_at_the_next_meeting() {
+    let mut pair = filled_pair(14);
+    pair.split_writing(A, &[1], &[2]);
+    let sale = pair.read(B, 2);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Diverged);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    // Once B has fetched what it lacks, all that is left for its disk to do is to read the copy.
+    (1..=2).for_each(|block| _ = pair.read(B, block));
+    pair.run_for(millis(1000));
+    pair.fail_disk(B, Some(0));
+    pair.limit_resync(None);
+    pair.heal_until(State::Connected);
+    assert_eq!(pair.try_read(A, Export::Copy(copy), 2), Err(RequestError::Unavailable));
+
+    pair.separate();
+    pair.heal_until(State::Connected);
+    assert_eq!(pair.read_copy(A, copy, 2), sale);
+}
+
+#[test]
 fn a_backup_of_lone_writes_that_the_pair_then_lost_is_not_overwritten() {
     let mut pair = filled_pair(12);
     pair.separate();

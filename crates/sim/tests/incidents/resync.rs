@@ -1,8 +1,8 @@
 //! Meetings that need no operator, and cuts in the middle of their resyncs.
 
-use twinvol_mirror::{Answer, Command, Export, Notice, Refusal, RequestError, State};
-use twinvol_sim::Pair;
+use twinvol_mirror::{Answer, Command, Export, LinkLoss, Notice, Refusal, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{blocks_copied, filled_pair, millis, noticed, until_notice};
 
@@ -182,4 +182,56 @@ fn the_only_node_with_clients_does_not_wait_for_blocks_that_were_only_in_flight(
     pair.write(B, 0);
     pair.separate();
     assert_eq!(pair.try_read(B, Export::Volume, 7), Ok(acknowledged));
+}
+
+/// The only writer is killed with writes to blocks 1 to 3 in flight, and is back as the target of a
+/// resync that would never move by itself.
+fn writer_restarted(seed: u64, writer: Side) -> Pair {
+    let mut pair = filled_pair(seed);
+    pair.limit_resync(Some(0));
+    pair.hang_disk(writer, true);
+    (1..=3).for_each(|block| _ = pair.begin_write(writer, block));
+    pair.run_for(millis(100));
+    pair.kill(writer);
+    pair.start(writer);
+    pair.heal_until(State::Resyncing);
+    assert_eq!(pair.status(writer).missing_blocks, 3);
+    pair
+}
+
+#[test]
+fn a_restarted_writer_can_read_everything_wherever_the_next_cut_falls() {
+    for (writer, micros) in (0..30).flat_map(|step| Side::BOTH.map(|side| (side, step * 200))) {
+        let mut pair = writer_restarted(13, writer);
+        let sale = pair.begin_write(writer, 9);
+        pair.run_for(std::time::Duration::from_micros(micros));
+        pair.separate();
+        pair.wait_for(sale).unwrap();
+        (1..=3).for_each(|block| _ = pair.read(writer, block));
+        pair.heal_and_settle();
+        assert_eq!(pair.node(writer).unwrap().copies(), []);
+    }
+}
+
+#[test]
+fn a_meeting_that_crawls_is_given_up_and_the_write_that_it_held_goes_ahead() {
+    let mut stuck = 0;
+    for seed in 0..20 {
+        let mut setup = Setup::new(seed, Layout::dense(32));
+        setup.config.disk_timeout = millis(1000);
+        let mut pair = Pair::level_with(setup);
+        pair.split_writing(B, &[1], &[]);
+        // Too slow for a meeting, but it mostly completes something in time not to count as hung.
+        pair.set_disk_latency(B, millis(550));
+        (0..32).for_each(|block| _ = pair.begin_write(B, block));
+        pair.run_for(millis(100));
+        (0..32).for_each(|block| _ = pair.begin_write(B, block));
+        pair.heal_until_dialled();
+        pair.write(A, 2);
+        let is_stuck = |n: &Notice| matches!(n, Notice::LinkLost { cause: LinkLoss::Stuck, .. });
+        stuck += u32::from(noticed(&mut pair, is_stuck));
+        pair.set_disk_latency(B, millis(1));
+        pair.settle();
+    }
+    assert!(stuck > 0);
 }

@@ -67,6 +67,8 @@ fn a_revert_past_the_nodes_own_sale_does_not_take_it_from_the_peer() {
     pair.hang_disk(A, false);
     pair.start(A);
     pair.heal_until(State::Resyncing);
+    // A fetches all of them before it serves anyone, so one must be beyond B to supply.
+    pair.until(|world| world.damage_block(B, 5, true));
     pair.read(A, 1);
     assert!(pair.status(A).missing_blocks > 0);
 
