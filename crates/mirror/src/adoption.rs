@@ -86,7 +86,7 @@ impl Local {
         let Proposal { decision, generation, copy: (copy_id, ordinal), .. } = proposal;
         let (loser, relation) = (decision.winner.other(), relate(nodes));
         assert_eq!(self.set(Set::StagedMissing).len(), plan.missing[seat].len());
-        self.note_losses(nodes, flags, seat);
+        self.take_precautions(nodes, flags, seat);
         self.ask_again_for_unread();
 
         // Both images are frozen before anything new is missing, let alone replaced.
@@ -186,7 +186,7 @@ impl Local {
     fn unseal(&mut self) {
         let Seal { history, last_write, confirmed, outdated, copy } =
             self.ledger.seal.take().expect("sealed");
-        self.drop_undone_doubt_copy();
+        self.undo_precautions();
         if self.set(Set::SealedMissing).is_empty() {
             // A fork since then gave up only what this adoption promised, our own writes included.
             self.clear(Set::Forgone);

@@ -23,8 +23,10 @@ const MAX_WRITE_OFFS: usize = 8;
 /// A part of the ledger.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Precautions {
-    /// [`Config::home`](crate::Config::home) when this disk last mirrored, or first started.
+    /// [`Config::home`](crate::Config::home) at the last adoption, or else at the first start.
     pub(crate) home: Option<u64>,
+    /// What that was before, in case the adoption is undone.
+    sealed_home: Option<u64>,
     /// Oldest first.
     pub(crate) doubt_copies: Vec<DoubtCopy>,
     /// While blocks are missing or forgone: the ordinal of the first shared generation in which the
@@ -114,11 +116,24 @@ impl Local {
     }
 
     /// Part of an adoption, before it changes the sets or the history.
-    pub(crate) fn note_losses(&mut self, nodes: &[Standing; 2], flags: &[Flags; 2], seat: Seat) {
+    pub(crate) fn take_precautions(
+        &mut self,
+        nodes: &[Standing; 2],
+        flags: &[Flags; 2],
+        seat: Seat,
+    ) {
         let (relation, precautions) = (relate(nodes), &mut self.ledger.precautions);
+        precautions.sealed_home = std::mem::replace(&mut precautions.home, self.config.home);
         nodes[seat.other()].write_offs.iter().for_each(|off| precautions.write_off(off));
-        if let Relation::New(replaced) | Relation::Old(replaced) = relation {
-            nodes[replaced.other()].forgone.iter().for_each(|off| precautions.write_off(off));
+        if let Relation::New(replaced) | Relation::Old(replaced) = relation
+            && let Some(forgone) = &nodes[replaced.other()].forgone
+        {
+            // A backup brings back all that was owed up to its own base.
+            let beyond = nodes[replaced].history.base().map_or(0, |b| b.ordinal.saturating_add(1));
+            let first_ordinal = forgone.first_ordinal.max(beyond);
+            if first_ordinal <= forgone.last_ordinal {
+                precautions.write_off(&WriteOff { first_ordinal, ..forgone.clone() });
+            }
         }
         if let Some(base) = nodes[seat].history.base()
             && !(flags[seat].incomplete || flags[seat].forked)
@@ -162,8 +177,9 @@ impl Local {
         self.notice(Notice::DoubtCopyMade { id: id.to_string(), blocks: count });
     }
 
-    /// The adoption of the base is being undone, so it replaces nothing after all.
-    pub(crate) fn drop_undone_doubt_copy(&mut self) {
+    /// The adoption of the base is being undone. Its write-offs stay, which errs on the safe side.
+    pub(crate) fn undo_precautions(&mut self) {
+        self.ledger.precautions.home = self.ledger.precautions.sealed_home;
         let base = self.ledger.history.base().map(|base| base.id);
         let copies = &mut self.ledger.precautions.doubt_copies;
         if let Some(copy) = copies.pop_if(|copy| Some(copy.adoption) == base) {

@@ -515,7 +515,6 @@ impl Meeting {
             self.round.take_if(|r| r.stage == Stage::Announced && r.peer_adopted.is_some())?;
         let exchange = self.exchange()?;
         let (seat, in_flight) = (exchange.seat, exchange.doubt(local));
-        local.ledger.precautions.home = local.config.home;
         local.break_seal();
         if let Some((_, id)) = round.proposal.asked_by.filter(|(asker, _)| *asker == seat) {
             self.answer(local, id, Ok(Answer::Resolved { copy: round.copy }));

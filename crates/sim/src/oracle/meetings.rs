@@ -93,7 +93,10 @@ impl Oracle {
                 missing: missing[side],
                 ahead: ours.knows.blocks_beyond(&theirs.knows, &self.writes, |_| true),
                 surely_ahead,
-                seemingly_in_flight: beyond(true),
+                seemingly_in_flight: match beyond(true) {
+                    0 => 0,
+                    blocks => blocks & ours.blocks_with(has_data_only_here),
+                },
                 tried: now.tried_alone,
                 went_back: now.went_back,
             }

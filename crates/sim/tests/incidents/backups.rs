@@ -78,6 +78,18 @@ fn files_that_were_moved_and_lack_nothing_are_not_an_old_disk() {
 }
 
 #[test]
+fn a_crash_after_a_restore_is_only_a_crash_however_soon_it_comes() {
+    let mut pair = filled_pair(12);
+    let backup = pair.back_up(A);
+    pair.restore_by_copying(&backup);
+    pair.start(A);
+    until_notice(&mut pair, A, |notice| *notice == Notice::Mirroring);
+    crash_with_a_write_in_flight(&mut pair, 1);
+    pair.write(A, 2);
+    pair.heal_and_settle();
+}
+
+#[test]
 fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_doubt_copy() {
     for (side, (mut pair, backup, sale)) in unconfirmed_sales(3) {
         pair.restore(&backup);
