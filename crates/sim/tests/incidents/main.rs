@@ -6,6 +6,7 @@ mod disks;
 mod divergence;
 mod elsewhere;
 mod mirroring;
+mod own_partitions;
 mod resync;
 mod undone;
 

@@ -26,4 +26,5 @@ mod separation;
 mod service;
 mod store;
 mod ticket_office;
+mod two_offices;
 mod upgrade;

@@ -1,54 +1,8 @@
 //! The story that twinvol exists for, with a real file system and a real database.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
-use std::path::Path;
-
-use twinvol_rig::nbd::Uri;
 
 use crate::support::*;
-
-/// A server with the volume mounted, recording sales in SQLite.
-struct Office {
-    mount: Mount,
-    // Declared last, so dropped last.
-    _volume: FuseFile,
-}
-
-impl Office {
-    fn open(uri: &Uri) -> Office {
-        let volume = FuseFile::new(&[&uri.to_string()]);
-        Office { mount: Mount::new(&volume.path()), _volume: volume }
-    }
-
-    /// One durable transaction for each ticket.
-    fn sell(&self, tickets: Range<u32>) -> Range<u32> {
-        let mut script = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; \
-                          CREATE TABLE IF NOT EXISTS sales (ticket INTEGER PRIMARY KEY, fare BLOB);"
-            .to_owned();
-        script.extend(
-            tickets.clone().map(|n| format!("INSERT INTO sales VALUES ({n}, randomblob(300));")),
-        );
-        tool("sqlite3", &["-bail", text(&self.mount.join("sales.db")), &script]);
-        tickets
-    }
-}
-
-/// What an auditor does: takes an image, checks the file system and the database, lists the sales.
-fn audit(uri: &Uri, image: &Path) -> BTreeSet<u32> {
-    tool("nbdcopy", &[&uri.to_string(), text(image)]);
-    // The file system may have been in use when it was frozen, so its journal is replayed first.
-    tool("e2fsck", &["-p", "-E", "journal_only", text(image)]);
-    tool("e2fsck", &["-f", "-n", text(image)]);
-    sales_in(&Mount::new(image).join("sales.db"))
-}
-
-fn sales_in(database: &Path) -> BTreeSet<u32> {
-    let database = format!("file:{}", text(database));
-    assert_eq!(tool("sqlite3", &[&database, "PRAGMA integrity_check"]), "ok\n");
-    let tickets = tool("sqlite3", &[&database, "SELECT ticket FROM sales"]);
-    tickets.lines().map(|ticket| ticket.parse().unwrap()).collect()
-}
 
 #[test]
 fn every_ticket_sold_on_either_side_of_a_cut_is_in_the_volume_or_the_copy() {

@@ -1,6 +1,7 @@
 //! File systems on loop devices: on an NBD export, on a small file, or on a disk that misbehaves.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -47,6 +48,16 @@ pub(crate) fn partition(node: &Node, script: &str) {
     tool("sh", &["-c", sfdisk, "sh", script, text(&volume.path())]);
 }
 
+pub(crate) fn copy_part(image: &Path, bytes: &Range<u64>, to: &Path) {
+    let (from, to) = (format!("if={}", text(image)), format!("of={}", text(to)));
+    let (skip, count) =
+        (format!("skip={}", bytes.start), format!("count={}", bytes.end - bytes.start));
+    tool(
+        "dd",
+        &[&from, &to, &skip, &count, "iflag=skip_bytes,count_bytes", "bs=1M", "conv=sparse"],
+    );
+}
+
 /// An ext4 image, mounted through a loop device that goes away with the mount.
 pub(crate) struct Mount {
     mount_point: TempDir,
@@ -54,14 +65,30 @@ pub(crate) struct Mount {
 
 impl Mount {
     pub(crate) fn format(image: &Path) {
+        Mount::mkfs(image, &(0..fs::metadata(image).unwrap().len()));
+    }
+
+    fn mkfs(image: &Path, bytes: &Range<u64>) {
         // No reserve for root, who runs the tests; and no background writes to disturb them.
-        let options = "lazy_itable_init=0,lazy_journal_init=0";
-        tool("mkfs.ext4", &["-q", "-b", "4096", "-m", "0", "-E", options, text(image)]);
+        let options = format!("lazy_itable_init=0,lazy_journal_init=0,offset={}", bytes.start);
+        let blocks = ((bytes.end - bytes.start) / 4096).to_string();
+        tool("mkfs.ext4", &["-q", "-b", "4096", "-m", "0", "-E", &options, text(image), &blocks]);
     }
 
     pub(crate) fn new(image: &Path) -> Mount {
+        Mount::with(image, "loop")
+    }
+
+    /// A new file system in one partition of the image.
+    pub(crate) fn format_part(image: &Path, bytes: &Range<u64>) -> Mount {
+        Mount::mkfs(image, bytes);
+        let (offset, length) = (bytes.start, bytes.end - bytes.start);
+        Mount::with(image, &format!("loop,offset={offset},sizelimit={length}"))
+    }
+
+    fn with(image: &Path, options: &str) -> Mount {
         let mount_point = TempDir::with_prefix("twinvol-mount-").unwrap();
-        tool("mount", &["-t", "ext4", "-o", "loop", text(image), text(mount_point.path())]);
+        tool("mount", &["-t", "ext4", "-o", options, text(image), text(mount_point.path())]);
         Mount { mount_point }
     }
 

@@ -3,6 +3,7 @@
 mod disks;
 mod fleet;
 mod load;
+mod office;
 mod record;
 mod turns;
 
@@ -12,9 +13,10 @@ use serde_json::Value;
 use twinvol_rig::nbd::{Client, Uri};
 use twinvol_rig::{Builder, Node, Output, PATIENCE, Pair, run, tied_command};
 
-pub(crate) use disks::{FaultyDisk, FuseFile, Mount, partition};
+pub(crate) use disks::{FaultyDisk, FuseFile, Mount, copy_part, partition};
 pub(crate) use fleet::{Fleet, diverge_by_turns};
 pub(crate) use load::Load;
+pub(crate) use office::{Office, audit, sales_in};
 pub(crate) use record::Record;
 pub(crate) use turns::wait_for_turn;
 

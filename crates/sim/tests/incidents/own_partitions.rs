@@ -1,0 +1,75 @@
+//! A volume that merges by itself: `A` keeps to blocks 0 to 15, and `B` to the rest.
+
+use twinvol_mirror::State;
+use twinvol_sim::Side::{self, A};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::millis;
+
+fn two_offices(seed: u64) -> Pair {
+    let mut setup = Setup::new(seed, Layout::dense(32));
+    setup.config.auto_merge = true;
+    let mut pair = Pair::level_with(setup);
+    Side::BOTH.into_iter().for_each(|side| pair.set_clients(side, 1));
+    pair
+}
+
+fn own(side: Side, block: u32) -> u32 {
+    if side == A { block } else { 16 + block }
+}
+
+/// The nodes meet and adopt, and the link is cut again before any block has moved.
+fn meet_briefly(pair: &mut Pair) {
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.separate();
+    pair.limit_resync(None);
+}
+
+#[test]
+fn a_side_that_was_quiet_during_one_cut_does_not_fork_in_the_next() {
+    for quiet in Side::BOTH {
+        let (mut pair, busy) = (two_offices(1), quiet.peer());
+        pair.split_writing(busy, &[1, 2, 3].map(|block| own(busy, block)), &[]);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        pair.write(busy, own(busy, 4));
+        pair.separate();
+        pair.limit_resync(None);
+        pair.write(quiet, own(quiet, 1));
+        pair.heal_and_settle();
+        assert_eq!(pair.node(A).unwrap().copies(), []);
+    }
+}
+
+/// The last write before a cut is acknowledged by one node, while the other has not yet heard so.
+#[test]
+fn a_merge_never_makes_a_node_wait_for_a_block_that_it_wrote_itself() {
+    let mut in_doubt = 0;
+    for (seed, side) in (0..40).zip(Side::BOTH.into_iter().cycle()) {
+        let mut pair = two_offices(seed);
+        pair.run_for(millis(100));
+        let sale = pair.write(side, own(side, 1));
+        // Either both write alone, or only the other side does.
+        let ours = [own(side, 2)];
+        pair.split_writing(side, &ours[..usize::from(seed % 4 < 2)], &[own(side.peer(), 2)]);
+        in_doubt += pair.status(side.peer()).doubt_blocks;
+        meet_briefly(&mut pair);
+        assert_eq!(pair.read(side, own(side, 1)), sale, "seed {seed}");
+        pair.write(side, own(side, 1));
+        pair.heal_and_settle();
+    }
+    assert!(in_doubt >= 5, "the cut came too late to leave any doubt: {in_doubt}");
+}
+
+#[test]
+fn rewriting_the_last_block_before_a_cut_after_a_brief_meeting_is_no_overlap() {
+    for (seed, quiet) in (0..20).zip(Side::BOTH.into_iter().cycle()) {
+        let mut pair = two_offices(seed);
+        pair.write(quiet, own(quiet, 1));
+        pair.split_writing(quiet.peer(), &[own(quiet.peer(), 1)], &[]);
+        meet_briefly(&mut pair);
+        pair.write(quiet, own(quiet, 1));
+        pair.heal_and_settle();
+    }
+}
