@@ -43,9 +43,7 @@ impl Local {
     /// Mirroring has ended, by a cut or by a crash.
     pub(crate) fn separate(&mut self) {
         self.in_lone_generation = false;
-        if self.contents().unconfirmed().next().is_some() {
-            self.store.log(Record::DoubtUnconfirmed);
-        }
+        self.doubt_unconfirmed();
         let mirrored = self.contents().last_write() > 0;
         if let Some(whole) = self.ledger.whole.as_mut().filter(|whole| mirrored && !whole.behind) {
             whole.behind = true;
@@ -115,7 +113,10 @@ impl Local {
             // Our own lone writes count too: from here on, `changed` no longer speaks for them.
             let wrote = flags[0].wrote || flags[1].wrote;
             whole.behind |= is_old || decision.method != Method::Resync || wrote;
-            whole.used |= is_old || decision.merges();
+            // Where each side has its own partition, even a side that happened to be quiet is in
+            // use. A fork at its next write would leave a copy, or an overlap, for an operator.
+            let has_own_partition = nodes.iter().all(|node| node.auto_merge);
+            whole.used |= is_old || decision.merges() || has_own_partition;
         }
 
         SEALED.into_iter().for_each(|(set, sealed)| self.transfer(set, sealed));
@@ -243,6 +244,7 @@ impl Local {
         let aside = self.store.freeze();
         let replaced = Set::Own(aside);
         self.store.log(Record::Revert { image: whole.image, changed: replaced });
+        self.unconfirmed = None;
         let may_differ = if whole.behind { Set::Forgone } else { Set::Doubt };
         self.combine(may_differ, SetOp::Union, replaced);
         self.combine(may_differ, SetOp::Union, MISSING);

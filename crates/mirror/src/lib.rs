@@ -15,6 +15,7 @@ mod backups;
 mod comparison;
 mod config;
 mod copies;
+mod doubt;
 mod event;
 mod history;
 mod ledger;

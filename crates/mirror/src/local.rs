@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinvol_store::{BlockSet, Contents, ImageId, Record, Room, Set, SetOp, Store, Ticket, View};
 
+use crate::doubt::Unconfirmed;
 use crate::history::GenerationId;
 use crate::ledger::Ledger;
 use crate::wire::Message;
@@ -27,6 +28,7 @@ pub(crate) struct Local {
     pub(crate) last_rule: Option<Rule>,
     /// The last generation in which it has mirrored since it started.
     pub(crate) mirrored_in: Option<GenerationId>,
+    pub(crate) unconfirmed: Option<Unconfirmed>,
     pub(crate) resync_limit: Option<u64>,
     /// A lone generation has been started since the last cut or restart.
     pub(crate) in_lone_generation: bool,

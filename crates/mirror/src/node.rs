@@ -110,6 +110,7 @@ impl Node {
             clients: 0,
             last_rule: None,
             mirrored_in: None,
+            unconfirmed: None,
             resync_limit: None,
             in_lone_generation: false,
             disk_full: false,

@@ -104,6 +104,11 @@ impl Contents {
         self.scalars.unconfirmed.iter().map(|(_, blocks)| blocks.clone())
     }
 
+    /// The same, each with the number of its write.
+    pub fn unconfirmed_writes(&self) -> impl Iterator<Item = (u64, Range<u32>)> + '_ {
+        self.scalars.unconfirmed.iter().cloned()
+    }
+
     pub fn images(&self) -> impl Iterator<Item = ImageId> + '_ {
         let held = |image: &Image| !matches!(image.keeps, Keeps::Nothing(_));
         self.images.iter().filter(move |(_, image)| held(image)).map(|(&id, _)| id)

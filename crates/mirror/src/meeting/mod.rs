@@ -155,6 +155,7 @@ impl Meeting {
             }
             (Step::Settled(ours), MeetingMessage::Standing(theirs)) => {
                 require(theirs.history.iter().count() <= MAX_GENERATIONS)?;
+                local.clear_doubt(ours, &theirs);
                 let exchange = Exchange::new(local, (**ours).clone(), *theirs);
                 local.note_peers_log(&exchange.nodes, exchange.seat);
                 // The verdict waits for a list of every block with data, which can take a while.

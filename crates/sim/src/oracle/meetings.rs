@@ -164,8 +164,11 @@ impl Oracle {
             now.whole_image = (!now.emptied).then(|| Lineage { knows, ..now.volume.clone() });
             (now.used, now.may_be_used) = (false, now.emptied);
         }
+        // On a volume that merges by itself, only an operator may make a node go back.
+        now.used |= self.auto_merge;
         now.may_be_used |= self.replaced.is_some()
-            || (meaning(rule) == Meaning::Diverged && (self.auto_merge || self.merge_ordered));
+            || self.auto_merge
+            || (meaning(rule) == Meaning::Diverged && self.merge_ordered);
         if plan.methods.iter().any(|method| method.winner() == Some(side.peer()))
             || plan.objection.is_some()
         {
