@@ -248,6 +248,11 @@ impl Local {
         let may_differ = if whole.behind { Set::Forgone } else { Set::Doubt };
         self.combine(may_differ, SetOp::Union, replaced);
         self.combine(may_differ, SetOp::Union, MISSING);
+        // A trim of a missing block that was blank here replaced nothing, and yet is undone too.
+        self.combine(may_differ, SetOp::Union, Set::Changed);
+        if !self.set(Set::SealedMissing).is_empty() {
+            self.combine(may_differ, SetOp::Union, Set::SealedChanged);
+        }
         self.combine(replaced, SetOp::Subtract, MISSING);
         self.clear(MISSING);
         if whole.behind {

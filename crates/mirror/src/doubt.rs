@@ -30,7 +30,8 @@ impl Local {
         }
     }
 
-    /// A standing is durable, so it confirms writes just as a session does.
+    /// [`Self::note_peers_log`] follows in the same commit, and from then on gives away a backup of
+    /// the peer that lacks these writes.
     pub(crate) fn clear_doubt(&mut self, ours: &Standing, theirs: &Standing) {
         if relate(&[ours.clone(), theirs.clone()]) != Relation::SameBase {
             return;
@@ -42,8 +43,6 @@ impl Local {
             let set = if number <= theirs.last_write { &mut on_both } else { &mut only_here };
             set.insert_range(blocks);
         }
-        // From now on it is this that gives away a backup of the peer which lacks those writes.
-        self.store.log(Record::Confirm(theirs.last_write));
         self.edit(Set::Doubt, SetOp::Subtract, on_both.without(&only_here));
     }
 }

@@ -235,3 +235,25 @@ fn a_meeting_that_crawls_is_given_up_and_the_write_that_it_held_goes_ahead() {
     }
     assert!(stuck > 0);
 }
+
+#[test]
+fn a_trim_that_revert_undid_does_not_take_the_peers_write_in_a_merge() {
+    let mut pair = Pair::level(30);
+    pair.separate();
+    let sale = pair.write(A, 1);
+    pair.write(A, 2);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.write(B, 9);
+    pair.separate();
+    let cells = pair.layout().block(1);
+    let trim = pair.start_zero(B, cells);
+    pair.wait_for(trim).unwrap();
+    pair.command(B, Command::Revert).unwrap();
+
+    pair.limit_resync(None);
+    pair.heal_until(State::Diverged);
+    pair.resolve(A, true).unwrap();
+    pair.heal_and_settle();
+    assert_eq!(pair.read(B, 1), sale);
+}
