@@ -236,7 +236,10 @@ impl Oracle {
             disk.now.may_be_used |= disk.now.whole_image.is_none();
         } else {
             let peer = &mut self.nodes[side.peer()];
-            peer.halves_of(session).for_each(|half| half.acknowledge(id, side.peer(), writes));
+            // The confirmation may come from a disk that has since been replaced by a backup.
+            if self.replaced != Some(side.peer()) || peer.session == session {
+                peer.halves_of(session).for_each(|half| half.acknowledge(id, side.peer(), writes));
+            }
             self.nodes.iter_mut().for_each(|node| node.disk.now.before_session = None);
             self.age_writes(id);
         }
