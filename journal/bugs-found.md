@@ -93,7 +93,7 @@
 ## A pair's only writer could not read blocks that it had
 - **Found by:** the first full storm: one read in 578,825 waited 10 s and failed with EIO.
 - **Cause:** after a brief split in which nobody wrote alone, the blocks in flight came from the longer log. The first node numbers the writes, so its log is the longer one even when the second has all the clients. The second became the target for 1,024 blocks of which it held the last acknowledged version, and the next cut came before they had all arrived.
-- **Fix:** the only node that has clients, and has stayed up since it mirrored, is the source. The longer log still decides after a restart, where it protects against an unrecognised backup, so a writer that was killed remains exposed for that one short resync. `the_only_node_with_clients_does_not_wait_for_blocks_that_were_only_in_flight` covers it.
+- **Fix:** the only node that has clients, and has stayed up since it mirrored, is the source. The longer log still decides after a restart, where it protects against an unrecognised backup, so a writer that was killed remained exposed for that one short resync, until [restored-disks.md](restored-disks.md). `the_only_node_with_clients_does_not_wait_for_blocks_that_were_only_in_flight` covers it.
 
 ## A busy disk looked like a paused process, and split pairs whose link was whole
 - **Found by:** the first full storm: "this process was paused" 245 times, three of them before any flap.
@@ -104,3 +104,8 @@
 - **Found by:** three end-to-end tests of old disks: 6 to 8 MB crossed for 500 blocks that differed.
 - **Cause:** a block that a client was waiting for skipped the comparison of hashes. The resync used to outrun the reader; once it started cautiously, the reader won.
 - **Fix:** those blocks are offered by hash too, at the price of one more round trip.
+
+## One failed read cost a copy's replica that block for good
+- **Found by:** reading; `a_block_of_a_copy_that_its_holder_once_failed_to_read_is_replicated_at_the_next_meeting`.
+- **Cause:** a batch did not tell a block that the sender lacks from one that it failed to read.
+- **Fix:** it does, and the replica asks for the second kind again at each adoption.
