@@ -4,7 +4,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 TWINVOL := $(or $(CARGO_TARGET_DIR),target)/release/twinvol
 
 # Real clients, real firewalls and real file systems, for the end-to-end tests.
-TEST_PACKAGES := e2fsprogs fdisk fio fuse3 iproute2 libnbd-bin mount nbdkit nftables openssl \
+TEST_PACKAGES := bsdutils e2fsprogs fdisk fio fuse3 iproute2 jq libnbd-bin mount nbdkit nftables openssl \
 	python3-libnbd qemu-utils sqlite3 util-linux
 
 # Network namespaces and loop devices need root. Only the test programs get it, not the compiler.

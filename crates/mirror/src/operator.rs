@@ -219,6 +219,9 @@ pub struct Status {
     /// Separated in the middle of a resync, and serving the last whole image.
     pub serving_whole_image: bool,
     pub has_whole_image: bool,
+    /// The other node has shown this disk to be an old one, and it has not begun to catch up.
+    #[serde(default)]
+    pub outdated: bool,
     /// Oldest first.
     #[serde(default)]
     pub doubt_copies: Vec<DoubtCopyInfo>,

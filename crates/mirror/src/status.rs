@@ -51,6 +51,7 @@ impl Node {
             missing_blocks: local.missing().len(),
             serving_whole_image: session.is_none() && ledger.view_alone() != View::Volume,
             has_whole_image: ledger.whole.is_some(),
+            outdated: ledger.outdated,
             doubt_copies: self.doubt_copies(),
             resync_total_blocks: resync.map_or(0, |session| session.resync_total),
             resync_remaining_blocks: resync.map_or(0, |session| session.remaining(local)),

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::print_json;
+use super::{print_json, shell_word};
 use crate::control::client::{self, unexpected};
 use crate::control::diff::{Changes, Diff, SideReport, TableReport, Tally};
 use crate::control::{Query, Response};
@@ -160,11 +160,4 @@ fn objection_to_merging(diff: &Diff) -> Option<String> {
     } else {
         None
     }
-}
-
-/// The directory, fit to be pasted into a shell.
-fn shell_word(directory: &Directory) -> String {
-    let path = directory.path().display().to_string();
-    let is_plain = path.chars().all(|c| c.is_alphanumeric() || "/._-@".contains(c));
-    if is_plain { path } else { format!("'{}'", path.replace('\'', r"'\''")) }
 }

@@ -1,12 +1,12 @@
 //! The decisions that are an operator's to make, and the copies that they leave.
 
-use anyhow::Result;
-use twinvol_mirror::{CopyId, LosersClients, Offline, Refusal, Resolution};
+use anyhow::{Result, ensure};
+use twinvol_mirror::{CopyId, LosersClients, Offline, Refusal, Resolution, State, Status};
 
 use super::args::Resolve;
-use super::{confirm, print_json};
+use super::{confirm, print_json, shell_word};
 use crate::control::client::{self, Connection, unexpected};
-use crate::control::{CopyReport, Plan, Query, Response};
+use crate::control::{CopyReport, Plan, Query, Report, Response};
 use crate::directory::Directory;
 use crate::units::{blocks, date};
 
@@ -101,12 +101,14 @@ fn describe_copy(copy: &CopyReport) -> String {
 }
 
 pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()> {
-    let copies = Connection::require(directory)?.report()?.copies;
+    let Report { status, copies, .. } = Connection::require(directory)?.report()?;
     let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+    ensure!(status.linked, Refusal::NoLink);
     let consequences = format!(
-        "Divergence copy {id} is destroyed on both nodes, for good.\n  It holds {}.\n  \
-         `twinvol export --copy {id}` can save it first.",
-        describe_copy(copy)
+        "Divergence copy {id} will be destroyed on both nodes, for good.\n  It holds {}.\n  \
+         To save it first: twinvol export {} --copy {id} FILE",
+        describe_copy(copy),
+        shell_word(directory)
     );
     confirm(&consequences, yes)?;
     client::ask(directory, &Query::Release(id))?;
@@ -116,16 +118,25 @@ pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()
 
 pub(super) fn revert(directory: &Directory, yes: bool) -> Result<()> {
     let status = Connection::require(directory)?.report()?.status;
-    if !status.has_whole_image {
-        return Err(Refusal::NoWholeImage.into());
-    }
-    let consequences = format!(
-        "The volume on {} goes back to how it was before the unfinished resync.\n  What it has \
-         received or written since is kept as a divergence copy.\n  {} client(s) are disconnected.",
-        status.node, status.clients
-    );
+    let Status { node, clients, missing_blocks, .. } = &status;
+    let outcome = if status.has_whole_image {
+        format!(
+            "The whole volume on {node} will go back to how it was before the unfinished resync.\n  \
+             What it has received or written since is kept as a divergence copy.\n  \
+             {} never arrived, and stay on the other node's disk only.",
+            blocks(*missing_blocks)
+        )
+    } else {
+        ensure!(status.outdated, Refusal::NoWholeImage);
+        format!(
+            "The old disk of {node} will be served as it is.\n  What was written after it stays on \
+             the other node's disk only."
+        )
+    };
+    ensure!(status.state != State::Resyncing, Refusal::PeerReachable);
+    let consequences = format!("{outcome}\n  {clients} client(s) will be disconnected.");
     confirm(&consequences, yes)?;
     let response = client::ask(directory, &Query::Revert)?;
-    say!("The volume is back at its last whole image.");
+    say!("The volume is whole again. Check its file systems, and then replace the other node.");
     print_new_copy(directory, &response)
 }

@@ -84,6 +84,13 @@ fn confirm(consequences: &str, yes: bool) -> Result<()> {
     Ok(())
 }
 
+/// The directory, fit to be pasted into a shell.
+fn shell_word(directory: &Directory) -> String {
+    let path = directory.path().display().to_string();
+    let is_plain = path.chars().all(|c| c.is_alphanumeric() || "/._-@".contains(c));
+    if is_plain { path } else { format!("'{}'", path.replace('\'', r"'\''")) }
+}
+
 fn print_json(value: &impl serde::Serialize) -> Result<()> {
     say!("{}", serde_json::to_string_pretty(value)?);
     Ok(())

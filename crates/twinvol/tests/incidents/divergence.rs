@@ -288,3 +288,87 @@ fn release_needs_the_link_frees_the_space_on_both_and_spares_other_copies() {
         wait_until("the space is free", || node.count("used_bytes") == SHARED.end * BLOCK);
     }
 }
+
+#[test]
+fn release_says_what_it_destroys_and_waits_for_a_yes() {
+    let (pair, _, on_b) = diverged();
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    let copy = pair.a.copies().remove(0);
+    let release = format!("twinvol release {} {}", text(&pair.a.settings.dir), copy_id(&copy));
+
+    assert_mentions(&pair.a.run("release", &[copy_id(&copy)]).refused(), "--yes");
+    // A "y" that was piped in has not read the question.
+    assert!(!on_a_terminal(&format!("echo y | {release}"), "").succeeded);
+    let end_of_input = "\x04";
+    for answer in ["n\n", "\n", "yes, but\n", end_of_input] {
+        let session = on_a_terminal(&release, answer);
+        assert!(!session.succeeded);
+        for fact in ["destroyed on both nodes", "200 blocks", "that b wrote", "twinvol export"] {
+            assert_mentions(&session.screens[0], fact);
+        }
+        assert_mentions(&session.screens[1], "nothing was changed");
+    }
+    assert_copies(&pair, &[&on_b]);
+
+    // Nobody is asked a question that a yes cannot answer.
+    pair.separate();
+    let session = on_a_terminal(&release, "y\n");
+    assert!(!session.succeeded && session.screens.len() == 1, "{session:?}");
+    pair.rejoin("connected");
+    assert!(on_a_terminal(&release, "y\n").succeeded);
+    assert!(listed(&pair).is_empty());
+}
+
+#[test]
+fn nbdinfo_and_qemu_show_exactly_a_copys_own_blocks_on_both_nodes() {
+    let pair = depot().size_bytes(64 << 30).cuttable().start();
+    let mut on_a = Record::written(&pair.a, SHARED);
+    pair.separate();
+    // More runs than one reply holds, one beyond 4 GiB, and a trim, which is a write too.
+    let own = Vec::from_iter((0..3000).map(|n| 3000 + 2 * n).chain([15 << 20]));
+    let mut on_b = on_a.clone();
+    on_b.write(&pair.b, own.iter().copied());
+    on_b.trim(&pair.b, 10..11);
+    on_a.write(&pair.a, 0..4000);
+    pair.rejoin("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    on_a.write(&pair.b, 3990..5000);
+
+    let blocks = |map: &str, start: &str, (field, wanted): (&str, Value)| {
+        let map: Vec<Value> = serde_json::from_str(map).unwrap();
+        let number = |extent: &Value, field: &str| extent[field].as_u64().unwrap() / BLOCK;
+        let extents = map.iter().filter(|extent| extent[field] == wanted);
+        Vec::from_iter(
+            extents.flat_map(|e| number(e, start)..number(e, start) + number(e, "length")),
+        )
+    };
+    let changed = [&[10], &own[..]].concat();
+    let data = Vec::from_iter(SHARED.filter(|&block| block != 10).chain(own));
+    for node in pair.nodes() {
+        let copy = node.copies().remove(0);
+        let uri = copy_uri(&copy).to_string();
+        let nbdinfo = |map| tool("nbdinfo", &["--json", map, &uri]);
+        assert_eq!(
+            blocks(&nbdinfo("--map=x-twinvol:changed"), "offset", ("type", 1.into())),
+            changed
+        );
+        assert_eq!(blocks(&nbdinfo("--map"), "offset", ("type", 0.into())), data);
+
+        let qemu =
+            |source: &[&str]| tool("qemu-img", &[&["map", "--output=json"], source].concat());
+        assert_eq!(blocks(&qemu(&["-f", "raw", &uri]), "start", ("data", true.into())), data);
+        let (id, socket) =
+            (copy_id(&copy), pair.scratch().join(format!("{}.nbd", node.settings.name)));
+        let options = format!(
+            "driver=nbd,server.type=unix,server.path={},export=copy-{id},\
+             x-dirty-bitmap=x-twinvol:changed",
+            text(&socket)
+        );
+        assert_eq!(
+            blocks(&qemu(&["--image-opts", &options]), "start", ("data", false.into())),
+            changed
+        );
+    }
+}

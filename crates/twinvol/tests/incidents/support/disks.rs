@@ -82,6 +82,10 @@ impl Mount {
     /// A new file system in one partition of the image.
     pub(crate) fn format_part(image: &Path, bytes: &Range<u64>) -> Mount {
         Mount::mkfs(image, bytes);
+        Mount::part(image, bytes)
+    }
+
+    pub(crate) fn part(image: &Path, bytes: &Range<u64>) -> Mount {
         let (offset, length) = (bytes.start, bytes.end - bytes.start);
         Mount::with(image, &format!("loop,offset={offset},sizelimit={length}"))
     }

@@ -5,6 +5,7 @@ mod fleet;
 mod load;
 mod office;
 mod record;
+mod terminal;
 mod turns;
 
 use std::path::{Path, PathBuf};
@@ -16,8 +17,9 @@ use twinvol_rig::{Builder, Node, Output, PATIENCE, Pair, run, tied_command};
 pub(crate) use disks::{FaultyDisk, FuseFile, Mount, copy_part, partition};
 pub(crate) use fleet::{Fleet, diverge_by_turns};
 pub(crate) use load::Load;
-pub(crate) use office::{Office, audit, sales_in};
+pub(crate) use office::{Office, audit, sales_in, selling};
 pub(crate) use record::Record;
+pub(crate) use terminal::on_a_terminal;
 pub(crate) use turns::wait_for_turn;
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_twinvol");

@@ -21,6 +21,11 @@ impl Office {
         Office { mount: Mount::new(&volume.path()), _volume: volume }
     }
 
+    pub(crate) fn open_part(uri: &Uri, partition: &Range<u64>) -> Office {
+        let volume = FuseFile::new(&[&uri.to_string()]);
+        Office { mount: Mount::part(&volume.path(), partition), _volume: volume }
+    }
+
     /// On a new file system in these bytes of the volume.
     pub(crate) fn found(uri: &Uri, partition: &Range<u64>) -> Office {
         let volume = FuseFile::new(&[&uri.to_string()]);
