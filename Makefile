@@ -2,6 +2,7 @@
 
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 TWINVOL := $(or $(CARGO_TARGET_DIR),target)/release/twinvol
+TOOLS := $(or $(CARGO_TARGET_DIR),target)/tools
 
 # Real clients, real firewalls and real file systems, for the end-to-end tests.
 TEST_PACKAGES := bsdutils e2fsprogs fdisk fio fuse3 iproute2 jq libnbd-bin mount nbdkit nftables openssl \
@@ -35,6 +36,7 @@ lint: toolchain
 .PHONY: test
 test: lint
 	scripts/need-packages $(TEST_PACKAGES) $(DEB_PACKAGES) systemd
+	scripts/need-prometheus $(TOOLS)
 	scripts/planted --check
 	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
 

@@ -193,6 +193,13 @@ impl Pair {
                 dial_error: None,
                 resync_bytes_per_second: Some(1),
                 copies: Vec::new(),
+                health: Default::default(),
+                findings: Vec::new(),
+                state_since_unix_seconds: None,
+                space: None,
+                audit: Default::default(),
+                requests: Default::default(),
+                syncs: Default::default(),
             });
             node.copies().iter().for_each(|copy| _ = twinvol::units::blocks(copy.changed_blocks));
         }

@@ -9,7 +9,7 @@ use crate::local::Local;
 use crate::plan::{Method, Plan};
 use crate::verdict::{Flags, Relation, Seat, Standing, relate};
 use crate::wire::Proposal;
-use crate::{CopyId, LosersClients, Notice};
+use crate::{Act, CopyId, LosersClients, Notice};
 
 const MISSING: Set = Set::Missing(View::Volume);
 /// Each of the volume's sets, and where an adoption seals it.
@@ -54,7 +54,10 @@ impl Local {
     /// Comes before every lone write, in the same commit.
     pub(crate) fn prepare_lone_write(&mut self) {
         if self.ledger.view_alone() != View::Volume {
-            self.fork(false);
+            let missing_blocks = self.missing().len();
+            let copy = self.fork(false);
+            let (copy, copy_blocks) = self.describe_copy(copy);
+            self.audit(Act::Fork { missing_blocks, copy, copy_blocks });
         }
         if !std::mem::replace(&mut self.in_lone_generation, true) {
             let id = GenerationId(self.rng.u64(..));
@@ -63,6 +66,8 @@ impl Local {
             self.ledger.history.push(Generation { id, parent, kind, began_unix_seconds });
             self.save_ledger();
             self.notice(Notice::WritingAlone { generation: id.to_string() });
+            let parent = parent.map(|parent| parent.to_string());
+            self.audit(Act::LoneGeneration { generation: id.to_string(), parent });
         }
         // At most once a second, and in the write's own commit. No read needs to wait for it.
         let now = Some(self.unix_seconds());
@@ -84,6 +89,7 @@ impl Local {
         let Proposal { decision, generation, copy: (copy_id, ordinal), .. } = proposal;
         let (loser, relation) = (decision.winner.other(), relate(nodes));
         assert_eq!(self.set(Set::StagedMissing).len(), plan.missing[seat].len());
+        self.audit_adoption(proposal, plan, seat, nodes);
         self.take_precautions(nodes, flags, seat);
         self.ask_again_for_unread();
 
@@ -198,6 +204,10 @@ impl Local {
         self.store.log(Record::Renumber { last_write, confirmed });
         self.ledger.outdated = outdated;
         let undone = std::mem::replace(&mut self.ledger.history, history);
+        self.audit(Act::Undone {
+            generation: undone.base().map(|base| base.id.to_string()).unwrap_or_default(),
+            copy: copy.map(|id| id.to_string()),
+        });
         for lone in undone.since_base() {
             self.ledger
                 .history

@@ -13,7 +13,7 @@ use twinvol_store::{BlockSet, Contents, ImageId, Record, Set};
 use crate::history::GenerationId;
 use crate::local::Local;
 use crate::verdict::{Flags, Relation, Seat, Standing, relate};
-use crate::{CopyId, DoubtCopyInfo, Notice};
+use crate::{Act, CopyId, DoubtCopyInfo, Notice};
 
 /// Ordinary crashes make them too, so the oldest gives way instead of waiting for an operator.
 pub const MAX_DOUBT_COPIES: usize = 8;
@@ -174,6 +174,7 @@ impl Local {
         let (image, created_unix_seconds) = (self.store.excerpt(blocks), self.unix_seconds());
         let copy = DoubtCopy { id, image, adoption, created_unix_seconds };
         self.ledger.precautions.doubt_copies.push(copy);
+        self.audit(Act::DoubtCopy { copy: id.to_string(), copy_blocks: count });
         self.notice(Notice::DoubtCopyMade { id: id.to_string(), blocks: count });
     }
 

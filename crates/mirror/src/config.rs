@@ -25,6 +25,8 @@ pub struct Config {
     pub missing_wait: Duration,
     /// Merge a divergence without an operator if nothing overlaps. Both nodes must agree.
     pub auto_merge: bool,
+    /// Keep deeds for an audit log. The driver must then take them: see `Node::take_deeds`.
+    pub audited: bool,
     /// How fast the background scrub reads; zero turns it off.
     pub scrub_bytes_per_second: u64,
     /// The most blocks in one resync message.
@@ -45,6 +47,7 @@ impl Default for Config {
             peer_search: Duration::from_secs(2),
             missing_wait: Duration::from_secs(10),
             auto_merge: false,
+            audited: false,
             // A full 4 TiB in about three weeks.
             scrub_bytes_per_second: 2 << 20,
             resync_batch_blocks: 64,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use twinvol_store::disk::{Op, OpId, Outcome};
 
-use crate::{Answer, Command, CopyId, Notice, Refusal};
+use crate::{Answer, Asker, Command, CopyId, Notice, Refusal};
 
 /// Chosen by the driver, and unique among outstanding requests.
 pub type RequestId = u64;
@@ -28,6 +28,12 @@ pub enum Event {
     Command {
         id: CommandId,
         command: Command,
+    },
+    /// A command, and who asked for it.
+    Order {
+        id: CommandId,
+        command: Command,
+        asker: Box<Asker>,
     },
     /// How many clients now have the volume (not a copy) open.
     Clients(u32),

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, ImageId, OpenError, Set, View};
 
+use crate::audit::Outbox;
 use crate::backups::Precautions;
 use crate::history::History;
 use crate::{CopyId, CopyInfo, Identity};
@@ -31,6 +32,8 @@ pub(crate) struct Ledger {
     pub(crate) last_lone_write_unix_seconds: Option<u64>,
     #[serde(skip)]
     pub(crate) precautions: Precautions,
+    #[serde(skip)]
+    pub(crate) outbox: Outbox,
 }
 
 /// What it takes to undo an adoption, kept until the peer is known to have made it too.
@@ -88,6 +91,7 @@ impl Ledger {
             tombstones: Vec::new(),
             last_lone_write_unix_seconds: None,
             precautions: Precautions::default(),
+            outbox: Outbox::default(),
         }
     }
 
@@ -101,13 +105,16 @@ impl Ledger {
             (ledger.last_lone_write_unix_seconds, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            ledger.precautions = postcard::from_bytes(rest)?;
+            (ledger.precautions, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            ledger.outbox = postcard::from_bytes(rest)?;
         }
         Ok(ledger)
     }
 
     pub(crate) fn to_bytes(&self) -> bytes::Bytes {
-        let all = (self, self.last_lone_write_unix_seconds, &self.precautions);
+        let all = (self, self.last_lone_write_unix_seconds, &self.precautions, &self.outbox);
         postcard::to_stdvec(&all).expect("writing to memory cannot fail").into()
     }
 

@@ -10,7 +10,7 @@
 //! | mirroring | `session` | Writes take one order on both, while `resync` drains what is missing |
 
 mod adoption;
-mod asker;
+mod audit;
 mod backups;
 mod comparison;
 mod config;
@@ -36,7 +36,7 @@ mod verdict;
 mod verify;
 mod wire;
 
-pub use asker::Asker;
+pub use audit::{Act, Anchor, Asker, Deed, Means, Outcome, Witness};
 pub use backups::MAX_DOUBT_COPIES;
 pub use comparison::{Comparison, Preview, Side};
 pub use config::{Config, Identity};

@@ -8,7 +8,9 @@ use crate::doubt::Unconfirmed;
 use crate::history::GenerationId;
 use crate::ledger::Ledger;
 use crate::wire::Message;
-use crate::{Answer, CommandId, Config, Counters, Effect, Lane, LinkId, Notice, Refusal, Rule};
+use crate::{
+    Answer, Asker, CommandId, Config, Counters, Effect, Lane, LinkId, Notice, Refusal, Rule,
+};
 
 pub(crate) struct Local {
     pub(crate) config: Config,
@@ -23,6 +25,8 @@ pub(crate) struct Local {
     pub(crate) effects: Vec<Effect>,
     /// Answers that wait for a commit.
     pub(crate) deferred: Vec<(Ticket, CommandId, Answer)>,
+    /// Who asked for the commands that have no answer yet.
+    pub(crate) askers: Vec<(CommandId, Asker)>,
     pub(crate) counters: Counters,
     pub(crate) clients: u32,
     pub(crate) last_rule: Option<Rule>,
@@ -115,6 +119,7 @@ impl Local {
     }
 
     pub(crate) fn answer(&mut self, id: CommandId, result: Result<Answer, Refusal>) {
+        self.askers.retain(|(asked, _)| *asked != id);
         self.effects.push(Effect::Answer { id, result });
     }
 

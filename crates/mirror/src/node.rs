@@ -16,8 +16,8 @@ use crate::scrub::Scrub;
 use crate::session::Session;
 use crate::wire::{CopiesMessage, Message};
 use crate::{
-    Answer, Command, CommandId, Config, Counters, Effect, Event, Export, Identity, Lane, LinkLoss,
-    Notice, Refusal, Request, RequestError, RequestId, Whose,
+    Act, Answer, Command, CommandId, Config, Counters, Effect, Event, Export, Identity, Lane,
+    LinkLoss, Notice, Refusal, Request, RequestError, RequestId, Whose,
 };
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 7;
@@ -106,6 +106,7 @@ impl Node {
             link: None,
             effects: vec![Effect::Notice(notice)],
             deferred: Vec::new(),
+            askers: Vec::new(),
             counters: Counters::default(),
             clients: 0,
             last_rule: None,
@@ -119,6 +120,7 @@ impl Node {
             frozen: Vec::new(),
         };
         local.recover();
+        local.audit_start();
         Ok(Node {
             local,
             phase: Phase::Alone,
@@ -148,6 +150,11 @@ impl Node {
         &self.local.store
     }
 
+    /// The wall clock may be set while a node runs, and the audit log should follow it.
+    pub fn set_wall_clock(&mut self, now: Duration, unix_time: Duration) {
+        self.local.config.unix_time_at_zero = unix_time.saturating_sub(now);
+    }
+
     pub fn wants_link(&self) -> bool {
         self.local.link.is_none() && !self.failed && !self.disk_hung && self.stopping.is_none()
     }
@@ -161,6 +168,11 @@ impl Node {
                 if let Err(refusal) = self.command(id, command) {
                     self.local.answer(id, Err(refusal));
                 }
+            }
+            Event::Order { id, command, mut asker } => {
+                asker.node = self.local.ledger.identity.node.clone();
+                self.local.askers.push((id, *asker));
+                self.handle(now, Event::Command { id, command });
             }
             Event::Clients(clients) => self.local.clients = clients,
             Event::Disk { id, outcome } => self.local.store.complete(now, id, outcome),
@@ -277,6 +289,7 @@ impl Node {
         let Some(link) = self.local.link.take() else { return };
         self.local.effects.push(Effect::DropLink(link));
         let (mut was_mirroring, mut writes_in_flight) = (false, 0);
+        let had_peer = self.phase.has_peer();
         match std::mem::replace(&mut self.phase, Phase::Alone) {
             Phase::Alone => {}
             Phase::Meeting(meeting) => meeting.end(&mut self.local),
@@ -293,6 +306,9 @@ impl Node {
         self.releases.link_lost(&mut self.local);
         self.peeks.give_up(&mut self.local, Whose::Peers);
         self.local.notice(Notice::LinkLost { cause, was_mirroring, writes_in_flight });
+        if had_peer {
+            self.local.audit_cut(cause, was_mirroring);
+        }
 
         let now = self.local.now;
         self.local.too_full_to_mirror |= cause == LinkLoss::DiskFull;
@@ -319,8 +335,8 @@ impl Node {
                 self.peeks.receive(local, &mut self.reader, message)?
             }
             (Message::LimitResync(limit), _) => local.resync_limit = limit,
-            (Message::Copies(CopiesMessage::Release(id)), _) if has_peer => {
-                self.releases.asked_by_peer(local, id)
+            (Message::Copies(CopiesMessage::Release(id, asker)), _) if has_peer => {
+                self.releases.asked_by_peer(local, id, asker)
             }
             (Message::Copies(CopiesMessage::Released(id)), _) if has_peer => {
                 self.releases.confirmed(local, id)
@@ -518,6 +534,9 @@ impl Node {
         match (command, &mut self.phase) {
             (Command::Stop, _) => self.stopping.get_or_insert_default().push(id),
             _ if self.failed || self.stopping.is_some() => return Err(Refusal::NotServing),
+            (command, _) if command.is_decision() && !local.ledger.outbox.takes_decisions() => {
+                return Err(Refusal::AuditBacklog);
+            }
             (Command::Compare, Phase::Meeting(meeting)) => meeting.compare(id),
             (Command::Resolve(resolution), Phase::Meeting(meeting)) => {
                 meeting.resolve(id, resolution, None)
@@ -585,7 +604,10 @@ impl Node {
         let local = &mut self.local;
         // These leave the volume before they are durable, so they must not be acknowledged.
         self.writes.fail_applied(local, RequestError::Replaced);
+        let missing_blocks = local.missing().len();
         let copy = local.ledger.whole.is_some().then(|| local.fork(true)).flatten();
+        let (asker, (name, copy_blocks)) = (local.asker(id), local.describe_copy(copy));
+        local.audit(Act::Revert { asker, missing_blocks, copy: name, copy_blocks });
         local.set_outdated(false);
         local.clients_must_go = true;
         local.answer_when_durable(id, Answer::Reverted { copy });
@@ -607,6 +629,9 @@ impl Node {
             if let Some(commands) =
                 self.stopping.as_mut().filter(|_| failed || self.local.store.is_at_rest())
             {
+                if !commands.is_empty() {
+                    self.local.audit(Act::Stop {});
+                }
                 commands.drain(..).for_each(|id| self.local.answer(id, Ok(Answer::Done)));
             }
         }

@@ -3,10 +3,10 @@
 use std::io;
 
 use twinvol_store::disk::Disk;
-use twinvol_store::{Block, Contents, OpenError, Set, View, offset_of};
+use twinvol_store::{Block, Contents, OpenError, Set, Ticket, View, offset_of};
 
 use crate::ledger::Ledger;
-use crate::{CopyInfo, Export, Identity};
+use crate::{CopyInfo, Export, Identity, Witness};
 
 pub struct Offline {
     contents: Contents,
@@ -28,6 +28,10 @@ impl Offline {
 
     pub fn copies(&self) -> Vec<CopyInfo> {
         self.ledger.copy_infos(&self.contents)
+    }
+
+    pub fn witness(&self) -> Witness {
+        self.ledger.outbox.witness(Ticket::default())
     }
 
     /// The volume is what the node would serve if it started without its peer.

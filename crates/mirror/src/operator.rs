@@ -142,6 +142,8 @@ pub enum Refusal {
     NotServing,
     #[error("this is no longer the divergence that was shown; look again, and decide afresh")]
     AnotherDivergence,
+    #[error("the audit log cannot be written, and too much awaits it; see `twinvol status`")]
+    AuditBacklog,
 }
 
 /// Names a divergence copy on both nodes. Written as eight hexadecimal digits.
@@ -235,6 +237,20 @@ pub struct Status {
     pub history: Vec<GenerationInfo>,
     #[serde(flatten)]
     pub counters: Counters,
+}
+
+/// The kinds of [`Status::problems`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Problem {
+    DiskFailed,
+    DiskHung,
+    DiskFull,
+    PeerDiskFull,
+    OldDisk,
+    MirroringRefused,
+    BlocksMissing,
+    BlocksLost,
+    CopyUnreadable,
 }
 
 /// Since this node started.
@@ -355,7 +371,7 @@ pub enum Notice {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LinkLoss {
     Silent,

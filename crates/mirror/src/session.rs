@@ -20,7 +20,7 @@ use crate::verify::Verifier;
 use crate::wire::{
     Adopted, CopiesMessage, Message, ResyncMessage, Target, VerifyMessage, WriteMessage, require,
 };
-use crate::{CopyId, Lane, LinkLoss, Notice};
+use crate::{Act, CopyId, Lane, LinkLoss, Notice};
 
 /// What takes effect at its place among the writes.
 enum InOrder {
@@ -47,6 +47,8 @@ pub(crate) struct Session {
     is_whole: bool,
     peer_lacks: u64,
     pub(crate) resync_total: u64,
+    /// `resync_total` as the session began.
+    planned_blocks: u64,
     was_level: bool,
 }
 
@@ -77,6 +79,7 @@ impl Session {
             is_whole: false,
             peer_lacks: peer.lacking_blocks,
             resync_total: lacks.saturating_add(peer.lacking_blocks),
+            planned_blocks: lacks.saturating_add(peer.lacking_blocks),
             was_level: false,
         }
     }
@@ -289,6 +292,7 @@ impl Session {
             self.sender.finish();
             self.replicas.finish();
             local.notice(Notice::Level);
+            local.audit(Act::Level { moved_blocks: self.planned_blocks });
         }
     }
 

@@ -4,7 +4,7 @@ use twinvol_store::{Set, View};
 
 use crate::history::{Generation, Kind};
 use crate::node::Phase;
-use crate::{CopyInfo, Counters, DoubtCopyInfo, GenerationInfo, Node, State, Status};
+use crate::{CopyInfo, Counters, DoubtCopyInfo, GenerationInfo, Node, Problem, State, Status};
 
 impl Node {
     pub fn state(&self) -> State {
@@ -44,7 +44,7 @@ impl Node {
             size_bytes: ledger.identity.size_bytes,
             linked: local.link.is_some(),
             rule: local.last_rule,
-            problems: self.problems(),
+            problems: self.problems().into_iter().map(|(_, sentence)| sentence).collect(),
             clients: local.clients,
             changed_blocks: count(Set::Changed, Set::SealedChanged),
             doubt_blocks: count(Set::Doubt, Set::SealedDoubt),
@@ -67,22 +67,31 @@ impl Node {
         }
     }
 
-    fn problems(&self) -> Vec<String> {
+    /// Each with a sentence that ends with the next step.
+    pub fn problems(&self) -> Vec<(Problem, String)> {
         let (local, ledger, mut problems) = (&self.local, &self.local.ledger, Vec::new());
-        let mut report =
-            |applies: bool, problem: &str| problems.extend(applies.then(|| problem.to_owned()));
+        let mut report = |problem, applies: bool, sentence: &str| {
+            problems.extend(applies.then(|| (problem, sentence.to_owned())))
+        };
         if let Some(error) = local.store.failure() {
             report(
+                Problem::DiskFailed,
                 true,
                 &format!("the disk failed ({error}); repair or replace it, then restart this node"),
             );
         }
         report(
+            Problem::DiskHung,
             self.disk_hung,
             "the disk has stopped answering; check it, and the node rejoins once it does",
         );
-        report(local.disk_full, "the disk is full; make room on it, or release a divergence copy");
         report(
+            Problem::DiskFull,
+            local.disk_full,
+            "the disk is full; make room on it, or release a divergence copy",
+        );
+        report(
+            Problem::OldDisk,
             ledger.outdated && local.link.is_none(),
             "this disk is an old one, and serves nothing until it has caught up; restore the link, \
              or if the other node is gone for good, run `twinvol revert`",
@@ -91,6 +100,7 @@ impl Node {
             Phase::Mirroring(session) => {
                 let blocks = session.unobtainable_blocks(local);
                 report(
+                    Problem::BlocksLost,
                     blocks > 0,
                     &format!(
                         "{blocks} block(s) are missing here and damaged on the other node; write them again"
@@ -98,13 +108,21 @@ impl Node {
                 );
             }
             Phase::Meeting(meeting) => {
-                meeting
-                    .refusal()
-                    .into_iter()
-                    .for_each(|rule| report(true, &format!("mirroring is refused: {rule}")));
-                report(meeting.peer_is_full(), "the other node's disk is full; make room on it");
+                meeting.refusal().into_iter().for_each(|rule| {
+                    report(
+                        Problem::MirroringRefused,
+                        true,
+                        &format!("mirroring is refused: {rule}"),
+                    )
+                });
+                report(
+                    Problem::PeerDiskFull,
+                    meeting.peer_is_full(),
+                    "the other node's disk is full; make room on it",
+                );
             }
             Phase::Alone => report(
+                Problem::BlocksMissing,
                 !local.missing().is_empty() && ledger.view_alone() == View::Volume,
                 "some blocks are only on the other node, and cannot be read; restore the link, or \
                  if that node is gone for good, run `twinvol revert`",
@@ -113,6 +131,7 @@ impl Node {
         for copy in self.copies().iter().filter(|copy| copy.unreadable_blocks > 0) {
             let CopyInfo { id, unreadable_blocks, .. } = copy;
             report(
+                Problem::CopyUnreadable,
                 true,
                 &format!(
                     "{unreadable_blocks} block(s) of divergence copy {id} cannot be read here; try the other node"

@@ -12,7 +12,7 @@ use crate::ledger::Listing;
 use crate::plan::{Decision, Marks};
 use crate::requests::{Change, Span};
 use crate::verdict::{Flags, Seat, Standing, Verdict};
-use crate::{CommandId, CopyId, LinkLoss, Refusal, Resolution, Verification};
+use crate::{Asker, CommandId, CopyId, LinkLoss, Refusal, Resolution, Verification};
 
 /// The first half of a BLAKE3 hash.
 pub(crate) type Hash = [u8; 16];
@@ -52,7 +52,7 @@ pub(crate) enum MeetingMessage {
     Marks(Box<MarksUpdate>),
     MarksReceived,
     /// An operator's decision, from the second node to the first.
-    Resolve(CommandId, Resolution),
+    Resolve(CommandId, Resolution, Option<Asker>),
     Decline(CommandId, Refusal),
     /// From the first node: save this plan.
     Prepare(Box<Proposal>),
@@ -88,6 +88,7 @@ pub(crate) struct Proposal {
     /// The name and place of the divergence copy, should there be one.
     pub(crate) copy: (CopyId, u64),
     pub(crate) asked_by: Option<(Seat, CommandId)>,
+    pub(crate) asker: Option<Asker>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -155,7 +156,7 @@ pub(crate) struct Batch {
 pub(crate) enum CopiesMessage {
     /// At the start of a meeting: the copies that the sender knows of.
     Listings(Vec<Listing>),
-    Release(CopyId),
+    Release(CopyId, Option<Asker>),
     /// The release is durable.
     Released(CopyId),
     /// Where does the copy differ from the volume, from this chunk on?

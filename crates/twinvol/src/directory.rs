@@ -4,6 +4,7 @@
 //! twinvol.toml   settings and trusted keys; written last, so it marks a finished `init`
 //! key            the secret key; `key.next` is its successor during a rotation
 //! data/          the store's files; appears whole or not at all
+//! audit.log      what happened and who asked for it, hash-chained
 //! lock           held by whoever has the store open
 //! control        the running daemon's socket
 //! ```
@@ -20,6 +21,7 @@ use twinvol_mirror::{Identity, Node};
 use twinvol_store::{Tuning, disk};
 
 use crate::admin::Operator;
+use crate::control::Space;
 use crate::disk::Files;
 use crate::keys::{self, PublicKey, SecretKey};
 use crate::settings::{NbdAddress, Settings};
@@ -62,6 +64,23 @@ impl Directory {
 
     pub fn control_socket(&self) -> PathBuf {
         self.path.join("control")
+    }
+
+    pub fn audit_log(&self) -> PathBuf {
+        self.path.join("audit.log")
+    }
+
+    /// Asks the file system, so it is not for the event loop. `used_bytes` is what the store holds.
+    pub fn space(&self, used_bytes: u64) -> io::Result<Space> {
+        let data = self.path.join(DATA);
+        let length = |file: disk::File| fs::metadata(data.join(file.name())).map(|it| it.len());
+        let found = rustix::fs::statvfs(&data)?;
+        let free_inside = length(disk::File::Blocks)?.saturating_sub(used_bytes);
+        Ok(Space {
+            disk_bytes: found.f_blocks * found.f_frsize,
+            store_bytes: disk::File::ALL.into_iter().map(length).sum::<io::Result<_>>()?,
+            room_bytes: found.f_bavail * found.f_frsize + free_inside,
+        })
     }
 
     pub fn init(&self, settings: &Settings) -> Result<PublicKey> {

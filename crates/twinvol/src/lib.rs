@@ -6,6 +6,7 @@
 //!   [`clients`] and the [`disk`] queue, and never waits for any of them.
 //! - [`control`] and [`http`] serve operators from other threads, through a [`daemon::Handle`].
 //! - [`admin`] serves them over the network, and `fleet` is its client, for many pairs at once.
+//! - [`health`], [`summary`] and [`latency`] are what they show, and `audit` is the audit log.
 //! - [`directory`], [`settings`] and [`keys`] are what a node keeps beside its store.
 //! - [`cli`] is the `twinvol` command, and `manual` makes its man pages and completions.
 //! - `service` is what running under systemd needs.
@@ -14,6 +15,7 @@
 mod log;
 
 pub mod admin;
+mod audit;
 pub mod cli;
 pub mod clients;
 pub mod control;
@@ -22,8 +24,10 @@ mod demo;
 pub mod directory;
 pub mod disk;
 mod fleet;
+pub mod health;
 pub mod http;
 pub mod keys;
+pub mod latency;
 pub mod link;
 mod manual;
 pub mod memory;

@@ -172,6 +172,7 @@ impl Settings {
                 .scrub_per_second
                 .map_or(default.scrub_bytes_per_second, |size| size.0),
             unix_time_at_zero,
+            audited: true,
             ..default
         }
     }

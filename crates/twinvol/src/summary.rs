@@ -1,12 +1,12 @@
 //! A node's status for people: the state, what it means, and what to do next.
 
-use std::time::Duration;
-
 use twinvol_mirror::{State, Status};
 
 use crate::control::Report;
-use crate::units::{block_bytes, blocks, size};
+use crate::health::{Finding, Health, OF_STATES};
+use crate::units::{self, block_bytes, blocks, size};
 
+const MANUAL: &str = "/usr/share/doc/twinvol/monitoring.md";
 const LABEL_WIDTH: usize = 8;
 const TEXT_WIDTH: usize = 70;
 const BAR_WIDTH: usize = 30;
@@ -30,17 +30,26 @@ pub fn render(report: &Report) -> String {
         text += &format!("{label:>LABEL_WIDTH$}: {}\n", value.replace('\n', &indent));
     };
 
+    let ids: Vec<_> = report.findings.iter().map(|finding| finding.id.as_str()).collect();
+    let ids = if ids.is_empty() { String::new() } else { format!(" ({})", ids.join(", ")) };
+    row("health", &wrap(&format!("{}{ids}", report.health.name())));
     let (total, used) = (size(status.size_bytes), size(status.used_bytes));
     row("volume", &format!("{} ({total}, {used} used)", status.volume));
     row("node", &status.node);
-    row("state", state_name(status.state));
+    let since = report.state_since_unix_seconds.map(|time| format!(", since {}", ago(time)));
+    row("state", &format!("{}{}", state_name(status.state), since.unwrap_or_default()));
     let (meaning, action) = explain(status);
     row("status", &wrap(meaning));
     if let Some(action) = action {
         row("action", &wrap(action));
     }
-    for problem in &status.problems {
-        row("problem", &wrap(problem));
+    for Finding { id, message, .. } in &report.findings {
+        if OF_STATES.iter().all(|check| check.id != id) {
+            row("problem", &wrap(&format!("{id}: {message}")));
+        }
+    }
+    if report.health != Health::Ok {
+        row("see", MANUAL);
     }
     if let (State::Diverged | State::Resyncing, Some(rule)) = (status.state, status.rule) {
         row("verdict", &wrap(&rule.to_string()));
@@ -49,7 +58,14 @@ pub fn render(report: &Report) -> String {
         row("resync", &progress(report));
     }
     if status.changed_blocks > 0 {
-        row("changed", &format!("{} on this node only", blocks(status.changed_blocks)));
+        let since =
+            report.first_lone_write_unix_seconds().map(|time| format!(", since {}", ago(time)));
+        let changed = format!(
+            "{} on this node only{}",
+            blocks(status.changed_blocks),
+            since.unwrap_or_default()
+        );
+        row("changed", &wrap(&changed));
     }
     if status.missing_blocks > 0 {
         row("missing", &format!("{} on the other node only", blocks(status.missing_blocks)));
@@ -58,12 +74,15 @@ pub fn render(report: &Report) -> String {
     match (status.linked, &report.dial_error) {
         (true, _) => row("peer", &format!("{peer}, linked")),
         (false, None) => row("peer", &format!("{peer}, no link")),
-        (false, Some(error)) => row("peer", &format!("{peer}, no link ({error})")),
+        (false, Some(error)) => row("peer", &wrap(&format!("{peer}, no link ({error})"))),
     }
     row("clients", &format!("{} at {}", status.clients, report.uri));
-    if !report.copies.is_empty() {
-        let count = report.copies.len();
-        row("copies", &format!("{count} held until released; see `twinvol copies`"));
+    if let Some(oldest) = report.copies.iter().map(|copy| copy.created_unix_seconds).min() {
+        row("copies", &format!("{} held, the oldest since {}", report.copies.len(), ago(oldest)));
+    }
+    if let Some(space) = report.space {
+        let (room, disk) = (size(space.room_bytes), size(space.disk_bytes));
+        row("space", &format!("room for {room} more, on a disk of {disk}"));
     }
     if let Some(newest) = status.doubt_copies.last() {
         let (count, id) = (status.doubt_copies.len(), &newest.id);
@@ -71,6 +90,11 @@ pub fn render(report: &Report) -> String {
         row("doubt", &wrap(&format!("{count} small copies, the newest {id}. {meaning}")));
     }
     text
+}
+
+fn ago(unix_seconds: u64) -> String {
+    let age = units::unix_time().as_secs().saturating_sub(unix_seconds);
+    format!("{} ({} ago)", units::date(unix_seconds), units::span(age))
 }
 
 fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
@@ -132,7 +156,7 @@ pub fn progress(report: &Report) -> String {
     let bar = "#".repeat(usize::try_from(percent).unwrap_or(100) * BAR_WIDTH / 100);
     let mut text = format!("[{bar:-<BAR_WIDTH$}] {percent}%\n{} of {}", size(done), size(total));
     if let Some(rate) = report.resync_bytes_per_second.filter(|&rate| rate > 0) {
-        let left = humantime::format_duration(Duration::from_secs(remaining.div_ceil(rate)));
+        let left = units::span(remaining.div_ceil(rate));
         text += &format!(" at {}/s, {left} to go", size(rate));
     }
     match status.resync_limit_bytes_per_second {

@@ -1,6 +1,6 @@
 //! Sizes and times, as people write them.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use twinvol_store::BLOCK_BYTES;
 
@@ -55,10 +55,31 @@ pub fn blocks(count: u64) -> String {
 }
 
 pub fn date(unix_seconds: u64) -> String {
+    humantime::format_rfc3339_seconds(time_at(Duration::from_secs(unix_seconds))).to_string()
+}
+
+pub fn moment(unix_millis: u64) -> String {
+    humantime::format_rfc3339_millis(time_at(Duration::from_millis(unix_millis))).to_string()
+}
+
+pub fn unix_time() -> Duration {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+pub fn unix_millis() -> u64 {
+    unix_time().as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+/// In its two largest units, like "3h 20m".
+pub fn span(seconds: u64) -> String {
+    let exact = humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    exact.split(' ').take(2).collect::<Vec<_>>().join(" ")
+}
+
+fn time_at(unix_time: Duration) -> SystemTime {
     // The other node's clock is not ours to trust, and the formatter stops at the year 9999.
     const LAST_SECOND: u64 = 253_402_300_799;
-    let time = UNIX_EPOCH + Duration::from_secs(unix_seconds.min(LAST_SECOND));
-    humantime::format_rfc3339_seconds(time).to_string()
+    UNIX_EPOCH + unix_time.min(Duration::from_secs(LAST_SECOND))
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ pub(crate) use self::replicas::Replicas;
 use crate::ledger::{Copy, Listing};
 use crate::local::Local;
 use crate::wire::{CopiesMessage, require};
-use crate::{Answer, CommandId, CopyId, Lane, LinkLoss, Notice, Refusal};
+use crate::{Act, Answer, Asker, CommandId, CopyId, Lane, LinkLoss, Notice, Refusal};
 
 /// Each copy slows overwrites a little, and lengthens the ledger.
 pub(crate) const MAX_COPIES: usize = 64;
@@ -19,6 +19,11 @@ impl Local {
         self.ledger.copies.push(Copy { listing, image, lost: false });
         self.ledger.copies.sort_by_key(|copy| (copy.listing.ordinal, copy.listing.id));
         self.save_ledger();
+        self.audit(Act::Copy {
+            copy: id.to_string(),
+            writer: node.clone(),
+            copy_blocks: changed_blocks,
+        });
         self.notice(Notice::CopyMade { id: id.to_string(), node, changed_blocks });
     }
 
@@ -34,7 +39,7 @@ impl Local {
     /// At the start of a meeting.
     pub(crate) fn announce_copies(&mut self) {
         for id in self.ledger.tombstones.clone() {
-            self.send(Lane::Control, CopiesMessage::Release(id));
+            self.send(Lane::Control, CopiesMessage::Release(id, self.ledger.outbox.releaser(id)));
         }
         let listings = self.ledger.copies.iter().map(|copy| copy.listing.clone()).collect();
         self.send(Lane::Control, CopiesMessage::Listings(listings));
@@ -91,9 +96,11 @@ impl Local {
             images.into_iter().find(|&(_, image)| !self.contents().has_surrendered(image))
         {
             self.store.log(Record::Surrender(image));
+            self.audit(Act::GivenUp { copy: Some(id.to_string()) });
             self.notice(Notice::SurroundingsGivenUp { id: id.to_string() });
         } else if mirroring && self.ledger.whole.is_some() {
             self.drop_whole_image();
+            self.audit(Act::GivenUp { copy: None });
             self.notice(Notice::WholeImageGivenUp);
         } else {
             return false;
@@ -113,19 +120,23 @@ pub(crate) struct Releases {
 
 impl Releases {
     pub(crate) fn start(&mut self, local: &mut Local, command: CommandId, id: CopyId) {
+        let asker = local.asker(command);
         local.ledger.tombstones.push(id);
-        Releases::drop(local, id);
-        local.send(Lane::Control, CopiesMessage::Release(id));
+        local.ledger.outbox.releasing(id, asker.clone());
+        Releases::drop(local, id, asker.clone());
+        local.send(Lane::Control, CopiesMessage::Release(id, asker));
         self.asked.push((id, command));
     }
 
-    pub(crate) fn asked_by_peer(&mut self, local: &mut Local, id: CopyId) {
-        Releases::drop(local, id);
+    pub(crate) fn asked_by_peer(&mut self, local: &mut Local, id: CopyId, asker: Option<Asker>) {
+        Releases::drop(local, id, asker.as_ref().map(Asker::checked));
         self.to_confirm.push((local.store.ticket(), id));
     }
 
-    fn drop(local: &mut Local, id: CopyId) {
-        if local.ledger.copy(id).is_some() {
+    fn drop(local: &mut Local, id: CopyId, asker: Option<Asker>) {
+        if let Some(Copy { listing, .. }) = local.ledger.copy(id) {
+            let (writer, copy_blocks) = (listing.node.clone(), listing.changed_blocks);
+            local.audit(Act::Release { asker, copy: id.to_string(), writer, copy_blocks });
             local.drop_copy(id);
             local.notice(Notice::CopyReleased { id: id.to_string() });
         }
@@ -133,6 +144,7 @@ impl Releases {
 
     pub(crate) fn confirmed(&mut self, local: &mut Local, id: CopyId) {
         local.ledger.tombstones.retain(|tombstone| *tombstone != id);
+        local.ledger.outbox.released(id);
         local.save_ledger();
         for (_, command) in self.asked.extract_if(.., |(copy, _)| *copy == id) {
             local.answer_when_durable(command, Answer::Done);

@@ -90,6 +90,10 @@ impl Exchange {
         &self.theirs.doubt
     }
 
+    pub(super) fn peer_changed_blocks(&self) -> u64 {
+        self.theirs.changed.len()
+    }
+
     /// After the adoption, which has sealed ours.
     pub(super) fn doubt(&self, local: &Local) -> BlockSet {
         self.theirs.doubt.clone().union(local.set(Set::SealedDoubt))

@@ -25,7 +25,8 @@ use crate::session::Session;
 use crate::verdict::{Relation, Seat, Standing, Verdict, mismatch, relate};
 use crate::wire::{Adopted, MeetingMessage, Proposal, require};
 use crate::{
-    Answer, CommandId, CopyId, DivergenceId, Lane, LinkLoss, Notice, Refusal, Resolution, Rule,
+    Answer, Asker, CommandId, CopyId, DivergenceId, Lane, LinkLoss, Notice, Refusal, Resolution,
+    Rule,
 };
 
 enum Step {
@@ -192,10 +193,10 @@ impl Meeting {
         message: MeetingMessage,
     ) -> Result<(), LinkLoss> {
         match (message, &mut self.round) {
-            (MeetingMessage::Resolve(id, resolution), _) => {
+            (MeetingMessage::Resolve(id, resolution, asker), _) => {
                 self.judge(local);
                 if let Err(refusal) =
-                    self.propose_resolution(local, &resolution, (Seat::Second, id))
+                    self.propose_resolution(local, &resolution, (Seat::Second, id), asker)
                 {
                     local.send(Lane::Control, MeetingMessage::Decline(id, refusal));
                 }
@@ -300,6 +301,7 @@ impl Meeting {
         if !matches!(relation, Relation::Strangers(_)) {
             local.set_outdated(outdated);
         }
+        local.audit_verdict(verdict, exchange.peer_changed_blocks());
         self.verdict = Some(verdict);
         local.last_rule = Some(verdict.rule());
         local.notice(Notice::Judged { rule: verdict.rule() });
@@ -333,13 +335,16 @@ impl Meeting {
         let (seat, divergence) =
             (exchange.seat, DivergenceId::of(&exchange.nodes, &exchange.flags));
         for (id, (resolution, shown)) in resolutions {
+            let asker = local.asker(id);
             // A command ends with its meeting, and a meeting sees only one divergence. So what is
             // checked here still holds when the first node decides.
             if shown.is_some_and(|shown| shown != divergence) {
                 self.answer(local, id, Err(Refusal::AnotherDivergence));
             } else if seat == Seat::Second && self.is_related() {
-                local.send(Lane::Control, MeetingMessage::Resolve(id, resolution));
-            } else if let Err(refusal) = self.propose_resolution(local, &resolution, (seat, id)) {
+                local.send(Lane::Control, MeetingMessage::Resolve(id, resolution, asker));
+            } else if let Err(refusal) =
+                self.propose_resolution(local, &resolution, (seat, id), asker)
+            {
                 self.answer(local, id, Err(refusal));
             }
         }
@@ -358,6 +363,7 @@ impl Meeting {
         local: &mut Local,
         resolution: &Resolution,
         asked_by: (Seat, CommandId),
+        asker: Option<Asker>,
     ) -> Result<(), Refusal> {
         let (Some(Verdict::Diverged(_)), Some(exchange)) = (self.verdict, self.exchange()) else {
             return Err(Refusal::NotDiverged);
@@ -372,7 +378,7 @@ impl Meeting {
         if exchange.flags[0].full || exchange.flags[1].full {
             return Err(Refusal::NoSpace);
         }
-        self.propose(local, decision, Some(asked_by));
+        self.propose(local, decision, Some(asked_by), asker);
         Ok(())
     }
 
@@ -388,7 +394,7 @@ impl Meeting {
             self.abandon(local, Refusal::Interrupted);
         }
         if let Some(decision) = self.automatic_decision().filter(|_| self.round.is_none()) {
-            self.propose(local, decision, None);
+            self.propose(local, decision, None, None);
         }
     }
 
@@ -397,6 +403,7 @@ impl Meeting {
         local: &mut Local,
         decision: Decision,
         asked_by: Option<(Seat, CommandId)>,
+        asker: Option<Asker>,
     ) {
         let (verdict, exchange) =
             self.verdict.zip(self.exchange()).expect("a decision follows a verdict");
@@ -414,7 +421,7 @@ impl Meeting {
             began_unix_seconds: local.unix_seconds(),
         };
         let copy = (CopyId(local.rng.u32(..)), local.ledger.next_copy_ordinal());
-        let proposal = Proposal { verdict, decision, generation, copy, asked_by };
+        let proposal = Proposal { verdict, decision, generation, copy, asked_by, asker };
         local.send(Lane::Control, MeetingMessage::Prepare(Box::new(proposal.clone())));
         self.round = Some(Round::new(proposal));
     }

@@ -1,5 +1,6 @@
 //! Incidents, each told in a few lines. Beyond what a test asserts, the oracle checks every reply.
 
+mod audit;
 mod backups;
 mod costs;
 mod disks;

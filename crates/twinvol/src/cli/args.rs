@@ -51,6 +51,18 @@ pub(super) enum Command {
         #[arg(long)]
         watch: bool,
     },
+    /// Print one line for a monitoring system; exit 0 OK, 1 warning, 2 critical, 3 unknown
+    Health(Node),
+    /// Print the state, an end marker, and then each change, as lines of JSON
+    Events {
+        #[command(flatten)]
+        node: Node,
+        /// Stop at the end marker
+        #[arg(long)]
+        now: bool,
+    },
+    /// Print the audit log and verify it, with the daemon running or stopped; exit 0 if it is intact
+    Audit(Audit),
     /// Show when and where each side wrote, what overlaps, and the ways to decide
     ///
     /// Amounts are given by partition if the volume has a GPT or an MBR. On a node that is merely
@@ -218,6 +230,21 @@ pub(super) struct Resolve {
 }
 
 #[derive(Args)]
+pub(super) struct Audit {
+    #[command(flatten)]
+    pub(super) node: Node,
+    /// Print JSON
+    #[arg(long)]
+    pub(super) json: bool,
+    /// Print only the result and the head
+    #[arg(long, conflicts_with = "json")]
+    pub(super) quiet: bool,
+    /// A head from an earlier audit, which the log must still contain
+    #[arg(long, value_name = "HASH", value_parser = head_hash)]
+    pub(super) pin: Option<[u8; 32]>,
+}
+
+#[derive(Args)]
 pub(super) struct Export {
     #[command(flatten)]
     pub(super) node: Node,
@@ -250,6 +277,10 @@ pub(super) struct Pace {
 
 fn volume_size(text: &str) -> Result<Size, String> {
     settings::check_volume_size(text.parse::<Size>()?.0)
+}
+
+fn head_hash(text: &str) -> Result<[u8; 32], &'static str> {
+    hex::FromHex::from_hex(text).map_err(|_| "give all 64 digits that `twinvol audit` printed")
 }
 
 pub(super) fn copy_id(text: &str) -> Result<CopyId, &'static str> {

@@ -3,14 +3,15 @@
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use twinvol_store::offset_of;
 
 use super::args::Pace;
 use super::print_json;
 use crate::control::client::{self, Connection, unexpected};
-use crate::control::{Query, Response};
+use crate::control::{Query, Report, Response};
 use crate::directory::Directory;
+use crate::health::Health;
 use crate::summary;
 use crate::units::{blocks, size};
 
@@ -22,20 +23,51 @@ pub(super) fn status(directory: &Directory, json: bool) -> Result<()> {
     if json {
         return print_json(&report);
     }
-    say!("{}", summary::render(&report).trim_end());
+    say!("{}", render(&report).trim_end());
     Ok(())
 }
 
 pub(super) fn watch(directory: &Directory, json: bool) -> Result<()> {
     let clear = if io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
+    let mut report = Ok(Connection::require(directory)?.report()?);
     loop {
-        let report = Connection::require(directory)?.report()?;
-        if json {
-            say!("{}", serde_json::to_string(&report)?);
-        } else {
-            say!("{clear}{}", summary::render(&report));
+        match report {
+            Ok(report) if json => say!("{}", serde_json::to_string(&report)?),
+            Ok(report) => say!("{clear}{}", render(&report)),
+            // Whoever watches a restart wants to see its other end too.
+            Err(error) if json => eprintln!("twinvol: {error:#}"),
+            Err(error) => say!("{clear}{error:#}"),
         }
         std::thread::sleep(WATCH_INTERVAL);
+        report = Connection::require(directory).and_then(Connection::report);
+    }
+}
+
+fn render(report: &Report) -> String {
+    let text = summary::render(report);
+    if !io::stdout().is_terminal() || std::env::var_os("NO_COLOR").is_some_and(|it| !it.is_empty())
+    {
+        return text;
+    }
+    let colour = match report.health {
+        Health::Ok => "32",
+        Health::Warn => "33",
+        Health::Err => "31",
+    };
+    let headline = report.health.name();
+    text.replacen(headline, &format!("\x1b[1;{colour}m{headline}\x1b[0m"), 1)
+}
+
+pub(super) fn events(directory: &Directory, only_now: bool) -> Result<()> {
+    let mut daemon = Connection::require(directory)?;
+    let mut response = daemon.ask(&Query::Events { only_now })?;
+    loop {
+        match response {
+            Response::Event(event) => say!("{}", serde_json::to_string(&event)?),
+            Response::Done => return Ok(()),
+            _ => return Err(unexpected()),
+        }
+        response = daemon.next_response().context("the events have ended")?;
     }
 }
 

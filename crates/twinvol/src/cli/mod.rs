@@ -8,10 +8,12 @@ macro_rules! say {
 }
 
 mod args;
+mod audit;
 mod diff;
 mod divergence;
 mod export;
 mod fleet;
+mod health;
 mod inspect;
 mod operators;
 mod setup;
@@ -28,7 +30,12 @@ use crate::directory::Directory;
 use crate::{daemon, demo, manual, service};
 
 pub fn main() -> ExitCode {
-    let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
+    let command = match Cli::try_parse().map(|cli| cli.command) {
+        Ok(Command::Health(node)) => return health::check(&node.directory()),
+        Ok(command) => command,
+        Err(usage) => return health::bad_usage(&usage).unwrap_or_else(|| usage.exit()),
+    };
+    let Err(error) = run(command) else { return ExitCode::SUCCESS };
     // Output that is piped into `head` ends this way, and there is nothing to explain.
     let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
     if outermost.is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {
@@ -49,6 +56,9 @@ fn run(command: Command) -> Result<()> {
         Command::Serve(node) => daemon::serve(&node.directory()),
         Command::Status { node, json, watch: false } => inspect::status(&node.directory(), json),
         Command::Status { node, json, watch: true } => inspect::watch(&node.directory(), json),
+        Command::Health(_) => unreachable!("it has exit statuses of its own"),
+        Command::Events { node, now } => inspect::events(&node.directory(), now),
+        Command::Audit(args) => audit::audit(&args),
         Command::Verify(node) => inspect::verify(&node.directory()),
         Command::Resync { node, pace } => inspect::pace_resync(&node.directory(), &pace),
         Command::Diff { node, json, ranges } => diff::diff(&node.directory(), json, ranges),

@@ -21,6 +21,7 @@ use twinvol_nbd::{Request, Ticket};
 use self::budget::{Budget, Load};
 use self::client::Client;
 use crate::daemon::token;
+use crate::latency::{Operation, Requests};
 use crate::log::Throttle;
 use crate::net::{Listener, Stream};
 
@@ -51,6 +52,7 @@ pub(crate) struct Clients {
     /// The node's count of clients may be out of date.
     recount: bool,
     complaints: Throttle,
+    pub(crate) requests: Requests,
 }
 
 struct Submitted {
@@ -58,6 +60,8 @@ struct Submitted {
     serial: u64,
     ticket: Ticket,
     load: Load,
+    operation: Operation,
+    since: Duration,
 }
 
 impl Clients {
@@ -77,6 +81,7 @@ impl Clients {
             last_serial: 0,
             recount: false,
             complaints: Throttle::default(),
+            requests: Requests::default(),
         })
     }
 
@@ -134,8 +139,15 @@ impl Clients {
         for (Request { ticket, command }, load) in self.parsed.drain(..) {
             let export = client.export.expect("requests follow the handshake");
             if let Some(request) = exports::request(export, command) {
-                let id =
-                    self.submitted.insert(Submitted { key, serial: client.serial, ticket, load });
+                let (serial, operation) = (client.serial, Operation::of(&request));
+                let id = self.submitted.insert(Submitted {
+                    key,
+                    serial,
+                    ticket,
+                    load,
+                    operation,
+                    since: now,
+                });
                 node.handle(now, Event::Request { id: id as RequestId, request });
             } else {
                 client.nbd.reply_done(ticket);
@@ -152,9 +164,15 @@ impl Clients {
         }
     }
 
-    pub(crate) fn reply(&mut self, id: RequestId, result: Result<Reply, RequestError>) {
+    pub(crate) fn reply(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        result: Result<Reply, RequestError>,
+    ) {
         let id = usize::try_from(id).expect("the id was a key");
-        let Submitted { key, serial, ticket, load } = self.submitted.remove(id);
+        let Submitted { key, serial, ticket, load, operation, since } = self.submitted.remove(id);
+        self.requests.record(operation, now.saturating_sub(since), result.is_err());
         self.budget.exchange(load, Load::NONE);
         if let Some(client) = self.activate(key).filter(|client| client.serial == serial) {
             client.submitted -= load;

@@ -45,7 +45,10 @@ impl Connection {
 
     /// Returns the first response. A refusal is an error.
     pub fn ask(&mut self, query: &Query) -> Result<Response> {
-        let prompt = matches!(query, Query::Status | Query::ReloadKeys);
+        let prompt = matches!(
+            query,
+            Query::Status | Query::ReloadKeys | Query::Witness | Query::Events { only_now: true }
+        );
         self.0.get_ref().set_read_timeout(prompt.then_some(PROMPT_ANSWER))?;
         let decides = matches!(query, Query::Resolve(_) | Query::Release(_) | Query::Revert);
         let query = match std::env::var("SUDO_USER") {

@@ -1,11 +1,12 @@
 //! The control socket, through which the command line reaches a running daemon.
 //!
 //! A connection carries one [`Query`] and its [`Response`], each a line of JSON. Only an export
-//! has more than one response.
+//! and the events have more than one response.
 
 mod caller;
 pub mod client;
 pub mod diff;
+mod events;
 mod export;
 mod report;
 pub(crate) mod server;
@@ -13,10 +14,11 @@ pub(crate) mod server;
 use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyId, DivergenceId, Resolution, Verification};
+use twinvol_mirror::{CopyId, DivergenceId, Resolution, Verification, Witness};
 
 pub use self::diff::Diff;
-pub use self::report::{CopyReport, Plan, Range, Report};
+pub use self::report::{AuditReport, CopyReport, Plan, Range, Report, Space};
+pub use crate::audit::Event;
 
 /// The longest real query is a resolution, of a few hundred bytes.
 const MAX_QUERY_BYTES: u64 = 4096;
@@ -44,6 +46,12 @@ pub enum Query {
         copy: Option<CopyId>,
     },
     ReloadKeys,
+    /// Answered by any number of `Event`. With `only_now` they end, in `Done`.
+    Events {
+        only_now: bool,
+    },
+    /// What the store knows of the audit log.
+    Witness,
     /// A query, and who the caller says is behind it.
     Sudo {
         user: String,
@@ -65,6 +73,8 @@ pub enum Response {
         copy: Option<CopyId>,
     },
     Verified(Verification),
+    Event(Event),
+    Witness(Witness),
     /// The bytes themselves follow the line.
     Data(Range),
     Unreadable(Range),

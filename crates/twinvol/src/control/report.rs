@@ -3,10 +3,12 @@
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{CopyInfo, DivergenceId, Status};
 
+use crate::health::{Finding, Health};
 use crate::keys::PublicKey;
+use crate::latency::{Histogram, Requests};
 use crate::settings::Settings;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     #[serde(flatten)]
     pub status: Status,
@@ -18,9 +20,47 @@ pub struct Report {
     pub dial_error: Option<String>,
     pub resync_bytes_per_second: Option<u64>,
     pub copies: Vec<CopyReport>,
+    /// The worst of the findings, which come worst first.
+    pub health: Health,
+    pub findings: Vec<Finding>,
+    pub state_since_unix_seconds: Option<u64>,
+    /// `None` if the file system would not say.
+    pub space: Option<Space>,
+    pub audit: AuditReport,
+    #[serde(skip)]
+    pub requests: Requests,
+    #[serde(skip)]
+    pub syncs: Histogram,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+impl Report {
+    /// Of the writes that are not mirrored yet.
+    pub fn first_lone_write_unix_seconds(&self) -> Option<u64> {
+        let since_shared = self.status.history.iter().rev().take_while(|it| it.node.is_some());
+        let first = since_shared.last().filter(|_| self.status.changed_blocks > 0);
+        first.map(|generation| generation.began_unix_seconds)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Space {
+    /// The file system that holds the store.
+    pub disk_bytes: u64,
+    /// The store's files, which never shrink.
+    pub store_bytes: u64,
+    /// Free on the file system, plus free inside the store.
+    pub room_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AuditReport {
+    /// Synced in the audit log, and the last one's hash.
+    pub entries: u64,
+    pub head: String,
+    pub waiting: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyReport {
     pub id: String,
     /// Whose writes it holds.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use socket2::Socket;
 use twinvol_mirror::{Answer, Asker, Command, Comparison, Resolution};
 
-use super::{Plan, Query, Response, caller, diff, export, read_query, write_line};
+use super::{Plan, Query, Response, caller, diff, events, export, read_query, write_line};
 use crate::admin::Roster;
 use crate::daemon::Handle;
 use crate::directory::Directory;
@@ -51,6 +51,9 @@ fn respond(
 
     match query {
         Query::Export { copy } => export::send(handle, copy, socket).map(|()| Response::Done),
+        Query::Events { only_now } => {
+            events::send(handle, only_now, socket).map(|()| Response::Done)
+        }
         Query::ReloadKeys => {
             let (settings, key) = (directory.settings()?, directory.key()?);
             roster.replace(&key, &settings.operators)?;
@@ -69,6 +72,7 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
             return Ok(Response::Diff(diff::gather(handle, max_ranges)?.into()));
         }
         Query::Preview(resolution) => return preview(handle, &resolution).map(Response::Plan),
+        Query::Witness => return handle.witness().map(Response::Witness),
         Query::ResolveExactly(resolution, shown) => Command::ResolveExactly(resolution, shown),
         Query::Resolve(resolution) => Command::Resolve(resolution),
         Query::Release(copy) => Command::Release(copy),

@@ -21,15 +21,19 @@ use twinvol_mirror::{
 use twinvol_store::disk::{Op, OpId};
 
 use super::handle::{Call, Handle};
+use super::observers::Observers;
 use super::waiter::Waiter;
 use super::{notices, token};
+use crate::audit::writer::Log;
 use crate::clients::Clients;
 use crate::control::{CopyReport, Report};
+use crate::directory::Directory;
 use crate::disk::{self, Engine, Files};
+use crate::latency::Syncs;
 use crate::link::{Credentials, Link};
 use crate::service::Supervisor;
 use crate::settings::Settings;
-use crate::{memory, units};
+use crate::{health, memory, units};
 
 /// The most that a turn reads of the link, and of one client. Short turns keep both nodes and both
 /// disks at work together; long ones send the clients' whole queues round in one convoy.
@@ -46,6 +50,7 @@ const FIRST_CALL: u64 = 1 << 63;
 
 pub(super) struct Parts {
     pub(super) node: Node,
+    pub(super) directory: Directory,
     pub(super) files: Files,
     pub(super) credentials: Credentials,
     pub(super) link_listener: Socket,
@@ -68,6 +73,7 @@ pub(super) struct EventLoop {
     clients: Clients,
     disk: Box<dyn Engine>,
     supervisor: Supervisor,
+    observers: Observers,
     settings: Settings,
 
     poll: Poll,
@@ -78,6 +84,7 @@ pub(super) struct EventLoop {
     next_tidy: Duration,
     work_at_tidy: u64,
     resync_rate: ResyncRate,
+    syncs: Syncs,
 
     calls: Receiver<Call>,
     next_call: u64,
@@ -104,7 +111,10 @@ impl EventLoop {
         registry.register(&mut signals, token::SIGNALS, Interest::READABLE)?;
         let engine = settings.disk_engine.unwrap_or_default();
         let (sender, calls) = mpsc::channel();
+        let (identity, anchor) = (parts.node.identity().clone(), parts.node.witness().anchor);
+        let audit_log = Log { path: parts.directory.audit_log(), identity, anchor };
         let event_loop = EventLoop {
+            observers: Observers::new(&parts.node, audit_log, waker.clone())?,
             node: parts.node,
             link: Link::new(
                 parts.link_listener,
@@ -127,6 +137,7 @@ impl EventLoop {
             next_tidy: Duration::ZERO,
             work_at_tidy: 0,
             resync_rate: ResyncRate::default(),
+            syncs: Syncs::default(),
             calls,
             next_call: FIRST_CALL,
             commands: HashMap::new(),
@@ -135,7 +146,7 @@ impl EventLoop {
             effects: Vec::new(),
             disk_ops: Vec::new(),
         };
-        Ok((event_loop, Handle { calls: sender, waker }))
+        Ok((event_loop, Handle { calls: sender, waker, directory: parts.directory }))
     }
 
     pub(super) fn run(mut self) -> Result<()> {
@@ -155,7 +166,10 @@ impl EventLoop {
                         "gave up on a clean stop; the next start recovers every acknowledged write"
                     )
                 }
-                Phase::Stopped { until } if now >= until || self.clients.is_empty() => {
+                Phase::Stopped { until }
+                    if now >= until
+                        || (self.clients.is_empty() && self.observers.log_is_idle()) =>
+                {
                     log!("stopped");
                     return Ok(());
                 }
@@ -193,7 +207,11 @@ impl EventLoop {
         let now = self.now();
         let scratch = &mut self.scratch[..CLIENT_READ_BYTES];
         self.clients.receive(now, &mut self.node, self.poll.registry(), scratch);
-        self.disk.reap(&mut |id, outcome| self.node.handle(now, Event::Disk { id, outcome }));
+        self.disk.reap(&mut |id, outcome| {
+            self.syncs.ended(now, id);
+            self.node.handle(now, Event::Disk { id, outcome });
+        });
+        self.observers.hear_from_log(now, &mut self.node, matches!(self.phase, Phase::Running));
         while let Ok(call) = self.calls.try_recv() {
             self.take_call(now, call);
         }
@@ -216,6 +234,10 @@ impl EventLoop {
         self.clients.send(now);
         self.link.send_bulk();
 
+        let is_news = self.observers.follow(now, &mut self.node);
+        if is_news || (now >= self.next_tidy && self.observers.has_readers()) {
+            self.observers.post_report(self.report(now));
+        }
         if now >= self.next_tidy {
             self.tidy(now);
         }
@@ -232,7 +254,7 @@ impl EventLoop {
     fn route(&mut self, now: Duration, effect: Effect) {
         // An operator who has gone away needs no answer.
         match effect {
-            Effect::Reply { id, result } if id < FIRST_CALL => self.clients.reply(id, result),
+            Effect::Reply { id, result } if id < FIRST_CALL => self.clients.reply(now, id, result),
             Effect::Reply { id, result } => {
                 let _ = self.requests.remove(&id).expect("one reply each").send(result);
             }
@@ -242,7 +264,10 @@ impl EventLoop {
             Effect::Answer { id, result } => {
                 let _ = self.commands.remove(&id).expect("one answer each").send(result);
             }
-            Effect::Disk { id, op } => self.disk_ops.push((id, op)),
+            Effect::Disk { id, op } => {
+                self.syncs.began(now, id, &op);
+                self.disk_ops.push((id, op));
+            }
             Effect::Send { link, lane, parts } => self.link.queue(link, lane, parts),
             Effect::DropLink(link) => self.link.reset(now, link),
             Effect::DisconnectClients => self.clients.disconnect_from_volume(now),
@@ -255,9 +280,15 @@ impl EventLoop {
         self.next_call += 1;
         match call {
             Call::Report(answer) => drop(answer.send(self.report(now))),
-            Call::Command(command, answer) => {
+            Call::Subscribe(reader) => self.observers.add_reader(reader, self.report(now)),
+            Call::Witness(answer) => drop(answer.send(self.node.witness())),
+            Call::Command(command, asker, answer) => {
                 self.commands.insert(id, answer);
-                self.node.handle(now, Event::Command { id, command });
+                let event = match asker {
+                    Some(asker) => Event::Order { id, command, asker: asker.into() },
+                    None => Event::Command { id, command },
+                };
+                self.node.handle(now, event);
             }
             Call::Request(request, answer) => {
                 self.requests.insert(id, answer);
@@ -284,6 +315,7 @@ impl EventLoop {
 
     fn tidy(&mut self, now: Duration) {
         self.next_tidy = now + TIDY_INTERVAL;
+        self.node.set_wall_clock(self.now(), units::unix_time());
         self.clients.tidy(now);
         self.disk.shrink();
         let status = self.node.status();
@@ -298,9 +330,14 @@ impl EventLoop {
         }
     }
 
+    /// [`Handle::complete`] adds the rest.
     fn report(&self, now: Duration) -> Report {
         let mut status = self.node.status();
-        status.problems.extend(self.link.problem(now));
+        let mut findings: Vec<_> =
+            self.node.problems().into_iter().map(health::of_problem).collect();
+        findings.extend(self.link.problem(now).map(|it| health::LINK_REFUSED.finding(it)));
+        findings.extend(self.observers.findings(now));
+        status.problems = findings.iter().map(|finding| finding.message.clone()).collect();
         let copies = self.node.copies().into_iter();
         Report {
             status,
@@ -311,6 +348,13 @@ impl EventLoop {
             dial_error: self.link.dial_error(),
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
             copies: copies.map(|copy| CopyReport::new(copy, &self.settings)).collect(),
+            health: health::Health::default(),
+            findings,
+            state_since_unix_seconds: Some(self.observers.state_since_unix_seconds()),
+            space: None,
+            audit: self.observers.audit_report(&self.node),
+            requests: self.clients.requests.clone(),
+            syncs: self.syncs.took.clone(),
         }
     }
 }

@@ -1,19 +1,24 @@
 //! How other threads reach the node.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 
 use anyhow::{Result, anyhow, ensure};
 use mio::Waker;
-use twinvol_mirror::{Answer, Asker, Command, Refusal, Reply, Request, RequestError};
+use twinvol_mirror::{Answer, Asker, Command, Refusal, Reply, Request, RequestError, Witness};
 
 use super::notices;
+use super::observers::{MAX_UNREAD, News};
 use crate::control::Report;
+use crate::directory::Directory;
+use crate::health;
 use crate::link::Credentials;
 
 pub(super) enum Call {
     Report(Sender<Report>),
-    Command(Command, Sender<Result<Answer, Refusal>>),
+    Subscribe(SyncSender<News>),
+    Witness(Sender<Witness>),
+    Command(Command, Option<Asker>, Sender<Result<Answer, Refusal>>),
     Request(Request, Sender<Result<Reply, RequestError>>),
     SetCredentials(Credentials, Sender<()>),
 }
@@ -23,6 +28,7 @@ pub(super) enum Call {
 pub struct Handle {
     pub(super) calls: Sender<Call>,
     pub(super) waker: Arc<Waker>,
+    pub(super) directory: Directory,
 }
 
 /// An answer that is on its way.
@@ -37,19 +43,38 @@ impl<T> Pending<T> {
 
 impl Handle {
     pub fn report(&self) -> Result<Report> {
-        self.call(Call::Report).wait()
+        self.call(Call::Report).wait().map(|report| self.complete(report))
+    }
+
+    /// Adds to a report of the event loop's what would be too slow to find there.
+    pub(crate) fn complete(&self, mut report: Report) -> Report {
+        report.space = self.directory.space(report.status.used_bytes).ok();
+        health::assess(&mut report);
+        report
+    }
+
+    /// It ends when the daemon does, or when the caller has fallen too far behind.
+    pub(crate) fn subscribe(&self) -> Receiver<News> {
+        let (reader, news) = mpsc::sync_channel(MAX_UNREAD);
+        let _ = self.calls.send(Call::Subscribe(reader));
+        let _ = self.waker.wake();
+        news
+    }
+
+    pub fn witness(&self) -> Result<Witness> {
+        self.call(Call::Witness).wait()
     }
 
     /// What an operator has asked for.
     pub fn order(&self, command: Command, asker: &Asker) -> Result<Answer> {
         log!("{asker} asks to {}", notices::wish(&command));
-        Ok(self.call(|answer| Call::Command(command, answer)).wait()??)
+        Ok(self.call(|answer| Call::Command(command, Some(asker.clone()), answer)).wait()??)
     }
 
     /// For looking. A decision needs an asker, and so [`Self::order`].
     pub fn command(&self, command: Command) -> Result<Answer> {
         ensure!(!command.is_decision(), "a decision came without its asker; report this bug");
-        Ok(self.call(|answer| Call::Command(command, answer)).wait()??)
+        Ok(self.call(|answer| Call::Command(command, None, answer)).wait()??)
     }
 
     pub fn request(&self, request: Request) -> Pending<Result<Reply, RequestError>> {

@@ -2,14 +2,15 @@
 
 mod event_loop;
 mod handle;
-mod notices;
+pub(crate) mod notices;
+mod observers;
 pub(crate) mod token;
 mod waiter;
 
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -19,6 +20,7 @@ use twinvol_store::disk::{Disk, File};
 
 use self::event_loop::{EventLoop, Parts};
 pub use self::handle::{Handle, Pending};
+pub use self::observers::News;
 use crate::directory::Directory;
 use crate::link::Credentials;
 use crate::service::{Supervisor, owner};
@@ -56,14 +58,21 @@ pub fn serve(directory: &Directory) -> Result<()> {
 
     supervisor.recovering();
     let origin = Instant::now();
-    let config =
-        settings.node_config(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default());
-    let config = Config { home: files.home(), ..config };
+    let config = Config { home: files.home(), ..settings.node_config(units::unix_time()) };
     let node = Node::open(&mut files, config.clone(), keys::random_seed()?)
         .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
     directory.check_identity(&settings, node.identity())?;
 
-    let parts = Parts { node, files, credentials, link_listener, nbd_listener, nbd_tls, origin };
+    let parts = Parts {
+        node,
+        files,
+        credentials,
+        link_listener,
+        nbd_listener,
+        nbd_tls,
+        origin,
+        directory: directory.clone(),
+    };
     let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
     if let Some(listener) = http_listener {
         http::start(listener, handle.clone())?;

@@ -89,7 +89,7 @@ pub(super) fn describe(notice: &Notice) -> String {
     }
 }
 
-fn loss(cause: LinkLoss) -> &'static str {
+pub(crate) fn loss(cause: LinkLoss) -> &'static str {
     match cause {
         LinkLoss::Silent => "the other node fell silent",
         LinkLoss::Closed => "the connection was closed",

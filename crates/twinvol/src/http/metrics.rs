@@ -1,10 +1,16 @@
 //! A node's report in the OpenMetrics text format. Names need no escaping: they are plain.
+//!
+//! Dashboards rely on these names: add to them, and never rename one. docs/monitoring.md lists them.
+
+use std::fmt::{Display, Write};
 
 use twinvol_mirror::State;
 
 use crate::control::Report;
+use crate::health::{CHECKS, Health};
+use crate::latency::{BOUNDS_MICROS, Histogram, Operation};
 use crate::summary::state_name;
-use crate::units::block_bytes;
+use crate::units::{self, block_bytes};
 
 const STATES: [State; 6] = [
     State::Joining,
@@ -15,27 +21,47 @@ const STATES: [State; 6] = [
     State::Failed,
 ];
 
+type Figure = (&'static str, u64, &'static str);
+
 #[rustfmt::skip]
-fn gauges(report: &Report) -> impl IntoIterator<Item = (&'static str, u64, &'static str)> {
+fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
     let status = &report.status;
-    let copy_blocks = report.copies.iter().map(|copy| copy.changed_blocks).sum();
+    let copy_blocks = report.copies.iter().map(|copy| copy.changed_blocks).fold(0, u64::saturating_add);
+    let oldest_copy = report.copies.iter().map(|copy| copy.created_unix_seconds).min();
+    let age = |since: Option<u64>| since.map_or(0, |since| now.saturating_sub(since));
     [
+        ("state_age_seconds", age(report.state_since_unix_seconds), "Since the state last changed, or the daemon started"),
         ("linked", status.linked.into(), "Whether the link to the other node is up"),
         ("problems", status.problems.len() as u64, "Things that need an operator"),
         ("clients", status.clients.into(), "NBD connections that have the volume open"),
         ("size_bytes", status.size_bytes, "The size of the volume"),
         ("used_bytes", status.used_bytes, "Data held for the volume and its frozen images"),
         ("changed_bytes", block_bytes(status.changed_blocks), "Written alone, and not mirrored yet"),
+        ("changed_age_seconds", age(report.first_lone_write_unix_seconds()), "Since the first of those writes"),
         ("missing_bytes", block_bytes(status.missing_blocks), "Still owed by the other node"),
+        ("unmirrored_bytes", block_bytes(status.changed_blocks + status.missing_blocks), "Changed plus missing; summed over the pair, all that is on one disk only"),
+        ("resync_size_bytes", block_bytes(status.resync_total_blocks), "All that the present resync moves, in both directions"),
         ("resync_remaining_bytes", block_bytes(status.resync_remaining_blocks), "Left to move, in both directions"),
         ("generations", status.history.len() as u64, "Entries in the generation history"),
         ("copies", report.copies.len() as u64, "Divergence copies that await release"),
         ("copy_changed_bytes", block_bytes(copy_blocks), "Writes that only divergence copies hold"),
+        ("oldest_copy_age_seconds", age(oldest_copy), "Since the oldest divergence copy was made"),
+        ("audit_entries", report.audit.entries, "Entries synced in the audit log"),
+        ("audit_waiting", report.audit.waiting, "Entries that the audit log has yet to sync"),
     ]
 }
 
 #[rustfmt::skip]
-fn counters(report: &Report) -> impl IntoIterator<Item = (&'static str, u64, &'static str)> {
+fn space(report: &Report) -> impl IntoIterator<Item = Figure> {
+    report.space.into_iter().flat_map(|space| [
+        ("disk_size_bytes", space.disk_bytes, "The size of the file system that holds the store"),
+        ("store_size_bytes", space.store_bytes, "The size of the store's files"),
+        ("room_bytes", space.room_bytes, "Free on that file system, plus free inside the store"),
+    ])
+}
+
+#[rustfmt::skip]
+fn counters(report: &Report) -> impl IntoIterator<Item = Figure> {
     let counters = &report.status.counters;
     [
         ("client_writes", counters.client_writes_total, "Write requests from clients"),
@@ -55,21 +81,77 @@ fn counters(report: &Report) -> impl IntoIterator<Item = (&'static str, u64, &'s
 pub(super) fn render(report: &Report) -> String {
     let status = &report.status;
     let labels = format!("volume=\"{}\",node=\"{}\"", status.volume, status.node);
-    let family =
-        |name, kind, help| format!("# TYPE twinvol_{name} {kind}\n# HELP twinvol_{name} {help}.\n");
+    let mut page = Page { text: String::new(), labels, family: "" };
 
-    let mut text = family("state", "gauge", "1 for the state that the node is in");
+    page.family("build", "info", "The daemon's version");
+    page.sample("_info", &[("version", &report.version)], 1);
+    page.family("state", "gauge", "1 for the state that the node is in");
     for state in STATES {
-        let (name, value) = (state_name(state), u8::from(state == status.state));
-        text += &format!("twinvol_state{{{labels},state=\"{name}\"}} {value}\n");
+        page.sample("", &[("state", state_name(state))], u8::from(state == status.state));
     }
-    for (name, value, help) in gauges(report) {
-        text += &family(name, "gauge", help);
-        text += &format!("twinvol_{name}{{{labels}}} {value}\n");
+    page.family("health", "gauge", "1 for the headline of `twinvol status`");
+    for health in Health::ALL {
+        let name = health.name().to_lowercase();
+        page.sample("", &[("health", &name)], u8::from(health == report.health));
+    }
+    page.family("problem", "gauge", "1 for each problem that the node has");
+    for check in CHECKS {
+        let applies = report.findings.iter().any(|finding| finding.id == check.id);
+        let level = check.severity.name().to_lowercase();
+        page.sample("", &[("id", check.id), ("level", &level)], u8::from(applies));
+    }
+
+    let now = units::unix_millis() / 1000;
+    for (name, value, help) in gauges(report, now).into_iter().chain(space(report)) {
+        page.family(name, "gauge", help);
+        page.sample("", &[], value);
     }
     for (name, value, help) in counters(report) {
-        text += &family(name, "counter", help);
-        text += &format!("twinvol_{name}_total{{{labels}}} {value}\n");
+        page.family(name, "counter", help);
+        page.sample("_total", &[], value);
     }
-    text + "# EOF\n"
+
+    page.family("request_errors", "counter", "Clients' requests that failed");
+    for (name, failed) in Operation::NAMES.into_iter().zip(report.requests.failed) {
+        page.sample("_total", &[("operation", name)], failed);
+    }
+    page.family("request_duration_seconds", "histogram", "From reading a request to its reply");
+    for (name, histogram) in Operation::NAMES.into_iter().zip(&report.requests.took) {
+        page.histogram(&[("operation", name)], histogram);
+    }
+    page.family("disk_sync_duration_seconds", "histogram", "Syncs of this node's store");
+    page.histogram(&[], &report.syncs);
+    page.text + "# EOF\n"
+}
+
+struct Page {
+    text: String,
+    /// Those that every sample has.
+    labels: String,
+    family: &'static str,
+}
+
+impl Page {
+    fn family(&mut self, name: &'static str, kind: &str, help: &str) {
+        self.family = name;
+        let _ = writeln!(self.text, "# TYPE twinvol_{name} {kind}\n# HELP twinvol_{name} {help}.");
+    }
+
+    fn sample(&mut self, suffix: &str, more: &[(&str, &str)], value: impl Display) {
+        let Page { text, labels, family } = self;
+        let more: String =
+            more.iter().map(|(name, value)| format!(",{name}=\"{value}\"")).collect();
+        let _ = writeln!(text, "twinvol_{family}{suffix}{{{labels}{more}}} {value}");
+    }
+
+    fn histogram(&mut self, labels: &[(&str, &str)], histogram: &Histogram) {
+        let bounds = BOUNDS_MICROS.iter().map(|&micros| format!("{:?}", micros as f64 / 1e6));
+        let mut count = 0;
+        for (bound, more) in bounds.chain(["+Inf".to_owned()]).zip(histogram.counts) {
+            count += more;
+            self.sample("_bucket", &[labels, &[("le", &bound)]].concat(), count);
+        }
+        self.sample("_count", labels, count);
+        self.sample("_sum", labels, histogram.sum.as_secs_f64());
+    }
 }

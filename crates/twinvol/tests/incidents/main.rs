@@ -6,6 +6,7 @@
 
 mod support;
 
+mod audit;
 mod bad_input;
 mod clients;
 mod damage;
@@ -19,8 +20,10 @@ mod gone_for_good;
 mod import;
 mod interrupted_resync;
 mod mirroring;
+mod monitoring;
 mod old_disks;
 mod package;
+mod prometheus;
 mod resync;
 mod runbook;
 mod security;

@@ -15,16 +15,31 @@ pub struct Asker {
     pub proof: String,
     /// The person whom the caller says it acts for, like `SUDO_USER`. Nothing has checked it.
     pub claim: Option<String>,
+    /// The node that was asked, which fills this in.
+    pub node: String,
 }
 
 impl Asker {
     pub fn new(name: &str, proof: &str, claim: Option<&str>) -> Asker {
-        Asker { name: plain(name), proof: plain(proof), claim: claim.map(plain) }
+        Asker {
+            name: plain(name),
+            proof: plain(proof),
+            claim: claim.map(plain),
+            node: String::new(),
+        }
+    }
+
+    /// Fit to keep, even if it came from the peer.
+    pub(crate) fn checked(&self) -> Asker {
+        Asker {
+            node: plain(&self.node),
+            ..Asker::new(&self.name, &self.proof, self.claim.as_deref())
+        }
     }
 }
 
 /// Short, and with nothing that could forge a line of a log or drive a terminal.
-fn plain(text: &str) -> String {
+pub(super) fn plain(text: &str) -> String {
     let printable = |c: char| if c == ' ' || c.is_ascii_graphic() { c } else { '?' };
     text.chars().take(MAX_CHARS).map(printable).collect()
 }

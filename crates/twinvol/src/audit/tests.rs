@@ -1,0 +1,121 @@
+//! Every way to tear or to change a short log. Real processes are in `tests/incidents/audit.rs`.
+
+use std::fs;
+
+use tempfile::TempDir;
+use twinvol_mirror::{Deed, Identity, LinkLoss, Rule};
+
+use super::writer::Log;
+use super::*;
+
+struct Scene {
+    _directory: TempDir,
+    log: Log,
+    /// The store's view: two entries synced, and three deeds that it has not heard of since.
+    witness: Witness,
+    whole: Vec<u8>,
+}
+
+fn deed(number: u64) -> Deed {
+    Deed { unix_millis: 1000, act: Act::Level { moved_blocks: number } }
+}
+
+fn scene() -> Scene {
+    let directory = TempDir::new().unwrap();
+    let identity = Identity { volume: "v".into(), node: "a".into(), size_bytes: 4096 };
+    let mut log = Log { path: directory.path().join("log"), identity, anchor: Anchor::default() };
+    log.write(&[deed(1), deed(2)], true).unwrap();
+    // Two are alike, and both must be logged.
+    let witness = Witness { anchor: log.anchor, deeds: vec![deed(3), deed(3), deed(4)] };
+    log.write(&witness.deeds, false).unwrap();
+    let whole = fs::read(&log.path).unwrap();
+    Scene { _directory: directory, log, witness, whole }
+}
+
+impl Scene {
+    fn audit(&self, contents: &[u8], pin: Option<Hash>) -> Audit {
+        fs::write(&self.log.path, contents).unwrap();
+        Audit::of(&self.log.path, Some(self.witness.clone()), pin).unwrap()
+    }
+
+    fn restart(&mut self) -> Audit {
+        self.log.anchor = self.witness.anchor;
+        self.log.write(&self.witness.deeds, true).unwrap();
+        let witness = Witness { anchor: self.log.anchor, deeds: Vec::new() };
+        Audit::of(&self.log.path, Some(witness), None).unwrap()
+    }
+
+    fn synced(&self) -> usize {
+        self.witness.anchor.bytes.try_into().unwrap()
+    }
+}
+
+fn moved(audit: &Audit) -> Vec<u64> {
+    let facts = audit.entries.iter().map(|entry| &entry.event.facts);
+    facts.filter_map(|facts| facts.get("moved_blocks")?.as_u64()).collect()
+}
+
+#[test]
+fn a_tail_torn_anywhere_is_no_fault_and_each_deed_ends_up_there_once() {
+    let mut scene = scene();
+    for at in (scene.synced()..=scene.whole.len()).step_by(7) {
+        let mut holed = scene.whole.clone();
+        holed[at..].iter_mut().take(50).for_each(|byte| *byte = 0);
+        for torn in [scene.whole[..at].to_vec(), holed] {
+            let before = scene.audit(&torn, None);
+            assert!(before.intact, "{before:?}");
+            assert_eq!(before.entries.len() + before.waiting.len(), 5);
+            let after = scene.restart();
+            assert!(after.intact && after.torn_bytes == 0, "{after:?}");
+            assert_eq!(moved(&after), [1, 2, 3, 3, 4]);
+            let notes = after.entries.iter().filter(|entry| entry.event.name == "torn").count();
+            assert_eq!(notes, usize::from(before.torn_bytes > 0));
+        }
+    }
+}
+
+#[test]
+fn any_byte_changed_is_a_fault() {
+    let scene = scene();
+    // Without its last newline the last line is, to all appearances, torn.
+    for at in 0..scene.whole.len() - 1 {
+        let mut changed = scene.whole.clone();
+        changed[at] ^= 1;
+        assert!(!scene.audit(&changed, None).intact, "byte {at}");
+        changed[at] = 0;
+        assert!(at >= scene.synced() || !scene.audit(&changed, None).intact, "zero at {at}");
+    }
+}
+
+#[test]
+fn a_log_cut_short_of_the_anchor_is_a_fault_that_a_restart_records() {
+    let mut scene = scene();
+    for length in (0..scene.synced()).step_by(11) {
+        let short = scene.whole[..length].to_vec();
+        assert!(!scene.audit(&short, None).intact);
+        let after = scene.restart();
+        assert!(after.faults.last().unwrap().contains("should have had 2 entries"), "{after:?}");
+        assert!(moved(&after).ends_with(&[3, 3, 4]));
+        assert!(fs::read(&scene.log.path).unwrap().starts_with(&short), "evidence is kept");
+    }
+}
+
+#[test]
+fn a_pin_shows_a_log_that_was_rewritten_along_with_the_store() {
+    let mut scene = scene();
+    let pin = hex::FromHex::from_hex(scene.audit(&scene.whole, None).head).ok();
+    assert_eq!(scene.audit(&scene.whole, pin).pinned_entry, Some(5));
+
+    fs::remove_file(&scene.log.path).unwrap();
+    scene.witness = Witness { anchor: Anchor::default(), deeds: (0..9).map(deed).collect() };
+    assert!(scene.restart().intact);
+    assert!(!Audit::of(&scene.log.path, None, pin).unwrap().intact);
+}
+
+/// A waiting deed is stored by position, so an upgrade must find each where it was.
+#[test]
+fn the_stored_numbers_of_acts_rules_and_causes_stay() {
+    let last_act = Act::Break { expected_entries: 0, expected_head: String::new() };
+    assert_eq!(postcard::to_stdvec(&last_act).unwrap(), [17, 0, 0]);
+    assert_eq!((Rule::NoSharedHistory as u8, LinkLoss::Stopping as u8), (12, 9));
+}

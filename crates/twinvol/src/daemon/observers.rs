@@ -1,0 +1,159 @@
+//! The event loop's end of those who look on: the audit log's thread and readers of `events`.
+//! It only ever posts to queues, so none of them can hold the node up.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::time::Duration;
+
+use anyhow::Result;
+use mio::Waker;
+use twinvol_mirror::{Deed, Node, State};
+
+use crate::audit::writer::{self, Log, Synced};
+use crate::control::{AuditReport, Report};
+use crate::health::{self, Finding};
+use crate::units;
+
+/// A reader that falls this far behind is dropped, and told so.
+pub(super) const MAX_UNREAD: usize = 256;
+/// A log that has taken nothing for this long is on a disk that hangs.
+const AUDIT_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub enum News {
+    Deed(Arc<Deed>),
+    /// Sent first, at each change of state, and once a second, with its time.
+    Report(u64, Arc<Report>),
+}
+
+pub(super) struct Observers {
+    to_log: Sender<Vec<Deed>>,
+    from_log: Receiver<Result<Synced>>,
+    /// Deeds that the log's thread has, and when it last finished any or began to have some.
+    unsynced: (usize, Duration),
+    audit_error: Option<String>,
+    audit_was_broken: bool,
+    readers: Vec<SyncSender<News>>,
+    state: State,
+    state_since_unix_seconds: u64,
+}
+
+impl Observers {
+    pub(super) fn new(node: &Node, log: Log, waker: Arc<Waker>) -> io::Result<Observers> {
+        let (sender, from_log) = mpsc::channel();
+        let to_log = writer::start(log, move |outcome| {
+            let _the_loop_has_ended = sender.send(outcome);
+            let _ = waker.wake();
+        })?;
+        Ok(Observers {
+            to_log,
+            from_log,
+            unsynced: (0, Duration::ZERO),
+            audit_error: None,
+            audit_was_broken: false,
+            readers: Vec::new(),
+            state: node.state(),
+            state_since_unix_seconds: units::unix_millis() / 1000,
+        })
+    }
+
+    /// Before the node's poll. A node that has stopped must start no commit.
+    pub(super) fn hear_from_log(&mut self, now: Duration, node: &mut Node, is_running: bool) {
+        while self.unsynced.0 > 0
+            && let Ok(outcome) = self.from_log.try_recv()
+        {
+            match outcome {
+                Ok(Synced { deeds, anchor, grave, broken }) => {
+                    self.unsynced = (self.unsynced.0 - deeds, now);
+                    self.audit_was_broken |= broken;
+                    node.deeds_logged(deeds, anchor, grave && is_running);
+                    if broken {
+                        log!("WARNING: the audit log was cut short, replaced or removed");
+                    }
+                    // The system's log is often shipped elsewhere, which makes this a pin.
+                    if self.audit_error.take().is_some() || grave {
+                        let head = hex::encode(anchor.head);
+                        log!(
+                            "the audit log has {} entries, and its head is {head}",
+                            anchor.entries
+                        );
+                    }
+                }
+                Err(error) => {
+                    if self.audit_error.replace(format!("{error:#}")).is_none() {
+                        log!("WARNING: {error:#}; its entries wait in the store");
+                    }
+                }
+            }
+        }
+    }
+
+    /// After the node's poll. Says whether readers should now have a report.
+    pub(super) fn follow(&mut self, now: Duration, node: &mut Node) -> bool {
+        let deeds = node.take_deeds();
+        if !deeds.is_empty() {
+            deeds.iter().for_each(|deed| self.post(&News::Deed(deed.clone().into())));
+            let since = if self.unsynced.0 == 0 { now } else { self.unsynced.1 };
+            self.unsynced = (self.unsynced.0 + deeds.len(), since);
+            self.to_log.send(deeds).expect("the log's thread outlives the loop");
+        }
+        let state = node.state();
+        if std::mem::replace(&mut self.state, state) == state {
+            return false;
+        }
+        self.state_since_unix_seconds = units::unix_millis() / 1000;
+        self.has_readers()
+    }
+
+    /// The log has all that it is going to take.
+    pub(super) fn log_is_idle(&self) -> bool {
+        self.unsynced.0 == 0 || self.audit_error.is_some()
+    }
+
+    pub(super) fn has_readers(&self) -> bool {
+        !self.readers.is_empty()
+    }
+
+    pub(super) fn add_reader(&mut self, reader: SyncSender<News>, report: Report) {
+        if reader.try_send(News::Report(units::unix_millis(), report.into())).is_ok() {
+            self.readers.push(reader);
+        }
+    }
+
+    pub(super) fn post_report(&mut self, report: Report) {
+        self.post(&News::Report(units::unix_millis(), report.into()));
+    }
+
+    fn post(&mut self, news: &News) {
+        self.readers.retain(|reader| reader.try_send(news.clone()).is_ok());
+    }
+
+    pub(super) fn state_since_unix_seconds(&self) -> u64 {
+        self.state_since_unix_seconds
+    }
+
+    pub(super) fn audit_report(&self, node: &Node) -> AuditReport {
+        let witness = node.witness();
+        AuditReport {
+            entries: witness.anchor.entries,
+            head: hex::encode(witness.anchor.head),
+            waiting: witness.deeds.len() as u64,
+        }
+    }
+
+    pub(super) fn findings(&self, now: Duration) -> impl Iterator<Item = Finding> {
+        let hangs = self.unsynced.0 > 0 && now > self.unsynced.1 + AUDIT_PATIENCE;
+        let cause = self.audit_error.as_deref().or(hangs.then_some("the audit log's disk hangs"));
+        let behind = cause.map(|cause| {
+            health::AUDIT_LOG_BEHIND.finding(format!(
+                "{cause}; decisions wait in the store, and are logged once you have put that right"
+            ))
+        });
+        let broken = self.audit_was_broken.then(|| {
+            health::AUDIT_LOG_BROKEN
+                .finding("the audit log was cut short, replaced or removed; run `twinvol audit`")
+        });
+        behind.into_iter().chain(broken)
+    }
+}

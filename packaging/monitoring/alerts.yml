@@ -1,0 +1,98 @@
+# Prometheus alert rules for twinvol. They expect its nodes in a job called "twinvol".
+# After a change, run `promtool test rules alerts-test.yml`.
+groups:
+  - name: twinvol
+    rules:
+      - alert: TwinvolDown
+        expr: up{job="twinvol"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: "Run `twinvol health` there, and move clients to the other node if it is down."
+
+      - alert: TwinvolDiverged
+        expr: twinvol_state{state="diverged"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has diverged"
+          description: "See `twinvol diff`, and choose with `twinvol resolve`."
+
+      - alert: TwinvolNeedsOperator
+        expr: twinvol_problem{level="err",id!="DIVERGED"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
+          description: "`twinvol status` says what to do."
+
+      - alert: TwinvolNotMirroring
+        expr: twinvol_state{state="separated"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} is separated"
+          description: "Restore the link or the other node."
+
+      # Unlike the state, this age is not reset by a restart, or by a link that is up only for moments.
+      - alert: TwinvolWritesAtRisk
+        expr: twinvol_changed_age_seconds > 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has had writes on one disk only for over an hour"
+          description: "Restore the link, or resolve the divergence."
+
+      - alert: TwinvolFlapping
+        expr: increase(twinvol_separations_total[30m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} keeps losing its link"
+          description: "`twinvol audit` gives the cause of each cut."
+
+      # A resync that has just begun has grown too, hence the wait.
+      - alert: TwinvolResyncStalled
+        expr: twinvol_resync_remaining_bytes > 0 and delta(twinvol_resync_remaining_bytes[10m]) >= 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has a resync that is not moving"
+          description: "If it is paused, run `twinvol resync --resume`."
+
+      - alert: TwinvolCopyForgotten
+        expr: twinvol_oldest_copy_age_seconds > 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has held a divergence copy for over a week"
+          description: "Recover what is needed from it, then `twinvol release`."
+
+      - alert: TwinvolNeedsAttention
+        expr: twinvol_problem{id=~"SPACE_LOW|DAMAGE_SEEN|COPY_UNREADABLE|SERVING_OLD_IMAGE|AUDIT_LOG_.+"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
+          description: "`twinvol status` says what to do."
+
+      - alert: TwinvolDiskFilling
+        expr: predict_linear(twinvol_room_bytes[1h], 4 * 3600) < 0 and twinvol_room_bytes < twinvol_disk_size_bytes / 4
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} will fill its disk within four hours"
+          description: "Free space on it, or release a divergence copy."
+
+      - alert: TwinvolRequestsFailing
+        expr: sum without (operation) (increase(twinvol_request_errors_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} is failing its clients' requests"
+          description: "See `twinvol status`, and check the file system on the volume."
+
+      - alert: TwinvolSlowWrites
+        expr: histogram_quantile(0.99, rate(twinvol_request_duration_seconds_bucket{operation="write"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} takes over 100 ms for one write in a hundred"
+          description: "Compare both nodes' twinvol_disk_sync_duration_seconds; if neither is slow, check the link."
