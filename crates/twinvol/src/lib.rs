@@ -7,6 +7,7 @@
 //! - [`control`] and [`http`] serve operators from other threads, through a [`daemon::Handle`].
 //! - [`admin`] serves them over the network, and `fleet` is its client, for many pairs at once.
 //! - [`health`], [`summary`] and [`latency`] are what they show, and `audit` is the audit log.
+//! - `page` draws a pair or the fleet for a browser.
 //! - [`directory`], [`settings`] and [`keys`] are what a node keeps beside its store.
 //! - [`cli`] is the `twinvol` command, and `manual` makes its man pages and completions.
 //! - `service` is what running under systemd needs.
@@ -32,6 +33,7 @@ pub mod link;
 mod manual;
 pub mod memory;
 pub mod net;
+mod page;
 pub mod partitions;
 mod service;
 pub mod settings;

@@ -97,7 +97,7 @@ fn ago(unix_seconds: u64) -> String {
     format!("{} ({} ago)", units::date(unix_seconds), units::span(age))
 }
 
-fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
+pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
     const RESTORE_OR_REVERT: &str = "Restore the link. If the other node is gone for good, \
         `twinvol revert` goes back to the last whole image.";
     match status.state {

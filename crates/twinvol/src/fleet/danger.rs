@@ -23,7 +23,7 @@ pub(crate) enum Condition {
 
 impl Condition {
     /// From the nodes that answered. If they disagree, the worse one counts.
-    pub(super) fn of(nodes: &[&Status], has_problems: bool) -> Condition {
+    pub(crate) fn of(nodes: &[&Status], has_problems: bool) -> Condition {
         let has_written_alone =
             |node: &&Status| node.state == State::Separated && node.changed_blocks > 0;
         let each = nodes.iter().map(|node| match node.state {

@@ -5,10 +5,12 @@
 //!
 //! - [`survey`] asks every node for its status, and [`danger`] ranks the pairs.
 //! - [`steps`] plans resolutions and releases, and carries out exactly what was planned.
+//! - [`site`] serves the survey as a page.
 
 pub(crate) mod danger;
 pub(crate) mod inventory;
 pub(crate) mod key_file;
+pub(crate) mod site;
 pub(crate) mod steps;
 pub(crate) mod survey;
 

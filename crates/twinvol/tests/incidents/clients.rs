@@ -151,5 +151,5 @@ fn prometheus_and_a_browser_see_the_state() {
     assert_mentions(&get("/metrics"), r#"state="connected"} 1"#);
     assert_mentions(&get("/metrics"), "twinvol_changed_bytes{");
     assert_mentions(&get("/metrics"), "# eof");
-    assert_mentions(&get("/"), "state: connected");
+    assert_mentions(&get("/"), "<title>depot: connected");
 }

@@ -24,6 +24,7 @@ mod monitoring;
 mod old_disks;
 mod package;
 mod prometheus;
+mod pages;
 mod resync;
 mod runbook;
 mod security;

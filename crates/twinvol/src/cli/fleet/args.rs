@@ -49,6 +49,14 @@ pub(in crate::cli) enum FleetCommand {
         #[arg(long, value_name = "ID", value_parser = copy_id)]
         copy: Vec<CopyId>,
     },
+    /// Serve a read-only page of the fleet, in the foreground; a read-only key is enough
+    Serve {
+        #[command(flatten)]
+        fleet: Fleet,
+        /// Anyone who can reach this sees the page
+        #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7780")]
+        http: HostPort,
+    },
 }
 
 #[derive(Args)]

@@ -16,11 +16,13 @@ use super::{confirm, print_json};
 use crate::control::CopyReport;
 use crate::daemon::raise_open_file_limit;
 use crate::directory::Directory;
+use crate::fleet::site::Site;
 use crate::fleet::steps::{self, Outcome, Step};
 use crate::fleet::survey::{Pair, survey};
 use crate::fleet::{inventory, key_file};
 use crate::keys::SecretKey;
 use crate::settings::HostPort;
+use crate::{http, net};
 
 pub(super) fn run(command: FleetCommand) -> Result<()> {
     // There is a socket for each node.
@@ -29,6 +31,7 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
         FleetCommand::Keygen(file) => keygen(&file.path()?),
         FleetCommand::Line { node, pair, address } => line(&node.directory(), pair, address),
         FleetCommand::Status { fleet, pairs, json } => status(&fleet, &pairs, json),
+        FleetCommand::Serve { fleet, http } => serve(&fleet, &http),
         FleetCommand::Resolve(args) => resolve(args),
         FleetCommand::Release { action, older_than, copy: ids } => {
             let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
@@ -98,6 +101,19 @@ fn status(fleet: &Fleet, patterns: &[String], json: bool) -> Result<()> {
     let count = unasked.count();
     ensure!(count == 0, "{count} node(s) could not be asked; each is shown with its reason");
     Ok(())
+}
+
+fn serve(fleet: &Fleet, address: &HostPort) -> Result<()> {
+    // A missing inventory is better reported now than in a browser.
+    fleet.inventory(&[])?;
+    let site = Site::new(fleet.inventory_path()?, fleet.secret_key()?, fleet.timeout);
+    let listener = net::listen_tcp(address.resolve()?[0])
+        .with_context(|| format!("cannot listen on {address}; free it, or pass another --http"))?;
+    http::server::start(listener, move |path| site.route(path))?;
+    eprintln!("The fleet's page is at http://{address}/");
+    loop {
+        std::thread::park();
+    }
 }
 
 fn resolve(args: Resolve) -> Result<()> {

@@ -1,5 +1,6 @@
 //! What the incidents share: a pair, a record of what it should hold, load, and special disks.
 
+mod browser;
 mod disks;
 mod fleet;
 mod load;
@@ -14,6 +15,7 @@ use serde_json::Value;
 use twinvol_rig::nbd::{Client, Uri};
 use twinvol_rig::{Builder, Node, Output, PATIENCE, Pair, run, tied_command};
 
+pub(crate) use browser::Browser;
 pub(crate) use disks::{FaultyDisk, FuseFile, Mount, copy_part, partition};
 pub(crate) use fleet::{Fleet, diverge_by_turns};
 pub(crate) use load::Load;
