@@ -53,11 +53,14 @@ def wait_for(condition, count):
 
 
 def measure(label):
-    for where, cores in (("all cores", ()), ("2 cores", ("taskset", "-c", "0,1"))):
+    for where, cores in (("all cores", ()), ("2 cores", ("taskset", "-c", "0,1")),
+                         ("1 core", ("taskset", "-c", "0"))):
+        cpu = sum(os.times()[2:4])
         runs = [fleet("status", cores=cores) for _ in range(7)]
         times = [seconds for seconds, _ in runs]
         errors = [[n["error"][:28] for p in status["pairs"] for n in p["nodes"] if n["error"]] for _, status in runs]
         print(f"{label}, {where}: median {statistics.median(times):.2f} s, worst {max(times):.2f} s;",
+              f"{(sum(os.times()[2:4]) - cpu) / len(runs):.2f} s of CPU;",
               f"unanswered {[len(some) for some in errors]}; load {os.getloadavg()[0]:.0f}", flush=True)
     print(" ", conditions(runs[-1][1]), dict(collections.Counter(errors[-1])))
 
@@ -65,6 +68,35 @@ def measure(label):
 def act(*words):
     seconds, steps = fleet(*words)
     print(*words, f"{seconds:.2f} s", dict(collections.Counter(step["outcome"] for step in steps)))
+
+
+def flood(node, seconds=10):
+    """Replays a real ClientHello at a node, which answers each with a key exchange and a signature."""
+    with socket.create_server(("127.0.0.1", 9999)) as tap:
+        open("tap", "w").write(f"tap 127.0.0.1:9999 {keys[node]}")
+        fleet("status", "--inventory", "tap", "--timeout", "200ms")
+        hello = tap.accept()[0].recv(65536)
+    start, times = time.monotonic(), []
+    ticks = lambda: sum(map(int, open(f"/proc/{daemons[node].pid}/stat").read().split()[13:15]))
+    before, flooders = ticks(), []
+    for _ in range(4):
+        flooders.append(os.fork())
+        if flooders[-1] == 0:
+            held = collections.deque(maxlen=100)
+            try:
+                while time.monotonic() < start + seconds:
+                    held.append(socket.create_connection(("127.0.0.1", port(20000, node)), None, ("127.0.0.2", 0)))
+                    held[-1].send(hello)
+            finally:
+                os._exit(0)
+    while time.monotonic() < start + seconds:
+        taken, status = fleet("status", f"depot-{node[0]:03}")
+        times.append((taken, status["health"] == "ok"))
+    cores = (ticks() - before) / os.sysconf("SC_CLK_TCK") / (time.monotonic() - start)
+    print(f"flooded: the node took {cores:.2f} of a core; status worked {sum(ok for _, ok in times)} of",
+          f"{len(times)} times, median {statistics.median(taken for taken, _ in times):.2f} s")
+    for flooder in flooders:
+        os.waitpid(flooder, 0)
 
 
 run("ip", "link", "set", "lo", "up")
@@ -81,6 +113,7 @@ try:
                                          stderr=subprocess.DEVNULL)
     wait_for("connected", PAIRS)
     measure("healthy")
+    flood((499, 0))
 
     drop("tcp dport 10000-10199")
     wait_for("separated", 100)

@@ -63,6 +63,14 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
+    /// More time might have brought an answer.
+    pub(crate) fn is_silence(&self) -> bool {
+        matches!(
+            self,
+            Failure::NoSuchName | Failure::NoConnection | Failure::Frozen | Failure::Slow
+        )
+    }
+
     /// The node may have received the query and carried it out.
     pub(crate) fn leaves_doubt(&self) -> bool {
         match self {

@@ -1,9 +1,10 @@
 //! What `--json` prints. Scripts rely on these fields: add to them, and never rename one.
+//! `twinvol fleet` reads the reports of older nodes, so a new field needs `#[serde(default)]`.
 
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{CopyInfo, DivergenceId, Status};
 
-use crate::health::{Finding, Health};
+use crate::health::{COPIES_HELD, Finding, Health, OF_STATES};
 use crate::keys::PublicKey;
 use crate::latency::{Histogram, Requests};
 use crate::settings::Settings;
@@ -34,6 +35,12 @@ pub struct Report {
 }
 
 impl Report {
+    /// The findings that say more than the state and the list of copies do.
+    pub fn troubles(&self) -> impl Iterator<Item = &Finding> {
+        let is_shown = |id| OF_STATES.iter().chain([&COPIES_HELD]).any(|check| check.id == id);
+        self.findings.iter().filter(move |finding| !is_shown(&finding.id))
+    }
+
     /// Of the writes that are not mirrored yet.
     pub fn first_lone_write_unix_seconds(&self) -> Option<u64> {
         let since_shared = self.status.history.iter().rev().take_while(|it| it.node.is_some());

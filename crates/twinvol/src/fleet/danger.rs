@@ -1,8 +1,10 @@
 //! Which pairs need an operator first.
 
 use serde::Serialize;
-use twinvol_mirror::{State, Status};
+use twinvol_mirror::State;
 
+use crate::control::Report;
+use crate::health::Health;
 use crate::units::block_bytes;
 
 /// A pair as a whole, the most endangered first. Scripts rely on these names.
@@ -13,9 +15,10 @@ pub(crate) enum Condition {
     Incomplete,
     Diverged,
     Diverging,
+    Blocked,
+    Joining,
     Unreachable,
     Separated,
-    Joining,
     Resyncing,
     Attention,
     Connected,
@@ -23,18 +26,20 @@ pub(crate) enum Condition {
 
 impl Condition {
     /// From the nodes that answered. If they disagree, the worse one counts.
-    pub(crate) fn of(nodes: &[&Status], has_problems: bool) -> Condition {
-        let has_written_alone =
-            |node: &&Status| node.state == State::Separated && node.changed_blocks > 0;
-        let each = nodes.iter().map(|node| match node.state {
+    pub(super) fn of(nodes: &[&Report], has_problems: bool) -> Condition {
+        let has_written_alone = |node: &&Report| {
+            node.status.state == State::Separated && node.status.changed_blocks > 0
+        };
+        let each = nodes.iter().map(|node| match node.status.state {
             State::Failed => Condition::Failed,
-            State::Separated if node.missing_blocks > 0 => Condition::Incomplete,
+            State::Separated if node.status.missing_blocks > 0 => Condition::Incomplete,
             State::Diverged => Condition::Diverged,
             State::Separated if nodes.len() == 2 && nodes.iter().all(has_written_alone) => {
                 Condition::Diverging
             }
-            State::Separated => Condition::Separated,
+            _ if node.troubles().any(|found| found.severity == Health::Err) => Condition::Blocked,
             State::Joining => Condition::Joining,
+            State::Separated => Condition::Separated,
             State::Resyncing => Condition::Resyncing,
             State::Connected if has_problems => Condition::Attention,
             State::Connected => Condition::Connected,
@@ -51,12 +56,12 @@ impl Condition {
         self.described().1
     }
 
-    /// `ERR` will not end by itself or with the link's return, or cannot be known to.
-    pub(crate) fn health(self) -> &'static str {
+    /// `Err` will not end by itself or with the link's return, or cannot be known to.
+    pub(crate) fn health(self) -> Health {
         match self {
-            Condition::Connected => "OK",
-            worse if worse <= Condition::Unreachable => "ERR",
-            _ => "WARN",
+            Condition::Connected => Health::Ok,
+            worse if worse <= Condition::Unreachable => Health::Err,
+            _ => Health::Warn,
         }
     }
 
@@ -73,6 +78,9 @@ impl Condition {
             }
             Condition::Diverging => {
                 ("diverging", "Cut, and both nodes have written. Restore the link, then resolve.")
+            }
+            Condition::Blocked => {
+                ("blocked", "A full disk, a refused key or the like needs you. See its problem.")
             }
             Condition::Unreachable => {
                 ("unreachable", "No node could be asked, so nothing is known. See why for each.")
@@ -96,7 +104,8 @@ impl From<Condition> for &str {
     }
 }
 
-pub(super) fn unmirrored_bytes(nodes: &[&Status]) -> u64 {
+pub(super) fn unmirrored_bytes(nodes: &[&Report]) -> u64 {
+    let nodes: Vec<_> = nodes.iter().map(|node| &node.status).collect();
     let own = nodes.iter().flat_map(|node| [node.changed_blocks, node.missing_blocks]);
     // The source of a resync knows what is left even if its target could not be asked.
     let to_resync = nodes.iter().map(|node| node.resync_remaining_blocks);

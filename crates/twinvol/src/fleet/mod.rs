@@ -21,40 +21,79 @@ use crate::admin::client::{self, Endpoint, Failure};
 use crate::control::{Query, Response};
 use crate::keys::SecretKey;
 
+type Question = (Endpoint, Query);
+type Answer = Result<Response, Failure>;
+
+const MORE_ROUNDS: usize = 3;
 const STACK_BYTES: usize = 512 << 10;
 /// Lets a thread that has just run out of time say what it was waiting for.
 const GRACE: Duration = Duration::from_millis(100);
 
 /// Asks all at once, and returns their answers in the same order within `timeout`.
-///
-/// Each has a thread, so silent nodes cost one timeout in all. A thread that is stuck looking up a
-/// name cannot be interrupted, so it is left behind, to end when the resolver gives up.
-pub(crate) fn ask_all(
+pub(crate) fn ask_all(key: &SecretKey, questions: Vec<Question>, timeout: Duration) -> Vec<Answer> {
+    Round::run(key, questions, timeout).answers
+}
+
+/// The same, for questions that change nothing. If answers were still pouring in when the time ran
+/// out, this machine or its network was too busy, and silence proves nothing: so it asks again.
+pub(crate) fn ask_all_fairly(
     key: &SecretKey,
-    questions: Vec<(Endpoint, Query)>,
+    questions: &[Question],
     timeout: Duration,
-) -> Vec<Result<Response, Failure>> {
-    let deadline = Instant::now() + timeout;
-    let (sender, receiver) = mpsc::channel();
-    let mut answers = Vec::new();
-    for (at, (node, query)) in questions.into_iter().enumerate() {
-        let (sender, key) = (sender.clone(), key.clone());
-        let stuck = node.address.literal().map_or(Failure::NoSuchName, |_| Failure::NoConnection);
-        let ask = move || {
-            let Ok(addresses) = node.address.resolve() else {
-                return drop(sender.send((at, Err(Failure::NoSuchName))));
-            };
-            // What to report if this thread is not heard from again.
-            let _ = sender.send((at, Err(Failure::Slow)));
-            let _ = sender.send((at, client::ask(&addresses, node.key, &key, &query, deadline)));
-        };
-        let spawned = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(ask);
-        answers.push(Err(spawned.map_or_else(Failure::Unreachable, |_| stuck)));
-    }
-    drop(sender);
-    let left = || (deadline + GRACE).saturating_duration_since(Instant::now());
-    while let Ok((at, answer)) = receiver.recv_timeout(left()) {
-        answers[at] = answer;
+) -> Vec<Answer> {
+    let Round { mut answers, mut was_crowded } = Round::run(key, questions.to_vec(), timeout);
+    for _ in 0..MORE_ROUNDS {
+        if !was_crowded {
+            break;
+        }
+        let is_late = |&at: &usize| answers[at].as_ref().is_err_and(Failure::is_silence);
+        let late: Vec<_> = (0..answers.len()).filter(is_late).collect();
+        let round =
+            Round::run(key, late.iter().map(|&at| questions[at].clone()).collect(), timeout);
+        late.into_iter().zip(round.answers).for_each(|(at, answer)| answers[at] = answer);
+        was_crowded = round.was_crowded;
     }
     answers
+}
+
+struct Round {
+    answers: Vec<Answer>,
+    /// In the last third of the time it was still asking, or got over a tenth of its answers.
+    was_crowded: bool,
+}
+
+impl Round {
+    /// Each node has a thread, so silent ones cost one timeout in all. A thread that is stuck
+    /// looking up a name cannot be interrupted: it is left to end when the resolver gives up.
+    fn run(key: &SecretKey, questions: Vec<Question>, timeout: Duration) -> Round {
+        let deadline = Instant::now() + timeout;
+        let (sender, receiver) = mpsc::channel();
+        let mut answers = Vec::new();
+        for (at, (node, query)) in questions.into_iter().enumerate() {
+            let (sender, key) = (sender.clone(), key.clone());
+            let stuck =
+                node.address.literal().map_or(Failure::NoSuchName, |_| Failure::NoConnection);
+            let ask = move || {
+                let tell = |answer| drop(sender.send((at, answer, Instant::now())));
+                let Ok(addresses) = node.address.resolve() else {
+                    return tell(Err(Failure::NoSuchName));
+                };
+                // What to report if this thread is not heard from again.
+                tell(Err(Failure::Slow));
+                tell(client::ask(&addresses, node.key, &key, &query, deadline));
+            };
+            let spawned = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(ask);
+            answers.push(Err(spawned.map_or_else(Failure::Unreachable, |_| stuck)));
+        }
+        drop(sender);
+        let slow_to_start = Instant::now() + timeout / 3 > deadline;
+        let left = || (deadline + GRACE).saturating_duration_since(Instant::now());
+        let (mut answered, mut late) = (0, 0);
+        while let Ok((at, answer, when)) = receiver.recv_timeout(left()) {
+            answered += usize::from(answer.is_ok());
+            late += usize::from(answer.is_ok() && when + timeout / 3 > deadline);
+            answers[at] = answer;
+        }
+        Round { answers, was_crowded: slow_to_start || late * 10 > answered }
+    }
 }

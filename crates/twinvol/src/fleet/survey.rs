@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::ask_all;
+use super::ask_all_fairly;
 use super::danger::{self, Condition};
 use super::inventory::{Entry, Inventory};
 use crate::admin::client::{Endpoint, Failure};
@@ -38,8 +38,8 @@ pub(crate) struct Member {
 /// The endangered come first.
 pub(crate) fn survey(inventory: Inventory, key: &SecretKey, timeout: Duration) -> Vec<Pair> {
     let endpoints = inventory.values().flatten().filter_map(|entry| entry.endpoint.clone().ok());
-    let questions = endpoints.map(|endpoint| (endpoint, Query::Status)).collect();
-    let mut answers = ask_all(key, questions, timeout).into_iter();
+    let questions: Vec<_> = endpoints.map(|endpoint| (endpoint, Query::Status)).collect();
+    let mut answers = ask_all_fairly(key, &questions, timeout).into_iter();
     let mut member = |Entry { line, endpoint }| {
         let answer =
             endpoint.clone().and_then(|_| match answers.next().expect("each endpoint was asked") {
@@ -66,7 +66,7 @@ impl Member {
     }
 
     fn problems(&self) -> impl Iterator<Item = String> {
-        let reported = self.status.iter().flat_map(|report| &report.status.problems);
+        let reported = self.status.iter().flat_map(Report::troubles).map(|found| &found.message);
         self.error.iter().chain(reported).map(|problem| format!("{}: {problem}", self.name()))
     }
 }
@@ -81,9 +81,8 @@ impl Pair {
         if are_strangers(&reports) {
             problems.push(STRANGERS.into());
         }
-        let statuses: Vec<_> = reports.iter().map(|report| &report.status).collect();
-        let condition = Condition::of(&statuses, !problems.is_empty());
-        let unmirrored_bytes = danger::unmirrored_bytes(&statuses);
+        let condition = Condition::of(&reports, !problems.is_empty());
+        let unmirrored_bytes = danger::unmirrored_bytes(&reports);
         Pair { pair, condition, unmirrored_bytes, problems, nodes }
     }
 

@@ -5,13 +5,14 @@ use maud::{Markup, html};
 use super::pair::state_label;
 use super::{PAIR_PATH, Progress, document, sentence};
 use crate::fleet::survey::Pair;
+use crate::health::Health;
 use crate::http::Reply;
 use crate::units::size;
 
 /// `pairs` is sorted by condition.
 pub(crate) fn fleet(pairs: &[Pair]) -> Reply {
-    let health = pairs.first().map_or("OK", |worst| worst.condition.health());
-    let troubled = pairs.iter().filter(|pair| pair.condition.health() != "OK").count();
+    let health = pairs.first().map_or("OK", |worst| worst.condition.health().name());
+    let troubled = pairs.iter().filter(|pair| pair.condition.health() != Health::Ok).count();
     let headline = match troubled {
         0 => "Every pair is connected".to_owned(),
         1 => format!("1 pair of {} needs watching", pairs.len()),
@@ -24,13 +25,13 @@ pub(crate) fn fleet(pairs: &[Pair]) -> Reply {
                 @for alike in pairs.chunk_by(|one, other| one.condition == other.condition) {
                     @let condition = alike[0].condition;
                     b { (alike.len()) }
-                    span class={ "pill " (condition.health()) } { (condition.name()) }
+                    span class={ "pill " (condition.health().name()) } { (condition.name()) }
                     span { (sentence(condition.advice())) }
                 }
             }
             div #tiles {
                 @for pair in pairs {
-                    a class=(pair.condition.health()) href=(link(pair))
+                    a class=(pair.condition.health().name()) href=(link(pair))
                         title={ (pair.pair) ": " (pair.condition.name()) } {}
                 }
             }
@@ -64,7 +65,7 @@ fn rows(pair: &Pair) -> Markup {
         tr.pair {
             td { a href=(link(pair)) { (pair.pair) } }
             td {
-                span class={ "pill " (pair.condition.health()) } { (pair.condition.name()) }
+                span class={ "pill " (pair.condition.health().name()) } { (pair.condition.name()) }
                 @if let Some(progress) = progress { (progress.bar()) (progress.percent()) "%" }
             }
             td.members {

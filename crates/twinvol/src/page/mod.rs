@@ -8,8 +8,6 @@ mod history;
 mod map;
 mod pair;
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
 use maud::{DOCTYPE, Markup, html};
 use twinvol_mirror::{State, Status};
 
@@ -57,7 +55,7 @@ fn document(title: &str, trail: &Markup, content: &Markup) -> Reply {
                     header {
                         img src="icon.svg" alt="" width="26" height="26";
                         nav { b { "twinvol" } (trail) }
-                        span.quiet { "read-only · " (moment(now())) }
+                        span.quiet { "read-only · " (moment(units::unix_time().as_secs())) }
                     }
                     (content)
                 }
@@ -67,19 +65,9 @@ fn document(title: &str, trail: &Markup, content: &Markup) -> Reply {
     Reply::found("text/html; charset=utf-8", page.into_string())
 }
 
-fn now() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
-}
-
 /// Like `2027-01-04 12:00:00 UTC`.
 fn moment(unix_seconds: u64) -> String {
     units::date(unix_seconds).replace('T', " ").replace('Z', " UTC")
-}
-
-/// In its two largest units.
-fn span(seconds: u64) -> String {
-    let exact = humantime::format_duration(Duration::from_secs(seconds)).to_string();
-    Vec::from_iter(exact.split(' ').take(2)).join(" ")
 }
 
 /// A sentence from the command line, where `this` is a command.

@@ -3,14 +3,14 @@
 use maud::{Markup, html};
 use twinvol_mirror::{State, Status};
 
-use super::{Progress, document, history, map, moment, now, sentence, span};
+use super::{Progress, document, history, map, moment, sentence};
 use crate::control::diff::{Diff, SideReport};
 use crate::control::{CopyReport, Report};
-use crate::fleet::danger::Condition;
 use crate::fleet::survey::Pair;
+use crate::health::Health;
 use crate::http::Reply;
 use crate::summary::{explain, state_name};
-use crate::units::{block_bytes, blocks, size};
+use crate::units::{block_bytes, blocks, size, span, unix_time};
 
 /// What is known of one node.
 enum Side<'a> {
@@ -26,7 +26,7 @@ enum Side<'a> {
 struct Headline<'a> {
     title: &'a str,
     state: &'a str,
-    health: &'a str,
+    health: Health,
     meaning: &'a str,
     action: Option<&'a str>,
     problems: &'a [String],
@@ -39,10 +39,10 @@ pub(crate) fn node(report: &Report, diff: Option<&Diff>) -> Reply {
     let headline = Headline {
         title: &status.volume,
         state: state_name(status.state),
-        health: Condition::of(&[status], !status.problems.is_empty()).health(),
+        health: report.health,
         meaning,
         action,
-        problems: &status.problems,
+        problems: &Vec::from_iter(report.troubles().map(|found| found.message.clone())),
     };
     let trail = html! { span { (status.volume) } span { "node " (status.node) } };
     let sides = vec![Side::Asked(report), Side::PeerOf(report)];
@@ -131,8 +131,8 @@ impl<'a> Side<'a> {
 
 fn banner(headline: &Headline<'_>) -> Markup {
     html! {
-        section #state class=(headline.health) {
-            h1 { (headline.title) " is " em { (headline.state) } }
+        section #state class=(headline.health.name()) {
+            h1 { (headline.title) " is " em.OK[headline.state == "connected"] { (headline.state) } }
             p { (sentence(headline.meaning)) }
             @if let Some(action) = headline.action { p { b { "Next: " } (sentence(action)) } }
             @if !headline.problems.is_empty() {
@@ -257,7 +257,7 @@ fn list_copies(copies: &[&CopyReport]) -> Markup {
 }
 
 fn copy_row(copy: &CopyReport) -> Markup {
-    let age = span(now().saturating_sub(copy.created_unix_seconds));
+    let age = span(unix_time().as_secs().saturating_sub(copy.created_unix_seconds));
     html! {
         tr {
             td { code { (copy.id) } }

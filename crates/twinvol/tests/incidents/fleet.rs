@@ -1,9 +1,8 @@
 //! One operator, many pairs: who may do what, and that only what was shown is done.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::process::Stdio;
 
 use serde_json::Value;
 use socket2::{Domain, Socket, Type};
@@ -34,20 +33,14 @@ fn settle(pair: &Pair) {
 }
 
 /// Runs `twinvol fleet` on a terminal, does something while it asks, and then gives `answer`.
-fn on_a_terminal(fleet: &Fleet, arguments: &[&str], meanwhile: impl Fn(), answer: &str) -> String {
-    let screen = fleet.file("screen");
-    let mut command = fleet.command("/usr/bin/python3");
-    command.args(["-c", "import pty, sys; pty.spawn(sys.argv[1:])", BINARY, "fleet"]);
-    command.args(arguments).args(["--timeout", "30s"]);
-    command.stdin(Stdio::piped()).stdout(File::create(&screen).unwrap());
-    let mut child = command.spawn().unwrap();
-    let shown = || fs::read_to_string(&screen).unwrap();
-    twinvol_rig::wait_until("it asks", || shown().contains("[y/N]"));
-    meanwhile();
-    let mut keyboard = child.stdin.take().unwrap();
-    writeln!(keyboard, "{answer}").unwrap();
-    child.wait().unwrap();
-    shown().split_once("[y/N]").unwrap().1.to_owned()
+/// Returns what it showed after that.
+fn asked(fleet: &Fleet, arguments: &[&str], meanwhile: impl Fn(), answer: &str) -> String {
+    let [inventory, key] = ["inventory", "operator.key"].map(|name| fleet.file(name));
+    let (arguments, inventory, key) = (arguments.join(" "), text(&inventory), text(&key));
+    let script = format!("twinvol fleet {arguments} -i {inventory} --key {key} --timeout 30s");
+    let mut session = on_a_terminal_after(&script, meanwhile, &format!("{answer}\n"));
+    assert_eq!(session.screens.len(), 2, "it asks once: {session:?}");
+    session.screens.remove(1)
 }
 
 #[test]
@@ -89,7 +82,15 @@ fn without_an_operators_key_nothing_can_be_changed() {
     on_both("add", &["sam", &key]);
     let (code, steps) = fleet.json(&["resolve", "york", "--winner", "a", "--yes", "--key", &file]);
     assert_eq!((code, outcomes(&steps).as_str()), (0, "york done"));
-    assert_mentions(&pair.a.log(), &format!("sam (key {key} from 127."));
+    let (code, steps) = fleet.json(&["release", "york", "--yes", "--key", &file]);
+    assert_eq!((code, outcomes(&steps).as_str()), (0, "york done, york done"));
+    // Both nodes' audit logs have the resolution and the two releases under sam's name and key.
+    for node in pair.nodes() {
+        twinvol_rig::wait_until("the audit log says who asked", || {
+            let audit = node.run("audit", &[]).ok();
+            audit.matches(&format!("sam (key {key} from 127.")).count() == 3
+        });
+    }
 }
 
 #[test]
@@ -131,7 +132,7 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
         ("bath", "connected", 0, &[]),
     ];
     let pairs = status["pairs"].as_array().unwrap();
-    assert_eq!((pairs.len(), &status["health"]), (expected.len(), &"ERR".into()));
+    assert_eq!((pairs.len(), &status["health"]), (expected.len(), &"err".into()));
     for (found, (pair, condition, blocks, reasons)) in pairs.iter().zip(expected) {
         assert!(found["pair"] == pair && found["condition"] == condition, "{pair}: {found}");
         assert_eq!(found["unmirrored_bytes"], blocks * BLOCK, "{pair}");
@@ -177,7 +178,7 @@ fn many_pairs_are_resolved_and_released_with_a_result_for_each() {
         &fleet.run(&[&resolve_all[..], &["--timeout", "30s"]].concat()).refused(),
         "--yes",
     );
-    assert_mentions(&on_a_terminal(&fleet, &resolve_all, || (), "n"), "nothing was changed");
+    assert_mentions(&asked(&fleet, &resolve_all, || (), "n"), "nothing was changed");
     assert_eq!(fleet.run(&["resolve", "--winner", "b", "--yes"]).code, Some(2));
     let (_, steps) = fleet.json(&["resolve", "york", "--winner", "*", "--yes"]);
     assert_eq!(outcomes(&steps), "york failed");
@@ -219,7 +220,7 @@ fn what_appears_after_the_plan_was_shown_is_left_alone() {
         Record::written(&hull.a, 30..40);
         diverge_anew(&york);
     };
-    let screen = on_a_terminal(&fleet, &["resolve", "--all", "--winner", "a"], meanwhile, "y");
+    let screen = asked(&fleet, &["resolve", "--all", "--winner", "a"], meanwhile, "y");
     assert_mentions(&screen, "no longer the divergence that was shown");
     assert_mentions(&screen, "1 failed, 1 done");
     hull.wait_for("connected");
@@ -243,7 +244,7 @@ fn what_appears_after_the_plan_was_shown_is_left_alone() {
     assert_eq!(follow(&["release"]), "hull done, hull skipped, york done, york done");
 
     let shown = hull.a.copies();
-    on_a_terminal(&fleet, &["release", "hull"], || add_copy(&hull), "y");
+    asked(&fleet, &["release", "hull"], || add_copy(&hull), "y");
     let left = hull.a.copies();
     assert!(shown.len() == 1 && left.len() == 1 && left != shown, "{shown:?} {left:?}");
 }
@@ -275,4 +276,17 @@ fn strangers_at_the_admin_port_keep_out_neither_operators_nor_clients() {
         assert_ne!(ending, Err(std::io::ErrorKind::WouldBlock), "a stranger was never sent away");
         assert!(reply.len() <= 7, "a stranger is told no more than a TLS alert: {reply:?}");
     }
+}
+
+#[test]
+fn the_fleet_sees_a_divergence_coming_that_neither_node_can() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    let condition = || fleet.json(&["status"]).1["pairs"][0]["condition"].take();
+    pair.b.run("untrust", &[pair.key(Side::A)]).ok();
+    twinvol_rig::wait_until("a refused key is noticed", || condition() == "blocked");
+    pair.nodes().iter().for_each(|node| drop(Record::written(node, 0..1)));
+    assert_eq!(condition(), "diverging");
+    let (_, steps) = fleet.json(&["resolve", "--all", "--winner", "a", "--yes"]);
+    assert_mentions(&steps.to_string(), "restore the link");
 }

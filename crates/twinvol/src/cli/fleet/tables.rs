@@ -7,7 +7,7 @@ use crate::units::size;
 
 /// `pairs` is sorted by condition.
 pub(super) fn status(pairs: &[Pair]) -> String {
-    let health = pairs.first().map_or("OK", |worst| worst.condition.health());
+    let health = pairs.first().map_or("OK", |worst| worst.condition.health().name());
     let headline = pairs.chunk_by(|one, other| one.condition == other.condition).map(|alike| {
         let condition = alike[0].condition;
         format!("{:>6} {:<12} {}\n", alike.len(), condition.name(), condition.advice())

@@ -21,7 +21,7 @@ pub(crate) use fleet::{Fleet, diverge_by_turns};
 pub(crate) use load::Load;
 pub(crate) use office::{Office, audit, sales_in, selling};
 pub(crate) use record::Record;
-pub(crate) use terminal::on_a_terminal;
+pub(crate) use terminal::{on_a_terminal, on_a_terminal_after};
 pub(crate) use turns::wait_for_turn;
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_twinvol");

@@ -20,6 +20,11 @@ pub(crate) struct Session {
 /// Runs a shell script on a pseudo-terminal, with `twinvol` on the path, and types `answer` at
 /// each question. The script ends at the first command that fails.
 pub(crate) fn on_a_terminal(script: &str, answer: &str) -> Session {
+    on_a_terminal_after(script, || (), answer)
+}
+
+/// The same, but `meanwhile` happens while each question is on the screen.
+pub(crate) fn on_a_terminal_after(script: &str, meanwhile: impl Fn(), answer: &str) -> Session {
     let binaries = text(Path::new(BINARY).parent().unwrap());
     let mut command = tied_command("timeout");
     command.arg((4 * PATIENCE).as_secs().to_string());
@@ -34,6 +39,7 @@ pub(crate) fn on_a_terminal(script: &str, answer: &str) -> Session {
         screen += &String::from_utf8_lossy(&buffer[..count]).replace('\r', "");
         if screen.ends_with(QUESTION) {
             screens.push(std::mem::take(&mut screen));
+            meanwhile();
             keyboard.write_all(answer.as_bytes()).unwrap();
         }
     }
