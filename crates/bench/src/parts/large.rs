@@ -38,6 +38,8 @@ pub(crate) enum Case {
     Resync,
     /// What a flap with a few writes costs: on empty stores, and then with the map on both
     Flaps,
+    /// Each side has changed all of its map: `diff`, again and again, under load
+    Diff,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -72,6 +74,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
                 &depot.pair.a,
                 &mut report.sheet(&subject.name, "large, alone"),
             )?,
+            Case::Diff => diff(shape, &depot, &mut report.sheet(&subject.name, "large, diff"))?,
             Case::Flaps => flaps(shape, &depot, &mut report.sheet(&subject.name, "large, flaps"))?,
             Case::Resync => {
                 resync(args, shape, &depot, &mut report.sheet(&subject.name, "large, resync"))?
@@ -149,6 +152,48 @@ fn resync(args: &Args, shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result
     memory("source", source, sheet);
     memory("target", target, sheet);
     sheet.key(Lower("blocks still missing at the end"), target.count("missing_blocks") as f64);
+    Ok(())
+}
+
+fn diff(shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
+    const RUNS: usize = 20;
+    let pair = &depot.pair;
+    // Another count scatters the blocks differently.
+    StoreFiles::of(&pair.a)?.fill(shape)?;
+    StoreFiles::of(&pair.b)?.fill(Shape { blocks: shape.blocks - shape.blocks / 100, ..shape })?;
+    pair.start();
+    let mut table = [0; 512];
+    for (record, first) in table[446..510].chunks_mut(16).zip([2048u32, 1 << 30, 2 << 30, 3 << 30])
+    {
+        record[4] = 0x83;
+        record[8..].copy_from_slice([first, (1 << 30) - 2048].map(u32::to_le_bytes).as_flattened());
+    }
+    table[510..].copy_from_slice(&[0x55, 0xaa]);
+    for node in pair.nodes() {
+        Endpoint::volume_of(node).connect()?.write(0, &table)?;
+    }
+    pair.link().heal();
+    depot.reach("diverged", None);
+
+    let load = Spec::per_second(DEPOT_RATE).start(&Endpoint::volume_of(&pair.a))?;
+    thread::sleep(LEAD_IN / 5);
+    let loaded_at = now();
+    thread::sleep(LEAD_IN / 2);
+    memory("before", &pair.a, sheet);
+    let (began_at, mut times) = (now(), Vec::new());
+    for _ in 0..RUNS {
+        let asked_at = now();
+        let diff = pair.a.run("diff", &["--json"]).json();
+        times.push((now() - asked_at).as_secs_f64());
+        ensure!(diff["tables"][0]["partitions"][3]["overlap_blocks"].as_u64() > Some(0));
+    }
+    let record = load.finish()?;
+    phase("before", loaded_at..began_at, &record, sheet);
+    phase("during", began_at..now(), &record, sheet);
+    memory("during", &pair.a, sheet);
+    times.sort_by(f64::total_cmp);
+    sheet.key(Lower("diff --json, median s"), times[RUNS / 2]);
+    sheet.key(Lower("diff --json, slowest s"), times[RUNS - 1]);
     Ok(())
 }
 
