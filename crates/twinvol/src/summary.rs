@@ -6,7 +6,7 @@ use crate::control::Report;
 use crate::health::{Finding, Health, OF_STATES};
 use crate::units::{self, block_bytes, blocks, size};
 
-const MANUAL: &str = "/usr/share/doc/twinvol/monitoring.md";
+const MANUALS: &str = "/usr/share/doc/twinvol";
 const LABEL_WIDTH: usize = 8;
 const TEXT_WIDTH: usize = 70;
 const BAR_WIDTH: usize = 30;
@@ -49,7 +49,8 @@ pub fn render(report: &Report) -> String {
         }
     }
     if report.health != Health::Ok {
-        row("see", MANUAL);
+        let section = state_name(status.state);
+        row("see", &format!("{MANUALS}/runbook.md#{section}\n{MANUALS}/monitoring.md"));
     }
     if let (State::Diverged | State::Resyncing, Some(rule)) = (status.state, status.rule) {
         row("verdict", &wrap(&rule.to_string()));

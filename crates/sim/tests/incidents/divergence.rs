@@ -200,3 +200,30 @@ fn the_number_of_copies_is_bounded_and_none_is_dropped_to_make_room() {
     assert_eq!(made, Some(pair.node(B).unwrap().copies().len()));
     pair.settle();
 }
+
+#[test]
+fn a_peek_never_waits_for_a_block_or_a_lost_link_and_is_no_use_of_the_volume() {
+    use twinvol_mirror::{Answer, Whose};
+    let peek = |pair: &mut Pair, whose, block| {
+        pair.command(B, Command::Peek { whose, block }).map(|answer| match answer {
+            Answer::Peeked(data) => data,
+            other => panic!("{other:?}"),
+        })
+    };
+    let mut pair = filled_pair(13);
+    let old = peek(&mut pair, Whose::Own, 1).unwrap().unwrap();
+    pair.split_writing(A, &[1, 2], &[]);
+    assert_eq!(peek(&mut pair, Whose::Peers, 1), Err(Refusal::NoLink));
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    assert_eq!(peek(&mut pair, Whose::Own, 1), Ok(Some(old.clone())));
+    assert!(peek(&mut pair, Whose::Peers, 1).unwrap().is_some_and(|new| new != old));
+    assert_eq!(peek(&mut pair, Whose::Peers, u32::MAX), Ok(None));
+
+    pair.cut_link();
+    assert_eq!(peek(&mut pair, Whose::Peers, 1), Err(Refusal::NoLink));
+    assert!(pair.status(B).serving_whole_image);
+    pair.heal_until(State::Resyncing);
+    pair.write(B, 9);
+    assert_eq!(peek(&mut pair, Whose::Own, 1), Ok(None));
+}

@@ -111,6 +111,8 @@ fn from_diverged_to_the_missing_sales(table: Option<&str>, bytes: Range<u64>) {
     office_a.sell(160..170);
     let copy = copy_uri(&pair.a.copies()[0]);
     let before = hash(&copy);
+    let (id, saved) = (copy_id(&pair.a.copies()[0]).to_owned(), pair.scratch().join("saved.img"));
+    pair.a.run("export", &["--copy", &id, text(&saved)]).ok();
     assert_needs_recovery(&pair, &copy, &bytes, missing.start);
 
     assert_mentions(&follow(3..=6)[0], "recovering journal");
@@ -121,6 +123,8 @@ fn from_diverged_to_the_missing_sales(table: Option<&str>, bytes: Range<u64>) {
     for node in pair.nodes() {
         assert_eq!(hash(&copy_uri(&node.copies()[0])), before);
     }
+    tool("qemu-img", &["compare", text(&saved), &copy.to_string()]);
+    assert_mentions(&fs::read_to_string(case.join("audit.txt")).unwrap(), &id);
     assert_eq!(sales_in(&office_a.database()), BTreeSet::from_iter(0..170));
 
     follow(7..=7);
