@@ -34,6 +34,8 @@ a false alarm would there be a refusal, where otherwise it costs a comparison of
 A surrendered image would not do: it notes every later overwrite in its set of lost blocks. One is made
 only if the peer restarted and has the shorter log, or forked away from such blocks; a cut alone makes
 none. The newest eight stay. It is not replicated, since the write was on that one disk already.
+I first took doubt to be always small. After a `revert` it holds all of that node's lone writes, so above
+65,536 blocks those are left out.
 I did not measure the write path: with no doubt copy it is unchanged, and each adds a lookup in a small
 map to an overwrite.
 
@@ -65,6 +67,9 @@ in every seed. Of its first 150,000 seeds, 7 failed; of 400,000 after those fixe
   exception as the check for divergence copies.
 - *The last, the oracle.* It credited a write to a backup that had been restored while the old disk's
   confirmation was still on the link.
+
+Another 300,000 found one more slip in the oracle: an emptied disk whose first adoption was undone never
+counted as having joined again, so zeros that nobody had written over were taken for a wrong answer.
 
 Before that, seeds 13314 and 132714 of the usual schedules failed my new check on an adoption that
 only one node made, on what a since replaced disk had said. Like every objection, it now counts once

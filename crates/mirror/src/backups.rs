@@ -12,11 +12,14 @@ use twinvol_store::{BlockSet, Contents, ImageId, Record, Set};
 
 use crate::history::GenerationId;
 use crate::local::Local;
+use crate::plan::Marks;
 use crate::verdict::{Flags, Relation, Seat, Standing, relate};
 use crate::{Act, CopyId, DoubtCopyInfo, Notice};
 
 /// Ordinary crashes make them too, so the oldest gives way instead of waiting for an operator.
 pub const MAX_DOUBT_COPIES: usize = 8;
+/// Only large trims put more than this in flight.
+const MAX_IN_FLIGHT_BLOCKS: u64 = 1 << 16;
 /// One for each name that a node of the pair has had.
 const MAX_WRITE_OFFS: usize = 8;
 
@@ -151,7 +154,7 @@ impl Local {
         adoption: GenerationId,
         nodes: &[Standing; 2],
         seat: Seat,
-        peers_doubt: &BlockSet,
+        peers: &Marks,
         replaced: &BlockSet,
     ) {
         if relate(nodes) != Relation::SameBase {
@@ -164,7 +167,13 @@ impl Local {
         // With no write in this base, its doubt is older: it was to receive those blocks from us,
         // and went back to its last whole image instead.
         if theirs.last_write == 0 {
-            suspect.union_with(peers_doubt);
+            // A `revert` also puts its own lone writes in doubt, and there may be millions. Blocks
+            // that it has written itself are the ones whose older version matters least.
+            if peers.doubt.len() > MAX_IN_FLIGHT_BLOCKS {
+                suspect.union_with(&peers.doubt.clone().without(&peers.changed));
+            } else {
+                suspect.union_with(&peers.doubt);
+            }
         }
         let blocks = suspect.intersection(replaced).without(self.missing());
         if blocks.is_empty() {

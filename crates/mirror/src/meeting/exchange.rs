@@ -86,8 +86,8 @@ impl Exchange {
         self.seat.pair(Marks::of(local.contents(), &self.held, &part), self.theirs.part(&part))
     }
 
-    pub(super) fn peers_doubt(&self) -> &BlockSet {
-        &self.theirs.doubt
+    pub(super) fn peers_marks(&self) -> &Marks {
+        &self.theirs
     }
 
     pub(super) fn peer_changed_blocks(&self) -> u64 {

@@ -493,7 +493,7 @@ impl Meeting {
         }
         let (seat, nodes) = (exchange.seat, &exchange.nodes);
         let (adoption, replaced) = (round.proposal.generation.id, &round.plan.missing[seat]);
-        local.keep_doubt(adoption, nodes, seat, exchange.peers_doubt(), replaced);
+        local.keep_doubt(adoption, nodes, seat, exchange.peers_marks(), replaced);
         round.copy = local.adopt(
             &round.proposal,
             &round.plan,

@@ -277,6 +277,8 @@ impl Oracle {
             assert!(self.replaced.is_some(), "{side} undoes an adoption that both nodes made");
             now.before_session.take().into_iter().for_each(|before| now.volume = before);
             (now.tried_alone, watched.session) = (Blocks::MAX, None);
+            // Back before its first adoption, it has yet to join.
+            now.emptied = watched.base.is_none();
             return self.circumstances_changed(side, true);
         }
         for (_, needs) in &mut now.new_copies {

@@ -2,7 +2,7 @@
 
 use twinvol_mirror::{Answer, Command, CopyId, MAX_DOUBT_COPIES, Notice, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Backup, Pair, WriteId};
+use twinvol_sim::{Backup, Layout, Pair, Setup, WriteId};
 
 use crate::{filled_pair, millis, until_notice};
 
@@ -174,6 +174,25 @@ fn a_fork_that_gives_up_only_blocks_in_flight_is_no_divergence() {
     pair.write(A, 2);
     pair.heal_and_settle();
     assert_eq!(pair.node(A).unwrap().copies(), []);
+}
+
+#[test]
+fn a_revert_of_many_lone_writes_does_not_make_a_large_doubt_copy() {
+    let mut setup = Setup::new(13, Layout::wide());
+    // Such a target stays on the new data, and so can write alone before an operator reverts it.
+    setup.config.auto_merge = true;
+    let mut pair = Pair::level_with(setup);
+    pair.write(A, 0);
+    crash_with_a_write_in_flight(&mut pair, 0);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.separate();
+    let all_but_the_first = pair.layout().block(1).start..pair.layout().cells();
+    let trim = pair.start_zero(A, all_but_the_first);
+    pair.wait_for(trim).unwrap();
+    pair.command(A, Command::Revert).unwrap();
+    pair.heal_and_settle();
+    assert_eq!(Vec::from_iter(pair.status(B).doubt_copies.iter().map(|copy| copy.blocks)), [1]);
 }
 
 /// A is backed up while it owes B a sale of block 1.
