@@ -189,6 +189,7 @@ impl Pair {
                 status: node.status(),
                 version: String::new(),
                 key: key.parse().unwrap(),
+                trusted_keys: Default::default(),
                 uri: String::new(),
                 dial_error: None,
                 resync_bytes_per_second: Some(1),

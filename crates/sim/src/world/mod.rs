@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{
-    Answer, Command, CommandId, Config, Effect, Event, Export, Node, Notice, Refusal, Reply,
-    Request, RequestError, RequestId,
+    Anchor, Answer, Command, CommandId, Config, Effect, Event, Export, Node, Notice, Refusal,
+    Reply, Request, RequestError, RequestId,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
@@ -34,6 +34,8 @@ pub struct Setup {
     pub link_time_per_block: Duration,
     /// How long a node may leave events waiting, so that they reach it in bursts.
     pub burst: Duration,
+    /// The audit log takes no deeds, so they stay in the store.
+    pub audit_log_is_stuck: bool,
     /// Print everything that happens.
     pub trace: bool,
 }
@@ -44,6 +46,7 @@ impl Setup {
             store: Tuning::tiny(),
             resync_batch_blocks: 2,
             scrub_bytes_per_second: 0,
+            audited: true,
             ..Config::default()
         };
         Setup {
@@ -54,6 +57,7 @@ impl Setup {
             link_latency: Duration::from_micros(300),
             link_time_per_block: Duration::from_micros(30),
             burst: Duration::ZERO,
+            audit_log_is_stuck: false,
             trace: std::env::var_os("TWINVOL_SIM_TRACE").is_some(),
         }
     }
@@ -316,6 +320,11 @@ impl World {
         let clock = self.now - machine.started + origin;
         let mut effects = std::mem::take(&mut self.effects);
         machine.inbox.drain(..).for_each(|event| node.handle(clock, event));
+        if !self.setup.audit_log_is_stuck {
+            let deeds = node.take_deeds();
+            let save = deeds.iter().any(|deed| deed.act.is_grave()) && !machine.stopping;
+            node.deeds_logged(deeds.len(), Anchor::default(), save);
+        }
         node.poll(clock, &mut effects);
         self.polls += 1;
         let wait = node.next_deadline().saturating_sub(clock);

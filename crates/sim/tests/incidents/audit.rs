@@ -6,9 +6,7 @@ use twinvol_mirror::{Act, Command, CopyId, LosersClients, Refusal, Resolution, S
 use twinvol_sim::{Layout, Pair, Setup, Side};
 
 fn audited_pair(seed: u64) -> Pair {
-    let mut setup = Setup::new(seed, Layout::dense(32));
-    setup.config.audited = true;
-    Pair::level_with(setup)
+    Pair::level_with(Setup { audit_log_is_stuck: true, ..Setup::new(seed, Layout::dense(32)) })
 }
 
 fn diverged(seed: u64) -> Pair {

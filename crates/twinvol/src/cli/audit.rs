@@ -45,7 +45,7 @@ fn witness(directory: &Directory) -> Result<Witness> {
         };
         return Ok(witness);
     }
-    ensure!(directory.has_store()?, "{} holds none", directory.path().display());
+    ensure!(directory.has_store()?, "{} has no data directory", directory.path().display());
     let lock = directory.lock()?;
     Ok(Offline::open(&mut directory.open_store(&lock, false)?)?.witness())
 }

@@ -21,7 +21,12 @@ enum Outcome {
 }
 
 pub(super) fn check(directory: &Directory) -> ExitCode {
-    let (outcome, text) = match directory.settings().and_then(|_| Connection::open(directory)) {
+    // Only a node that is down has its settings read, which could take for ever on a hung disk.
+    let daemon = Connection::open(directory).and_then(|daemon| match daemon {
+        None => directory.settings().map(|_| None),
+        running => Ok(running),
+    });
+    let (outcome, text) = match daemon {
         Err(error) => (Outcome::Unknown, format!("{error:#}")),
         Ok(None) => {
             let start = service::start_command(directory.path());
