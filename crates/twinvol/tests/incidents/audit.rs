@@ -50,6 +50,16 @@ fn diverge(pair: &Pair) {
     pair.rejoin("diverged");
 }
 
+fn diverge_by_restarts(pair: &Pair) {
+    pair.b.stop();
+    Record::written(&pair.a, 0..10);
+    pair.a.stop();
+    pair.b.start();
+    Record::written(&pair.b, 0..10);
+    pair.a.start();
+    pair.wait_for("diverged");
+}
+
 fn sudo(node: &Node, user: &str, subcommand: &str, options: &[&str]) {
     run(node.twinvol(subcommand).args(options).arg("--yes").env("SUDO_USER", user)).ok();
 }
@@ -162,13 +172,7 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
         });
     };
     for _ in 0..6 {
-        pair.b.stop();
-        Record::written(&pair.a, 0..10);
-        pair.a.stop();
-        pair.b.start();
-        Record::written(&pair.b, 0..10);
-        pair.a.start();
-        pair.wait_for("diverged");
+        diverge_by_restarts(&pair);
         interrupt("resolve", &["--winner", "a"]);
         if pair.a.state() == "diverged" {
             resolve(&pair.b, "a", &[]).ok();
@@ -180,6 +184,26 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
         assert_log_matches_store(node, &settled(node));
     }
     pair.assert_level(&record);
+}
+
+#[test]
+fn a_release_that_reaches_the_peer_only_after_a_crash_still_says_who_asked() {
+    let pair = depot().config("peer_search = '50ms'\nlink_timeout = '30s'").start();
+    diverge_by_restarts(&pair);
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    pair.b.pause();
+    let mut release = pair.a.twinvol("release");
+    release.args([copy_id(&pair.a.copies()[0]), "--yes"]).env("SUDO_USER", "dave");
+    release.stderr(Stdio::null());
+    let _operator = Process::spawn(release);
+    wait_until("a has released it", || !all(&settled(&pair.a), "release").is_empty());
+    pair.nodes().iter().for_each(|node| node.kill());
+    assert_eq!(pair.b.copies().len(), 1);
+
+    pair.start();
+    pair.wait_for("connected");
+    assert_one(&settled(&pair.b), "release", json!({ "asker": root_for("dave", "a") }));
 }
 
 #[test]
