@@ -201,6 +201,11 @@ fn many_pairs_are_resolved_and_released_with_a_result_for_each() {
     assert_eq!(york.a.copies(), [copies[0].clone(), copies[2].clone()]);
     assert_eq!(release(&["y*", "--older-than", "0s"]), "york done, york done");
     assert_eq!([&york.a, &york.b, &hull.a].map(|node| node.copies().len()), [0, 0, 1]);
+    for node in york.nodes() {
+        let audit = node.run("audit", &[]).ok();
+        let by_key = |act| audit.lines().any(|it| it.contains(act) && it.contains("(key ed25519:"));
+        assert!(by_key(" resolve ") && by_key(" release "), "{audit}");
+    }
 }
 
 #[test]
