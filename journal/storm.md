@@ -41,7 +41,7 @@ the fix for the EIO, so its passing shows only that the failure is rare; a simul
 - **Memory after a restart or a heavy load.** A new idle node has 13 MiB, but after run 2, 24 of 620 kept
   over 32. Of the 48 pairs that passed 32 MiB at any time, 32 had been killed. Single samples showed 146 and
   258 MiB, the latter just after a restart. On a small storm, `MIMALLOC_PURGE_DELAY=0` took the median idle
-  node from 22.6 to 18.0 MiB; its cost at peak was not measured. Not fixed.
+  node from 22.6 to 18.0 MiB; its cost at peak was not measured. Fixed later: see [cheap-nodes.md](cheap-nodes.md).
 
 ## Can it fail?
 

@@ -251,9 +251,8 @@ impl Local {
     /// Makes the last whole image the volume again. Returns the copy of what that sets aside.
     pub(crate) fn fork(&mut self, by_operator: bool) -> Option<CopyId> {
         let whole = self.ledger.whole.expect("the caller saw an image");
-        let aside = self.store.freeze();
+        let aside = self.store.go_back(whole.image);
         let replaced = Set::Own(aside);
-        self.store.log(Record::Revert { image: whole.image, changed: replaced });
         self.unconfirmed = None;
         let may_differ = if whole.behind { Set::Forgone } else { Set::Doubt };
         self.combine(may_differ, SetOp::Union, replaced);

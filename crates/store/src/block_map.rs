@@ -1,5 +1,7 @@
 //! Which slot holds each block: 10 bytes a block while sparse, 8 once dense.
 
+mod exchange;
+
 use std::collections::BTreeMap;
 use std::iter::Flatten;
 use std::num::NonZeroU32;
@@ -36,6 +38,13 @@ fn pack(entry: Option<Entry>) -> Packed {
 fn unpack([a, b, c, d, checksum @ ..]: Packed) -> Option<Entry> {
     let slot = NonZeroU32::new(u32::from_le_bytes([a, b, c, d]))?;
     Some(Entry { slot, checksum: u32::from_le_bytes(checksum) })
+}
+
+fn keyed(key: usize, entry: Option<Entry>) -> Keyed {
+    let mut keyed = [0; 10];
+    keyed[..2].copy_from_slice(&key.to_le_bytes()[..2]);
+    keyed[2..].copy_from_slice(&pack(entry));
+    keyed
 }
 
 fn key_of(keyed: &Keyed) -> usize {
@@ -106,9 +115,7 @@ impl Leaf {
             Leaf::Dense(table) => return unpack(std::mem::replace(&mut table[key], pack(entry))),
             Leaf::Sparse(list) => list,
         };
-        let mut keyed = [0; 10];
-        keyed[..2].copy_from_slice(&key.to_le_bytes()[..2]);
-        keyed[2..].copy_from_slice(&pack(entry));
+        let keyed = keyed(key, entry);
         match (list.binary_search_by_key(&key, key_of), entry) {
             (Ok(at), Some(_)) => entry_of(std::mem::replace(&mut list[at], keyed)),
             (Ok(at), None) => {
@@ -308,7 +315,7 @@ impl BlockMap {
     }
 
     /// Hands the scan's next leaf to `save`. Returns false, and ends the scan, if there is none.
-    fn scan_leaf(&mut self, save: impl FnOnce(u32, &[u8])) -> bool {
+    pub(crate) fn scan_leaf(&mut self, save: impl FnOnce(u32, &[u8])) -> bool {
         let Some(mut scan) = self.scan.take() else { return false };
         let changed = scan.before.keys().next().map(|block| block / LEAF_BLOCKS);
         let unchanged = self.first_leaf(scan.next_leaf..changed.unwrap_or(u32::MAX));

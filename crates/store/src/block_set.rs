@@ -208,6 +208,16 @@ impl BlockSet {
         self.chunks.values().flat_map(|chunk| chunk.iter())
     }
 
+    /// The blocks of each chunk in turn, in order. For a large set it is quicker than `iter`.
+    pub(crate) fn for_each_chunk(&self, mut visit: impl FnMut(&[u32])) {
+        let mut blocks = Vec::new();
+        for chunk in self.chunks.values() {
+            blocks.clear();
+            chunk.iter().for_each(|block| blocks.push(block));
+            visit(&blocks);
+        }
+    }
+
     /// The longest runs of consecutive blocks, in order.
     pub fn ranges(&self) -> impl Iterator<Item = Range<u32>> + '_ {
         let mut runs = (self.chunks.values())
@@ -237,6 +247,33 @@ impl BlockSet {
             self.len += chunk.len();
             self.chunks.insert(index, chunk);
         }
+    }
+}
+
+/// Makes a set from blocks in rising order, without a search for each.
+#[derive(Default)]
+pub(crate) struct Ascending {
+    set: BlockSet,
+    chunk: Vec<u32>,
+}
+
+impl Ascending {
+    pub(crate) fn push(&mut self, block: u32) {
+        if self.chunk.last().is_some_and(|last| last / CHUNK_BLOCKS != block / CHUNK_BLOCKS) {
+            self.end_chunk();
+        }
+        self.chunk.push(block);
+    }
+
+    pub(crate) fn finish(mut self) -> BlockSet {
+        self.end_chunk();
+        self.set
+    }
+
+    fn end_chunk(&mut self) {
+        let Some(&first) = self.chunk.first() else { return };
+        let chunk = RoaringBitmap::from_sorted_iter(self.chunk.drain(..));
+        self.set.put(first / CHUNK_BLOCKS, Arc::new(chunk.expect("they come in rising order")));
     }
 }
 

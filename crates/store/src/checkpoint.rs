@@ -46,6 +46,8 @@ struct Snapshot {
     body: Vec<u8>,
     /// `None` while a frame is being written.
     next_frame: Option<Duration>,
+    /// It only waits for that frame, which must not land on the next snapshot's.
+    is_abandoned: bool,
 }
 
 /// A journal append, or the switch to a new snapshot, with the superblocks that follow it.
@@ -133,6 +135,7 @@ impl Checkpoints {
                     frame_bytes: tuning.snapshot_frame_bytes,
                     body: Vec::new(),
                     next_frame: None,
+                    is_abandoned: false,
                 });
             }
             None => {}
@@ -208,13 +211,24 @@ impl Checkpoints {
     pub(crate) fn frame_written(&mut self, now: Duration, tuning: &Tuning) {
         let snapshot = self.snapshot.as_mut().expect("a frame was outstanding");
         snapshot.next_frame = Some(now + tuning.snapshot_pause);
+        self.snapshot.take_if(|snapshot| snapshot.is_abandoned);
+    }
+
+    /// Millions of entries are about to change, and a scan would have to remember each. It is
+    /// cheaper to start the snapshot again, unless it is the only way out of a full journal.
+    pub(crate) fn make_way(&mut self, contents: &mut Contents) {
+        if let Some(snapshot) = &mut self.snapshot
+            && !snapshot.maps_left.is_empty()
+            && self.refused.is_none()
+        {
+            snapshot.end_scans(contents);
+            snapshot.is_abandoned = true;
+            self.snapshot.take_if(|snapshot| snapshot.next_frame.is_some());
+        }
     }
 
     pub(crate) fn snapshot_found_no_space(&mut self, now: Duration, contents: &mut Contents) {
-        let snapshot = self.snapshot.take().expect("a frame was outstanding");
-        for view in snapshot.maps_left {
-            contents.map_mut(view).expect("a map outlives its scan").end_scan();
-        }
+        self.snapshot.take().expect("a frame was outstanding").end_scans(contents);
         self.next_snapshot = now + 4 * RETRY_AFTER;
     }
 }
@@ -222,6 +236,12 @@ impl Checkpoints {
 impl Snapshot {
     fn is_written(&self) -> bool {
         self.maps_left.is_empty() && self.backlog == 0 && self.next_frame.is_some()
+    }
+
+    fn end_scans(&mut self, contents: &mut Contents) {
+        for view in self.maps_left.drain(..) {
+            contents.map_mut(view).expect("a map outlives its scan").end_scan();
+        }
     }
 
     /// The sets go first: until a chunk is saved, a write to it makes a second copy in memory.

@@ -3,6 +3,8 @@
 //! An image is the volume, except for the entries that it has kept from before an overwrite. So a
 //! slot is shared only by views of the same block, and is free once none of them refers to it.
 
+mod wholesale;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -68,6 +70,9 @@ impl Head {
 pub struct Contents {
     volume: BlockMap,
     images: BTreeMap<ImageId, Image>,
+    /// Entries that no view has any more, each with the block that its sweep has reached. Like a
+    /// dropped image, they hold their slots until then.
+    discarded: Vec<(BlockMap, u32)>,
     sets: BTreeMap<Set, BlockSet>,
     scalars: Scalars,
     /// Slots that nothing refers to any more, for the store to collect.
@@ -185,9 +190,7 @@ impl Contents {
 
     /// The blocks of `range` that the volume has a slot for, be they missing or not.
     pub fn mapped(&self, range: Range<u32>) -> BlockSet {
-        let mut mapped = BlockSet::new();
-        self.volume.visit(range, |block, _| mapped.insert(block));
-        mapped
+        self.volume.blocks(range)
     }
 
     /// What the volume has for a block, even if that is outdated because the block is missing.
@@ -199,7 +202,7 @@ impl Contents {
     pub fn replaced(&self, image: ImageId, range: Range<u32>) -> BlockSet {
         let mut replaced = self.set(Set::Blank(image)).within(range.clone());
         if let Some(kept) = self.kept(View::Image(image)) {
-            kept.visit(range, |block, _| replaced.insert(block));
+            replaced.union_with(&kept.blocks(range));
         }
         replaced
     }
@@ -214,7 +217,8 @@ impl Contents {
     }
 
     pub(crate) fn maps(&self) -> impl Iterator<Item = &BlockMap> {
-        std::iter::once(&self.volume).chain(self.images.values().map(|image| &image.kept))
+        let kept = self.images.values().map(|image| &image.kept);
+        std::iter::once(&self.volume).chain(kept).chain(self.discarded.iter().map(|(map, _)| map))
     }
 
     fn kept(&self, view: View) -> Option<&BlockMap> {
@@ -250,13 +254,8 @@ impl Contents {
             }
             Record::Edit { set, op, blocks } => self.combine(*set, *op, blocks),
             &Record::Combine { set, op, with } => self.combine(set, op, &self.set(with).clone()),
-            Record::Freeze => {
-                self.scalars.images_made += 1;
-                let id = self.newest_image();
-                self.images
-                    .insert(id, Image { kept: BlockMap::default(), keeps: Keeps::Everything });
-                *self.set_mut(Set::Lost(id)) = self.set(Set::Missing(View::Volume)).clone();
-            }
+            Record::Freeze => self.freeze(),
+            &Record::GoBack(image) => self.go_back(image),
             Record::Excerpt(blocks) => {
                 self.scalars.images_made += 1;
                 let (id, mut kept) = (self.newest_image(), BlockMap::default());
@@ -361,38 +360,35 @@ impl Contents {
         }
     }
 
-    fn surrender(&mut self, id: ImageId) {
-        let Some(image) = self.images.get_mut(&id) else { return };
-        image.keeps = Keeps::OwnBlocks;
-        self.combine(Set::Unread(id), SetOp::Intersect, &self.set(Set::Own(id)).clone());
-        let view = View::Image(id);
-        let mut given_up = self.set(Set::Missing(view)).clone();
-        self.images[&id].kept.visit(ALL_BLOCKS, |block, _| given_up.insert(block));
-        given_up.subtract(self.set(Set::Own(id)));
-        self.set_mut(Set::Missing(view)).subtract(&given_up);
-        self.set_mut(Set::Lost(id)).union_with(&given_up);
-        given_up.iter().for_each(|block| self.replace(view, block, None));
+    fn freeze(&mut self) {
+        self.scalars.images_made += 1;
+        let id = self.newest_image();
+        self.images.insert(id, Image { kept: BlockMap::default(), keeps: Keeps::Everything });
+        *self.set_mut(Set::Lost(id)) = self.set(Set::Missing(View::Volume)).clone();
     }
 
     pub(crate) fn can_sweep(&self) -> bool {
-        self.images.values().any(Image::can_sweep)
+        !self.discarded.is_empty() || self.images.values().any(Image::can_sweep)
     }
 
-    /// Frees one slice of what dropped images kept.
+    /// Frees one slice of what was discarded, or of what dropped images kept.
     pub(crate) fn sweep(&mut self) {
         const SLICE_BLOCKS: usize = 1024;
-        let Some((&id, image)) = self.images.iter_mut().find(|(_, image)| image.can_sweep()) else {
-            return;
-        };
         let mut entries = Vec::new();
-        while let Keeps::Nothing(from) = image.keeps
-            && entries.len() < SLICE_BLOCKS
+        let mut is_left = |map: &mut BlockMap, from: &mut u32| {
+            while entries.len() < SLICE_BLOCKS {
+                let Some(next) = map.pop_leaf(*from, &mut entries) else { return false };
+                *from = next;
+            }
+            true
+        };
+        if !self.discarded.is_empty() {
+            self.discarded.pop_if(|(map, from)| !is_left(map, from));
+        } else if let Some((&id, image)) = self.images.iter_mut().find(|(_, it)| it.can_sweep())
+            && let Keeps::Nothing(from) = &mut image.keeps
+            && !is_left(&mut image.kept, from)
         {
-            let Some(next) = image.kept.pop_leaf(from, &mut entries) else {
-                self.images.remove(&id);
-                break;
-            };
-            image.keeps = Keeps::Nothing(next);
+            self.images.remove(&id);
         }
         entries.into_iter().for_each(|(block, entry)| self.free_if_unused(block, Some(entry)));
     }
@@ -400,6 +396,7 @@ impl Contents {
     /// After recovery, free slots are worked out from what is left, so no sweep is needed.
     pub(crate) fn forget_dropped(&mut self) {
         self.images.retain(|_, image| !matches!(image.keeps, Keeps::Nothing(_)));
+        self.discarded.clear();
         self.freed.clear();
     }
 

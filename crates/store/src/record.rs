@@ -103,6 +103,7 @@ pub enum Record {
     /// From now on the image keeps only its own blocks.
     Surrender(ImageId),
     /// The volume becomes the image again. The blocks that this changes are put in `changed`.
+    /// Only found in old logs: it works block by block, and [`Record::GoBack`] has replaced it.
     Revert {
         image: ImageId,
         changed: Set,
@@ -112,4 +113,7 @@ pub enum Record {
     /// Makes an image of only these blocks, which are its own. It has zeros everywhere else, so
     /// it never grows.
     Excerpt(BlockSet),
+    /// Makes an image of the volume, as `Freeze` does, and then the volume becomes this older image
+    /// again. The blocks that this changes are the new image's own.
+    GoBack(ImageId),
 }

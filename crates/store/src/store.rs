@@ -130,6 +130,9 @@ impl Store {
 
     /// Applies a record at once. It is durable once [`Self::durable`] reaches [`Self::ticket`].
     pub fn log(&mut self, record: Record) {
+        if matches!(record, Record::GoBack(_) | Record::Surrender(_)) {
+            self.checkpoints.make_way(&mut self.contents);
+        }
         self.contents.apply(&record);
         let open = &mut self.commits.open;
         open.freed.append(&mut self.contents.freed);
@@ -148,6 +151,12 @@ impl Store {
 
     pub fn excerpt(&mut self, blocks: BlockSet) -> ImageId {
         self.log(Record::Excerpt(blocks));
+        self.contents.newest_image()
+    }
+
+    /// Makes `image` the volume again. Returns an image of what the volume was.
+    pub fn go_back(&mut self, image: ImageId) -> ImageId {
+        self.log(Record::GoBack(image));
         self.contents.newest_image()
     }
 

@@ -4,7 +4,10 @@ mod bench;
 mod golden;
 mod recovery;
 
+use std::time::Duration;
+
 use self::bench::{Bench, data};
+use crate::block_map::BlockMap;
 use crate::disk::File;
 use crate::{Mark, Record, View, offset_of};
 
@@ -52,6 +55,35 @@ fn an_excerpt_holds_only_its_own_slots_through_checkpoints_and_restarts() {
     bench.store.log(Record::Drop(image));
     bench.rest();
     assert_eq!(bench.store.used_bytes(), offset_of(4));
+}
+
+#[test]
+fn going_back_at_any_step_of_a_snapshot_is_recovered_at_every_later_one() {
+    let mut interrupted = 0;
+    for steps in 0..160 {
+        let mut bench = Bench::new();
+        (0..40).for_each(|block| bench.write(block << 12, 1));
+        let image = bench.store.freeze();
+        bench.write(0, 2);
+        bench.write(1, 2);
+        (0..steps / 2).for_each(|_| bench.write(2, 2));
+        // Every other time, with a frame still on its way to the disk.
+        bench.now += Duration::from_millis(3);
+        let under_way = if steps % 2 == 1 { bench.store.poll(bench.now).collect() } else { vec![] };
+        interrupted += u32::from(bench.store.contents().maps().any(BlockMap::is_scanning));
+        let aside = bench.store.go_back(image);
+        bench.store.log(Record::Drop(image));
+        bench.complete(under_way);
+        let snapshots = bench.store.totals().2;
+        while bench.store.totals().2 == snapshots {
+            bench.write(3, 3);
+            let found = crate::recover(&mut bench.disk).unwrap().contents;
+            let mut value = |view, block| bench.disk.value(block, found.place(view, block));
+            assert_eq!([0, 1].map(|block| value(View::Volume, block)), [Some(1), Some(0)]);
+            assert_eq!([0, 1].map(|block| value(View::Image(aside), block)), [Some(2); 2]);
+        }
+    }
+    assert!(interrupted >= 4, "{interrupted}");
 }
 
 #[test]

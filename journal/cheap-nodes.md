@@ -1,0 +1,103 @@
+# Cheap nodes: memory, reconnects, flaps, and the stalls of a large map
+
+**How all this was measured.** Real daemons on a 32-core virtual machine that others were using, with a load
+average between 15 and 170. Storms were on tmpfs. Each figure is one run unless it says otherwise.
+
+## Idle memory
+
+**Problem.** After the first full storm, 24 of 620 idle nodes had over 32 MiB, and two samples showed 146 and 258.
+
+- **The allocator kept what was freed.** mimalloc spares huge pages by returning only whole, aligned 2 MiB. It
+  did so although we had told the kernel to give none. It is now told too, and an idle node of any size has none.
+- **The map cost 6 MiB however little it held,** once writes were scattered over 4 TiB: a table of 256 leaves
+  for each 4 GiB. A resync's frozen image added as much. Now only the leaves in use take room. This was also
+  the slow climb in the storm's plot, which had looked like growth with the number of flaps.
+- **Recovery copied the 8 MiB ring twice** to read the one commit that might wrap. It now copies that commit.
+- **The 146 and 258 MiB were very likely the storm's own.** It could read `/proc` straight after a spawn, when the child still
+  shares its parent's memory. A test program with busy threads saw its own size in 1,296 of 3,000 children; without
+  the threads, in none, which nearly made me drop the idea. The storm now leaves out such a sample.
+
+| RSS in MiB, the larger of a pair, 4 s after | Before | Only returning 64 KiB | That, and at once | Now |
+|---|---|---|---|---|
+| Start (peak) | 10.5 (31) | 9.1 (31) | 8.6 (30) | 11.8 (19) |
+| 100,000 scattered writes | 21.9 | 18.8 | 18.3 | 18.8 |
+| 600 MiB written and read, 64 MiB in flight | 36.3 | 22.2 | 23.8 | 21.1 |
+| A kill, 50,000 more writes and a resync | 49.6 | 27.7 | 26.0 | 23.9 |
+
+Returning memory at once (`MIMALLOC_PURGE_DELAY=0`) added nothing, so the delay stays. "Now" includes about 2 MiB for a huge
+page taken before `main`: the `unsafe` constructor that avoided it is gone. mimalloc's `no_thp` feature would also avoid
+it, but by its source a large node could then never get huge pages back.
+
+| Idle after a storm of 5 flaps: median (most) | Before | Now |
+|---|---|---|
+| 30 pairs | 17.8 (28.1) MiB | 12.7 (14.0) MiB |
+| 310 pairs, 6,000 writes/s | 14.6 (26.3) MiB | 12.5 (15.0) MiB |
+
+These storms were too small to pass 32 MiB, so the test in `footprint.rs` follows the first table; the old build fails it at 38 MiB.
+The map itself takes 10 bytes a block, so past a million blocks or so no node can stay within 32 MiB.
+
+**The write path.** Old and new ran side by side, four times, under fio at depth 64. Scattered: 63,200 and 63,600 writes/s
+on average, at 30.0 and 31.1 us of CPU a write. Within 100 MiB: 77,600 and 75,300, at 27.1 and 27.8 us. Runs differed by 50%
+from one to the next, so this rules out a large cost, but not one of 3%.
+
+## Reconnects
+
+**Problem.** Dials came at random every 100 to 250 ms, which I expected to spread 300 pairs over about 200 ms. The logs of a storm
+said otherwise. Both nodes dial, and each unanswered dial lives for 3 s, in which the kernel repeats its SYN.
+
+After twelve dials, the interval now becomes 400 to 1,200 ms. A link that fell silent is first redialled within 140 ms,
+not at once, since all busy pairs time out together. That is still inside the 200 ms for which a peer holds its first lone write.
+
+| 300 pairs healed together, six times | Before | Now |
+|---|---|---|
+| Most that met within 10 ms | 76 to 123 | 39 to 68; 112 after one short cut |
+| The median pair, after the first | 20 to 35 ms | 29 to 99 ms |
+| The last pair, where none was killed | 97 to 126 ms | 213 to 592 ms |
+| p99 of writes within 2 s of a heal | 30 ms | 4 ms |
+| CPU of a node whose peer is unreachable | 0.19% | 0.13% |
+
+A cut of under 2 s is spread no more than before, on purpose: there, a quick return can save a pair from diverging.
+
+## What a flap costs
+
+`twinvol-bench large --cases flaps`: 20 flaps of a 4 TiB pair, with 128 lone writes in each. Both nodes together, for each flap:
+
+| | CPU, before and now | Written | Syncs |
+|---|---|---|---|
+| Empty | 38 and 45 ms | 1,700 KiB | 145 |
+| 18 million blocks mapped | 50 and 40 ms | 2,650 KiB | 145 |
+
+Nothing needed fixing: the differences in CPU are noise. The extra 950 KiB is about a block for each write on each node, which fits a large
+store appending, and so zeroing fresh space first, where a small one reuses slots. I did not confirm that.
+
+## Going back to an image, and surrendering one
+
+**Problem.** Both worked block by block in one turn of the event loop: seconds, for 18 million blocks.
+
+- **Doing it lazily** would bound the stall at any size. But every lookup, freeze, snapshot and sweep would have to know about a
+  half-reverted volume, and the set of replaced blocks is needed at once anyway. Not built.
+- **Chosen: exchanging leaves.** The new record `GoBack` trades the image's entries for the volume's, in a merge for each leaf, so
+  what is set aside needs no new memory. `Surrender` moves its entries to a map that is swept in slices.
+- The rules for what an image keeps still exist once: sets only pick out the blocks to apply them to. `Revert` stays for old logs,
+  and a test holds the new code to the same result as the old.
+- A snapshot under way would have to remember every entry, so it is started again. The exception is a journal without space, which
+  only that snapshot can free; there the change goes block by block. So does the keeping for an image made late in the resync.
+
+| 18 million blocks | Before | Now |
+|---|---|---|
+| The store alone: going back | 4.4 and 5.1 s | 0.43 s; 0.85 s beside a copy that has kept them all |
+| The store alone: surrendering | 2.6 s, measured earlier | 0.45 s |
+| A daemon: the write that forks (`large --cases fork`) | 9.1 s | 0.90 s |
+| The same store restarted, five times | | 0.74 to 0.92 s |
+
+The store's figures, and one of 1.8 s for the daemon on a saturated machine, are from before the last step, which spares two of the three merges in
+the usual case. Building the set from plain bits instead of a sorted list was tried, and was slower. The stall still grows with the
+map, so it passes 1 s at about 20 million blocks. The simulator passed 100,000 seeds, with 8,000 forks and 960 surrenders.
+
+## Why does starting a command delay a busy pair's syncs?
+
+Still not known. `twinvol --version` opens none of a node's files, writes nothing and takes 2 ms of CPU. A probe timed direct writes
+with a sync while, in turns of half a second, nothing, `true`, twinvol with and without its huge page, or a 2 ms busy loop was started
+40 times a second. All five had 26 to 34 syncs a second of 2 to 5 ms, so the neighbours drowned any effect. Two suspects are left for a quiet
+machine, and neither is ours. This kernel has `preempt=none` and, by its command line, packs tasks onto few cores, so a sync's worker may wait behind any new
+process. And the machine has a balloon with free page reporting, whose work on the host may hold up the disk's.
