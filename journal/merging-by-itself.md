@@ -5,7 +5,7 @@ ext4 on its own partition, sell through any number of flaps and never need an op
 `two_offices.rs` plays that with SQLite, reading past the page cache, with cuts before, during and after
 each merge's resync, and with one office sometimes idle. It takes 44 to 64 s on a shared machine.
 
-Its first run kept every sale, and ended with divergence copies for somebody to release. Reasoning from
+Its first run ended level, but with divergence copies for somebody to release. Reasoning from
 that gave two worse cases, and all three failed as incidents of the simulator (`own_partitions.rs`):
 
 1. **A quiet side forked.** If only one side wrote, the verdict is a plain resync. Cut again, the unused
