@@ -86,3 +86,9 @@ it is asked for; the peer refused that message at every meeting (seed 34808).
 
 The incident `a_revert_past_the_nodes_own_sale` began from the very state that this removes. It now gets
 there through a block that the peer cannot supply, and still fails with its bug planted.
+
+## How it was checked
+
+At 44baefc, seeds 600,000 to 999,999 pass, as do the 42,570 cases of the search with one fault and
+400,000 seeds of the scratch schedule. Seeds 0 to 399,999 passed at 8979158. The three new tests in
+`old_disks.rs` fail on the code before the change (41efa41).
