@@ -58,8 +58,16 @@ pub(crate) fn ask_all_fairly(
 
 struct Round {
     answers: Vec<Answer>,
-    /// In the last third of the time it was still asking, or got over a tenth of its answers.
+    /// Answers were still coming in the last tenth of the time, or a thread did not get to run.
     was_crowded: bool,
+}
+
+/// How far one node's thread has come.
+enum Progress {
+    NotStarted,
+    LookingUp,
+    Asking,
+    Finished(Answer, Instant),
 }
 
 impl Round {
@@ -68,32 +76,42 @@ impl Round {
     fn run(key: &SecretKey, questions: Vec<Question>, timeout: Duration) -> Round {
         let deadline = Instant::now() + timeout;
         let (sender, receiver) = mpsc::channel();
-        let mut answers = Vec::new();
+        let mut threads = Vec::new();
         for (at, (node, query)) in questions.into_iter().enumerate() {
             let (sender, key) = (sender.clone(), key.clone());
-            let stuck =
-                node.address.literal().map_or(Failure::NoSuchName, |_| Failure::NoConnection);
             let ask = move || {
-                let tell = |answer| drop(sender.send((at, answer, Instant::now())));
-                let Ok(addresses) = node.address.resolve() else {
-                    return tell(Err(Failure::NoSuchName));
-                };
-                // What to report if this thread is not heard from again.
-                tell(Err(Failure::Slow));
-                tell(client::ask(&addresses, node.key, &key, &query, deadline));
+                let tell = |progress| drop(sender.send((at, progress)));
+                if node.address.literal().is_none() {
+                    tell(Progress::LookingUp);
+                }
+                let addresses = node.address.resolve().map_err(|_| Failure::NoSuchName);
+                let answer = addresses.and_then(|addresses| {
+                    tell(Progress::Asking);
+                    client::ask(&addresses, node.key, &key, &query, deadline)
+                });
+                tell(Progress::Finished(answer, Instant::now()));
             };
-            let spawned = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(ask);
-            answers.push(Err(spawned.map_or_else(Failure::Unreachable, |_| stuck)));
+            threads.push(match std::thread::Builder::new().stack_size(STACK_BYTES).spawn(ask) {
+                Ok(_) => Progress::NotStarted,
+                Err(error) => Progress::Finished(Err(Failure::Unreachable(error)), deadline),
+            });
         }
         drop(sender);
-        let slow_to_start = Instant::now() + timeout / 3 > deadline;
         let left = || (deadline + GRACE).saturating_duration_since(Instant::now());
-        let (mut answered, mut late) = (0, 0);
-        while let Ok((at, answer, when)) = receiver.recv_timeout(left()) {
-            answered += usize::from(answer.is_ok());
-            late += usize::from(answer.is_ok() && when + timeout / 3 > deadline);
-            answers[at] = answer;
+        while let Ok((at, progress)) = receiver.recv_timeout(left()) {
+            threads[at] = progress;
         }
-        Round { answers, was_crowded: slow_to_start || late * 10 > answered }
+        let was_crowded = threads.iter().any(|thread| match thread {
+            Progress::NotStarted | Progress::Asking => true,
+            Progress::LookingUp => false,
+            Progress::Finished(answer, when) => answer.is_ok() && *when + timeout / 10 > deadline,
+        });
+        let answers = threads.into_iter().map(|thread| match thread {
+            Progress::NotStarted => Err(Failure::NoConnection),
+            Progress::LookingUp => Err(Failure::NoSuchName),
+            Progress::Asking => Err(Failure::Slow),
+            Progress::Finished(answer, _) => answer,
+        });
+        Round { answers: answers.collect(), was_crowded }
     }
 }

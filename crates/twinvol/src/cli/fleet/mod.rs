@@ -22,11 +22,13 @@ use crate::fleet::survey::{Pair, survey};
 use crate::fleet::{inventory, key_file};
 use crate::keys::SecretKey;
 use crate::settings::HostPort;
-use crate::{http, net};
+use crate::{http, memory, net};
 
 pub(super) fn run(command: FleetCommand) -> Result<()> {
-    // There is a socket for each node.
+    // There is a socket and a thread for each node. Clearing huge pages for those threads' heaps
+    // would take a third of the time.
     raise_open_file_limit();
+    memory::suit_store_of(0);
     match command {
         FleetCommand::Keygen(file) => keygen(&file.path()?),
         FleetCommand::Line { node, pair, address } => line(&node.directory(), pair, address),
