@@ -104,7 +104,8 @@ impl Round {
         let was_crowded = threads.iter().any(|thread| match thread {
             Progress::NotStarted | Progress::Asking => true,
             Progress::LookingUp => false,
-            Progress::Finished(answer, when) => answer.is_ok() && *when + timeout / 10 > deadline,
+            Progress::Finished(Ok(_), when) => *when + timeout / 10 > deadline,
+Progress::Finished(Err(_), when) => *when > deadline + GRACE,
         });
         let answers = threads.into_iter().map(|thread| match thread {
             Progress::NotStarted => Err(Failure::NoConnection),

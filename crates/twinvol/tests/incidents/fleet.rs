@@ -1,12 +1,13 @@
 //! One operator, many pairs: who may do what, and that only what was shown is done.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
 
 use serde_json::Value;
 use socket2::{Domain, Socket, Type};
-use twinvol_rig::{Node, Output, PATIENCE, Pair, Side, run, tied_command, unused_address};
+use twinvol_rig::{Node, Output, PATIENCE, Pair, Process, Side, run, tied_command, unused_address};
 
 use crate::support::*;
 
@@ -294,4 +295,24 @@ fn the_fleet_sees_a_divergence_coming_that_neither_node_can() {
     assert_eq!(condition(), "diverging");
     let (_, steps) = fleet.json(&["resolve", "--all", "--winner", "a", "--yes"]);
     assert_mentions(&steps.to_string(), "restore the link");
+}
+
+#[test]
+fn a_stall_on_the_operators_machine_is_not_blamed_on_the_nodes() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    pair.nodes().iter().for_each(|node| node.pause());
+    let mut command = fleet.command(BINARY);
+    let screen = fleet.file("screen");
+    command.args(["fleet", "status", "--timeout", "3s"]).stdout(File::create(&screen).unwrap());
+    let mut status = Process::spawn(command);
+    let threads = format!("/proc/{}/task", status.id());
+    twinvol_rig::wait_until("it is asking both", || fs::read_dir(&threads).unwrap().count() >= 3);
+    status.pause();
+    pair.nodes().iter().for_each(|node| node.resume());
+    // No guess: this is its timeout, and some more.
+    std::thread::sleep(Duration::from_millis(3500));
+    status.resume();
+    let succeeded = status.wait(PATIENCE).is_some_and(|exit| exit.success());
+    assert!(succeeded, "{}", fs::read_to_string(screen).unwrap());
 }
