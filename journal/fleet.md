@@ -21,7 +21,8 @@ In all 42 runs, exactly the silent nodes were reported as silent. `fleet resolve
 
 **What went wrong on the way.**
 
-1. A test failed once on the reason given for a silent node. A socket's own timeout is coarse: 4 s
+1. A test failed once on the reason given for a silent node. I did not keep its message, so the cause is inferred:
+   a socket's own timeout is coarse: 4 s
    took up to 4.23 s when tried alone, which is later than the thread's last word is waited for. Waits now use `poll`.
 2. In one run of the first version, on two cores that other work had taken, 336 healthy nodes were reported as
    silent. A late answer is better than a wrong one, so a round that was cut short is now followed by another,

@@ -105,7 +105,7 @@ impl Round {
             Progress::NotStarted | Progress::Asking => true,
             Progress::LookingUp => false,
             Progress::Finished(Ok(_), when) => *when + timeout / 10 > deadline,
-Progress::Finished(Err(_), when) => *when > deadline + GRACE,
+            Progress::Finished(Err(_), when) => *when > deadline + GRACE,
         });
         let answers = threads.into_iter().map(|thread| match thread {
             Progress::NotStarted => Err(Failure::NoConnection),

@@ -62,7 +62,7 @@ impl Outcome {
 }
 
 impl Step {
-    fn none(pair: &str, outcome: Outcome, detail: impl ToString) -> Step {
+    pub(crate) fn none(pair: &str, outcome: Outcome, detail: impl ToString) -> Step {
         Step { pair: pair.into(), outcome, action: None, detail: detail.to_string(), order: None }
     }
 

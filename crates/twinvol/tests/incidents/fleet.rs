@@ -249,6 +249,9 @@ fn what_appears_after_the_plan_was_shown_is_left_alone() {
     settle(&hull);
     assert_eq!(follow(&["release"]), "hull done, hull skipped, york done, york done");
 
+    fs::write(&plan, fs::read_to_string(&plan).unwrap().replace("york", "ayr")).unwrap();
+    assert_eq!(follow(&["release"]), "ayr failed, ayr failed, hull skipped");
+
     let shown = hull.a.copies();
     asked(&fleet, &["release", "hull"], || add_copy(&hull), "y");
     let left = hull.a.copies();

@@ -138,11 +138,19 @@ fn act(
 ) -> Result<()> {
     let saved = action.plan.as_deref().map(read_plan).transpose()?;
     let mut inventory = action.fleet.inventory(&action.pairs)?;
+    let mut steps = Vec::new();
     if let Some(saved) = &saved {
         inventory.retain(|pair, _| saved.iter().any(|step| step.pair == *pair));
+        let is_unlisted = |step: &&Step| {
+            let is_wanted = step.outcome == Outcome::Planned && action.pairs.is_empty();
+            is_wanted && !inventory.contains_key(&step.pair)
+        };
+        let reason = "the inventory has no such pair; use the one that the plan was made with";
+        let unlisted = saved.iter().filter(is_unlisted);
+        steps.extend(unlisted.map(|step| Step::none(&step.pair, Outcome::Failed, reason)));
     }
     let key = action.fleet.secret_key()?;
-    let mut steps = plan(&survey(inventory, &key, action.fleet.timeout), &key);
+    steps.extend(plan(&survey(inventory, &key, action.fleet.timeout), &key));
     if let Some(saved) = &saved {
         steps::keep_to(&mut steps, saved);
     }
