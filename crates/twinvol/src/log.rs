@@ -1,6 +1,7 @@
 //! The daemon's log: one readable line per event, on standard error.
 
 use std::io::Write;
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 macro_rules! log {
@@ -8,7 +9,12 @@ macro_rules! log {
 }
 
 pub(crate) fn line(message: std::fmt::Arguments<'_>) {
-    let line = format!("{} {message}\n", humantime::format_rfc3339_millis(SystemTime::now()));
+    static HAS_OWN_TIMES: LazyLock<bool> = LazyLock::new(crate::service::stderr_is_journal);
+    let line = if *HAS_OWN_TIMES {
+        format!("{message}\n")
+    } else {
+        format!("{} {message}\n", humantime::format_rfc3339_millis(SystemTime::now()))
+    };
     // Losing the log is no reason to stop serving.
     let _ = std::io::stderr().write_all(line.as_bytes());
 }

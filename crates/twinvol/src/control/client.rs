@@ -27,9 +27,9 @@ impl Connection {
             {
                 Ok(None)
             }
-            Err(error) => Err(error).with_context(|| {
-                format!("cannot reach {}; run this as the daemon's user or as root", path.display())
-            }),
+            Err(error) => {
+                Err(error).with_context(|| format!("cannot reach the daemon at {}", path.display()))
+            }
         }
     }
 

@@ -57,7 +57,9 @@ fn page(command: &Command, name: &str) -> io::Result<Vec<u8>> {
     let short = about.split(". ").next().unwrap_or_default().to_owned();
     let man = Man::new(command.clone()).section("8");
     Man::new(command.clone().about(short)).render_name_section(&mut page)?;
-    man.render_synopsis_section(&mut page)?;
+    // As `--help` has it: clap_mangen's own leaves out the values of required flags.
+    let usage = command.clone().render_usage().to_string();
+    writeln!(page, ".SH SYNOPSIS\n{}", escape(usage.trim_start_matches("Usage: ")))?;
     man.render_description_section(&mut page)?;
     man.render_options_section(&mut page)?;
     if command.has_subcommands() {
@@ -76,4 +78,8 @@ fn page(command: &Command, name: &str) -> io::Result<Vec<u8>> {
 
 fn heading(name: &str, section: u8) -> String {
     format!(".TH {} {section} \"\" \"{SOURCE}\" \"twinvol manual\"\n", name.to_uppercase())
+}
+
+fn escape(text: &str) -> String {
+    text.replace('\\', "\\e").replace('-', "\\-")
 }

@@ -3,6 +3,7 @@
 
 use clap::Command;
 
+use super::{escape, heading};
 use crate::settings::OPTIONAL_KEYS;
 
 /// Keys that have neither a comment nor a flag of their name.
@@ -51,7 +52,7 @@ struct Key {
 }
 
 pub(super) fn page(grammar: &Command) -> String {
-    let mut page = super::heading("twinvol.toml", 5) + INTRODUCTION;
+    let mut page = heading("twinvol.toml", 5) + INTRODUCTION;
     let optional = commented_keys();
     let mut basic = flag_keys(grammar);
     basic.retain(|key| optional.iter().all(|other| other.name != key.name));
@@ -109,10 +110,6 @@ fn key_names() -> Vec<String> {
     let refusal = toml_edit::de::from_str::<crate::settings::Settings>("no_such_key = 0");
     let refusal = refusal.expect_err("unknown keys are refused");
     refusal.message().split('`').skip(3).step_by(2).map(str::to_owned).collect()
-}
-
-fn escape(text: &str) -> String {
-    text.replace('\\', "\\e").replace('-', "\\-")
 }
 
 #[cfg(test)]

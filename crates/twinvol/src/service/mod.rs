@@ -32,6 +32,12 @@ pub(crate) fn start_command(directory: &Path) -> String {
     }
 }
 
+/// The variable is inherited, so it counts only while it names this very stream.
+pub(crate) fn stderr_is_journal() -> bool {
+    let stream = rustix::fs::fstat(io::stderr()).map(|is| format!("{}:{}", is.st_dev, is.st_ino));
+    stream.is_ok_and(|stream| std::env::var("JOURNAL_STREAM") == Ok(stream))
+}
+
 /// The next step after an error that comes from who runs this, or from the unit's sandbox.
 pub(crate) fn advice(error: &anyhow::Error) -> Option<String> {
     let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>())?;
