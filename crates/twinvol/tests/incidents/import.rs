@@ -21,7 +21,7 @@ fn an_imported_image_arrives_on_both_nodes_and_its_holes_and_zeros_take_no_space
     }
 
     let (image, [a, b]) = (text(image.path()), pair.nodes().map(|node| node.uri().to_string()));
-    tool("qemu-img", &["convert", "-n", "--target-is-zero", "-f", "raw", "-O", "raw", image, &a]);
+    tool("qemu-img", &["convert", "-n", "-W", "-f", "raw", "-O", "raw", image, &a]);
     tool("qemu-img", &["compare", "-f", "raw", "-F", "raw", image, &b]);
     for node in pair.nodes() {
         assert!(node.count("used_bytes") < MIB, "{}", node.status());
