@@ -221,6 +221,9 @@ impl Rendezvous {
         let mismatch = self.credentials.explain(error);
         if origin == Origin::Dialled {
             self.dial_error = Some(match error.kind() {
+                _ if matches!(mismatch, Some(Mismatch::Version)) => {
+                    format!("{with}: another version")
+                }
                 _ if mismatch.is_some() => format!("{with}: not authenticated"),
                 ErrorKind::UnexpectedEof => format!("{with}: closed the connection"),
                 _ => format!("{with}: {error}"),
