@@ -127,6 +127,12 @@ impl Depot {
                 let stuck = status["state"] == "failed"
                     || (status["state"] == "diverged" && state != "diverged");
                 assert!(!stuck, "waiting for {state}, but the status is {status}");
+                if status["state"] == "resyncing" {
+                    // Starting a process fifty times a second would show in the latency, because
+                    // the scheduler wakes the load's threads on the core where it runs.
+                    let is_level = || node.log_tail(1).contains("level with the other node");
+                    twinvol_rig::within(Duration::from_secs(1), is_level);
+                }
                 status["state"] == state || load.is_some_and(Load::has_ended)
             });
         }

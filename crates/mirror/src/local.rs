@@ -7,6 +7,8 @@ use twinvol_store::{BlockSet, Contents, ImageId, Record, Room, Set, SetOp, Store
 use crate::doubt::Unconfirmed;
 use crate::history::GenerationId;
 use crate::ledger::Ledger;
+use crate::resync::UsualRoundTrip;
+use crate::share::Share;
 use crate::wire::Message;
 use crate::{
     Answer, Asker, CommandId, Config, Counters, Effect, Lane, LinkId, Notice, Refusal, Rule,
@@ -34,6 +36,8 @@ pub(crate) struct Local {
     pub(crate) mirrored_in: Option<GenerationId>,
     pub(crate) unconfirmed: Option<Unconfirmed>,
     pub(crate) resync_limit: Option<u64>,
+    pub(crate) usual_round_trip: UsualRoundTrip,
+    pub(crate) share: Share,
     /// A lone generation has been started since the last cut or restart.
     pub(crate) in_lone_generation: bool,
     /// A write found no room, and the store is still short of it.

@@ -12,8 +12,10 @@ use crate::meeting::Meeting;
 use crate::peek::Peeks;
 use crate::reader::{Finished, Job, Reader};
 use crate::requests::{Body, Gate, Read, Reads, Route, Span, Writes};
+use crate::resync::UsualRoundTrip;
 use crate::scrub::Scrub;
 use crate::session::Session;
+use crate::share::Share;
 use crate::wire::{CopiesMessage, Message};
 use crate::{
     Act, Answer, Command, CommandId, Config, Counters, Effect, Event, Export, Identity, Lane,
@@ -113,6 +115,8 @@ impl Node {
             mirrored_in: None,
             unconfirmed: None,
             resync_limit: None,
+            usual_round_trip: UsualRoundTrip::default(),
+            share: Share::default(),
             in_lone_generation: false,
             disk_full: false,
             too_full_to_mirror: false,
@@ -153,6 +157,10 @@ impl Node {
     /// The wall clock may be set while a node runs, and the audit log should follow it.
     pub fn set_wall_clock(&mut self, now: Duration, unix_time: Duration) {
         self.local.config.unix_time_at_zero = unix_time.saturating_sub(now);
+    }
+
+    pub fn share(&mut self) -> &mut Share {
+        &mut self.local.share
     }
 
     pub fn wants_link(&self) -> bool {

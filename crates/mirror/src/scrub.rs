@@ -29,7 +29,7 @@ impl Scrub {
     }
 
     pub(crate) fn deadline(&self, local: &Local) -> Option<Duration> {
-        self.due.filter(|_| local.config.scrub_bytes_per_second > 0)
+        self.due.filter(|_| local.config.scrub_bytes_per_second > 0 && !local.share.scrub_waits)
     }
 
     /// Only while the pair is level.
@@ -62,6 +62,7 @@ impl Scrub {
             }
         }
         self.due = None;
+        local.share.scrub_bytes += (entries.len() * BLOCK_BYTES) as u64;
         reader.start(local, entries, Job::Scrub);
     }
 

@@ -116,8 +116,10 @@ impl Session {
         self.receiver.unavailable.intersection(local.missing()).len()
     }
 
-    pub(crate) fn write_took(&mut self, now: Duration, latency: Duration) {
-        self.sender.pacer.write_took(now, latency);
+    pub(crate) fn write_took(&mut self, local: &mut Local, latency: Duration) {
+        self.sender.pacer.write_took(local.now, latency);
+        local.share.writes += 1;
+        local.share.write_time += latency;
     }
 
     pub(crate) fn is_busy(&self, now: Duration) -> bool {
@@ -156,7 +158,14 @@ impl Session {
                 ResyncMessage::Want { batch, blocks } => {
                     self.sender.wanted(local, batch, &blocks)?
                 }
-                ResyncMessage::Received(batch) => self.sender.received(batch)?,
+                ResyncMessage::Received { batch, held_back } => {
+                    self.sender.received(batch, held_back)?
+                }
+                ResyncMessage::Ping => local.send(Lane::Control, ResyncMessage::Pong),
+                ResyncMessage::Pong => {
+                    let is_level = self.is_level();
+                    self.sender.echoed(local, is_level)?
+                }
                 ResyncMessage::Hurry { target, blocks } => {
                     self.sender.hurry(local, reader, target, blocks)?
                 }

@@ -131,13 +131,19 @@ pub(crate) enum ResyncMessage {
         batch: u64,
         blocks: BlockSet,
     },
-    /// The batch is durable.
-    Received(u64),
+    /// The batch is durable. `held_back`: saying so had to wait for the machine's budget.
+    Received {
+        batch: u64,
+        held_back: bool,
+    },
     /// A client is waiting for these.
     Hurry {
         target: Target,
         blocks: BlockSet,
     },
+    /// Answered at once, to time the link.
+    Ping,
+    Pong,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

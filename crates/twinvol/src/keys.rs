@@ -25,6 +25,11 @@ impl PublicKey {
         [SPKI_PREFIX, &self.0].concat()
     }
 
+    /// Tells keys apart, and proves nothing.
+    pub(crate) fn abridged(self) -> u64 {
+        u64::from_be_bytes(self.0.as_chunks().0[0])
+    }
+
     pub fn from_spki(der: &[u8]) -> Option<PublicKey> {
         der.strip_prefix(SPKI_PREFIX)?.try_into().ok().map(PublicKey)
     }

@@ -10,6 +10,7 @@
 //! - `page` draws a pair or the fleet for a browser.
 //! - [`directory`], [`settings`] and [`keys`] are what a node keeps beside its store.
 //! - [`cli`] is the `twinvol` command, and `manual` makes its man pages and completions.
+//! - `machine` shares a disk and cores with the other nodes on the same machine.
 //! - `service` is what running under systemd needs.
 
 #[macro_use]
@@ -30,6 +31,7 @@ pub mod http;
 pub mod keys;
 pub mod latency;
 pub mod link;
+mod machine;
 mod manual;
 pub mod memory;
 pub mod net;

@@ -49,6 +49,8 @@ pub struct Settings {
     #[serde(default, with = "humantime_serde")]
     pub missing_wait: Option<Duration>,
     pub scrub_per_second: Option<Size>,
+    pub machine_budget: Option<PathBuf>,
+    pub machine_resync_per_second: Option<Size>,
     pub disk_engine: Option<DiskEngine>,
     #[serde(default, with = "humantime_serde")]
     pub busy_poll: Option<Duration>,
@@ -76,6 +78,14 @@ pub(crate) const OPTIONAL_KEYS: &str = r#"
 
 # How fast the background scrub reads; "0" turns it off.
 # scrub_per_second = "2MiB"
+
+# Nodes that name the same file, on a tmpfs, share one budget for resyncs and scrubs, which keeps
+# all their clients' writes fast. "auto" is /run/twinvol/budget, or else one in /dev/shm; or "off".
+# machine_budget = "auto"
+
+# The most that all those nodes together read and write for resyncs. Use the same value on each.
+# With "0" they take whatever the clients can spare.
+# machine_resync_per_second = "0"
 
 # "io_uring" or "threads". Threads are also used wherever the kernel refuses io_uring.
 # disk_engine = "io_uring"

@@ -287,7 +287,7 @@ impl Writes {
         while let Some(done) = self.applied.pop_front_if(is_done) {
             self.completed += 1;
             if let Some(session) = &mut session {
-                session.write_took(local.now, local.now.saturating_sub(done.at));
+                session.write_took(local, local.now.saturating_sub(done.at));
             }
             if let Some(write) = done.own {
                 local.counters.client_writes_total += 1;

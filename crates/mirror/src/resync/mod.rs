@@ -7,11 +7,13 @@
 //! a batch that a newer write has overtaken does no harm.
 
 mod head_start;
+mod echo;
 mod pacer;
 mod receiver;
 mod sender;
 mod stream;
 
 pub(crate) use self::head_start::HeadStart;
+pub(crate) use self::echo::UsualRoundTrip;
 pub(crate) use self::receiver::Receiver;
 pub(crate) use self::sender::Sender;

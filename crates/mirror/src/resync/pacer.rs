@@ -1,8 +1,12 @@
-//! How much resync may be under way, so that it takes all that the clients can spare.
+//! How much resync may be under way, so that it takes all that others can spare.
 //!
-//! Without clients it has the disks and the link to itself. With them, it goes by their latency:
-//! once a second it stops for a moment to learn what that is without it, and in between it widens
-//! its window until they are slowed by [`SLOWDOWN_PERCENT`]. It never narrows it to nothing.
+//! It speeds up until one of three things tells it to slow down:
+//! - its own clients' writes are slower by [`SLOWDOWN_PERCENT`] than without it, which it learns
+//!   by stopping for a moment once a second;
+//! - packets queue on the way to the peer (`echo.rs`), which is how it sees other pairs' traffic;
+//! - the peer's machine has used up its budget.
+//!
+//! It never slows to nothing.
 
 use std::time::Duration;
 
@@ -12,9 +16,18 @@ use twinvol_store::BLOCK_BYTES;
 const QUIET: Duration = Duration::from_millis(100);
 const IDLE_WINDOW: usize = 16;
 const MAX_WINDOW: usize = 64;
-/// Beside clients a batch fits one frame of the link, and takes about 60 us of either node's turn.
-const BUSY_BATCH_BLOCKS: usize = 15;
+/// Beside clients a batch takes about 60 us of either node's turn.
+const SMALL_BATCH_BLOCKS: usize = 15;
+/// One small batch at a time is still too much for 300 pairs on one switch. Below that, the pace
+/// is in batches a second. The least is 1.2 MB/s.
+const TRICKLE: std::ops::RangeInclusive<u32> = 20..=400;
+const TRICKLE_STEP: u32 = 10;
+/// Whatever the pace, a block goes for this many of the clients' writes. So a busy pair, which has
+/// more to make up, is level in a bounded multiple of the time that it was cut.
+const WRITES_PER_BLOCK: usize = 4;
 const EPOCH: Duration = Duration::from_millis(15);
+/// An epoch waits for this many writes, but no longer than [`QUIET`].
+const EPOCH_WRITES: u32 = 4;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// Of the mean. The tail grows about as much, and should stay within twice what it was.
 const SLOWDOWN_PERCENT: u32 = 70;
@@ -29,35 +42,61 @@ enum Mode {
     Probing,
 }
 
-/// The writes that began and ended since `start`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Pace {
+    /// Small batches a second, one at a time.
+    Trickle(u32),
+    /// Batches under way at once.
+    Window(usize),
+}
+
+impl Pace {
+    fn slower(self, by_one_in: usize) -> Pace {
+        match self {
+            Pace::Window(1) => Pace::Trickle(*TRICKLE.end()),
+            Pace::Window(window) => Pace::Window(window - window.div_ceil(by_one_in)),
+            Pace::Trickle(rate) => Pace::Trickle((rate * 3 / 4).max(*TRICKLE.start())),
+        }
+    }
+
+    fn faster(self, most: usize) -> Pace {
+        match self {
+            Pace::Trickle(rate) if rate >= *TRICKLE.end() => Pace::Window(1),
+            Pace::Trickle(rate) => Pace::Trickle(rate + TRICKLE_STEP),
+            Pace::Window(window) => Pace::Window((window + 1).min(most)),
+        }
+    }
+}
+
+/// What has been seen since `start`.
+#[derive(Default)]
 struct Epoch {
     start: Duration,
+    /// The writes that began and ended in it.
     writes: u32,
     latency: Duration,
-    /// The window held a batch back, so a wider one would have made a difference.
+    /// Whether every echo met a queue. `None` until one is back.
+    link_queues: Option<bool>,
+    peer_held_back: bool,
+    /// The pace held a batch back, so a faster one would have made a difference.
     was_limited: bool,
 }
 
 pub(crate) struct Pacer {
     mode: Mode,
-    /// In batches.
-    window: usize,
+    pace: Pace,
     epoch: Epoch,
     /// The clients' mean latency without the resync.
     undisturbed: Option<Duration>,
     next_probe: Duration,
     writes_in_flight: u64,
+    writes_since_batch: usize,
     last_write: Duration,
+    last_batch: Duration,
     /// When the peer last sent resync of its own, which has to fit in the same allowance.
     last_received: Option<Duration>,
     /// When the operator's limit allows the next batch.
-    next_batch: Duration,
-}
-
-impl Epoch {
-    fn new(start: Duration) -> Epoch {
-        Epoch { start, writes: 0, latency: Duration::ZERO, was_limited: false }
-    }
+    limit_allows: Duration,
 }
 
 impl Pacer {
@@ -65,19 +104,22 @@ impl Pacer {
     pub(super) fn new(now: Duration) -> Pacer {
         Pacer {
             mode: Mode::Sending,
-            window: 4,
-            epoch: Epoch::new(now),
+            pace: Pace::Window(2),
+            epoch: Epoch { start: now, ..Epoch::default() },
             undisturbed: None,
-            next_probe: now + QUIET,
+            next_probe: now + EPOCH,
             writes_in_flight: 0,
+            writes_since_batch: 0,
             last_write: now,
+            last_batch: now,
             last_received: None,
-            next_batch: Duration::ZERO,
+            limit_allows: Duration::ZERO,
         }
     }
 
     pub(super) fn write_started(&mut self) {
         self.writes_in_flight += 1;
+        self.writes_since_batch = self.writes_since_batch.saturating_add(1);
     }
 
     pub(crate) fn write_took(&mut self, now: Duration, latency: Duration) {
@@ -89,6 +131,14 @@ impl Pacer {
         }
     }
 
+    pub(crate) fn echoed(&mut self, met_a_queue: bool) {
+        self.epoch.link_queues = Some(met_a_queue && self.epoch.link_queues.unwrap_or(true));
+    }
+
+    pub(crate) fn peer_held_back(&mut self) {
+        self.epoch.peer_held_back = true;
+    }
+
     pub(crate) fn batch_received(&mut self, now: Duration) {
         self.last_received = Some(now);
     }
@@ -97,30 +147,37 @@ impl Pacer {
         self.writes_in_flight > 0 || now < self.last_write + QUIET
     }
 
+    /// Whatever delay there is now is not this resync's doing.
+    pub(crate) fn stands_aside(&self) -> bool {
+        self.mode == Mode::Probing || self.pace == Pace::Trickle(*TRICKLE.start())
+    }
+
     pub(super) fn batch_blocks(&self, now: Duration) -> usize {
-        if self.clients_are_writing(now) { BUSY_BATCH_BLOCKS } else { usize::MAX }
+        let has_it_all = !self.clients_are_writing(now) && self.pace > Pace::Window(1);
+        if has_it_all { usize::MAX } else { SMALL_BATCH_BLOCKS }
     }
 
     /// Called whenever there is resync to send.
     pub(super) fn adjust(&mut self, now: Duration, under_way: usize) {
-        self.epoch.was_limited |= under_way >= self.window;
-        let is_over = now >= self.epoch.start + EPOCH;
+        self.epoch.was_limited |= Pace::Window(under_way) >= self.pace;
+        let has_clients = self.clients_are_writing(now);
+        let age = now.saturating_sub(self.epoch.start);
+        let has_writes = self.epoch.writes >= EPOCH_WRITES || !has_clients || age >= QUIET;
+        let is_over = age >= EPOCH && has_writes;
         let mean = self.epoch.latency.checked_div(self.epoch.writes);
-        self.mode = match (self.mode, mean) {
-            _ if !self.clients_are_writing(now) => Mode::Sending,
-            (Mode::Sending, _) if now >= self.next_probe => Mode::Draining,
-            (Mode::Sending, Some(mean)) if is_over => {
+        self.mode = match self.mode {
+            Mode::Sending if has_clients && now >= self.next_probe => Mode::Draining,
+            Mode::Sending if is_over && self.epoch.link_queues.is_some() => {
                 self.steer(now, mean);
                 Mode::Sending
             }
-            (Mode::Draining, _) if under_way == 0 => Mode::Probing,
+            Mode::Draining | Mode::Probing if !has_clients => Mode::Sending,
+            Mode::Draining if under_way == 0 => Mode::Probing,
             // On a slow link, no write may have finished yet.
-            (Mode::Probing, None)
-                if self.writes_in_flight > 0 && now < self.epoch.start + 4 * QUIET =>
-            {
+            Mode::Probing if mean.is_none() && self.writes_in_flight > 0 && age < 4 * QUIET => {
                 return;
             }
-            (Mode::Probing, _) if is_over => {
+            Mode::Probing if age >= EPOCH => {
                 // A hiccup during the probe must not license a slow second.
                 let at_most = self.undisturbed.map(|before| before + before / 4);
                 self.undisturbed =
@@ -128,19 +185,24 @@ impl Pacer {
                 self.next_probe = now + PROBE_EVERY;
                 Mode::Sending
             }
-            _ => return,
+            Mode::Sending | Mode::Draining | Mode::Probing => return,
         };
-        self.epoch = Epoch::new(now);
+        self.epoch = Epoch { start: now, ..Epoch::default() };
     }
 
-    fn steer(&mut self, now: Duration, mean: Duration) {
-        let Some(undisturbed) = self.undisturbed else { return };
+    fn steer(&mut self, now: Duration, mean: Option<Duration>) {
         let is_shared = self.last_received.is_some_and(|last| now < last + QUIET);
         let percent = if is_shared { SLOWDOWN_PERCENT / 2 } else { SLOWDOWN_PERCENT };
-        if mean > FAST_ENOUGH.max(undisturbed + undisturbed * percent / 100) {
-            self.window = (self.window - self.window.div_ceil(8)).max(1);
+        let allowed = self.undisturbed.map(|usual| FAST_ENOUGH.max(usual + usual * percent / 100));
+        let is_slower = |times: u32| mean.zip(allowed).is_some_and(|(is, may)| is > may * times);
+        if self.epoch.link_queues == Some(true) || self.epoch.peer_held_back || is_slower(2) {
+            self.pace = self.pace.slower(4);
+        } else if is_slower(1) {
+            self.pace = self.pace.slower(8);
+        } else if self.epoch.was_limited && self.clients_are_writing(now) {
+            self.pace = self.pace.faster(MAX_WINDOW);
         } else if self.epoch.was_limited {
-            self.window = (self.window + 1).min(MAX_WINDOW);
+            self.pace = self.pace.faster(IDLE_WINDOW).faster(IDLE_WINDOW);
         }
     }
 
@@ -151,22 +213,33 @@ impl Pacer {
         under_way: usize,
         limit: Option<u64>,
     ) -> Option<Duration> {
-        let window = if self.clients_are_writing(now) { self.window } else { IDLE_WINDOW };
-        match (self.mode, limit) {
-            (Mode::Probing, _) => Some(self.epoch.start + EPOCH).filter(|&end| end > now),
-            (Mode::Draining, _) | (Mode::Sending, Some(0)) => None,
-            (Mode::Sending, _) if under_way >= window => None,
-            (Mode::Sending, Some(_)) => Some(self.next_batch),
-            (Mode::Sending, None) => Some(now),
+        let has_fallen_behind = self.writes_since_batch >= SMALL_BATCH_BLOCKS * WRITES_PER_BLOCK;
+        let pace_allows = match (self.mode, self.pace) {
+            (Mode::Probing, _) => return Some(self.epoch.start + EPOCH).filter(|&end| end > now),
+            (Mode::Draining, _) => None,
+            (Mode::Sending, Pace::Window(window)) => (under_way < window).then_some(now),
+            (Mode::Sending, Pace::Trickle(_)) if under_way > 0 => None,
+            (Mode::Sending, Pace::Trickle(_)) if has_fallen_behind => Some(now),
+            (Mode::Sending, Pace::Trickle(rate)) => {
+                Some(self.last_batch + Duration::from_secs(1) / rate)
+            }
+        }?;
+        match limit {
+            None => Some(pace_allows),
+            Some(0) => None,
+            Some(_) => Some(pace_allows.max(self.limit_allows)),
         }
     }
 
     pub(super) fn started(&mut self, now: Duration, blocks: usize, limit: Option<u64>) {
+        if blocks > 0 {
+            (self.last_batch, self.writes_since_batch) = (now, 0);
+        }
         if let Some(limit) = limit.filter(|&limit| limit > 0) {
             let takes = Duration::from_nanos((blocks * BLOCK_BYTES) as u64 * 1_000_000_000 / limit);
             // A late wake-up is made good, but an idle spell is not saved up.
-            let from = self.next_batch.max(now.saturating_sub(Duration::from_millis(5)));
-            self.next_batch = (from + takes).min(now + Duration::from_secs(10));
+            let from = self.limit_allows.max(now.saturating_sub(Duration::from_millis(5)));
+            self.limit_allows = (from + takes).min(now + Duration::from_secs(10));
         }
     }
 }
@@ -175,25 +248,48 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// The window after ten seconds in which each batch under way adds `per_batch` to a write.
-    fn settled_window(undisturbed: Duration, per_batch: Duration) -> usize {
+    /// The pace after ten seconds. `world` is told how many batches are under way.
+    fn settled(world: impl Fn(&mut Pacer, Duration, u32)) -> Pace {
         let mut pacer = Pacer::new(Duration::ZERO);
         let mut under_way = 0;
         for now in (0..10_000).map(Duration::from_millis) {
-            pacer.write_started();
-            pacer.write_took(now, undisturbed + per_batch * u32::try_from(under_way).unwrap());
+            world(&mut pacer, now, u32::try_from(under_way).unwrap());
             pacer.adjust(now, under_way);
-            under_way = if pacer.mode == Mode::Sending { pacer.window } else { 0 };
+            under_way = match (pacer.mode, pacer.pace) {
+                (Mode::Sending, Pace::Window(window)) => window,
+                (Mode::Sending, Pace::Trickle(_)) => 1,
+                (Mode::Draining | Mode::Probing, _) => 0,
+            };
         }
-        pacer.window
+        pacer.pace
+    }
+
+    fn beside_clients(undisturbed_us: u64, per_batch_us: u64) -> Pace {
+        settled(|pacer, now, under_way| {
+            let micros = undisturbed_us + per_batch_us * u64::from(under_way);
+            pacer.write_started();
+            pacer.write_took(now, Duration::from_micros(micros));
+            pacer.echoed(false);
+        })
     }
 
     #[test]
-    fn the_window_takes_what_clients_can_spare_and_never_closes() {
-        let (millis, micros) = (Duration::from_millis, Duration::from_micros);
-        assert!((6..=8).contains(&settled_window(millis(1), micros(100))));
-        assert!((18..=22).contains(&settled_window(millis(3), micros(100))));
-        assert_eq!(settled_window(millis(1), millis(5)), 1);
-        assert_eq!(settled_window(millis(1), Duration::ZERO), MAX_WINDOW);
+    fn it_takes_what_its_clients_can_spare_and_never_stops() {
+        assert!((Pace::Window(6)..=Pace::Window(8)).contains(&beside_clients(1000, 100)));
+        assert!((Pace::Window(18)..=Pace::Window(22)).contains(&beside_clients(3000, 100)));
+        assert_eq!(beside_clients(1000, 5000), Pace::Trickle(*TRICKLE.start()));
+        assert_eq!(beside_clients(1000, 0), Pace::Window(MAX_WINDOW));
+    }
+
+    #[test]
+    fn without_clients_it_still_yields_to_a_queue_on_the_link_and_to_the_peers_machine() {
+        let behind_a_queue = settled(|pacer, _, under_way| pacer.echoed(under_way > 5));
+        assert!((Pace::Window(3)..=Pace::Window(7)).contains(&behind_a_queue));
+        assert_eq!(settled(|pacer, _, _| pacer.echoed(false)), Pace::Window(IDLE_WINDOW));
+        let held_back = settled(|pacer, _, _| {
+            pacer.echoed(false);
+            pacer.peer_held_back();
+        });
+        assert_eq!(held_back, Pace::Trickle(*TRICKLE.start()));
     }
 }

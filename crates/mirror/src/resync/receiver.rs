@@ -9,11 +9,19 @@ use crate::reader::{Job, Reader, SessionJob};
 use crate::wire::{Batch, Hash, ResyncMessage, Target, hash, require};
 use crate::{Lane, LinkLoss};
 
+/// A batch that has been taken in, and not yet confirmed.
+struct Taken {
+    batch: u64,
+    ticket: Ticket,
+    bytes: u64,
+    held_back: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Receiver {
     batches: VecDeque<Batch>,
     waits_for_room: bool,
-    syncing: VecDeque<(Ticket, u64)>,
+    taken: VecDeque<Taken>,
     /// Blocks of the volume that the peer could not read. They stay missing until overwritten.
     pub(crate) unavailable: BlockSet,
 }
@@ -34,10 +42,7 @@ impl Receiver {
 
     /// Takes in one batch, so that clients get their turn before the next.
     pub(crate) fn poll(&mut self, local: &mut Local) -> Result<(), LinkLoss> {
-        let durable = local.store.durable();
-        while let Some((_, id)) = self.syncing.pop_front_if(|(ticket, _)| *ticket <= durable) {
-            local.send(Lane::Control, ResyncMessage::Received(id));
-        }
+        self.confirm(local);
         let Some(next) = self.batches.front_mut() else { return Ok(()) };
         let view = local.view_of(next.target);
         next.data.retain(|(block, _)| {
@@ -49,18 +54,31 @@ impl Receiver {
             Room::No => return Err(LinkLoss::DiskFull),
         };
         if let Some(batch) = self.batches.pop_front_if(|_| !self.waits_for_room) {
-            let id = batch.id;
+            let (id, bytes) = (batch.id, (batch.data.len() * BLOCK_BYTES) as u64);
             if let Some(view) = view {
                 self.apply(local, view, batch);
             }
-            match local.store.ticket() {
-                ticket if ticket <= durable => {
-                    local.send(Lane::Control, ResyncMessage::Received(id))
-                }
-                ticket => self.syncing.push_back((ticket, id)),
-            }
+            let ticket = local.store.ticket();
+            self.taken.push_back(Taken { batch: id, ticket, bytes, held_back: false });
+            self.confirm(local);
         }
         Ok(())
+    }
+
+    /// What has arrived is always written, since a client may be waiting for it. The machine's
+    /// budget holds back only the confirmation, which the sender needs before it sends more.
+    fn confirm(&mut self, local: &mut Local) {
+        let durable = local.store.durable();
+        while let Some(next) = self.taken.front_mut().filter(|next| next.ticket <= durable) {
+            if local.share.resync_waits {
+                next.held_back = true;
+                return;
+            }
+            let Taken { batch, bytes, held_back, .. } = *next;
+            local.share.resync_bytes += bytes;
+            local.send(Lane::Control, ResyncMessage::Received { batch, held_back });
+            self.taken.pop_front();
+        }
     }
 
     fn apply(&mut self, local: &mut Local, view: View, batch: Batch) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, View};
 
+use super::echo::{Echo, Traffic};
 use super::pacer::Pacer;
 use super::stream::{Picked, Stream};
 use crate::local::Local;
@@ -25,6 +26,7 @@ pub(crate) struct Sender {
     under_way: BTreeMap<u64, UnderWay>,
     batches: u64,
     by_hash: bool,
+    echo: Echo,
     pub(crate) pacer: Pacer,
 }
 
@@ -34,7 +36,8 @@ impl Sender {
         stream.owed = owed;
         stream.start(urgent);
         let streams = BTreeMap::from([(Target::Volume, stream)]);
-        Sender { streams, under_way: BTreeMap::new(), batches: 0, by_hash, pacer: Pacer::new(now) }
+        let (echo, pacer) = (Echo::default(), Pacer::new(now));
+        Sender { streams, under_way: BTreeMap::new(), batches: 0, by_hash, echo, pacer }
     }
 
     /// A mirrored write will bring the peer these blocks.
@@ -101,12 +104,18 @@ impl Sender {
     }
 
     pub(crate) fn deadline(&self, local: &Local) -> Option<Duration> {
-        self.pacer.next_batch(local.now, self.in_bulk()?, local.resync_limit)
+        let in_bulk = self.in_bulk().filter(|_| !local.share.resync_waits)?;
+        self.pacer.next_batch(local.now, in_bulk, local.resync_limit)
     }
 
     /// Starts one batch, or sorts one slice, so that clients get their turn before the next.
     pub(crate) fn poll(&mut self, local: &mut Local, reader: &mut Reader) {
-        let Some(in_bulk) = self.in_bulk() else { return };
+        let in_bulk = self.in_bulk();
+        let is_held = local.share.resync_waits || local.resync_limit == Some(0);
+        if self.echo.start(local.now, in_bulk.is_some() && !is_held) {
+            local.send(Lane::Control, ResyncMessage::Ping);
+        }
+        let Some(in_bulk) = in_bulk else { return };
         self.pacer.adjust(local.now, in_bulk);
         if self.deadline(local).is_none_or(|due| local.now < due) {
             return;
@@ -120,6 +129,7 @@ impl Sender {
             None => stream.pick_unavailable(),
         };
         self.pacer.started(local.now, picked.entries.len(), local.resync_limit);
+        local.share.resync_bytes += (picked.entries.len() * BLOCK_BYTES) as u64;
         self.start(local, reader, target, picked, Lane::Bulk);
     }
 
@@ -193,7 +203,21 @@ impl Sender {
         local.send(under_way.lane, ResyncMessage::Batch(Box::new(batch)));
     }
 
-    pub(crate) fn received(&mut self, id: u64) -> Result<(), LinkLoss> {
+    pub(crate) fn echoed(&mut self, local: &mut Local, is_level: bool) -> Result<(), LinkLoss> {
+        let traffic = match (is_level, self.pacer.stands_aside()) {
+            (true, _) => Traffic::Level,
+            (false, true) => Traffic::Aside,
+            (false, false) => Traffic::Resync,
+        };
+        let met_a_queue = self.echo.finish(local.now, &mut local.usual_round_trip, traffic);
+        self.pacer.echoed(met_a_queue.ok_or(LinkLoss::BadMessage)?);
+        Ok(())
+    }
+
+    pub(crate) fn received(&mut self, id: u64, held_back: bool) -> Result<(), LinkLoss> {
+        if held_back {
+            self.pacer.peer_held_back();
+        }
         require(self.under_way.remove(&id).is_some_and(|under_way| under_way.batch.is_none()))
     }
 

@@ -44,6 +44,8 @@ pub(super) fn init(args: Init) -> Result<()> {
         missing_wait: None,
         scrub_per_second: None,
         busy_poll: None,
+        machine_budget: None,
+        machine_resync_per_second: None,
         disk_engine: None,
     };
     // `serve` checks these again, but a mistake is cheaper to correct now.

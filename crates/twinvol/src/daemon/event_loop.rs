@@ -31,6 +31,7 @@ use crate::directory::Directory;
 use crate::disk::{self, Engine, Files};
 use crate::latency::Syncs;
 use crate::link::{Credentials, Link};
+use crate::machine::Machine;
 use crate::service::Supervisor;
 use crate::settings::Settings;
 use crate::{health, memory, units};
@@ -72,6 +73,7 @@ pub(super) struct EventLoop {
     link: Link,
     clients: Clients,
     disk: Box<dyn Engine>,
+    machine: Option<Machine>,
     supervisor: Supervisor,
     observers: Observers,
     settings: Settings,
@@ -127,6 +129,7 @@ impl EventLoop {
             clients: Clients::new(parts.nbd_listener, parts.nbd_tls, registry)?,
             disk: disk::engine(engine, parts.files, registry, token::DISK, waker.clone())?,
             supervisor,
+            machine: Machine::join(settings, config.scrub_bytes_per_second),
             settings: settings.clone(),
             poll,
             signals,
@@ -241,6 +244,8 @@ impl EventLoop {
         if now >= self.next_tidy {
             self.tidy(now);
         }
+        let (pair, share) = (self.link.pair(), self.node.share());
+        let budget = self.machine.as_mut().and_then(|machine| machine.settle(pair, share));
         let wanted = self.node.wants_link();
         if let Some(up) = self.link.connect(now, wanted, self.poll.registry(), &mut self.scratch) {
             self.node.handle(now, up);
@@ -248,6 +253,7 @@ impl EventLoop {
         }
         [self.node.next_deadline(), self.link.deadline(wanted), self.clients.deadline(), resubmit]
             .into_iter()
+            .chain(budget.map(|wait| now + wait))
             .fold(self.next_tidy, Duration::min)
     }
 

@@ -197,6 +197,12 @@ impl Link {
         self.rendezvous.credentials.own_key()
     }
 
+    /// The same on both nodes, while they are linked.
+    pub(crate) fn pair(&self) -> u64 {
+        let peer = self.live.as_ref().map(|live| live.connection.peer_key);
+        peer.map_or(0, |peer| peer.abridged() ^ self.own_key().abridged())
+    }
+
     pub(crate) fn trusted_keys(&self) -> &[PublicKey] {
         self.rendezvous.credentials.trusted()
     }

@@ -31,7 +31,8 @@ pub(crate) const TIB: u64 = 1 << 40;
 
 pub(crate) fn depot() -> Builder {
     wait_for_turn();
-    Pair::builder(BINARY)
+    // Or else one incident's load would slow the resync of another.
+    Pair::builder(BINARY).config("machine_budget = 'off'")
 }
 
 /// Runs a program that must succeed, and returns what it printed.

@@ -1,0 +1,107 @@
+//! Timing the way to the peer and back. A queue in a switch shows here, whoever filled it, and even
+//! on a pair that has no clients of its own.
+
+use std::time::Duration;
+
+/// While a resync is steered by it, and otherwise.
+const OFTEN: Duration = Duration::from_millis(3);
+const SELDOM: Duration = Duration::from_secs(1);
+/// The first few are simply the least seen.
+const FIRST_ECHOES: u32 = 8;
+/// Less than this is noise from scheduling, and little beside a durable write.
+const HARMLESS_DELAY: Duration = Duration::from_millis(1);
+
+/// The round trip with no resync about. It outlives a link: when 300 pairs meet together, each
+/// would otherwise take the others' queue for the way things are.
+#[derive(Default)]
+pub(crate) struct UsualRoundTrip {
+    value: Duration,
+    echoes: u32,
+    next_lesson: Duration,
+}
+
+impl UsualRoundTrip {
+    /// It falls readily, and rises by a part in `inertia` at most.
+    fn learn(&mut self, now: Duration, round_trip: Duration, inertia: Option<u32>) {
+        if self.echoes < FIRST_ECHOES {
+            self.value = if self.echoes == 0 { round_trip } else { self.value.min(round_trip) };
+            self.echoes += 1;
+        } else if let Some(inertia) = inertia.filter(|_| now >= self.next_lesson) {
+            self.next_lesson = now + SELDOM / 2;
+            self.value = match round_trip.checked_sub(self.value) {
+                Some(more) => self.value + more.min(self.value) / inertia,
+                None => (self.value * 3 + round_trip) / 4,
+            };
+        }
+    }
+}
+
+/// What this node's resync is doing to the link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    Level,
+    /// Resyncing, but so little that a lasting delay must have another cause.
+    Aside,
+    Resync,
+}
+
+/// One is under way at a time.
+#[derive(Default)]
+pub(crate) struct Echo {
+    sent: Option<Duration>,
+    under_way: bool,
+}
+
+impl Echo {
+    /// Whether to send one now. It needs no timer: heartbeats and batches bring turns enough.
+    pub(crate) fn start(&mut self, now: Duration, is_steering: bool) -> bool {
+        let gap = if is_steering { OFTEN } else { SELDOM };
+        let is_due = !self.under_way && self.sent.is_none_or(|sent| now >= sent + gap);
+        if is_due {
+            *self = Echo { sent: Some(now), under_way: true };
+        }
+        is_due
+    }
+
+    /// Returns whether it met a queue, or `None` if nobody had asked for it.
+    pub(crate) fn finish(
+        &mut self,
+        now: Duration,
+        usual: &mut UsualRoundTrip,
+        traffic: Traffic,
+    ) -> Option<bool> {
+        let sent = self.sent.filter(|_| std::mem::take(&mut self.under_way))?;
+        let round_trip = now.saturating_sub(sent);
+        let inertia = match traffic {
+            Traffic::Level => Some(16),
+            Traffic::Aside => Some(64),
+            Traffic::Resync => None,
+        };
+        usual.learn(now, round_trip, inertia);
+        Some(round_trip > usual.value + HARMLESS_DELAY.max(usual.value / 2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_is_not_mistaken_for_the_usual_but_a_longer_way_is_learnt() {
+        let (mut usual, mut now) = (UsualRoundTrip::default(), Duration::ZERO);
+        let mut last_of = |echoes, millis, traffic| {
+            let mut met_a_queue = None;
+            for _ in 0..echoes {
+                let mut echo = Echo::default();
+                now += SELDOM;
+                assert!(echo.start(now, true) && !echo.start(now + SELDOM, true));
+                met_a_queue = echo.finish(now + Duration::from_millis(millis), &mut usual, traffic);
+            }
+            met_a_queue.unwrap()
+        };
+        assert!(!last_of(10, 2, Traffic::Level));
+        assert!(last_of(1000, 6, Traffic::Resync));
+        assert!(last_of(10, 6, Traffic::Aside));
+        assert!(!last_of(100, 6, Traffic::Aside));
+    }
+}
