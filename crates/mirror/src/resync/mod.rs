@@ -6,14 +6,14 @@
 //! before the adoption, and durable. The receiver takes a block only while it is still missing, so
 //! a batch that a newer write has overtaken does no harm.
 
-mod head_start;
 mod echo;
+mod head_start;
 mod pacer;
 mod receiver;
 mod sender;
 mod stream;
 
-pub(crate) use self::head_start::HeadStart;
 pub(crate) use self::echo::UsualRoundTrip;
+pub(crate) use self::head_start::HeadStart;
 pub(crate) use self::receiver::Receiver;
 pub(crate) use self::sender::Sender;

@@ -29,8 +29,8 @@ const EPOCH: Duration = Duration::from_millis(15);
 /// An epoch waits for this many writes, but no longer than [`QUIET`].
 const EPOCH_WRITES: u32 = 4;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
-/// Of the mean. The tail grows about as much, and should stay within twice what it was.
-const SLOWDOWN_PERCENT: u32 = 70;
+/// Of the mean. The tail grows a little less, and should stay within twice what it was.
+const SLOWDOWN_PERCENT: u32 = 100;
 /// A write that is faster than this has nothing to complain of.
 const FAST_ENOUGH: Duration = Duration::from_micros(700);
 
@@ -275,8 +275,8 @@ mod tests {
 
     #[test]
     fn it_takes_what_its_clients_can_spare_and_never_stops() {
-        assert!((Pace::Window(6)..=Pace::Window(8)).contains(&beside_clients(1000, 100)));
-        assert!((Pace::Window(18)..=Pace::Window(22)).contains(&beside_clients(3000, 100)));
+        assert!((Pace::Window(9)..=Pace::Window(11)).contains(&beside_clients(1000, 100)));
+        assert!((Pace::Window(26)..=Pace::Window(31)).contains(&beside_clients(3000, 100)));
         assert_eq!(beside_clients(1000, 5000), Pace::Trickle(*TRICKLE.start()));
         assert_eq!(beside_clients(1000, 0), Pace::Window(MAX_WINDOW));
     }

@@ -17,7 +17,7 @@ use crate::settings::HostPort;
 const INTERVAL_MS: Range<u64> = 100..250;
 /// After two seconds or so it is no hiccup, and coming back thinly matters more than coming soon.
 /// The longest stays well under the time for which a starting peer looks for this node.
-const PATIENT_INTERVAL_MS: Range<u64> = 400..1200;
+const PATIENT_INTERVAL_MS: Range<u64> = 200..700;
 const EAGER_DIALS: u32 = 12;
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
