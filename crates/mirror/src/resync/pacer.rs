@@ -59,10 +59,11 @@ impl Pace {
         }
     }
 
-    fn faster(self, most: usize) -> Pace {
+    fn faster(self, most: usize, doubles: bool) -> Pace {
         match self {
             Pace::Trickle(rate) if rate >= *TRICKLE.end() => Pace::Window(1),
             Pace::Trickle(rate) => Pace::Trickle(rate + TRICKLE_STEP),
+            Pace::Window(window) if doubles => Pace::Window((window * 2).min(most)),
             Pace::Window(window) => Pace::Window((window + 1).min(most)),
         }
     }
@@ -85,6 +86,8 @@ struct Epoch {
 pub(crate) struct Pacer {
     mode: Mode,
     pace: Pace,
+    /// Until it has, a resync without clients doubles its pace.
+    has_yielded: bool,
     epoch: Epoch,
     /// The clients' mean latency without the resync.
     undisturbed: Option<Duration>,
@@ -105,6 +108,7 @@ impl Pacer {
         Pacer {
             mode: Mode::Sending,
             pace: Pace::Window(2),
+            has_yielded: false,
             epoch: Epoch { start: now, ..Epoch::default() },
             undisturbed: None,
             next_probe: now + EPOCH,
@@ -195,15 +199,17 @@ impl Pacer {
         let percent = if is_shared { SLOWDOWN_PERCENT / 2 } else { SLOWDOWN_PERCENT };
         let allowed = self.undisturbed.map(|usual| FAST_ENOUGH.max(usual + usual * percent / 100));
         let is_slower = |times: u32| mean.zip(allowed).is_some_and(|(is, may)| is > may * times);
+        let before = self.pace;
         if self.epoch.link_queues == Some(true) || self.epoch.peer_held_back || is_slower(2) {
             self.pace = self.pace.slower(4);
         } else if is_slower(1) {
             self.pace = self.pace.slower(8);
         } else if self.epoch.was_limited && self.clients_are_writing(now) {
-            self.pace = self.pace.faster(MAX_WINDOW);
+            self.pace = self.pace.faster(MAX_WINDOW, false);
         } else if self.epoch.was_limited {
-            self.pace = self.pace.faster(IDLE_WINDOW).faster(IDLE_WINDOW);
+            self.pace = self.pace.faster(IDLE_WINDOW, !self.has_yielded);
         }
+        self.has_yielded |= self.pace < before;
     }
 
     /// When the next batch may start, with this many under way. `None`: after some other event.
