@@ -115,3 +115,15 @@ oracle forbids a divergence there.
   then **forked** from passes that seed at 5897d7e, and seeds 0 to 999,999 at 7747470.
 
 8745b77 applies that narrower excuse and the longer wait in the fetch test, exactly as tried here. Both only tighten.
+
+## After the pacer began to time the link
+
+Three tests failed, none through a wrong answer. Seeds, limits and assertions are unchanged.
+
+- `no_write_is_acknowledged_while_either_disk_has_yet_to_take_it` saw a reply while the disk was "hung". `hang()` returned
+  once SIGSTOP was sent, but the signal goes to one thread, and the others serve on until that one gets a core. On busy cores, a
+  probe's second thread answered 20 requests after the signal in 137 tries of 400. `hang()` now waits until all have stopped.
+- `crash_with_a_write_in_flight` promised a write "that only B's disk has", and left that to the dice. The echoes moved the dice,
+  the write survived, and there was nothing to resync. It now always loses the write.
+- `a_block_of_a_copy_that_its_holder_once_failed_to_read` fails whichever read finishes first, and two were under way, so the other
+  block failed. The resync is now limited to one at a time.

@@ -85,6 +85,12 @@ impl World {
         self.machines[side].disk.lose_power(&mut self.rng);
     }
 
+    /// A power loss that nothing in flight survives. An ordinary one leaves that to chance.
+    pub fn lose_power_and_all_in_flight(&mut self, side: Side) {
+        self.machines[side].outstanding.clear();
+        self.lose_power(side);
+    }
+
     fn stop(&mut self, side: Side) {
         let machine = &mut self.machines[side];
         if machine.node.take().is_none() {

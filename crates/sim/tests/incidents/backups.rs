@@ -46,7 +46,8 @@ fn crash_with_a_write_in_flight(pair: &mut Pair, block: u32) {
     pair.begin_write(A, block);
     pair.run_for(millis(100));
     pair.cut_link();
-    pair.power_cycle(A);
+    pair.lose_power_and_all_in_flight(A);
+    pair.start(A);
     pair.separate();
 }
 

@@ -174,7 +174,8 @@ fn a_block_of_a_copy_that_its_holder_once_failed_to_read_is_replicated_at_the_ne
     (1..=2).for_each(|block| _ = pair.read(B, block));
     pair.run_for(millis(1000));
     pair.fail_disk(B, Some(0));
-    pair.limit_resync(None);
+    // One read at a time, since it is the first to finish that fails.
+    pair.limit_resync(Some(8 << 10));
     pair.heal_until(State::Connected);
     assert_eq!(pair.try_read(A, Export::Copy(copy), 2), Err(RequestError::Unavailable));
 
