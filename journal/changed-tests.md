@@ -127,3 +127,6 @@ Three tests failed, none through a wrong answer. Seeds, limits and assertions ar
   the write survived, and there was nothing to resync. It now always loses the write.
 - `a_block_of_a_copy_that_its_holder_once_failed_to_read` fails whichever read finishes first, and two were under way, so the other
   block failed. The resync is now limited to one at a time.
+
+A fourth injects no fault. `a_resync_keeps_less_under_way_while_clients_write` relied on an idle resync opening with its whole window,
+which 300 at once must not. With the simulator's batches of two blocks nothing else differed, so it now uses the daemon's 64.

@@ -80,7 +80,9 @@ fn a_fetch_can_overtake_the_resync() {
 #[test]
 fn a_resync_keeps_less_under_way_while_clients_write() {
     let sent_at_once = |writing: bool| {
-        let mut pair = Pair::level_with(Setup::new(4, Layout::dense(120)));
+        let mut setup = Setup::new(4, Layout::dense(120));
+        setup.config.resync_batch_blocks = 64;
+        let mut pair = Pair::level_with(setup);
         pair.split_writing(A, &Vec::from_iter(1..120), &[]);
         pair.limit_resync(Some(0));
         pair.heal_until(State::Resyncing);
