@@ -36,6 +36,14 @@ it, but by its source a large node could then never get huge pages back.
 These storms were too small to pass 32 MiB, so the test in `footprint.rs` follows the first table; the old build fails it at 38 MiB.
 The map itself takes 10 bytes a block, so past a million blocks or so no node can stay within 32 MiB.
 
+A storm of 310 pairs, 40 flaps in 300 s and 15,200 writes/s, on later code, then left every idle node at 20.9 MiB or less (median 15.6), and
+no sample under load passed 34. It missed two targets of size, on the worst node:
+
+- One node's memory in the second half was 1.39 times that in the first, at 23.5 MiB. Both its restarts fell there, and a start takes 8 MiB for a moment.
+- Seven idle nodes used over 0.5% of a core, and one 0.67%. **That is the scrub**, whose 2 MiB/s is 512 separate reads when blocks are
+  scattered. An idle pair with 28,000 such blocks used 0.17 to 0.19% without it. With it, that was 0.63 to 0.64% before these changes, 0.62 to
+  0.65% after them, and 0.74 to 0.82% at df44ff5. Not fixed here.
+
 **The write path.** Old and new ran side by side, four times, under fio at depth 64. Scattered: 63,200 and 63,600 writes/s
 on average, at 30.0 and 31.1 us of CPU a write. Within 100 MiB: 77,600 and 75,300, at 27.1 and 27.8 us. Runs differed by 50%
 from one to the next, so this rules out a large cost, but not one of 3%.
