@@ -109,3 +109,8 @@
 - **Found by:** reading; `a_block_of_a_copy_that_its_holder_once_failed_to_read_is_replicated_at_the_next_meeting`.
 - **Cause:** a batch did not tell a block that the sender lacks from one that it failed to read.
 - **Fix:** it does, and the replica asks for the second kind again at each adoption.
+
+## On a volume that merges by itself, a restarted writer did not fetch the blocks in flight
+- **Found by:** reading two changes side by side; `a_restarted_office_that_has_served_a_client_can_read_its_blocks_after_the_next_cut`.
+- **Cause:** only a target whose last whole image was unused fetched them before it served, and on such a volume every image counts as used. So the one target that cannot go back was also the one that did not wait.
+- **Fix:** it waits whenever its image lacks no acknowledged write. A cut between the adoption and the blocks' arrival still leaves them unreadable there until the link is back. In a one-off simulation with one writer, 150 seeds of 150 random cuts, heals and kills each, that failed 5 requests on such a volume (2 before the fix, on other schedules) and none on an ordinary one. Closing it needs a fork, which [merging-by-itself.md](merging-by-itself.md) rules out.

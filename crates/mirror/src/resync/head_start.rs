@@ -1,7 +1,8 @@
 //! A target that lacks only blocks which were in flight fetches them before it serves a client.
 //!
 //! Once a client has used it, a cut would leave those blocks unreadable. Until then it can go back
-//! to its last whole image at no cost. They are few, so the wait is about one round trip.
+//! to its last whole image at no cost. They are few, so the wait is about one round trip. A target
+//! that may not go back, as on a volume that merges by itself, needs them all the more.
 
 use std::time::Duration;
 
@@ -30,9 +31,9 @@ impl HeadStart {
         has_requests: impl FnOnce() -> bool,
     ) -> bool {
         // After a mirrored write the image is behind too, and going back to it is a divergence.
-        let can_go_back = local.ledger.whole.is_some_and(|whole| !whole.used && !whole.behind)
+        let lacks_only_doubt = local.ledger.whole.is_some_and(|whole| !whole.behind)
             && local.contents().last_write() == 0;
-        if !can_go_back || local.missing().len() <= unavailable.len() {
+        if !lacks_only_doubt || local.missing().len() <= unavailable.len() {
             return false;
         }
         if self.until.is_none() && has_requests() {

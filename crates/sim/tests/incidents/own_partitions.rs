@@ -73,3 +73,22 @@ fn rewriting_the_last_block_before_a_cut_after_a_brief_meeting_is_no_overlap() {
         pair.heal_and_settle();
     }
 }
+
+#[test]
+fn a_restarted_office_that_has_served_a_client_can_read_its_blocks_after_the_next_cut() {
+    for office in Side::BOTH {
+        let mut pair = two_offices(2);
+        pair.limit_resync(Some(0));
+        pair.hang_disk(office, true);
+        (1..=3).for_each(|block| _ = pair.begin_write(office, own(office, block)));
+        pair.run_for(millis(100));
+        pair.lose_power_and_all_in_flight(office);
+        pair.start(office);
+        pair.heal_until(State::Resyncing);
+        assert_eq!(pair.status(office).missing_blocks, 3);
+        pair.write(office, own(office, 9));
+        pair.separate();
+        (1..=3).for_each(|block| _ = pair.read(office, own(office, block)));
+        pair.heal_and_settle();
+    }
+}
