@@ -114,3 +114,8 @@
 - **Found by:** reading two changes side by side; `a_restarted_office_that_has_served_a_client_can_read_its_blocks_after_the_next_cut`.
 - **Cause:** only a target whose last whole image was unused fetched them before it served, and on such a volume every image counts as used. So the one target that cannot go back was also the one that did not wait.
 - **Fix:** it waits whenever its image lacks no acknowledged write. A cut between the adoption and the blocks' arrival still leaves them unreadable there until the link is back. In a one-off simulation with one writer, 150 seeds of 150 random cuts, heals and kills each, that failed 5 requests on such a volume (2 before the fix, on other schedules) and none on an ordinary one. Closing it needs a fork, which [merging-by-itself.md](merging-by-itself.md) rules out.
+
+## In the oracle: a freeze that an adoption overtook
+- **Found by:** seed 5334253, the one failure in 400,000.
+- **Cause:** the freeze was sent 35 us before an adoption and carried out just after it, so its image lacked the block that had just become missing. The oracle allows that of a freeze sent after the adoption, but noted the missing blocks only when the freeze was sent, and at writes.
+- **Fix:** it notes them whenever they change until the freeze is answered, as it does for requests. The node is unchanged.

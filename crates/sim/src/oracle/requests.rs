@@ -152,6 +152,8 @@ impl Oracle {
             pending.always_connected &= watched.sight.connected;
             watched.disk.now.may_be_used |= watched.mirroring;
         }
+        // Like a request, a freeze may take effect at any moment until it is answered.
+        watched.freezing.values_mut().for_each(|image| image.holes |= lacking);
         if turned {
             watched.widen_reads(true);
         }
