@@ -130,3 +130,49 @@ Three tests failed, none through a wrong answer. Seeds, limits and assertions ar
 
 A fourth injects no fault. `a_resync_keeps_less_under_way_while_clients_write` relied on an idle resync opening with its whole window,
 which 300 at once must not. With the simulator's batches of two blocks nothing else differed, so it now uses the daemon's 64.
+
+## A third reader: from 2efdd8b to 01360b6
+
+I wrote none of these changes. **Each had a real reason. Four left gaps, now closed, and closing them exposed no bug in
+the system.** Bugs were planted in a scratch copy. Counts are failed seeds of 3,000 usual schedules unless they say otherwise.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| b146c04, doubt copies | No: the system was fixed, and two excuses shrank | Stricter, but it asked only that a doubt copy be *made*. One that was dropped at once, or unreadable, failed no seed. **Now** the newest eight must last, and every run reads them: 155 and 134 fail. The leak check also let two blocks share a slot, and no longer does |
+| 708751f, the revert incident | Yes, its starting state was removed on purpose | Yes. It alone catches `image-forgets-own-writes` |
+| c53ff71, zeros | Yes (seed 189763 with `--restores`) | No. It also excused every write that a loser's volume had ever descended from. **Now** only zeros |
+| 0f90f45, a confirmation from a replaced disk | Yes (seed 36791 with `--restores`) | Yes for a sound node. **Now** only in the session in which the disk was replaced |
+| 44baefc, an emptied disk | By reading, yes; 300,000 seeds with `--restores` did not need it | Yes. **Added:** a disk that was not replaced and holds acknowledged writes never counts as emptied |
+| 8a96fc1, merging by itself | No: the promise changed, and `guarantees.md` says so | Yes. It demands the opposite, and a node that goes back fails 398. Such a node now gives EIO where it gave an old image |
+| 01360b6, an overtaken freeze | Yes. In seed 5334253 the adoption comes between the command and its answer | It excuses only EIO, on blocks that were missing then. A freeze of the incomplete volume fails 1 of 15,000 with it or without |
+| 4f80e4a, a count in `diff.rs` | Yes. On a plain file, `sfdisk` also writes blocks 2560 and 5120, both in `north` | Yes, it is exact |
+| 73ad627, kills in decisions | Yes, by its author's account; the first version was never committed | No. It read the whole record only at the end, when later rounds had written over much of it. **Now** after every restart, and each resolve's volume and copy too |
+| 73ad627, `COPY_UNREADABLE` | Yes | Yes. **Added:** the unreadable blocks number exactly those that had not arrived |
+| 3755abf, `hang()` | Yes; see below | Stricter |
+| 9f5adcf, a write in flight | Yes. Over 100 seeds, two incidents lacked their premise 10 and 16 times with the old helper, and the oracle never objected. Now never | Yes. **Added:** 16 crashes make 16 doubt copies, where more than 8 would do |
+| 9f5adcf, one read at a time | Yes: 42 of 100 seeds failed before, and 1 now, in which a write takes the fault | Yes. It fails if the block is not asked for again |
+| c1e9da5, the pacing incident | The behaviour changed on purpose | No. It now sees only the batches' size, and every incident passed with the pacer never steering. **Added:** `an_idle_resync_soon_opens_its_whole_window` |
+| 3ca8107, the storm's memory | Yes | Yes. It skips a process only while that is still the storm's own program, or is gone |
+| 8a44896, `machine_budget = 'off'` in the incidents | Not a correction | No assertion changed, but the pairs that `depot()` builds no longer run with the default budget |
+| 386959c, the audit outbox | Not a correction | Yes, though every seed now gives another schedule |
+
+d39169b is older, and is in the first table. The forty flaps on ext4 (`two_offices.rs`) have not changed since 8b617da. They fail on any
+error, and compare the set of sales exactly. I only read them.
+
+**`hang()`.** On two cores shared with four busy loops, the test failed 5 of 40 runs with the old `hang()` and none of 40 with the new,
+alongside each other and with the same daemon. The new one only stops the disk more surely, so a daemon that replied early would still
+fail. One that does not wait for its own disk, or for its peer's, failed both of two runs each; the first also fails 956 seeds.
+`Node::pause` has the same race. It can only fail a sound daemon, and is unchanged.
+
+**Changes of my own, for the next reader.** `run --restores` adds many rollbacks to each schedule, and leaves the usual seeds as they were.
+It catches a missing doubt copy in 14 of 3,000 seeds, where the usual ones catch none. Only an incident catches a missing write-off.
+
+- *One excuse is new.* Seed 132946 with `--restores` failed a rule that is older than these changes: a fork must keep a copy of the
+  acknowledged writes that it had received. A rollback that passes for a crash takes them to be in flight, and `guarantees.md` leaves them to the
+  peer. The rule now passes over exactly the writes that the peer has, and owes a doubt copy of. `and_one_that_forks_when_only_some`
+  fails without the excuse, and fails with it if the peer keeps no copy. A fork that never keeps a copy fails 31 of 5,000 either way.
+- My check on emptied disks first counted writes that had gone with an earlier disk (seed 132722). It now looks at the volume itself.
+- My first pacing incident timed a link of 10 ms, on which an idle resync kept 3 to 16 batches under way depending on the seed.
+  I think that the pacer takes the simulated jitter for a queue. The incident now uses the usual link.
+
+With all this, seeds 0 to 149,999 pass, and 0 to 199,999 with `--restores`.

@@ -16,6 +16,9 @@ struct Arguments {
     /// Defaults to one for each core.
     #[arg(long, global = true)]
     threads: Option<usize>,
+    /// Fills the schedules of `run` and `replay` with restores from backups.
+    #[arg(long, global = true)]
+    restores: bool,
 }
 
 #[derive(Subcommand)]
@@ -46,7 +49,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, threads } = Arguments::parse();
+    let Arguments { command, threads, restores } = Arguments::parse();
+    let run = if restores { schedule::run_with_restores } else { schedule::run };
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (threads, began) = (threads.unwrap_or_else(cores), Instant::now());
     let conclude = |report: Report, cases: u64, flags: &str| {
@@ -58,9 +62,8 @@ fn main() -> ExitCode {
     };
     match command {
         Command::Run { seeds, first } => {
-            let report =
-                runner::run(first..first + seeds, threads, |seed| schedule::run(seed, false));
-            conclude(report, seeds, "")
+            let report = runner::run(first..first + seeds, threads, |seed| run(seed, false));
+            conclude(report, seeds, if restores { " --restores" } else { "" })
         }
         Command::Search { faults } => {
             let search = Search::new(faults);
@@ -71,7 +74,7 @@ fn main() -> ExitCode {
         Command::Replay { number, faults, trace } => {
             match faults {
                 Some(faults) => Search::new(faults).run(number, trace),
-                None => schedule::run(number, trace),
+                None => run(number, trace),
             };
             println!("every promise held");
             ExitCode::SUCCESS

@@ -48,6 +48,8 @@ enum Act {
     DamageBlock,
     DamageRecords,
     BackUpOrRestore,
+    /// A backup, a few more writes, a cut, and a restore of that backup, which then serves alone.
+    RollBack,
     EmptyDisk,
 }
 
@@ -140,6 +142,16 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
 
 /// Runs one seed, and panics if a promise is broken.
 pub fn run(seed: u64, trace: bool) -> Coverage {
+    run_with(seed, trace, &[])
+}
+
+/// The same with many restores. The usual schedules seldom bring a backup and a cut close enough
+/// together to need a doubt copy or a write-off.
+pub fn run_with_restores(seed: u64, trace: bool) -> Coverage {
+    run_with(seed, trace, &[(Act::Write, 40), (Act::BackUpOrRestore, 25), (Act::RollBack, 15)])
+}
+
+fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
     let mut rng = Rng::with_seed(seed).fork();
     let mut setup = setup(seed, &mut rng);
     setup.trace |= trace;
@@ -147,7 +159,8 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))
     };
-    let acts = ACTS.iter().filter_map(chosen).chain([(Act::Write, 1)]).collect();
+    let acts = ACTS.iter().filter_map(chosen).chain([(Act::Write, 1)]);
+    let acts = acts.chain(always.iter().copied()).collect();
     let writes_on_a = pick(&mut rng, &[0, 100, 5, 95, 50, 50, 50]);
     let mut schedule = Schedule {
         world: World::new(setup),
@@ -289,6 +302,7 @@ impl Schedule {
             Act::Write | Act::PartialWrite | Act::Zero => self.write(act),
             Act::Read | Act::ReadImage | Act::Extents => self.read(act),
             Act::Split => self.split(),
+            Act::RollBack => self.roll_back(),
             _ => {
                 let side = Side::any(&mut self.rng);
                 match self.operators_command(act, side) {
@@ -315,6 +329,23 @@ impl Schedule {
         self.mends.extend(Side::BOTH.map(|side| (end, Mend::Link(side))));
         // What comes next lands in the meeting, or just after it.
         self.wait_for(Duration::from_millis(150));
+    }
+
+    fn roll_back(&mut self) {
+        if self.world.oracle.depends_on_one_disk() {
+            return;
+        }
+        let side = Side::any(&mut self.rng);
+        self.backups[side] = Some(self.world.back_up(side));
+        (0..self.rng.u8(1..4)).for_each(|_| self.write(Act::Write));
+        let round = self.world.setup.link_latency + self.world.setup.disk_latency[side];
+        let time = round * self.rng.u32(..600) / 100;
+        self.wait_for(time);
+        self.inflict(Act::Cut, side);
+        if self.rng.bool() {
+            self.inflict(Act::PowerLoss, side.peer());
+        }
+        self.inflict(Act::BackUpOrRestore, side);
     }
 
     fn write(&mut self, act: Act) {

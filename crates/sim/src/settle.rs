@@ -111,6 +111,7 @@ impl World {
         });
         assert_eq!(ours, theirs, "the nodes list different copies");
         ours.into_iter().for_each(|(id, ..)| self.check_equal(Export::Copy(id)));
+        Side::BOTH.into_iter().for_each(|side| self.read_doubt_copies(side));
         self.coverage.count("ending", "level");
     }
 
@@ -173,6 +174,17 @@ impl World {
         }
     }
 
+    /// The oracle rules on each answer, and on any error.
+    fn read_doubt_copies(&mut self, side: Side) {
+        for id in self.oracle.doubt_copies(side) {
+            for block in 0..self.layout().blocks.len() {
+                let cells = block * CELLS..(block + 1) * CELLS;
+                let read = self.start_read(side, Export::Copy(id), cells);
+                let _ = self.wait_for(read);
+            }
+        }
+    }
+
     /// Releases everything on a level pair. Then each node must use one slot for each block of data,
     /// and for each other version in a doubt copy.
     pub fn check_no_leaks(&mut self) {
@@ -196,7 +208,7 @@ impl World {
             assert_eq!(views.len(), node.doubt_copies().len(), "{side} has leaked a doubt copy");
             views.push(View::Volume);
             let entries = views.into_iter().flat_map(|v| contents.page(v, 0, 1000).0);
-            let held: BTreeSet<_> = entries.map(|(_, entry)| entry.slot()).collect();
+            let held: BTreeSet<_> = entries.map(|(block, entry)| (block, entry.slot())).collect();
             node.inspect().used_bytes() / BLOCK_BYTES as u64 - held.len() as u64
         };
         let deadline = self.now() + Duration::from_secs(2);

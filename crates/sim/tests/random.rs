@@ -15,6 +15,13 @@ fn random_schedules_keep_every_promise() {
 }
 
 #[test]
+fn so_do_schedules_full_of_restores() {
+    let report = runner::run(0..3000, threads(), |seed| schedule::run_with_restores(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --restores"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
 fn no_fault_at_any_step_of_a_meeting_breaks_a_promise() {
     let search = Search::new(1);
     let report = runner::run(0..search.cases(), threads(), |case| search.run(case, false));

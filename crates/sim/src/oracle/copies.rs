@@ -2,12 +2,15 @@
 
 use twinvol_mirror::{Answer, CommandId, CopyId, Export, Node, Refusal, RequestError};
 
-use super::Oracle;
 use super::lineage::{Blocks, Lineage, NEVER, has};
 use super::requests::Pending;
 use super::sight::{self, Generation};
+use super::{Oracle, Watched};
 use crate::Side;
 use crate::content::{CELLS, WriteId};
+
+/// The documented number that a node keeps.
+const MOST_DOUBT_COPIES: usize = 8;
 
 /// A version of the volume that must never change again.
 #[derive(Clone)]
@@ -55,6 +58,12 @@ impl Kept {
     }
 }
 
+impl Watched {
+    pub(super) fn doubt_copy(&mut self, id: CopyId) -> Option<&mut Kept> {
+        self.doubt_copies.iter_mut().find(|(its, _)| *its == id).map(|(_, copy)| copy)
+    }
+}
+
 impl Oracle {
     /// The copy that `node` lists and that the oracle has not heard of.
     pub(super) fn new_copy(&self, node: &Node) -> Option<(CopyId, Side)> {
@@ -72,8 +81,17 @@ impl Oracle {
             }
         }
         let id = id.parse().expect("a copy's name");
-        watched.doubt_copies.insert(id, Kept::new(lineage, side, 0));
-        watched.in_new_doubt_copy = own;
+        let adoption = sight::base(node);
+        watched.doubt_copies.push((id, Kept { own, adoption, ..Kept::new(lineage, side, 0) }));
+        watched.new_doubt_copy = Some((id, own));
+        let older = watched.doubt_copies.iter_mut().rev().skip(MOST_DOUBT_COPIES);
+        older.for_each(|(_, copy)| copy.released = true);
+    }
+
+    /// The doubt copies that `side` must be able to read.
+    pub(crate) fn doubt_copies(&self, side: Side) -> Vec<CopyId> {
+        let held = self.nodes[side].doubt_copies.iter().filter(|(_, copy)| copy.must_exist());
+        held.map(|(id, _)| *id).collect()
     }
 
     pub(super) fn releasing(&mut self, copy: CopyId) {
@@ -83,12 +101,15 @@ impl Oracle {
     pub(super) fn forget_unreplicated_copies(&mut self, replaced: Side) {
         let alone = |copy: &&mut Kept| copy.holder == replaced && !copy.replicated;
         self.copies.values_mut().filter(alone).for_each(|copy| copy.orphaned = true);
+        self.nodes[replaced].doubt_copies.iter_mut().for_each(|(_, copy)| copy.orphaned = true);
     }
 
     /// An adoption is undone, so the loser's writes are still in its volume.
     pub(super) fn forget_copy_made_at(&mut self, adoption: Option<Generation>) {
         let made = |copy: &&mut Kept| copy.adoption.is_some() && copy.adoption == adoption;
-        self.copies.values_mut().filter(made).for_each(|copy| copy.orphaned = true);
+        let doubt_copies = self.nodes.iter_mut().flat_map(|node| &mut node.doubt_copies);
+        let all = self.copies.values_mut().chain(doubt_copies.map(|(_, copy)| copy));
+        all.filter(made).for_each(|copy| copy.orphaned = true);
     }
 
     /// Both nodes say that they are connected.
@@ -131,7 +152,9 @@ impl Oracle {
 
     fn kept(&self, side: Side, export: Export) -> Option<&Kept> {
         match export {
-            Export::Copy(id) => self.copies.get(&id),
+            Export::Copy(id) => self.copies.get(&id).or_else(|| {
+                self.nodes[side].doubt_copies.iter().find(|(its, _)| *its == id).map(|(_, c)| c)
+            }),
             Export::Frozen(number) => self.nodes[side].frozen.get(&number),
             Export::Volume => None,
         }
@@ -140,9 +163,7 @@ impl Oracle {
     /// Both nodes share one expectation of a copy, so they cannot answer differently.
     pub(super) fn saw_in_image(&mut self, side: Side, export: Export, cell: usize, value: WriteId) {
         let kept = match export {
-            Export::Copy(id) => {
-                self.copies.get_mut(&id).or(self.nodes[side].doubt_copies.get_mut(&id))
-            }
+            Export::Copy(id) => self.copies.get_mut(&id).or(self.nodes[side].doubt_copy(id)),
             Export::Frozen(number) => self.nodes[side].frozen.get_mut(&number),
             Export::Volume => None,
         };

@@ -3,7 +3,7 @@
 use twinvol_mirror::{Command, CopyId, Node, Resolution, Rule};
 
 use super::copies::Kept;
-use super::lineage::{Blocks, Lineage, Write, has};
+use super::lineage::{Blocks, Lineage, Write, WriteSet, has};
 use super::plan::{Method, Party};
 use super::sight::{self, Generation, Sight};
 use super::{Contents, Oracle};
@@ -38,26 +38,30 @@ impl Contents {
 }
 
 impl Oracle {
+    /// Whether `side`'s peer is a backup that has written alone, and may lack `write` without
+    /// either of them being able to tell that from a crash. `side` then owes a doubt copy.
+    fn looks_in_flight(&self, side: Side, write: WriteId) -> bool {
+        let peer = &self.nodes[side.peer()];
+        let restored_peer_wrote =
+            self.replaced == Some(side.peer()) && peer.disk.now.tried_alone != 0;
+        // The node's word alone would let it excuse the loss of any write by doubting it.
+        // A meeting passes that doubt on to the restored node, which keeps it if it forks.
+        let passed_on = peer.doubt & self.doubt_kept_by_fork;
+        let in_flight = (self.nodes[side].doubt | passed_on) & self.recent_when_replaced;
+        // Copied files give themselves away, but an incomplete node cannot be their source.
+        let may_pass_for_a_crash = !self.copied || self.incomplete_since_replaced;
+        restored_peer_wrote
+            && may_pass_for_a_crash
+            && !self.unreconciled[side].contains(write)
+            && self.writes[write].blocks & !in_flight == 0
+    }
+
     /// `missing`: what each node lacked before the meeting.
     fn parties(&self, missing: [Blocks; 2]) -> [Party<'_>; 2] {
         let lineages = self.nodes.each_ref().map(|node| node.disk.now.lineage(node.base));
         Side::BOTH.map(|side| {
             let (now, ours, theirs) =
                 (&self.nodes[side].disk.now, lineages[side], lineages[side.peer()]);
-            let restored_peer_wrote = self.replaced == Some(side.peer())
-                && self.nodes[side.peer()].disk.now.tried_alone != 0;
-            // The node's word alone would let it excuse the loss of any write by doubting it.
-            // A meeting passes that doubt on to the restored node, which keeps it if it forks.
-            let passed_on = self.nodes[side.peer()].doubt & self.doubt_kept_by_fork;
-            let in_flight = (self.nodes[side].doubt | passed_on) & self.recent_when_replaced;
-            // Copied files give themselves away, but an incomplete node cannot be their source.
-            let may_pass_for_a_crash = !self.copied || self.incomplete_since_replaced;
-            let looks_in_flight = |write| {
-                restored_peer_wrote
-                    && may_pass_for_a_crash
-                    && !self.unreconciled[side].contains(write)
-                    && self.writes[write].blocks & !in_flight == 0
-            };
             let beyond = |in_flight: bool| {
                 ours.knows.blocks_beyond(&theirs.knows, &self.writes, |write| {
                     // All else in a backup has been in a level pair, and lives or dies by that.
@@ -65,7 +69,7 @@ impl Oracle {
                         || (self.unreconciled[side].contains(write)
                             && !self.set_aside.contains(write));
                     is_its_own
-                        && looks_in_flight(write) == in_flight
+                        && self.looks_in_flight(side, write) == in_flight
                         && !theirs.may_know.contains(write)
                 })
             };
@@ -77,11 +81,12 @@ impl Oracle {
             };
             // Zeros take nothing from zeros: those that the peer has, or went back to and overwrote.
             let peers_old_zeros = self.nodes[side.peer()].disk.now.went_back_to_zeros;
-            let has_data_only_here = |cell: usize| {
-                let zeros_on_both = ours.admits(cell, 0, &self.writes)
-                    && (theirs.admits(cell, 0, &self.writes) || has(peers_old_zeros, cell / CELLS));
-                ours.cells[cell].iter().any(is_only_here) && !zeros_on_both
+            let zeros_on_both = |cell: usize| {
+                ours.admits(cell, 0, &self.writes)
+                    && (theirs.admits(cell, 0, &self.writes) || has(peers_old_zeros, cell / CELLS))
             };
+            let has_data_only_here =
+                |cell: usize| ours.cells[cell].iter().any(is_only_here) && !zeros_on_both(cell);
             let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
             Party {
                 at_stake: if went_back {
@@ -95,7 +100,7 @@ impl Oracle {
                 surely_ahead,
                 seemingly_in_flight: match beyond(true) {
                     0 => 0,
-                    blocks => blocks & ours.blocks_with(has_data_only_here),
+                    blocks => blocks & ours.blocks_with(|cell| !zeros_on_both(cell)),
                 },
                 tried: now.tried_alone,
                 went_back: now.went_back,
@@ -146,9 +151,9 @@ impl Oracle {
         let plan = plan.expect("just made");
         let held = plan.copy.filter(|copy| self.copies[copy].holder == side);
         let watched = &mut self.nodes[side];
-        let kept = std::mem::take(&mut watched.in_new_doubt_copy);
+        let (doubt_copy, kept) = watched.new_doubt_copy.take().unzip();
         let overwritten = plan.seemingly_in_flight[side] & watched.sight.missing & !was_missing;
-        if overwritten & !kept != 0 && held.is_none() {
+        if overwritten & !kept.unwrap_or(0) != 0 && held.is_none() {
             let objection = format!("{side} keeps no doubt copy of the writes in {overwritten:#b}");
             assert!(!is_second, "{objection}");
             plan.objection = Some(objection);
@@ -175,7 +180,7 @@ impl Oracle {
             watched.requests.values_mut().for_each(|pending| pending.overtaken = true);
         }
         now.adopted.push((generation, outcome));
-        now.new_copies.extend(held.map(|copy| (copy, Some(generation))));
+        now.new_copies.extend(held.into_iter().chain(doubt_copy).map(|id| (id, Some(generation))));
         now.written_alone = 0;
         // Should it fork in this same poll, what it was missing in between is never seen.
         watched.last_sight.missing = Blocks::MAX;
@@ -279,6 +284,10 @@ impl Oracle {
             (now.tried_alone, watched.session) = (Blocks::MAX, None);
             // Back before its first adoption, it has yet to join.
             now.emptied = watched.base.is_none();
+            assert!(
+                !now.emptied || now.volume.knows.is_empty() || self.replaced == Some(side),
+                "{side} has acknowledged writes, and now passes for an empty disk"
+            );
             return self.circumstances_changed(side, true);
         }
         for (_, needs) in &mut now.new_copies {
@@ -299,9 +308,10 @@ impl Oracle {
         now.before_session = Some(std::mem::replace(&mut now.volume, adopted));
         (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
         now.went_back_to_zeros = 0;
-        for (copy, needs) in now.new_copies.drain(..) {
+        for (copy, needs) in std::mem::take(&mut now.new_copies) {
             if needs.is_none() || needs == base {
-                self.copies.get_mut(&copy).expect("it was recorded when made").required = true;
+                let kept = self.copies.get_mut(&copy).or(watched.doubt_copy(copy));
+                kept.expect("it was recorded when made").required = true;
             }
         }
         watched.disk.before.clear();
@@ -323,6 +333,12 @@ impl Oracle {
         if self.replaced == Some(side) {
             self.doubt_kept_by_fork = self.doubt_passed_on;
         }
+        // What it has received of those writes is still on the peer, which must keep it.
+        let (peer, mut left_to_peer) = (&self.nodes[side.peer()], WriteSet::default());
+        let on_peer = &peer.disk.now.lineage(peer.base).knows;
+        (0..self.next_write())
+            .filter(|&write| on_peer.contains(write) && self.looks_in_flight(side.peer(), write))
+            .for_each(|write| left_to_peer.insert(write));
         let watched = &mut self.nodes[side];
         let now = &mut watched.disk.now;
         assert!(by_operator || !now.used, "{side} drops data that a client has relied on");
@@ -332,7 +348,8 @@ impl Oracle {
         open.for_each(|write| image.offer(write, &self.writes));
 
         let holes = watched.last_sight.missing;
-        let set_aside = now.volume.knows.blocks_beyond(&image.knows, &self.writes, |_| true)
+        let is_owed = |write| copy.is_some() || by_operator || !left_to_peer.contains(write);
+        let set_aside = now.volume.knows.blocks_beyond(&image.knows, &self.writes, is_owed)
             & !holes
             & now.volume.differences(&image, &self.writes);
         assert!(set_aside == 0 || copy.is_some(), "{side} keeps no copy of what it sets aside");

@@ -119,9 +119,10 @@ struct Watched {
     requests: BTreeMap<RequestId, Pending>,
     commands: BTreeMap<CommandId, Command>,
     frozen: BTreeMap<u64, Kept>,
-    doubt_copies: BTreeMap<CopyId, Kept>,
-    /// The blocks in the doubt copy of the adoption that is about to be announced.
-    in_new_doubt_copy: Blocks,
+    /// Oldest first.
+    doubt_copies: Vec<(CopyId, Kept)>,
+    /// That of the adoption which is about to be announced, and its blocks.
+    new_doubt_copy: Option<(CopyId, Blocks)>,
     freezing: BTreeMap<CommandId, Kept>,
 }
 
@@ -143,6 +144,8 @@ pub(crate) struct Oracle {
     damaged: Blocks,
     /// This side's disk was replaced, and the pair has not been level since.
     replaced: Option<Side>,
+    /// The other node's last session then.
+    session_when_replaced: Option<Generation>,
     /// It was restored by copying files, which the node can tell.
     copied: bool,
     /// The other node was missing blocks then.
@@ -189,6 +192,7 @@ impl Oracle {
             unreconciled: Default::default(),
             damaged: 0,
             replaced: None,
+            session_when_replaced: None,
             copied: false,
             incomplete_since_replaced: false,
             reverted: false,
@@ -284,6 +288,7 @@ impl Oracle {
         self.recent_when_replaced = self.recent.iter().fold(0, |all, blocks| all | blocks);
         (self.doubt_passed_on, self.doubt_kept_by_fork, self.copied) = (0, 0, false);
         self.incomplete_since_replaced = !self.nodes[side.peer()].whole_on_disk;
+        self.session_when_replaced = self.nodes[side.peer()].session;
         let mut disk = backup.unwrap_or_else(|| {
             let volume = Lineage::filled(self.layout.cells(), &[]);
             let now = Contents { volume, may_be_used: true, emptied: true, ..Contents::default() };

@@ -239,7 +239,7 @@ impl Oracle {
         } else {
             let peer = &mut self.nodes[side.peer()];
             // The confirmation may come from a disk that has since been replaced by a backup.
-            if self.replaced != Some(side.peer()) || peer.session == session {
+            if self.replaced != Some(side.peer()) || self.session_when_replaced != session {
                 peer.halves_of(session).for_each(|half| half.acknowledge(id, side.peer(), writes));
             }
             self.nodes.iter_mut().for_each(|node| node.disk.now.before_session = None);

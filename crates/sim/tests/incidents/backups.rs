@@ -121,6 +121,30 @@ fn so_does_one_that_meets_its_peer_and_forks_before_the_sale_arrives() {
 }
 
 #[test]
+fn and_one_that_forks_when_only_some_of_the_last_sales_have_arrived() {
+    let mut pair = filled_pair(14);
+    let backup = pair.back_up(A);
+    pair.hang_disk(A, true);
+    let requests = [1, 5, 9].map(|block| (block, pair.begin_write(A, block)));
+    pair.run_for(millis(50));
+    pair.block_towards(B, true);
+    pair.hang_disk(A, false);
+    let sales = requests.map(|(block, request)| (block, pair.wait_for(request).unwrap()[0]));
+    pair.separate();
+    pair.restore(&backup);
+    pair.start(A);
+    pair.limit_resync(Some(8 << 10));
+    pair.heal_until(State::Resyncing);
+    pair.until(|world| world.node(A).unwrap().status().missing_blocks < 3);
+    pair.separate();
+    assert!(pair.status(A).serving_whole_image);
+    pair.write(A, 2);
+    pair.heal_and_settle();
+    let [copy] = doubt_copies(&pair, B)[..] else { panic!("no doubt copy") };
+    sales.into_iter().for_each(|(block, sale)| assert_eq!(pair.read_copy(B, copy, block), sale));
+}
+
+#[test]
 fn a_meeting_that_came_to_nothing_still_confirms_the_last_sale() {
     for (side, (mut pair, backup, sale)) in unconfirmed_sales(5) {
         pair.heal_link();
@@ -143,9 +167,8 @@ fn a_writer_that_keeps_crashing_needs_no_operator_and_only_the_newest_doubt_copi
         pair.heal_and_settle();
         made.extend(doubt_copies(&pair, B).last());
     }
-    // A power loss may spare the write, and then there is nothing to keep.
     made.dedup();
-    assert!(made.len() > MAX_DOUBT_COPIES);
+    assert_eq!(made.len(), 16, "one for each crash");
     assert_eq!(doubt_copies(&pair, B), made[made.len() - MAX_DOUBT_COPIES..]);
     assert_eq!(pair.node(B).unwrap().copies(), []);
     pair.check_no_leaks();

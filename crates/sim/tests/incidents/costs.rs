@@ -101,6 +101,23 @@ fn a_resync_keeps_less_under_way_while_clients_write() {
     assert!(0 < busy && busy * 2 <= idle, "{busy} and {idle} blocks");
 }
 
+/// The test above sees only the size of the batches. This one sees how many are under way.
+#[test]
+fn an_idle_resync_soon_opens_its_whole_window() {
+    let mut setup = Setup::new(4, Layout::dense(120));
+    setup.config.resync_batch_blocks = 1;
+    let mut pair = Pair::level_with(setup);
+    pair.split_writing(A, &Vec::from_iter(1..120), &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.run_for(millis(200));
+    // No batch is confirmed, so all that is sent stays under way.
+    pair.hang_disk(B, true);
+    pair.limit_resync(None);
+    pair.run_for(millis(300));
+    assert_eq!(blocks_copied(&pair), 16);
+}
+
 #[test]
 fn blocks_that_were_in_flight_are_resynced_first() {
     let mut pair = filled_pair(3);

@@ -50,14 +50,16 @@ fn diverge(pair: &Pair) {
     pair.rejoin("diverged");
 }
 
-fn diverge_by_restarts(pair: &Pair) {
+/// Returns what each side wrote.
+fn diverge_by_restarts(pair: &Pair) -> [Record; 2] {
     pair.b.stop();
-    Record::written(&pair.a, 0..10);
+    let on_a = Record::written(&pair.a, 0..10);
     pair.a.stop();
     pair.b.start();
-    Record::written(&pair.b, 0..10);
+    let on_b = Record::written(&pair.b, 0..10);
     pair.a.start();
     pair.wait_for("diverged");
+    [on_a, on_b]
 }
 
 fn sudo(node: &Node, user: &str, subcommand: &str, options: &[&str]) {
@@ -170,14 +172,23 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
             let states = pair.nodes().map(Node::state);
             states == ["connected"; 2] || states == ["diverged"; 2]
         });
+        // Now, because the next round's load would write over a loss.
+        record.assert_on(&pair.a);
+        if pair.b.state() == "connected" {
+            record.assert_on(&pair.b);
+        }
     };
     for _ in 0..6 {
-        diverge_by_restarts(&pair);
+        let [on_a, on_b] = diverge_by_restarts(&pair);
         interrupt("resolve", &["--winner", "a"]);
         if pair.a.state() == "diverged" {
             resolve(&pair.b, "a", &[]).ok();
         }
         pair.wait_for("connected");
+        for node in pair.nodes() {
+            on_a.assert_on(node);
+            on_b.assert_in(&mut open_copy(node, node.copies().last().unwrap()), "the copy");
+        }
         interrupt("release", &[copy_id(&pair.a.copies()[0])]);
     }
     for node in pair.nodes() {

@@ -63,7 +63,9 @@ fn status_and_health_tell_each_state_and_what_to_do() {
 
     pair.separate();
     assert_health(&pair.b, "WARN", &["SERVING_OLD_IMAGE"]);
+    let never_arrived = pair.b.count("missing_blocks");
     Record::written(&pair.b, 0..1);
+    assert_eq!(pair.b.copies()[0]["unreadable_blocks"], never_arrived);
     pair.limit_resync(RESUME);
     pair.rejoin("diverged");
     // The fork's copy keeps what had arrived, and lacks the rest.
