@@ -48,8 +48,8 @@ impl Default for Config {
             missing_wait: Duration::from_secs(10),
             auto_merge: false,
             audited: false,
-            // A full 4 TiB in about three weeks.
-            scrub_bytes_per_second: 2 << 20,
+            // A full 4 TiB in seven weeks. Twice this takes an idle node past 0.5% of a core.
+            scrub_bytes_per_second: 1 << 20,
             resync_batch_blocks: 64,
             unix_time_at_zero: Duration::ZERO,
             home: None,

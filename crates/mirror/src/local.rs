@@ -7,7 +7,7 @@ use twinvol_store::{BlockSet, Contents, ImageId, Record, Room, Set, SetOp, Store
 use crate::doubt::Unconfirmed;
 use crate::history::GenerationId;
 use crate::ledger::Ledger;
-use crate::resync::UsualRoundTrip;
+use crate::resync::{Tail, UsualRoundTrip};
 use crate::share::Share;
 use crate::wire::Message;
 use crate::{
@@ -37,6 +37,7 @@ pub(crate) struct Local {
     pub(crate) unconfirmed: Option<Unconfirmed>,
     pub(crate) resync_limit: Option<u64>,
     pub(crate) usual_round_trip: UsualRoundTrip,
+    pub(crate) tail: Tail,
     pub(crate) share: Share,
     /// A lone generation has been started since the last cut or restart.
     pub(crate) in_lone_generation: bool,

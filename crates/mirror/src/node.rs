@@ -12,7 +12,7 @@ use crate::meeting::Meeting;
 use crate::peek::Peeks;
 use crate::reader::{Finished, Job, Reader};
 use crate::requests::{Body, Gate, Read, Reads, Route, Span, Writes};
-use crate::resync::UsualRoundTrip;
+use crate::resync::{Tail, UsualRoundTrip};
 use crate::scrub::Scrub;
 use crate::session::Session;
 use crate::share::Share;
@@ -116,6 +116,7 @@ impl Node {
             unconfirmed: None,
             resync_limit: None,
             usual_round_trip: UsualRoundTrip::default(),
+            tail: Tail::default(),
             share: Share::default(),
             in_lone_generation: false,
             disk_full: false,

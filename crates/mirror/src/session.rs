@@ -70,7 +70,7 @@ impl Session {
             peer_durable: 0,
             syncing: VecDeque::new(),
             inbox: VecDeque::new(),
-            sender: Sender::new(local.now, owed, in_flight, peer.by_hash),
+            sender: Sender::new(local, owed, in_flight, peer.by_hash),
             receiver: Receiver::default(),
             head_start: HeadStart::default(),
             replicas: Replicas::new(local),
@@ -117,7 +117,8 @@ impl Session {
     }
 
     pub(crate) fn write_took(&mut self, local: &mut Local, latency: Duration) {
-        self.sender.pacer.write_took(local.now, latency);
+        let is_level = self.is_level();
+        self.sender.write_took(local, latency, is_level);
         local.share.writes += 1;
         local.share.write_time += latency;
     }

@@ -77,7 +77,7 @@ pub(crate) const OPTIONAL_KEYS: &str = r#"
 # missing_wait = "10s"
 
 # How fast the background scrub reads; "0" turns it off.
-# scrub_per_second = "2MiB"
+# scrub_per_second = "1MiB"
 
 # Nodes that name the same file, on a tmpfs, share one budget for resyncs and scrubs, which keeps
 # all their clients' writes fast. "auto" is /run/twinvol/budget, or else one in /dev/shm; or "off".

@@ -8,12 +8,15 @@
 
 mod echo;
 mod head_start;
+mod pace;
 mod pacer;
 mod receiver;
 mod sender;
 mod stream;
+mod tail;
 
 pub(crate) use self::echo::UsualRoundTrip;
 pub(crate) use self::head_start::HeadStart;
 pub(crate) use self::receiver::Receiver;
 pub(crate) use self::sender::Sender;
+pub(crate) use self::tail::Tail;

@@ -1,8 +1,9 @@
 //! How much resync may be under way, so that it takes all that others can spare.
 //!
-//! It speeds up until one of three things tells it to slow down:
+//! It speeds up until one of four things tells it to slow down:
 //! - its own clients' writes are slower by [`SLOWDOWN_PERCENT`] than without it, which it learns
 //!   by stopping for a moment once a second;
+//! - too many of them are very slow (`tail.rs`);
 //! - packets queue on the way to the peer (`echo.rs`), which is how it sees other pairs' traffic;
 //! - the peer's machine has used up its budget.
 //!
@@ -12,16 +13,14 @@ use std::time::Duration;
 
 use twinvol_store::BLOCK_BYTES;
 
+use super::pace::Pace;
+use super::tail::Tail;
+
 /// After this long without a write, there are no clients to yield to.
 const QUIET: Duration = Duration::from_millis(100);
 const IDLE_WINDOW: usize = 16;
-const MAX_WINDOW: usize = 64;
 /// Beside clients a batch takes about 60 us of either node's turn.
 const SMALL_BATCH_BLOCKS: usize = 15;
-/// One small batch at a time is still too much for 300 pairs on one switch. Below that, the pace
-/// is in batches a second. The least is 1.2 MB/s.
-const TRICKLE: std::ops::RangeInclusive<u32> = 20..=400;
-const TRICKLE_STEP: u32 = 10;
 /// Whatever the pace, a block goes for this many of the clients' writes. So a busy pair, which has
 /// more to make up, is level in a bounded multiple of the time that it was cut.
 const WRITES_PER_BLOCK: usize = 4;
@@ -40,33 +39,6 @@ enum Mode {
     /// Waiting for what is under way, before a probe.
     Draining,
     Probing,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Pace {
-    /// Small batches a second, one at a time.
-    Trickle(u32),
-    /// Batches under way at once.
-    Window(usize),
-}
-
-impl Pace {
-    fn slower(self, by_one_in: usize) -> Pace {
-        match self {
-            Pace::Window(1) => Pace::Trickle(*TRICKLE.end()),
-            Pace::Window(window) => Pace::Window(window - window.div_ceil(by_one_in)),
-            Pace::Trickle(rate) => Pace::Trickle((rate * 3 / 4).max(*TRICKLE.start())),
-        }
-    }
-
-    fn faster(self, most: usize, doubles: bool) -> Pace {
-        match self {
-            Pace::Trickle(rate) if rate >= *TRICKLE.end() => Pace::Window(1),
-            Pace::Trickle(rate) => Pace::Trickle(rate + TRICKLE_STEP),
-            Pace::Window(window) if doubles => Pace::Window((window * 2).min(most)),
-            Pace::Window(window) => Pace::Window((window + 1).min(most)),
-        }
-    }
 }
 
 /// What has been seen since `start`.
@@ -104,10 +76,10 @@ pub(crate) struct Pacer {
 
 impl Pacer {
     /// The meeting may have held writes, so it starts as if there were clients.
-    pub(super) fn new(now: Duration) -> Pacer {
+    pub(super) fn new(now: Duration, tail: &Tail) -> Pacer {
         Pacer {
             mode: Mode::Sending,
-            pace: Pace::Window(2),
+            pace: Pace::Window(2).min(tail.ceiling.unwrap_or(Pace::FASTEST)),
             has_yielded: false,
             epoch: Epoch { start: now, ..Epoch::default() },
             undisturbed: None,
@@ -126,7 +98,7 @@ impl Pacer {
         self.writes_since_batch = self.writes_since_batch.saturating_add(1);
     }
 
-    pub(crate) fn write_took(&mut self, now: Duration, latency: Duration) {
+    pub(super) fn write_took(&mut self, now: Duration, latency: Duration) {
         self.writes_in_flight = self.writes_in_flight.saturating_sub(1);
         self.last_write = now;
         if now >= self.epoch.start + latency {
@@ -153,7 +125,7 @@ impl Pacer {
 
     /// Whatever delay there is now is not this resync's doing.
     pub(crate) fn stands_aside(&self) -> bool {
-        self.mode == Mode::Probing || self.pace == Pace::Trickle(*TRICKLE.start())
+        self.mode == Mode::Probing || self.pace == Pace::SLOWEST
     }
 
     pub(super) fn batch_blocks(&self, now: Duration) -> usize {
@@ -162,7 +134,7 @@ impl Pacer {
     }
 
     /// Called whenever there is resync to send.
-    pub(super) fn adjust(&mut self, now: Duration, under_way: usize) {
+    pub(super) fn adjust(&mut self, now: Duration, under_way: usize, tail: &mut Tail) {
         self.epoch.was_limited |= Pace::Window(under_way) >= self.pace;
         let has_clients = self.clients_are_writing(now);
         let age = now.saturating_sub(self.epoch.start);
@@ -173,6 +145,10 @@ impl Pacer {
             Mode::Sending if has_clients && now >= self.next_probe => Mode::Draining,
             Mode::Sending if is_over && self.epoch.link_queues.is_some() => {
                 self.steer(now, mean);
+                if has_clients {
+                    tail.steer(now, self.pace, age / self.epoch.writes.max(1));
+                    self.pace = self.pace.min(tail.ceiling.unwrap_or(Pace::FASTEST));
+                }
                 Mode::Sending
             }
             Mode::Draining | Mode::Probing if !has_clients => Mode::Sending,
@@ -205,9 +181,10 @@ impl Pacer {
         } else if is_slower(1) {
             self.pace = self.pace.slower(8);
         } else if self.epoch.was_limited && self.clients_are_writing(now) {
-            self.pace = self.pace.faster(MAX_WINDOW, false);
+            self.pace = self.pace.faster();
         } else if self.epoch.was_limited {
-            self.pace = self.pace.faster(IDLE_WINDOW, !self.has_yielded);
+            let faster = if self.has_yielded { self.pace.faster() } else { self.pace.doubled() };
+            self.pace = faster.min(Pace::Window(IDLE_WINDOW));
         }
         self.has_yielded |= self.pace < before;
     }
@@ -256,11 +233,12 @@ mod tests {
 
     /// The pace after ten seconds. `world` is told how many batches are under way.
     fn settled(world: impl Fn(&mut Pacer, Duration, u32)) -> Pace {
-        let mut pacer = Pacer::new(Duration::ZERO);
+        let mut tail = Tail::default();
+        let mut pacer = Pacer::new(Duration::ZERO, &tail);
         let mut under_way = 0;
         for now in (0..10_000).map(Duration::from_millis) {
             world(&mut pacer, now, u32::try_from(under_way).unwrap());
-            pacer.adjust(now, under_way);
+            pacer.adjust(now, under_way, &mut tail);
             under_way = match (pacer.mode, pacer.pace) {
                 (Mode::Sending, Pace::Window(window)) => window,
                 (Mode::Sending, Pace::Trickle(_)) => 1,
@@ -283,8 +261,35 @@ mod tests {
     fn it_takes_what_its_clients_can_spare_and_never_stops() {
         assert!((Pace::Window(9)..=Pace::Window(11)).contains(&beside_clients(1000, 100)));
         assert!((Pace::Window(26)..=Pace::Window(31)).contains(&beside_clients(3000, 100)));
-        assert_eq!(beside_clients(1000, 5000), Pace::Trickle(*TRICKLE.start()));
-        assert_eq!(beside_clients(1000, 0), Pace::Window(MAX_WINDOW));
+        assert_eq!(beside_clients(1000, 5000), Pace::SLOWEST);
+        assert_eq!(beside_clients(1000, 0), Pace::FASTEST);
+    }
+
+    /// A write a millisecond, which takes 2 ms until eight batches are under way. Then the machine
+    /// stalls for 25 ms, once in 200, which the mean takes lightly.
+    #[test]
+    fn it_stays_clear_of_a_limit_that_shows_only_in_the_tail() {
+        let (millis, mut tail) = (Duration::from_millis, Tail::default());
+        (0..10_000).for_each(|_| tail.learn(millis(2)));
+        let mut pacer = Pacer::new(Duration::ZERO, &tail);
+        let (mut slow, mut batches, mut next_stall) = (0, 0, 0);
+        for now in 0..60_000 {
+            let under_way = match (pacer.mode, pacer.pace) {
+                (Mode::Sending, Pace::Window(window)) => window,
+                (mode, _) => usize::from(mode == Mode::Sending),
+            };
+            if under_way >= 8 && now >= next_stall {
+                (0..12).for_each(|write| tail.judge(millis(25 - write)));
+                (slow, next_stall) = (slow + 12, now + 200);
+            }
+            tail.judge(millis(2));
+            pacer.write_started();
+            pacer.write_took(millis(now), millis(2));
+            pacer.echoed(false);
+            pacer.adjust(millis(now), under_way, &mut tail);
+            batches += under_way;
+        }
+        assert!(slow < 600 && batches > 4 * 60_000, "{slow} slow writes, {batches} batches");
     }
 
     #[test]
@@ -296,6 +301,6 @@ mod tests {
             pacer.echoed(false);
             pacer.peer_held_back();
         });
-        assert_eq!(held_back, Pace::Trickle(*TRICKLE.start()));
+        assert_eq!(held_back, Pace::SLOWEST);
     }
 }

@@ -31,12 +31,12 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub(crate) fn new(now: Duration, owed: BlockSet, urgent: BlockSet, by_hash: bool) -> Sender {
+    pub(crate) fn new(local: &Local, owed: BlockSet, urgent: BlockSet, by_hash: bool) -> Sender {
         let mut stream = Stream::default();
         stream.owed = owed;
         stream.start(urgent);
         let streams = BTreeMap::from([(Target::Volume, stream)]);
-        let (echo, pacer) = (Echo::default(), Pacer::new(now));
+        let (echo, pacer) = (Echo::default(), Pacer::new(local.now, &local.tail));
         Sender { streams, under_way: BTreeMap::new(), batches: 0, by_hash, echo, pacer }
     }
 
@@ -116,7 +116,7 @@ impl Sender {
             local.send(Lane::Control, ResyncMessage::Ping);
         }
         let Some(in_bulk) = in_bulk else { return };
-        self.pacer.adjust(local.now, in_bulk);
+        self.pacer.adjust(local.now, in_bulk, &mut local.tail);
         if self.deadline(local).is_none_or(|due| local.now < due) {
             return;
         }
@@ -201,6 +201,15 @@ impl Sender {
         };
         *counter += (batch.data.len() * BLOCK_BYTES) as u64;
         local.send(under_way.lane, ResyncMessage::Batch(Box::new(batch)));
+    }
+
+    pub(crate) fn write_took(&mut self, local: &mut Local, latency: Duration, is_level: bool) {
+        self.pacer.write_took(local.now, latency);
+        if is_level {
+            local.tail.learn(latency);
+        } else if self.streams.values().any(Stream::has_work) {
+            local.tail.judge(latency);
+        }
     }
 
     pub(crate) fn echoed(&mut self, local: &mut Local, is_level: bool) -> Result<(), LinkLoss> {

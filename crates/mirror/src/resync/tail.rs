@@ -1,0 +1,71 @@
+//! Keeping the clients' slowest writes in bounds. Where a core or a link runs out, the mean hardly
+//! warns: all is well until everything stalls for 30 ms. So each time that too many writes are slow,
+//! a ceiling is put at half the pace, and it lifts only as fast writes make up for them.
+//!
+//! It outlives a link, so that forty flaps do not find the same limit forty times.
+
+use std::time::Duration;
+
+use super::pace::Pace;
+
+/// A write is slow at twice the usual 99th percentile, and one in this many may be.
+const ONE_IN: u32 = 100;
+const NEVER_SLOW: Duration = Duration::from_millis(2);
+/// The percentile is estimated by nudging it up by this part, and down by a 99th of that.
+const NUDGE: u32 = 64;
+/// Hiccups happen without a resync too. This many writes' allowance may be overdrawn, or else that
+/// of the writes in this long.
+const OVERDRAFT: (u32, Duration) = (500, Duration::from_millis(300));
+const MAX_OVERDRAFTS: u32 = 4;
+/// The ceiling lifts a step after this many writes, or else after this long.
+const LIFT_AFTER: (u32, Duration) = (250, Duration::from_secs(1));
+
+#[derive(Default)]
+pub(crate) struct Tail {
+    /// Learnt while level.
+    usual: Option<Duration>,
+    /// The fast writes that it would take to make up for the slow ones.
+    debt: u32,
+    debt_before_epoch: u32,
+    pub(super) ceiling: Option<Pace>,
+    writes_at_ceiling: u32,
+    last_step: Duration,
+}
+
+impl Tail {
+    pub(super) fn learn(&mut self, latency: Duration) {
+        let usual = self.usual.get_or_insert(latency * 2);
+        if latency > *usual {
+            *usual += (*usual / NUDGE).max(Duration::from_micros(1));
+        } else {
+            *usual -= *usual / (NUDGE * (ONE_IN - 1));
+        }
+    }
+
+    /// For a write beside a resync.
+    pub(super) fn judge(&mut self, latency: Duration) {
+        let is_slow = self.usual.is_some_and(|usual| latency > NEVER_SLOW.max(usual * 2));
+        self.debt = self.debt.saturating_add(if is_slow { ONE_IN } else { 0 }).saturating_sub(1);
+        self.writes_at_ceiling = self.writes_at_ceiling.saturating_add(1);
+    }
+
+    /// After an epoch at `pace`, in which there was a write every `spacing`.
+    pub(super) fn steer(&mut self, now: Duration, pace: Pace, spacing: Duration) {
+        let recent_writes = OVERDRAFT.1.as_micros() / spacing.as_micros().max(1);
+        let overdraft = u32::try_from(recent_writes).unwrap_or(u32::MAX).max(OVERDRAFT.0);
+        // A long stall with some other cause must not hold the resync down for long.
+        self.debt = self.debt.min(overdraft.saturating_mul(MAX_OVERDRAFTS));
+        let before = std::mem::replace(&mut self.debt_before_epoch, self.debt);
+        if self.debt > overdraft.max(before) {
+            self.ceiling = Some(pace.halved());
+        } else if self.writes_at_ceiling < LIFT_AFTER.0 && now < self.last_step + LIFT_AFTER.1 {
+            return;
+        } else if self.debt > 0 {
+            self.debt =
+                self.debt.saturating_sub(LIFT_AFTER.0.saturating_sub(self.writes_at_ceiling));
+        } else {
+            self.ceiling = self.ceiling.map(Pace::faster).filter(|&lifted| lifted < Pace::FASTEST);
+        }
+        (self.writes_at_ceiling, self.last_step) = (0, now);
+    }
+}
