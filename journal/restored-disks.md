@@ -2,7 +2,7 @@
 
 `docs/guarantees.md` admitted two cases in which twinvol overwrote an acknowledged write and kept no
 copy, and the oracle had an excuse for each ([changed-tests.md](changed-tests.md), seeds 921803 and
-67808). The code is in `crates/mirror/src/backups.rs`.
+67808). The code is in `crates/mirror/src/ledger/backups.rs`.
 
 ## A backup that lacks only a session's last writes
 

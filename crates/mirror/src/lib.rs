@@ -1,50 +1,47 @@
 //! The mirroring protocol. It has no I/O, clock or randomness of its own, so the daemon and the
 //! simulator drive the same code: [`Event`]s go into a [`Node`], and [`Effect`]s come out.
 //!
-//! A node is in one of three phases, and goes round them in order:
+//! Start with `node`. A node is in one of three phases, and goes round them in order:
 //!
 //! | Phase | Module | What happens |
 //! |---|---|---|
-//! | alone | `requests` | Writes are marked `changed` and acknowledged from the local disk |
-//! | meeting | `meeting` | The nodes exchange marks, judge (`verdict`), `plan`, and adopt (`ledger`) |
-//! | mirroring | `session` | Writes take one order on both, while `resync` drains what is missing |
+//! | alone | | Writes are marked `changed`, and acknowledged from the local disk |
+//! | meeting | `meeting` | The nodes compare what they did apart, and agree on which blocks move |
+//! | mirroring | `session` | Writes take one order on both, while `resync` brings what is missing |
+//!
+//! These serve every phase:
+//!
+//! | Module | What it is for |
+//! |---|---|
+//! | `requests` | A client's read or write, from its arrival to its reply |
+//! | `local` | The store, the ledger and the outgoing effects, which every part is handed |
+//! | `ledger` | What a node remembers across a restart, besides blocks and marks |
+//! | `copies` | Divergence copies: listing, replicating and releasing them |
+//! | `integrity` | Repair, `verify` and the scrub |
+//! | `audit` | Entries on their way to the audit log |
+//!
+//! And these are its three vocabularies: `driver` (events and effects), `operator` (commands and
+//! reports) and `wire` (messages to the peer). docs/architecture.md explains the words.
 
-mod adoption;
 mod audit;
-mod backups;
-mod comparison;
-mod config;
 mod copies;
-mod doubt;
-mod event;
-mod history;
+mod driver;
+mod integrity;
 mod ledger;
 mod local;
 mod meeting;
 mod node;
-mod offline;
 mod operator;
-mod peek;
-mod plan;
-mod reader;
 mod requests;
 mod resync;
-mod scrub;
+mod seat;
 mod session;
-mod share;
-mod status;
-mod verdict;
-mod verify;
 mod wire;
 
 pub use audit::{Act, Anchor, Asker, Deed, Means, Outcome, Witness};
-pub use backups::MAX_DOUBT_COPIES;
-pub use comparison::{Comparison, Preview, Side};
-pub use config::{Config, Identity};
-pub use event::*;
+pub use driver::*;
+pub use ledger::backups::MAX_DOUBT_COPIES;
+pub use meeting::verdict::Rule;
 pub use node::Node;
-pub use offline::Offline;
 pub use operator::*;
-pub use share::Share;
 pub use twinvol_store::{BLOCK_BYTES, BlockSet, MAX_VOLUME_BYTES, OpenError};
-pub use verdict::Rule;

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use twinvol_store::{BlockSet, Contents, ImageId, Record, Room, Set, SetOp, Store, Ticket, View};
 
-use crate::doubt::Unconfirmed;
-use crate::history::GenerationId;
+use crate::driver::Share;
 use crate::ledger::Ledger;
+use crate::ledger::doubt::Unconfirmed;
+use crate::ledger::history::GenerationId;
 use crate::resync::{Tail, UsualRoundTrip};
-use crate::share::Share;
 use crate::wire::Message;
 use crate::{
     Answer, Asker, CommandId, Config, Counters, Effect, Lane, LinkId, Notice, Refusal, Rule,
@@ -52,6 +52,42 @@ pub(crate) struct Local {
 }
 
 impl Local {
+    pub(crate) fn new(
+        config: Config,
+        store: Store,
+        ledger: Ledger,
+        volume_blocks: u32,
+        seed: u64,
+    ) -> Local {
+        Local {
+            store,
+            config,
+            ledger,
+            ledger_saved: Ticket::default(),
+            volume_blocks,
+            now: Duration::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+            link: None,
+            effects: Vec::new(),
+            deferred: Vec::new(),
+            askers: Vec::new(),
+            counters: Counters::default(),
+            clients: 0,
+            last_rule: None,
+            mirrored_in: None,
+            unconfirmed: None,
+            resync_limit: None,
+            usual_round_trip: UsualRoundTrip::default(),
+            tail: Tail::default(),
+            share: Share::default(),
+            in_lone_generation: false,
+            disk_full: false,
+            too_full_to_mirror: false,
+            clients_must_go: false,
+            frozen: Vec::new(),
+        }
+    }
+
     pub(crate) fn contents(&self) -> &Contents {
         self.store.contents()
     }

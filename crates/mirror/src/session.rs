@@ -11,12 +11,12 @@ use std::time::Duration;
 use twinvol_store::{Block, BlockSet, Mark, Record, Room, Set, Ticket};
 
 use crate::copies::Replicas;
+use crate::integrity::reader::{Reader, SessionJob};
+use crate::integrity::verify::Verifier;
 use crate::local::Local;
-use crate::reader::{Reader, SessionJob};
 use crate::requests::{Change, Writes};
 use crate::resync::{HeadStart, Receiver, Sender};
-use crate::verdict::Seat;
-use crate::verify::Verifier;
+use crate::seat::Seat;
 use crate::wire::{
     Adopted, CopiesMessage, Message, ResyncMessage, Target, VerifyMessage, WriteMessage, require,
 };

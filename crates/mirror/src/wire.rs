@@ -7,11 +7,12 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use twinvol_store::BlockSet;
 
-use crate::history::Generation;
 use crate::ledger::Listing;
-use crate::plan::{Decision, Marks};
+use crate::ledger::history::Generation;
+use crate::meeting::plan::{Decision, Marks};
+use crate::meeting::verdict::{Flags, Standing, Verdict};
 use crate::requests::{Change, Span};
-use crate::verdict::{Flags, Seat, Standing, Verdict};
+use crate::seat::Seat;
 use crate::{Asker, CommandId, CopyId, LinkLoss, Refusal, Resolution, Verification};
 
 /// The first half of a BLAKE3 hash.

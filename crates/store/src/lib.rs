@@ -11,21 +11,24 @@
 //!
 //! Everything logged between two calls of [`Store::poll`] survives a crash together or not at
 //! all, and never without what was logged before it.
+//!
+//! | Module | What it is for |
+//! |---|---|
+//! | `store` | The running store, which drives the rest. Start here |
+//! | `contents` | What the records add up to: the map, frozen images and sets of blocks |
+//! | `block_map`, `block_set` | The two data structures that those are made of |
+//! | `log` | Making records durable, and reading them back at start-up |
+//! | `slots` | Where the data lies: handing slots out, growing the file, and reading |
+//! | `format`, `disk`, `io` | The bytes on disk, and the operations that move them |
 
 mod block_map;
 mod block_set;
-mod census;
-mod checkpoint;
-mod commit;
 mod contents;
 pub mod disk;
 mod format;
 mod io;
-mod read;
-mod record;
-mod recovery;
+mod log;
 mod slots;
-mod space;
 mod store;
 #[cfg(feature = "synthetic")]
 pub mod synthetic;
@@ -36,12 +39,12 @@ use std::time::Duration;
 
 pub use block_map::Entry;
 pub use block_set::{BlockSet, CHUNK_BLOCKS};
-pub use commit::Ticket;
+pub use contents::record::{ImageId, Mark, Record, Set, SetOp, View};
 pub use contents::{Contents, Place};
 pub use format::checksum;
-pub use read::{Block, ReadId};
-pub use record::{ImageId, Mark, Record, Set, SetOp, View};
-pub use recovery::{OpenError, Recovered, create, recover};
+pub use log::commit::Ticket;
+pub use log::recovery::{OpenError, Recovered, create, recover};
+pub use slots::read::{Block, ReadId};
 pub use store::{Room, Store};
 
 pub const BLOCK_BYTES: usize = 4096;

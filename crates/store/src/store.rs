@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::checkpoint::Checkpoints;
-use crate::commit::Commits;
 use crate::disk::{DiskError, File, Op, OpId, Outcome};
 use crate::format::{self, Position, Superblock};
 use crate::io::{Io, Purpose};
-use crate::read::Reads;
+use crate::log::checkpoint::Checkpoints;
+use crate::log::commit::Commits;
 use crate::slots::Slots;
-use crate::space::Space;
+use crate::slots::read::Reads;
+use crate::slots::space::Space;
 use crate::{
     BLOCK_BYTES, Block, BlockSet, Contents, Entry, ImageId, Mark, ReadId, Record, Ticket, Tuning,
     checksum, offset_of,

@@ -15,8 +15,9 @@ pub use self::act::{Act, Deed, Means, Outcome};
 pub use self::asker::Asker;
 use self::asker::plain;
 use crate::local::Local;
-use crate::plan::{Method, Plan};
-use crate::verdict::{Seat, Standing, Verdict};
+use crate::meeting::plan::{Method, Plan};
+use crate::meeting::verdict::{Standing, Verdict};
+use crate::seat::Seat;
 use crate::wire::Proposal;
 use crate::{CommandId, CopyId, LinkLoss, Node};
 

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use twinvol_store::{BlockSet, CHUNK_BLOCKS, Set};
 
+use super::plan::Marks;
+use super::verdict::{Flags, Relation, Standing, Verdict, judge, relate};
 use crate::local::Local;
-use crate::plan::Marks;
-use crate::verdict::{Flags, Relation, Seat, Standing, Verdict, judge, relate};
+use crate::seat::Seat;
 use crate::wire::{MarksUpdate, MeetingMessage, require};
 use crate::{Comparison, Lane, LinkLoss, Rule};
 

@@ -4,9 +4,9 @@
 use twinvol_store::{BlockSet, CHUNK_BLOCKS, Room, Set, SetOp, Ticket};
 
 use super::exchange::{Exchange, SLICE_BLOCKS};
+use super::plan::{Marks, Method, Plan};
 use crate::local::Local;
-use crate::plan::{Marks, Method, Plan};
-use crate::verdict::Seat;
+use crate::seat::Seat;
 use crate::wire::{Adopted, Proposal};
 use crate::{CopyId, LinkLoss};
 

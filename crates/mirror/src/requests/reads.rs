@@ -8,8 +8,8 @@ use bytes::Bytes;
 use twinvol_store::{BLOCK_BYTES, Block, BlockSet, ImageId, Set, Ticket, View, offset_of, zeros};
 
 use super::{Fetch, Gate, Writes, blocks_of, reply};
+use crate::integrity::reader::{Job, Reader};
 use crate::local::Local;
-use crate::reader::{Job, Reader};
 use crate::session::Session;
 use crate::wire::Target;
 use crate::{Export, Extent, MAX_REQUEST_BYTES, Reply, RequestError, RequestId};

@@ -12,11 +12,11 @@ use bytes::Bytes;
 use twinvol_store::{Block, Mark, Place, Room, Ticket, View};
 
 use super::{Change, Fetch, Span, overlap, reply};
+use crate::integrity::reader::{Job, Reader};
 use crate::local::Local;
 use crate::meeting::Meeting;
-use crate::reader::{Job, Reader};
+use crate::seat::Seat;
 use crate::session::Session;
-use crate::verdict::Seat;
 use crate::wire::{Target, WriteMessage, require};
 use crate::{Lane, LinkLoss, Reply, RequestError, RequestId};
 

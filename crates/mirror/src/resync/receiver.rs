@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Mark, Record, Room, Set, SetOp, Ticket, View};
 
+use crate::integrity::reader::{Job, Reader, SessionJob};
 use crate::local::Local;
-use crate::reader::{Job, Reader, SessionJob};
 use crate::wire::{Batch, Hash, ResyncMessage, Target, hash, require};
 use crate::{Lane, LinkLoss};
 

@@ -9,8 +9,8 @@ use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, View};
 use super::echo::{Echo, Traffic};
 use super::pacer::Pacer;
 use super::stream::{Picked, Stream};
+use crate::integrity::reader::{Job, Reader, SessionJob};
 use crate::local::Local;
-use crate::reader::{Job, Reader, SessionJob};
 use crate::wire::{Batch, Hash, ResyncMessage, Target, hash, require};
 use crate::{CopyId, Lane, LinkLoss, MAX_REQUEST_BYTES};
 

@@ -4,10 +4,10 @@
 
 use std::ops::Range;
 
-use super::{
-    BlockMap, Keyed, LEAF_BLOCKS, Leaf, MAX_SPARSE, entry_of, key_in_leaf, key_of, keyed,
-    new_table, pack, unpack,
+use super::leaf::{
+    Keyed, LEAF_BLOCKS, Leaf, MAX_SPARSE, entry_of, key_of, keyed, new_table, pack, unpack,
 };
+use super::{BlockMap, key_in_leaf};
 use crate::BlockSet;
 use crate::block_set::Ascending;
 

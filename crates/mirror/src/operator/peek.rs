@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use twinvol_store::{BLOCK_BYTES, Block, Place, zeros};
 
+use crate::integrity::reader::{Job, Reader};
 use crate::local::Local;
-use crate::reader::{Job, Reader};
 use crate::wire::{PeekMessage, require};
 use crate::{Answer, CommandId, Lane, LinkId, LinkLoss, Refusal, Whose};
 

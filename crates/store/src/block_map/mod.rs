@@ -1,14 +1,16 @@
 //! Which slot holds each block: 10 bytes a block while sparse, 8 once dense.
 
 mod exchange;
+mod leaf;
 
 use std::collections::BTreeMap;
-use std::iter::Flatten;
 use std::num::NonZeroU32;
 use std::ops::Range;
-use std::sync::mpsc;
 
 use serde::{Deserialize, Serialize};
+
+pub(crate) use self::leaf::Tables;
+use self::leaf::{LEAF_BLOCKS, Leaf};
 
 /// Where a block's data is, and what it must look like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,159 +28,7 @@ impl Entry {
     }
 }
 
-/// An `Option<Entry>`, the same in memory and in a snapshot.
-type Packed = [u8; 8];
-/// A block's place in its leaf, then its entry.
-type Keyed = [u8; 10];
-
-fn pack(entry: Option<Entry>) -> Packed {
-    entry.map_or(0, |e| u64::from(e.slot()) | u64::from(e.checksum) << 32).to_le_bytes()
-}
-
-fn unpack([a, b, c, d, checksum @ ..]: Packed) -> Option<Entry> {
-    let slot = NonZeroU32::new(u32::from_le_bytes([a, b, c, d]))?;
-    Some(Entry { slot, checksum: u32::from_le_bytes(checksum) })
-}
-
-fn keyed(key: usize, entry: Option<Entry>) -> Keyed {
-    let mut keyed = [0; 10];
-    keyed[..2].copy_from_slice(&key.to_le_bytes()[..2]);
-    keyed[2..].copy_from_slice(&pack(entry));
-    keyed
-}
-
-fn key_of(keyed: &Keyed) -> usize {
-    usize::from(u16::from_le_bytes([keyed[0], keyed[1]]))
-}
-
-fn entry_of([_, _, packed @ ..]: Keyed) -> Option<Entry> {
-    unpack(packed)
-}
-
-const LEAF_BLOCKS: u32 = 4096;
 const GROUP_LEAVES: u32 = u64::BITS;
-const DENSE_BYTES: usize = LEAF_BLOCKS as usize * size_of::<Packed>();
-/// Beyond this a sparse leaf would be larger than a dense one.
-const MAX_SPARSE: usize = DENSE_BYTES / size_of::<Keyed>();
-
-fn new_table() -> Box<[Packed]> {
-    vec![pack(None); LEAF_BLOCKS as usize].into()
-}
-
-/// Memory for dense leaves, which other threads have touched already. Under a hypervisor, the
-/// page faults take three times as long as all the rest of loading a map, but they run in parallel.
-pub(crate) struct Tables(Flatten<mpsc::IntoIter<Vec<Box<[Packed]>>>>);
-
-impl Tables {
-    /// The threads end when this is dropped. Without any, tables are made on demand.
-    pub(crate) fn made_by(threads: u64) -> Tables {
-        let (sender, receiver) = mpsc::sync_channel(4);
-        for sender in (0..threads).map(|_| sender.clone()) {
-            // Not zeros, which the allocator could supply without touching anything.
-            let touched = || vec![vec![[u8::MAX; 8]; LEAF_BLOCKS as usize].into(); 128];
-            let supply = move || while sender.send(touched()).is_ok() {};
-            let _ = std::thread::Builder::new().spawn(supply);
-        }
-        Tables(receiver.into_iter().flatten())
-    }
-
-    fn copy_of(&mut self, entries: &[Packed]) -> Box<[Packed]> {
-        let mut table = self.0.next().unwrap_or_else(new_table);
-        table.copy_from_slice(entries);
-        table
-    }
-}
-
-#[derive(Clone)]
-enum Leaf {
-    /// Sorted by key.
-    Sparse(Vec<Keyed>),
-    Dense(Box<[Packed]>),
-}
-
-impl Leaf {
-    const EMPTY: Leaf = Leaf::Sparse(Vec::new());
-
-    fn is_empty(&self) -> bool {
-        matches!(self, Leaf::Sparse(list) if list.is_empty())
-    }
-
-    fn get(&self, key: usize) -> Option<Entry> {
-        match self {
-            Leaf::Sparse(list) => entry_of(list[list.binary_search_by_key(&key, key_of).ok()?]),
-            Leaf::Dense(table) => unpack(table[key]),
-        }
-    }
-
-    fn set(&mut self, key: usize, entry: Option<Entry>) -> Option<Entry> {
-        let list = match self {
-            Leaf::Dense(table) => return unpack(std::mem::replace(&mut table[key], pack(entry))),
-            Leaf::Sparse(list) => list,
-        };
-        let keyed = keyed(key, entry);
-        match (list.binary_search_by_key(&key, key_of), entry) {
-            (Ok(at), Some(_)) => entry_of(std::mem::replace(&mut list[at], keyed)),
-            (Ok(at), None) => {
-                let old = list.remove(at);
-                if list.is_empty() {
-                    *self = Leaf::EMPTY;
-                }
-                entry_of(old)
-            }
-            (Err(_), None) => None,
-            (Err(at), Some(_)) if list.len() < MAX_SPARSE => {
-                if list.len() == list.capacity() {
-                    // Doubling would waste a third of the map. The allocator rounds sizes up
-                    // anyway, so most of these steps move nothing.
-                    list.reserve_exact(2);
-                }
-                list.insert(at, keyed);
-                None
-            }
-            (Err(_), Some(_)) => {
-                let mut table = new_table();
-                list.iter().for_each(|keyed| table[key_of(keyed)] = pack(entry_of(*keyed)));
-                *self = Leaf::Dense(table);
-                self.set(key, entry)
-            }
-        }
-    }
-
-    fn visit(&self, keys: Range<usize>, mut visit: impl FnMut(usize, Entry)) {
-        match self {
-            Leaf::Sparse(list) => {
-                let from = list.partition_point(|keyed| key_of(keyed) < keys.start);
-                for keyed in list[from..].iter().take_while(|keyed| key_of(keyed) < keys.end) {
-                    entry_of(*keyed).into_iter().for_each(|entry| visit(key_of(keyed), entry));
-                }
-            }
-            Leaf::Dense(table) => {
-                for (packed, key) in table[keys.clone()].iter().zip(keys) {
-                    unpack(*packed).into_iter().for_each(|entry| visit(key, entry));
-                }
-            }
-        }
-    }
-
-    /// The two forms are told apart by their length.
-    fn as_bytes(&self) -> &[u8] {
-        match self {
-            Leaf::Sparse(list) => list.as_flattened(),
-            Leaf::Dense(table) => table.as_flattened(),
-        }
-    }
-
-    fn from_bytes(bytes: &[u8], tables: &mut Tables) -> Option<Leaf> {
-        if bytes.len() == DENSE_BYTES {
-            return Some(Leaf::Dense(tables.copy_of(bytes.as_chunks().0)));
-        }
-        let (list, rest): (&[Keyed], _) = bytes.as_chunks();
-        let valid = rest.is_empty()
-            && list.is_sorted_by(|a, b| key_of(a) < key_of(b))
-            && list.last().is_none_or(|last| key_of(last) < LEAF_BLOCKS as usize);
-        valid.then(|| Leaf::Sparse(list.to_vec()))
-    }
-}
 
 /// Neighbouring leaves. Only those that were ever written take room, so that a few blocks
 /// scattered over a large volume cost what a few blocks do.

@@ -1,12 +1,18 @@
 //! What a node remembers besides its blocks and their marks. It is saved in the store's log, so
 //! it changes in the same commit as they do.
 
+pub(crate) mod backups;
+pub(crate) mod doubt;
+pub(crate) mod history;
+mod separation;
+mod whole_image;
+
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, ImageId, OpenError, Set, View};
 
+use self::backups::Precautions;
+use self::history::History;
 use crate::audit::Outbox;
-use crate::backups::Precautions;
-use crate::history::History;
 use crate::{CopyId, CopyInfo, Identity};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -158,7 +164,7 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::{Base, Generation, GenerationId, Kind};
+    use crate::ledger::history::{Base, Generation, GenerationId, Kind};
 
     const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/ledger-1.bin");
 

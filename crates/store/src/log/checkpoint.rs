@@ -7,10 +7,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::commit::{Commit, Commits};
 use crate::disk::Op;
 use crate::format::{self, Checkpoint, Part, Superblock};
 use crate::io::{Io, Purpose};
+use crate::log::commit::{Commit, Commits};
 use crate::{BlockSet, Contents, Record, Set, SetOp, Ticket, Tuning, View};
 
 /// About a million writes, which take a second to replay: each one misses the cache many times.

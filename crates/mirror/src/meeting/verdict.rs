@@ -3,51 +3,13 @@
 //! Clocks and amounts written decide nothing. When the histories make no sense, it refuses.
 
 use std::fmt;
-use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
-use crate::backups::{WriteOff, is_written_off};
-use crate::history::{GenerationId, History};
-
-/// The nodes in the order of their names. The first leads meetings and numbers writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Seat {
-    First,
-    Second,
-}
-
-impl Seat {
-    pub(crate) fn other(self) -> Seat {
-        match self {
-            Seat::First => Seat::Second,
-            Seat::Second => Seat::First,
-        }
-    }
-
-    /// Seats `ours` here and `theirs` opposite.
-    pub(crate) fn pair<T>(self, ours: T, theirs: T) -> [T; 2] {
-        match self {
-            Seat::First => [ours, theirs],
-            Seat::Second => [theirs, ours],
-        }
-    }
-}
-
-impl<T> Index<Seat> for [T; 2] {
-    type Output = T;
-
-    fn index(&self, seat: Seat) -> &T {
-        &self[seat as usize]
-    }
-}
-
-impl<T> IndexMut<Seat> for [T; 2] {
-    fn index_mut(&mut self, seat: Seat) -> &mut T {
-        &mut self[seat as usize]
-    }
-}
+use crate::ledger::backups::{WriteOff, is_written_off};
+use crate::ledger::history::{GenerationId, History};
+use crate::seat::Seat;
 
 /// What a node says of itself that stays true for a whole meeting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -275,7 +237,7 @@ impl fmt::Display for Rule {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::{Base, Generation, Kind};
+    use crate::ledger::history::{Base, Generation, Kind};
 
     fn standing(node: &str, bases: &[(u64, u64)], (last_write, confirmed): (u64, u64)) -> Standing {
         let mut history = History::default();

@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 use twinvol_store::{BlockSet, Contents, Set, View};
 
-use crate::backups::is_written_off;
-use crate::verdict::{Flags, Relation, Seat, Standing, Verdict, relate, source_of_doubt};
+use super::verdict::{Flags, Relation, Standing, Verdict, relate, source_of_doubt};
+use crate::ledger::backups::is_written_off;
+use crate::seat::Seat;
 use crate::{LosersClients, Refusal, Resolution};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

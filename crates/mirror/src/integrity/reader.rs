@@ -8,7 +8,7 @@ use bytes::Bytes;
 use twinvol_store::{BLOCK_BYTES, Block, Entry, ReadId, checksum};
 
 use crate::local::Local;
-use crate::peek::Asker;
+use crate::operator::peek::Asker;
 use crate::wire::{Hash, RepairMessage, require};
 use crate::{Lane, LinkId, LinkLoss, MAX_REQUEST_BYTES, Notice};
 

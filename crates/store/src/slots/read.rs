@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::commit::Commits;
 use crate::disk::{File, Op, Outcome};
 use crate::io::{Io, Purpose};
+use crate::log::commit::Commits;
 use crate::{BLOCK_BYTES, Entry, checksum, offset_of};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

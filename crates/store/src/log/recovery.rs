@@ -13,9 +13,9 @@ use crate::disk::{Disk, DiskError, File, Op};
 use crate::format::{
     self, Checkpoint, CommitHead, Part, Position, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
 };
-use crate::slots::Slots;
+use crate::slots::{Slots, space};
 use crate::{
-    BLOCK_BYTES, Block, Contents, MAX_VOLUME_BYTES, Record, Store, Tuning, offset_of, space, zeros,
+    BLOCK_BYTES, Block, Contents, MAX_VOLUME_BYTES, Record, Store, Tuning, offset_of, zeros,
 };
 
 /// No honest count gets this far, and one that starts below it never overflows.

@@ -2,8 +2,8 @@
 
 use twinvol_store::{Set, View};
 
-use crate::history::{Generation, Kind};
-use crate::node::Phase;
+use super::Phase;
+use crate::ledger::history::{Generation, Kind};
 use crate::{CopyInfo, Counters, DoubtCopyInfo, GenerationInfo, Node, Problem, State, Status};
 
 impl Node {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use twinvol_store::{BLOCK_BYTES, View};
 
+use super::reader::{Job, Reader};
 use crate::local::Local;
-use crate::reader::{Job, Reader};
 
 /// Keeps a small volume from being read without end.
 const REST_BETWEEN_PASSES: Duration = Duration::from_secs(60);

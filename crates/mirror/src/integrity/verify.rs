@@ -9,9 +9,9 @@ use std::ops::Range;
 
 use twinvol_store::{Block, View};
 
+use super::reader::{Job, Reader, SessionJob};
 use crate::local::Local;
-use crate::reader::{Job, Reader, SessionJob};
-use crate::verdict::Seat;
+use crate::seat::Seat;
 use crate::wire::{Hash, VerifyMessage, hash};
 use crate::{Answer, CommandId, Lane, LinkLoss, Refusal, Verification};
 

@@ -10,10 +10,11 @@
 use serde::{Deserialize, Serialize};
 use twinvol_store::{BlockSet, Contents, ImageId, Record, Set};
 
-use crate::history::GenerationId;
+use super::history::GenerationId;
 use crate::local::Local;
-use crate::plan::Marks;
-use crate::verdict::{Flags, Relation, Seat, Standing, relate};
+use crate::meeting::plan::Marks;
+use crate::meeting::verdict::{Flags, Relation, Standing, relate};
+use crate::seat::Seat;
 use crate::{Act, CopyId, DoubtCopyInfo, Notice};
 
 /// Ordinary crashes make them too, so the oldest gives way instead of waiting for an operator.

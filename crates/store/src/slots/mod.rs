@@ -5,13 +5,17 @@
 //!    commit's data in that slot, find the new data, and take it for a torn tail; and
 //! 2. every read that began before then has finished.
 
+mod census;
+pub(crate) mod read;
+pub(crate) mod space;
+
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
 use roaring::RoaringBitmap;
 
-use crate::census::Census;
+use self::census::Census;
 use crate::{Contents, ReadId};
 
 pub(crate) struct Slots {

@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use twinvol_store::{BlockSet, Record, Set, SetOp};
 
-use crate::history::Base;
+use super::history::Base;
 use crate::local::Local;
-use crate::verdict::{Relation, Standing, relate};
+use crate::meeting::verdict::{Relation, Standing, relate};
 
 /// The writes that put blocks in [`Set::Doubt`], for as long as nothing else has. It is not stored:
 /// without it, the blocks are merely copied.

@@ -3,10 +3,10 @@
 
 use twinvol_store::{BlockSet, Set};
 
-use crate::history::History;
+use crate::ledger::history::History;
 use crate::local::Local;
-use crate::plan::{Decision, Marks, Plan, written};
-use crate::verdict::{Flags, Standing};
+use crate::meeting::plan::{Decision, Marks, Plan, written};
+use crate::meeting::verdict::{Flags, Standing};
 use crate::{DivergenceId, Refusal, Resolution, Rule};
 
 #[derive(Debug)]

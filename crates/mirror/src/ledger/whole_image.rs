@@ -1,0 +1,89 @@
+//! The last whole image: the volume as it was before a resync began to replace its blocks.
+//!
+//! Half-way through a resync, the volume is a mix of old and new that no client could use. So a
+//! target that loses its peer serves the image instead, unless a client has already *used* the newer
+//! data. To take a write there it *forks*: the image becomes its volume again.
+
+use twinvol_store::{ImageId, Record, Set, SetOp, View};
+
+use super::{Ledger, Listing};
+use crate::local::Local;
+use crate::{CopyId, Notice};
+
+const MISSING: Set = Set::Missing(View::Volume);
+
+impl Local {
+    /// A client is about to depend on data that the last whole image lacks.
+    pub(crate) fn mark_used(&mut self) {
+        if let Some(whole) = self.ledger.whole.as_mut().filter(|whole| !whole.used) {
+            whole.used = true;
+            self.save_ledger();
+            self.notice(Notice::Used);
+        }
+    }
+
+    /// Makes the last whole image the volume again. Returns the copy of what that sets aside.
+    pub(crate) fn fork(&mut self, by_operator: bool) -> Option<CopyId> {
+        let whole = self.ledger.whole.expect("the caller saw an image");
+        let aside = self.store.go_back(whole.image);
+        let replaced = Set::Own(aside);
+        self.unconfirmed = None;
+        let may_differ = if whole.behind { Set::Forgone } else { Set::Doubt };
+        self.combine(may_differ, SetOp::Union, replaced);
+        self.combine(may_differ, SetOp::Union, MISSING);
+        // A trim of a missing block that was blank here replaced nothing, and yet is undone too.
+        self.combine(may_differ, SetOp::Union, Set::Changed);
+        if !self.set(Set::SealedMissing).is_empty() {
+            self.combine(may_differ, SetOp::Union, Set::SealedChanged);
+        }
+        self.combine(replaced, SetOp::Subtract, MISSING);
+        self.clear(MISSING);
+        if whole.behind {
+            let Ledger { history, seal, identity, .. } = &mut self.ledger;
+            for history in seal.iter_mut().map(|seal| &mut seal.history).chain([history]) {
+                history.disown_others(&identity.node);
+            }
+        }
+        self.drop_whole_image_if_level();
+        self.notice(Notice::Forked { behind: whole.behind, by_operator });
+
+        let changed_blocks = self.set(replaced).len();
+        if changed_blocks == 0 || !(whole.behind || whole.used) {
+            self.store.log(Record::Drop(aside));
+            return None;
+        }
+        let ledger = &self.ledger;
+        let writer = ledger.peer.as_ref().filter(|_| !by_operator).unwrap_or(&ledger.identity.node);
+        let listing = Listing {
+            ordinal: ledger.next_copy_ordinal(),
+            node: writer.clone(),
+            id: CopyId(self.rng.u32(..)),
+            changed_blocks,
+            created_unix_seconds: self.unix_seconds(),
+        };
+        let id = listing.id;
+        self.list_copy(listing, Some(aside));
+        Some(id)
+    }
+
+    pub(crate) fn drop_whole_image_if_level(&mut self) {
+        if (self.ledger.whole.is_some() || self.ledger.by_hash) && self.missing().is_empty() {
+            self.ledger.by_hash = false;
+            self.drop_whole_image();
+        }
+    }
+
+    pub(crate) fn drop_whole_image(&mut self) {
+        if let Some(whole) = self.ledger.whole.take() {
+            self.drop_image_if_unheld(whole.image);
+        }
+        self.save_ledger();
+    }
+
+    pub(crate) fn drop_image_if_unheld(&mut self, image: ImageId) {
+        let is_whole_image = self.ledger.whole.is_some_and(|whole| whole.image == image);
+        if !is_whole_image && !self.frozen.contains(&image) {
+            self.store.log(Record::Drop(image));
+        }
+    }
+}
