@@ -10,6 +10,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(format!("{again:?}"), format!("{query:?}"));
     }
     if let Ok(Response::Status(report)) = serde_json::from_slice(bytes) {
-        twinvol::summary::render(&report);
+        twinvol::report::summary::render(&report);
     }
 });

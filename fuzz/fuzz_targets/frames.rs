@@ -2,7 +2,7 @@
 //! arrives must survive being sent again.
 #![no_main]
 
-use twinvol::link::frame::{FrameError, Inbox, Outbox, Received};
+use twinvol::daemon::link::frame::{FrameError, Inbox, Outbox, Received};
 use twinvol_fuzz as _; // The limit on the heap.
 use twinvol_mirror::Lane;
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 use twinvol_fuzz as _; // The limit on the heap.
 
-use twinvol::settings::Settings;
+use twinvol::directory::settings::Settings;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     match Settings::from_toml(text) {

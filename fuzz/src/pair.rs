@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinvol::control::Report;
+use twinvol::report::Report;
 use twinvol_mirror::{
     Answer, Command, Config, Effect, Event, Identity, LosersClients, Node, OpenError, Resolution,
 };
@@ -185,7 +185,7 @@ impl Pair {
     pub(crate) fn show_status(&self) {
         let key = format!("ed25519:{:064}", 0);
         for node in &self.nodes {
-            twinvol::summary::render(&Report {
+            twinvol::report::summary::render(&Report {
                 status: node.status(),
                 version: String::new(),
                 key: key.parse().unwrap(),

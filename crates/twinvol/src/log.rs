@@ -9,7 +9,7 @@ macro_rules! log {
 }
 
 pub(crate) fn line(message: std::fmt::Arguments<'_>) {
-    static HAS_OWN_TIMES: LazyLock<bool> = LazyLock::new(crate::service::stderr_is_journal);
+    static HAS_OWN_TIMES: LazyLock<bool> = LazyLock::new(crate::system::service::stderr_is_journal);
     let line = if *HAS_OWN_TIMES {
         format!("{message}\n")
     } else {

@@ -1,5 +1,5 @@
 #[global_allocator]
-static ALLOCATOR: twinvol::memory::Allocator = twinvol::memory::Allocator;
+static ALLOCATOR: twinvol::system::memory::Allocator = twinvol::system::memory::Allocator;
 
 fn main() -> std::process::ExitCode {
     twinvol::cli::main()

@@ -24,7 +24,7 @@ use twinvol_mirror::{Act, Anchor, Witness};
 
 use self::chain::{Chain, Line, Unseen};
 use self::entry::Entry;
-pub use self::entry::Event;
+pub(crate) use self::entry::Event;
 
 pub(crate) type Hash = [u8; 32];
 

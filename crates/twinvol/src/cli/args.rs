@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand};
-use twinvol_mirror::CopyId;
+use twinvol_mirror::{CopyId, LosersClients, Resolution};
 
 use super::fleet::FleetCommand;
 use super::operators::OperatorCommand;
-use crate::keys::PublicKey;
-use crate::settings::{self, HostPort, NbdAddress, Size};
+use crate::directory::keys::PublicKey;
+use crate::directory::settings::{self, HostPort, NbdAddress, Size};
 
 /// Two-node mirrored block storage, served over NBD. Both nodes stay writable when the link is
 /// cut, and what either wrote is never silently discarded.
@@ -209,24 +209,42 @@ pub(super) struct Resolve {
     /// The node whose version becomes the volume
     #[arg(long, value_name = "NODE")]
     pub(super) winner: String,
-    /// Keep both sides' blocks; the winner's stay where they overlap. Never for one file system
-    #[arg(long)]
-    pub(super) merge: bool,
-    /// Leave the loser's clients connected, although the volume changes under them
-    #[arg(long, conflicts_with = "disconnect_clients")]
-    pub(super) keep_clients: bool,
-    /// Close the loser's clients first
-    #[arg(long)]
-    pub(super) disconnect_clients: bool,
-    /// Take from the loser the blocks that the winner never received and the loser overwrote
-    #[arg(long)]
-    pub(super) force: bool,
+    #[command(flatten)]
+    pub(super) terms: Terms,
     /// Only say what would happen
     #[arg(long)]
     pub(super) dry_run: bool,
     /// Do not ask
     #[arg(long)]
     pub(super) yes: bool,
+}
+
+// What `resolve` and `fleet resolve` both take.
+#[derive(Args)]
+pub(super) struct Terms {
+    /// Keep both sides' blocks; the winner's stay where they overlap. Never for one file system
+    #[arg(long)]
+    merge: bool,
+    /// Leave the loser's clients connected, although the volume changes under them
+    #[arg(long, conflicts_with = "disconnect_clients")]
+    keep_clients: bool,
+    /// Close the loser's clients first
+    #[arg(long)]
+    disconnect_clients: bool,
+    /// Take from the loser the blocks that the winner never received and the loser overwrote
+    #[arg(long)]
+    force: bool,
+}
+
+impl Terms {
+    pub(super) fn resolution(&self, winner: String) -> Resolution {
+        let clients = match (self.keep_clients, self.disconnect_clients) {
+            (true, _) => LosersClients::Keep,
+            (_, true) => LosersClients::Disconnect,
+            _ => LosersClients::Refuse,
+        };
+        Resolution { winner, merge: self.merge, force: self.force, clients }
+    }
 }
 
 #[derive(Args)]

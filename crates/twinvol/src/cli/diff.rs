@@ -4,10 +4,10 @@ use anyhow::Result;
 
 use super::{print_json, shell_word};
 use crate::control::client::{self, unexpected};
-use crate::control::diff::{Changes, Diff, SideReport, TableReport, Tally};
 use crate::control::{Query, Response};
 use crate::directory::Directory;
-use crate::partitions::Scheme;
+use crate::report::diff::{Changes, Diff, SideReport, TableReport, Tally};
+use crate::report::partitions::Scheme;
 use crate::units::{block_bytes, blocks, date, size};
 
 const MAP_WIDTH: usize = 64;

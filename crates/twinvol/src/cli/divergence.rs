@@ -6,19 +6,14 @@ use twinvol_mirror::{CopyId, LosersClients, Offline, Refusal, Resolution, State,
 use super::args::Resolve;
 use super::{confirm, print_json, shell_word};
 use crate::control::client::{self, Connection, unexpected};
-use crate::control::{CopyReport, Plan, Query, Report, Response};
+use crate::control::{Query, Response};
 use crate::directory::Directory;
-use crate::units::{blocks, date};
+use crate::report::{CopyReport, Plan, Report};
+use crate::units::blocks;
 
 pub(super) fn resolve(args: &Resolve) -> Result<()> {
     let directory = args.node.directory();
-    let clients = match (args.keep_clients, args.disconnect_clients) {
-        (true, _) => LosersClients::Keep,
-        (_, true) => LosersClients::Disconnect,
-        _ => LosersClients::Refuse,
-    };
-    let resolution =
-        Resolution { winner: args.winner.clone(), merge: args.merge, force: args.force, clients };
+    let resolution = args.terms.resolution(args.winner.clone());
     let Response::Plan(plan) = client::ask(&directory, &Query::Preview(resolution.clone()))? else {
         return Err(unexpected());
     };
@@ -84,7 +79,7 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
         eprintln!("There are no divergence copies.");
     }
     for copy in copies {
-        say!("{}  {}\n          {}", copy.id, describe_copy(&copy), copy.uri);
+        say!("{}  {}\n          {}", copy.id, copy.describe(), copy.uri);
         if !copy.complete {
             say!("          still being copied to this node");
         }
@@ -95,11 +90,6 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
     Ok(())
 }
 
-fn describe_copy(copy: &CopyReport) -> String {
-    let (amount, date) = (blocks(copy.changed_blocks), date(copy.created_unix_seconds));
-    format!("{amount} that {} wrote, set aside at {date}", copy.node)
-}
-
 pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()> {
     let Report { status, copies, .. } = Connection::require(directory)?.report()?;
     let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
@@ -107,7 +97,7 @@ pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()
     let consequences = format!(
         "Divergence copy {id} will be destroyed on both nodes, for good.\n  It holds {}.\n  \
          To save it first: twinvol export {} --copy {id} FILE",
-        describe_copy(copy),
+        copy.describe(),
         shell_word(directory)
     );
     confirm(&consequences, yes)?;

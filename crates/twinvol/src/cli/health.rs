@@ -3,12 +3,12 @@
 use std::io::Write;
 use std::process::ExitCode;
 
-use crate::control::Report;
 use crate::control::client::Connection;
 use crate::directory::Directory;
-use crate::health::Health;
-use crate::service;
-use crate::summary::state_name;
+use crate::report::Report;
+use crate::report::health::Health;
+use crate::report::summary::state_name;
+use crate::system::service;
 use crate::units::block_bytes;
 
 #[derive(Clone, Copy, Debug)]

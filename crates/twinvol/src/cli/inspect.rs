@@ -9,10 +9,10 @@ use twinvol_store::offset_of;
 use super::args::Pace;
 use super::print_json;
 use crate::control::client::{self, Connection, unexpected};
-use crate::control::{Query, Report, Response};
+use crate::control::{Query, Response};
 use crate::directory::Directory;
-use crate::health::Health;
-use crate::summary;
+use crate::report::health::Health;
+use crate::report::{Report, summary};
 use crate::units::{blocks, size};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);

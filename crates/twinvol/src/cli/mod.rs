@@ -9,12 +9,14 @@ macro_rules! say {
 
 mod args;
 mod audit;
+mod demo;
 mod diff;
 mod divergence;
 mod export;
 mod fleet;
 mod health;
 mod inspect;
+mod manual;
 mod operators;
 mod setup;
 
@@ -26,8 +28,9 @@ use clap::Parser;
 
 pub use self::args::Cli;
 use self::args::Command;
+use crate::daemon;
 use crate::directory::Directory;
-use crate::{daemon, demo, manual, service};
+use crate::system::service;
 
 pub fn main() -> ExitCode {
     let command = match Cli::try_parse().map(|cli| cli.command) {

@@ -6,10 +6,10 @@ use clap::Subcommand;
 use super::args::Node;
 use super::print_json;
 use super::setup::reload;
-use crate::admin::{Operator, check_operators};
+use crate::control::admin::{Operator, check_operators};
 use crate::directory::Directory;
-use crate::keys::PublicKey;
-use crate::settings::check_name;
+use crate::directory::keys::PublicKey;
+use crate::directory::settings::check_name;
 
 #[derive(Subcommand)]
 pub(super) enum OperatorCommand {

@@ -5,12 +5,13 @@ use std::path::absolute;
 use anyhow::{Context, Result, ensure};
 
 use super::args::Init;
-use crate::control::Query;
 use crate::control::client::Connection;
+use crate::control::{Query, admin};
+use crate::daemon::clients;
 use crate::directory::Directory;
-use crate::keys::{PublicKey, SecretKey};
-use crate::settings::{NbdAddress, NbdTls, Settings};
-use crate::{admin, clients, service};
+use crate::directory::keys::{PublicKey, SecretKey};
+use crate::directory::settings::{NbdAddress, NbdTls, Settings};
+use crate::system::service;
 
 pub(super) fn init(args: Init) -> Result<()> {
     let nbd_tls = match (args.nbd_tls_certificate, args.nbd_tls_key, args.nbd_tls_client_ca) {

@@ -15,6 +15,7 @@ pub(super) fn admit(socket: &Socket) -> Result<u32> {
     Ok(caller.as_raw())
 }
 
+/// The name comes from the local file, since a directory server may be behind the cut.
 pub(super) fn asker(uid: u32, sudo_user: Option<&str>) -> Asker {
     let (passwd, uid) =
         (std::fs::read_to_string("/etc/passwd").unwrap_or_default(), uid.to_string());

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 
-use super::{Query, Report, Response, write_line};
+use super::{Query, Response, write_line};
 use crate::directory::Directory;
-use crate::{net, service};
+use crate::report::Report;
+use crate::system::{net, service};
 
 /// For queries that a running daemon answers at once. The others take as long as they take.
 const PROMPT_ANSWER: Duration = Duration::from_secs(10);

@@ -12,9 +12,10 @@ use serde_json::{Value, json};
 use socket2::Socket;
 use twinvol_mirror::State;
 
-use super::{Report, Response, write_line};
+use super::{Response, write_line};
 use crate::audit::Event;
 use crate::daemon::{Handle, News};
+use crate::report::Report;
 use crate::units::{self, block_bytes};
 
 /// Well under the control socket's limit, so that readers can never lock an operator out.

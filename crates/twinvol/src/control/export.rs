@@ -8,8 +8,9 @@ use socket2::Socket;
 use twinvol_mirror::{Answer, Command, CopyId, Export, Reply, Request, RequestError};
 use twinvol_store::BLOCK_BYTES;
 
-use super::{Range, Response, write_line};
+use super::{Response, write_line};
 use crate::daemon::{Handle, Pending};
+use crate::report::Range;
 
 /// How much of the map is asked for at a time.
 const SURVEY_BYTES: u64 = 1 << 30;

@@ -1,14 +1,13 @@
 //! The control socket, through which the command line reaches a running daemon.
 //!
 //! A connection carries one [`Query`] and its [`Response`], each a line of JSON. Only an export
-//! and the events have more than one response.
+//! and the events have more than one response. [`admin`] offers some of the same over the network.
 
+pub mod admin;
 mod caller;
 pub mod client;
-pub mod diff;
 mod events;
 mod export;
-mod report;
 pub(crate) mod server;
 
 use std::io::{self, BufRead, Write};
@@ -16,9 +15,9 @@ use std::io::{self, BufRead, Write};
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{CopyId, DivergenceId, Resolution, Verification, Witness};
 
-pub use self::diff::Diff;
-pub use self::report::{AuditReport, CopyReport, Plan, Range, Report, Space};
-pub use crate::audit::Event;
+use crate::audit::Event;
+use crate::report::diff::Diff;
+use crate::report::{Plan, Range, Report};
 
 /// The longest real query is a resolution, of a few hundred bytes.
 const MAX_QUERY_BYTES: u64 = 4096;

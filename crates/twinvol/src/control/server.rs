@@ -7,12 +7,13 @@ use anyhow::{Context, Result, bail};
 use socket2::Socket;
 use twinvol_mirror::{Answer, Asker, Command, Comparison, Resolution};
 
-use super::{Plan, Query, Response, caller, diff, events, export, read_query, write_line};
-use crate::admin::Roster;
+use super::admin::Roster;
+use super::{Query, Response, caller, events, export, read_query, write_line};
 use crate::daemon::Handle;
+use crate::daemon::link::Credentials;
 use crate::directory::Directory;
-use crate::link::Credentials;
-use crate::net;
+use crate::report::{Plan, diff};
+use crate::system::net;
 
 const MAX_CONNECTIONS: usize = 64;
 const QUERY_LIMIT: Duration = Duration::from_secs(5);

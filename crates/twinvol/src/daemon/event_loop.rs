@@ -20,21 +20,23 @@ use twinvol_mirror::{
 };
 use twinvol_store::disk::{Op, OpId};
 
+use super::clients::Clients;
+use super::disk::{self, Engine, Files};
 use super::handle::{Call, Handle};
+use super::link::{Credentials, Link};
+use super::machine::Machine;
 use super::observers::Observers;
+use super::resync_rate::ResyncRate;
 use super::waiter::Waiter;
 use super::{notices, token};
 use crate::audit::writer::Log;
-use crate::clients::Clients;
-use crate::control::{CopyReport, Report};
 use crate::directory::Directory;
-use crate::disk::{self, Engine, Files};
-use crate::latency::Syncs;
-use crate::link::{Credentials, Link};
-use crate::machine::Machine;
-use crate::service::Supervisor;
-use crate::settings::Settings;
-use crate::{health, memory, units};
+use crate::directory::settings::Settings;
+use crate::report::latency::Syncs;
+use crate::report::{CopyReport, Report, health, summary};
+use crate::system::memory;
+use crate::system::service::Supervisor;
+use crate::units;
 
 /// The most that a turn reads of the link, and of one client. Short turns keep both nodes and both
 /// disks at work together; long ones send the clients' whole queues round in one convoy.
@@ -45,10 +47,12 @@ const RESUBMIT_DELAY: Duration = Duration::from_millis(1);
 /// Once the node has stopped, clients have this long to take their last replies.
 const FAREWELL: Duration = Duration::from_millis(500);
 
+/// The command that a signal gives.
 const STOP: CommandId = 0;
 /// Operators' commands and requests count up from here, far above those of NBD clients.
 const FIRST_CALL: u64 = 1 << 63;
 
+/// What `serve` has opened before the loop can start.
 pub(super) struct Parts {
     pub(super) node: Node,
     pub(super) directory: Directory,
@@ -64,8 +68,14 @@ pub(super) struct Parts {
 #[derive(Clone, Copy)]
 enum Phase {
     Running,
-    Stopping { until: Duration },
-    Stopped { until: Duration },
+    /// The node is finishing its writes and its last commit.
+    Stopping {
+        until: Duration,
+    },
+    /// It has. Clients take their last replies, and the audit log its last entries.
+    Stopped {
+        until: Duration,
+    },
 }
 
 pub(super) struct EventLoop {
@@ -84,10 +94,12 @@ pub(super) struct EventLoop {
     phase: Phase,
     stop_limit: Duration,
     next_tidy: Duration,
+    /// Syncs and reads so far, at the last tidy. If they are the same at the next, the node is idle.
     work_at_tidy: u64,
     resync_rate: ResyncRate,
     syncs: Syncs,
 
+    // What other threads have asked, and where each answer goes.
     calls: Receiver<Call>,
     next_call: u64,
     commands: HashMap<CommandId, Sender<Result<Answer, Refusal>>>,
@@ -158,10 +170,11 @@ impl EventLoop {
         loop {
             let timeout = deadline.saturating_sub(self.now());
             waiter.wait(&mut self.poll, &mut events, timeout).context("cannot wait for events")?;
-            self.notice(&events);
+            self.note_readiness(&events);
             let now = self.gather();
             self.node.poll(now, &mut self.effects);
-            deadline = self.carry_out(now).min(self.supervisor.beat(now));
+            let resubmit = self.carry_out(now);
+            deadline = self.do_chores(now).min(resubmit).min(self.supervisor.beat(now));
             match self.phase {
                 Phase::Running => {}
                 Phase::Stopping { until } if now >= until => {
@@ -187,7 +200,7 @@ impl EventLoop {
         self.origin.elapsed()
     }
 
-    fn notice(&mut self, events: &Events) {
+    fn note_readiness(&mut self, events: &Events) {
         for event in events {
             match event.token() {
                 // Calls and completions are looked for in every turn.
@@ -197,8 +210,8 @@ impl EventLoop {
                         self.stop();
                     }
                 }
-                token if token >= token::LINK_LISTENER => self.link.notice(event),
-                _ => self.clients.notice(event),
+                token if token >= token::LINK_LISTENER => self.link.note_readiness(event),
+                _ => self.clients.note_readiness(event),
             }
         }
     }
@@ -224,7 +237,8 @@ impl EventLoop {
         now
     }
 
-    /// Returns when the next turn is due.
+    /// Starts all that the node has decided: messages, disk operations and replies.
+    /// Returns when the disk must next be looked at.
     fn carry_out(&mut self, now: Duration) -> Duration {
         let mut effects = std::mem::take(&mut self.effects);
         effects.drain(..).for_each(|effect| self.route(now, effect));
@@ -236,7 +250,12 @@ impl EventLoop {
         let resubmit = if self.disk.submit() { now + RESUBMIT_DELAY } else { Duration::MAX };
         self.clients.send(now);
         self.link.send_bulk();
+        resubmit
+    }
 
+    /// What no client is waiting for: observers, tidying, the machine's budget and finding a link.
+    /// Returns when the next turn is due.
+    fn do_chores(&mut self, now: Duration) -> Duration {
         let is_news = self.observers.follow(now, &mut self.node);
         if is_news || (now >= self.next_tidy && self.observers.has_readers()) {
             self.observers.post_report(self.report(now));
@@ -244,14 +263,14 @@ impl EventLoop {
         if now >= self.next_tidy {
             self.tidy(now);
         }
-        let (pair, share) = (self.link.pair(), self.node.share());
-        let budget = self.machine.as_mut().and_then(|machine| machine.settle(pair, share));
+        let (pair, share) = (self.link.pair_id(), self.node.share());
+        let budget = self.machine.as_mut().and_then(|machine| machine.pay(pair, share));
         let wanted = self.node.wants_link();
         if let Some(up) = self.link.connect(now, wanted, self.poll.registry(), &mut self.scratch) {
             self.node.handle(now, up);
             return now;
         }
-        [self.node.next_deadline(), self.link.deadline(wanted), self.clients.deadline(), resubmit]
+        [self.node.next_deadline(), self.link.deadline(wanted), self.clients.deadline()]
             .into_iter()
             .chain(budget.map(|wait| now + wait))
             .fold(self.next_tidy, Duration::min)
@@ -319,13 +338,14 @@ impl EventLoop {
         }
     }
 
+    /// Once a second: closes stalled clients, updates what is shown, and gives memory back.
     fn tidy(&mut self, now: Duration) {
         self.next_tidy = now + TIDY_INTERVAL;
         self.node.set_wall_clock(self.now(), units::unix_time());
         self.clients.tidy(now);
         self.disk.shrink();
         let status = self.node.status();
-        self.supervisor.show(crate::summary::state_name(status.state));
+        self.supervisor.show(summary::state_name(status.state));
         let resyncing = status.state == State::Resyncing;
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
         let work = status.counters.disk_syncs_total + status.counters.client_reads_total;
@@ -336,7 +356,7 @@ impl EventLoop {
         }
     }
 
-    /// [`Handle::complete`] adds the rest.
+    /// All that is quick to find. [`Handle::complete`] adds the rest, on the asker's thread.
     fn report(&self, now: Duration) -> Report {
         let mut status = self.node.status();
         let mut findings: Vec<_> =
@@ -362,24 +382,5 @@ impl EventLoop {
             requests: self.clients.requests.clone(),
             syncs: self.syncs.took.clone(),
         }
-    }
-}
-
-/// How fast the remainder of a resync shrinks, smoothed over a few seconds.
-#[derive(Default)]
-struct ResyncRate {
-    last: Option<(Duration, u64)>,
-    bytes_per_second: Option<u64>,
-}
-
-impl ResyncRate {
-    fn sample(&mut self, now: Duration, remaining_blocks: Option<u64>) {
-        let rate = self.last.zip(remaining_blocks).map(|((then, before), remaining)| {
-            let millis = u64::try_from((now - then).as_millis()).unwrap_or(u64::MAX);
-            let rate = units::block_bytes(before.saturating_sub(remaining)) * 1000 / millis.max(1);
-            rate.midpoint(self.bytes_per_second.unwrap_or(rate))
-        });
-        self.bytes_per_second = rate;
-        self.last = remaining_blocks.map(|remaining| (now, remaining));
     }
 }

@@ -9,10 +9,9 @@ use twinvol_mirror::{Answer, Asker, Command, Refusal, Reply, Request, RequestErr
 
 use super::notices;
 use super::observers::{MAX_UNREAD, News};
-use crate::control::Report;
+use crate::daemon::link::Credentials;
 use crate::directory::Directory;
-use crate::health;
-use crate::link::Credentials;
+use crate::report::{Report, health};
 
 pub(super) enum Call {
     Report(Sender<Report>),
@@ -65,13 +64,13 @@ impl Handle {
         self.call(Call::Witness).wait()
     }
 
-    /// What an operator has asked for.
+    /// Logs what an operator has asked for, and has the node do it in that name.
     pub fn order(&self, command: Command, asker: &Asker) -> Result<Answer> {
         log!("{asker} asks to {}", notices::wish(&command));
         Ok(self.call(|answer| Call::Command(command, Some(asker.clone()), answer)).wait()??)
     }
 
-    /// For looking. A decision needs an asker, and so [`Self::order`].
+    /// For commands that only look. A decision needs an asker for the audit log: see [`Self::order`].
     pub fn command(&self, command: Command) -> Result<Answer> {
         ensure!(!command.is_decision(), "a decision came without its asker; report this bug");
         Ok(self.call(|answer| Call::Command(command, None, answer)).wait()??)

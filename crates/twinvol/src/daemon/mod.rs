@@ -1,10 +1,27 @@
 //! `twinvol serve`: starts a node, and runs it until it is told to stop.
+//!
+//! One write, from the NBD socket to its reply, takes two or more turns of `event_loop`:
+//!
+//! 1. `clients` reads the request and hands it to the node.
+//! 2. The node's poll asks for a message to the peer and for a commit. [`link`] sends the one, and
+//!    [`disk`] starts the other.
+//! 3. In later turns those two hand back the disk's completions and the peer's confirmation.
+//! 4. The node's poll gives the reply, and `clients` sends it.
+//!
+//! Beside that path, `machine` shares a resync budget with the other nodes on this machine, other
+//! threads reach the node through a [`Handle`], and `observers` posts what happened to the audit
+//! log and to `twinvol events`.
 
+pub(crate) mod clients;
+pub mod disk;
 mod event_loop;
 mod handle;
+pub mod link;
+mod machine;
 pub(crate) mod notices;
 mod observers;
-pub(crate) mod token;
+mod resync_rate;
+mod token;
 mod waiter;
 
 use std::fs::Permissions;
@@ -13,19 +30,20 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::Socket;
 use twinvol_mirror::{Config, Node};
 use twinvol_store::disk::{Disk, File};
 
 use self::event_loop::{EventLoop, Parts};
 pub use self::handle::{Handle, Pending};
+use self::link::Credentials;
 pub use self::observers::News;
-use crate::directory::Directory;
-use crate::link::Credentials;
-use crate::service::{Supervisor, owner};
-use crate::settings::{HostPort, NbdAddress, Settings};
-use crate::{admin, clients, control, http, keys, memory, net, units};
+use crate::control::{self, admin};
+use crate::directory::settings::{HostPort, NbdAddress, Settings};
+use crate::directory::{Directory, keys};
+use crate::system::service::{Supervisor, owner};
+use crate::system::{self, memory, net};
+use crate::{http, units};
 
 pub fn serve(directory: &Directory) -> Result<()> {
     owner::take(directory.path())?;
@@ -34,7 +52,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let lock = directory.lock()?;
     let credentials = Credentials::new(&directory.key()?, &settings.trusted_keys)?;
     let nbd_tls = settings.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
-    raise_open_file_limit();
+    system::raise_open_file_limit();
 
     if !directory.has_store()? {
         log!("this node holds no data: making an empty store, to be filled from the other node");
@@ -92,12 +110,6 @@ pub fn serve(directory: &Directory) -> Result<()> {
         settings.peer
     );
     event_loop.run()
-}
-
-pub(crate) fn raise_open_file_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    // If it stays low, clients beyond it wait, and the listener says why.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 fn listen_tcp(address: &HostPort, setting: &str) -> Result<Socket> {

@@ -11,8 +11,8 @@ use mio::Waker;
 use twinvol_mirror::{Deed, Node, State};
 
 use crate::audit::writer::{self, Log, Synced};
-use crate::control::{AuditReport, Report};
-use crate::health::{self, Finding};
+use crate::report::health::{self, Finding};
+use crate::report::{AuditReport, Report};
 use crate::units;
 
 /// A reader that falls this far behind is dropped, and told so.
@@ -30,8 +30,10 @@ pub enum News {
 pub(super) struct Observers {
     to_log: Sender<Vec<Deed>>,
     from_log: Receiver<Result<Synced>>,
-    /// Deeds that the log's thread has, and when it last finished any or began to have some.
-    unsynced: (usize, Duration),
+    /// Deeds that the log's thread has yet to sync.
+    unsynced: usize,
+    /// When it last synced any, or began to have some.
+    log_progressed: Duration,
     audit_error: Option<String>,
     audit_was_broken: bool,
     readers: Vec<SyncSender<News>>,
@@ -49,29 +51,32 @@ impl Observers {
         Ok(Observers {
             to_log,
             from_log,
-            unsynced: (0, Duration::ZERO),
+            unsynced: 0,
+            log_progressed: Duration::ZERO,
             audit_error: None,
             audit_was_broken: false,
             readers: Vec::new(),
             state: node.state(),
-            state_since_unix_seconds: units::unix_millis() / 1000,
+            state_since_unix_seconds: units::unix_time().as_secs(),
         })
     }
 
     /// Before the node's poll. A node that has stopped must start no commit.
     pub(super) fn hear_from_log(&mut self, now: Duration, node: &mut Node, is_running: bool) {
-        while self.unsynced.0 > 0
+        while self.unsynced > 0
             && let Ok(outcome) = self.from_log.try_recv()
         {
             match outcome {
                 Ok(Synced { deeds, anchor, grave, broken }) => {
-                    self.unsynced = (self.unsynced.0 - deeds, now);
+                    self.unsynced -= deeds;
+                    self.log_progressed = now;
                     self.audit_was_broken |= broken;
                     node.deeds_logged(deeds, anchor, grave && is_running);
                     if broken {
                         log!("WARNING: the audit log was cut short, replaced or removed");
                     }
-                    // The system's log is often shipped elsewhere, which makes this a pin.
+                    // The system's log is often shipped elsewhere, and a hash kept there can
+                    // later be given to `twinvol audit --pin`.
                     if self.audit_error.take().is_some() || grave {
                         let head = hex::encode(anchor.head);
                         log!(
@@ -94,21 +99,23 @@ impl Observers {
         let deeds = node.take_deeds();
         if !deeds.is_empty() {
             deeds.iter().for_each(|deed| self.post(&News::Deed(deed.clone().into())));
-            let since = if self.unsynced.0 == 0 { now } else { self.unsynced.1 };
-            self.unsynced = (self.unsynced.0 + deeds.len(), since);
+            if self.unsynced == 0 {
+                self.log_progressed = now;
+            }
+            self.unsynced += deeds.len();
             self.to_log.send(deeds).expect("the log's thread outlives the loop");
         }
         let state = node.state();
         if std::mem::replace(&mut self.state, state) == state {
             return false;
         }
-        self.state_since_unix_seconds = units::unix_millis() / 1000;
+        self.state_since_unix_seconds = units::unix_time().as_secs();
         self.has_readers()
     }
 
     /// The log has all that it is going to take.
     pub(super) fn log_is_idle(&self) -> bool {
-        self.unsynced.0 == 0 || self.audit_error.is_some()
+        self.unsynced == 0 || self.audit_error.is_some()
     }
 
     pub(super) fn has_readers(&self) -> bool {
@@ -143,7 +150,7 @@ impl Observers {
     }
 
     pub(super) fn findings(&self, now: Duration) -> impl Iterator<Item = Finding> {
-        let hangs = self.unsynced.0 > 0 && now > self.unsynced.1 + AUDIT_PATIENCE;
+        let hangs = self.unsynced > 0 && now > self.log_progressed + AUDIT_PATIENCE;
         let cause = self.audit_error.as_deref().or(hangs.then_some("the audit log's disk hangs"));
         let behind = cause.map(|cause| {
             health::AUDIT_LOG_BEHIND.finding(format!(

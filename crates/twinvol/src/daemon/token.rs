@@ -2,12 +2,12 @@
 
 use mio::Token;
 
-pub(crate) const WAKER: Token = Token(0);
-pub(crate) const SIGNALS: Token = Token(1);
-pub(crate) const DISK: Token = Token(2);
-pub(crate) const NBD_LISTENER: Token = Token(3);
+pub(super) const WAKER: Token = Token(0);
+pub(super) const SIGNALS: Token = Token(1);
+pub(super) const DISK: Token = Token(2);
+pub(super) const NBD_LISTENER: Token = Token(3);
 /// The first of a range that ends at `LINK_LISTENER`.
-pub(crate) const CLIENTS: Token = Token(4);
-pub(crate) const LINK_LISTENER: Token = Token(1 << 20);
+pub(super) const CLIENTS: Token = Token(4);
+pub(super) const LINK_LISTENER: Token = Token(1 << 20);
 /// The first of a range without end.
-pub(crate) const LINKS: Token = Token(LINK_LISTENER.0 + 1);
+pub(super) const LINKS: Token = Token(LINK_LISTENER.0 + 1);

@@ -9,8 +9,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use wildmatch::WildMatch;
 
-use crate::admin::client::Endpoint;
-use crate::settings::check_name;
+use crate::control::admin::client::Endpoint;
+use crate::directory::settings::check_name;
 
 const REMEDY: &str = "`twinvol fleet line DIR` on the node prints its line";
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::keys::SecretKey;
+use crate::directory::keys::SecretKey;
 
 /// `name` in the user's configuration directory.
 pub(crate) fn default_path(name: &str) -> Result<PathBuf> {

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use super::ask::ask_all;
+use super::inventory;
 use super::survey::{Pair, survey};
-use super::{ask_all, inventory};
-use crate::control::{Diff, Query, Response};
-use crate::http::{Recent, Reply};
-use crate::keys::SecretKey;
-use crate::page;
+use crate::control::{Query, Response};
+use crate::directory::keys::SecretKey;
+use crate::http::{Recent, Reply, page};
+use crate::report::diff::Diff;
 
 const SURVEY_LIFETIME: Duration = Duration::from_secs(4);
 

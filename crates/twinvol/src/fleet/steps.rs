@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 use twinvol_mirror::{CopyId, LosersClients, Refusal, Resolution, State};
 use wildmatch::WildMatch;
 
-use super::ask_all;
-use super::danger::Condition;
+use super::ask::ask_all;
+use super::condition::Condition;
 use super::survey::Pair;
-use crate::admin::client::{Endpoint, Failure};
-use crate::control::{CopyReport, Plan, Query, Response};
-use crate::keys::SecretKey;
-use crate::units::{blocks, date};
+use crate::control::admin::client::{Endpoint, Failure};
+use crate::control::{Query, Response};
+use crate::directory::keys::SecretKey;
+use crate::report::{CopyReport, Plan};
+use crate::units::blocks;
 
 /// Comparing or adopting millions of blocks takes seconds.
 const DECISION_LIMIT: Duration = Duration::from_secs(60);
@@ -174,9 +175,12 @@ fn release(pair: &Pair, copy: &CopyReport) -> Step {
     });
     let obstacle = match (able, copy.id.parse::<CopyId>()) {
         (Some((node, _)), Ok(id)) => {
-            let (amount, date) = (blocks(copy.changed_blocks), date(copy.created_unix_seconds));
-            let detail = format!("{amount} that {} wrote, set aside at {date}", copy.node);
-            return Step::planned(&pair.pair, action, detail, (node.clone(), Query::Release(id)));
+            return Step::planned(
+                &pair.pair,
+                action,
+                copy.describe(),
+                (node.clone(), Query::Release(id)),
+            );
         }
         (None, _) => Refusal::NoLink.to_string(),
         (_, Err(_)) => Failure::Nonsense.to_string(),

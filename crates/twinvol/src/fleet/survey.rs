@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::ask_all_fairly;
-use super::danger::{self, Condition};
+use super::ask::ask_all_fairly;
+use super::condition::{self, Condition};
 use super::inventory::{Entry, Inventory};
-use crate::admin::client::{Endpoint, Failure};
-use crate::control::{CopyReport, Query, Report, Response};
-use crate::keys::SecretKey;
+use crate::control::admin::client::{Endpoint, Failure};
+use crate::control::{Query, Response};
+use crate::directory::keys::SecretKey;
+use crate::report::{CopyReport, Report};
 
 /// What `fleet status --json` prints for each pair. Add fields, and never rename one.
 #[derive(Serialize)]
@@ -82,7 +83,7 @@ impl Pair {
             problems.push(STRANGERS.into());
         }
         let condition = Condition::of(&reports, !problems.is_empty());
-        let unmirrored_bytes = danger::unmirrored_bytes(&reports);
+        let unmirrored_bytes = condition::unmirrored_bytes(&reports);
         Pair { pair, condition, unmirrored_bytes, problems, nodes }
     }
 

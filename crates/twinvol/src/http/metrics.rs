@@ -6,10 +6,10 @@ use std::fmt::{Display, Write};
 
 use twinvol_mirror::State;
 
-use crate::control::Report;
-use crate::health::{CHECKS, Health};
-use crate::latency::{BOUNDS_MICROS, Histogram, Operation};
-use crate::summary::state_name;
+use crate::report::Report;
+use crate::report::health::{CHECKS, Health};
+use crate::report::latency::{BOUNDS_MICROS, Histogram, Operation};
+use crate::report::summary::state_name;
 use crate::units::{self, block_bytes};
 
 const STATES: [State; 6] = [
@@ -26,7 +26,6 @@ type Figure = (&'static str, u64, &'static str);
 #[rustfmt::skip]
 fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
     let status = &report.status;
-    let copy_blocks = report.copies.iter().map(|copy| copy.changed_blocks).fold(0, u64::saturating_add);
     let oldest_copy = report.copies.iter().map(|copy| copy.created_unix_seconds).min();
     let age = |since: Option<u64>| since.map_or(0, |since| now.saturating_sub(since));
     [
@@ -44,7 +43,7 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
         ("resync_remaining_bytes", block_bytes(status.resync_remaining_blocks), "Left to move, in both directions"),
         ("generations", status.history.len() as u64, "Entries in the generation history"),
         ("copies", report.copies.len() as u64, "Divergence copies that await release"),
-        ("copy_changed_bytes", block_bytes(copy_blocks), "Writes that only divergence copies hold"),
+        ("copy_changed_bytes", block_bytes(report.blocks_in_copies()), "Writes that only divergence copies hold"),
         ("oldest_copy_age_seconds", age(oldest_copy), "Since the oldest divergence copy was made"),
         ("audit_entries", report.audit.entries, "Entries synced in the audit log"),
         ("audit_waiting", report.audit.waiting, "Entries that the audit log has yet to sync"),
@@ -101,7 +100,7 @@ pub(super) fn render(report: &Report) -> String {
         page.sample("", &[("id", check.id), ("level", &level)], u8::from(applies));
     }
 
-    let now = units::unix_millis() / 1000;
+    let now = units::unix_time().as_secs();
     for (name, value, help) in gauges(report, now).into_iter().chain(space(report)) {
         page.family(name, "gauge", help);
         page.sample("", &[], value);

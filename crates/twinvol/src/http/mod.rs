@@ -1,6 +1,7 @@
-//! What `--http` serves: the node's read-only [page](crate::page), and `/metrics`.
+//! What `--http` serves: the node's read-only [`page`], and `/metrics`.
 
 mod metrics;
+pub(crate) mod page;
 mod recent;
 pub(crate) mod server;
 
@@ -13,9 +14,8 @@ use twinvol_mirror::State;
 
 pub(crate) use self::recent::Recent;
 pub(crate) use self::server::Reply;
-use crate::control::{Diff, diff};
 use crate::daemon::Handle;
-use crate::page;
+use crate::report::diff::{self, Diff};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use socket2::Socket;
 
-use crate::net::{self, Impatient};
+use crate::system::net::{self, Impatient};
 
 const MAX_CONNECTIONS: usize = 16;
 const MAX_REQUEST_BYTES: u64 = 16 << 10;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use clap::{Args, Subcommand};
 use twinvol_mirror::CopyId;
 
-use crate::cli::args::{Node, copy_id};
-use crate::settings::{HostPort, check_name};
+use crate::cli::args::{Node, Terms, copy_id};
+use crate::directory::settings::{HostPort, check_name};
 
 #[derive(Subcommand)]
 pub(in crate::cli) enum FleetCommand {
@@ -109,18 +109,8 @@ pub(in crate::cli) struct Resolve {
     /// The node whose version becomes the volume, like a or '*-north'; it must match one in a pair
     #[arg(long, value_name = "NODE")]
     pub(super) winner: String,
-    /// Keep both sides' blocks; the winner's stay where they overlap. Never for one file system
-    #[arg(long)]
-    pub(super) merge: bool,
-    /// Leave the losers' clients connected, although the volume changes under them
-    #[arg(long, conflicts_with = "disconnect_clients")]
-    pub(super) keep_clients: bool,
-    /// Close the losers' clients first
-    #[arg(long)]
-    pub(super) disconnect_clients: bool,
-    /// Take from a loser the blocks that the winner never received and the loser overwrote
-    #[arg(long)]
-    pub(super) force: bool,
+    #[command(flatten)]
+    pub(super) terms: Terms,
 }
 
 fn timeout(text: &str) -> Result<Duration, &'static str> {

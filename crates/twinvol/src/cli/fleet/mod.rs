@@ -4,25 +4,23 @@ mod args;
 mod tables;
 
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use twinvol_mirror::{LosersClients, Resolution};
 
 pub(super) use self::args::FleetCommand;
 use self::args::{Action, Fleet, KeyFile, Resolve};
 use super::{confirm, print_json};
-use crate::control::CopyReport;
-use crate::daemon::raise_open_file_limit;
 use crate::directory::Directory;
+use crate::directory::keys::SecretKey;
+use crate::directory::settings::HostPort;
 use crate::fleet::site::Site;
 use crate::fleet::steps::{self, Outcome, Step};
 use crate::fleet::survey::{Pair, survey};
 use crate::fleet::{inventory, key_file};
-use crate::keys::SecretKey;
-use crate::settings::HostPort;
-use crate::{http, memory, net};
+use crate::report::CopyReport;
+use crate::system::{memory, net, raise_open_file_limit};
+use crate::{http, units};
 
 pub(super) fn run(command: FleetCommand) -> Result<()> {
     // There is a socket and a thread for each node. Clearing huge pages for those threads' heaps
@@ -36,7 +34,7 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
         FleetCommand::Serve { fleet, http } => serve(&fleet, &http),
         FleetCommand::Resolve(args) => resolve(args),
         FleetCommand::Release { action, older_than, copy: ids } => {
-            let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+            let now = units::unix_time();
             let latest = older_than.map(|age| now.saturating_sub(age).as_secs());
             let is_wanted = |copy: &CopyReport| {
                 latest.is_none_or(|latest| copy.created_unix_seconds <= latest)
@@ -118,14 +116,8 @@ fn serve(fleet: &Fleet, address: &HostPort) -> Result<()> {
     }
 }
 
-fn resolve(args: Resolve) -> Result<()> {
-    let Resolve { action, winner, merge, keep_clients, disconnect_clients, force } = args;
-    let clients = match (keep_clients, disconnect_clients) {
-        (true, _) => LosersClients::Keep,
-        (_, true) => LosersClients::Disconnect,
-        _ => LosersClients::Refuse,
-    };
-    let wish = Resolution { winner, merge, force, clients };
+fn resolve(Resolve { action, winner, terms }: Resolve) -> Result<()> {
+    let wish = terms.resolution(winner);
     let warning =
         "Each planned pair is resolved. What its loser wrote stays, in a divergence copy.";
     act(&action, warning, |pairs, key| steps::plan_resolutions(pairs, &wish, key))

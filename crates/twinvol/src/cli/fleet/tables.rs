@@ -2,7 +2,7 @@
 
 use crate::fleet::steps::{Outcome, Step};
 use crate::fleet::survey::{Member, Pair};
-use crate::summary::state_name;
+use crate::report::summary::state_name;
 use crate::units::size;
 
 /// `pairs` is sorted by condition.

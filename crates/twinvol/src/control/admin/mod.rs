@@ -1,0 +1,88 @@
+//! The admin API: some of the [control protocol](crate::control), for operators elsewhere.
+//!
+//! It is the link's TLS under another protocol name, and with another list of pinned keys. The
+//! caller pins the node's key, and the node pins its [`Operator`]s' keys. A connection carries one
+//! query and its response.
+//!
+//! - `lobby` takes strangers through the handshake, at a bounded cost.
+//! - `server` decides what an operator may ask.
+//! - `client` is the other end.
+
+pub(crate) mod client;
+mod lobby;
+pub(crate) mod server;
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::daemon::link::Credentials;
+use crate::directory::keys::{PublicKey, SecretKey};
+use crate::directory::settings::check_name;
+
+/// Apart from the link's version, so that one operator's machine can ask nodes of many versions.
+const PROTOCOL: &str = "twinvol-admin/1";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operator {
+    /// Who the audit log says asked.
+    pub name: String,
+    pub key: PublicKey,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub read_only: bool,
+}
+
+/// A key has one name and one role. Whoever breaks into one node gets its key, and that must not
+/// let them decide for the other.
+pub fn check_operators(operators: &[Operator], peers_keys: &[PublicKey]) -> Result<()> {
+    for (at, Operator { name, key, .. }) in operators.iter().enumerate() {
+        check_name(name).map_err(anyhow::Error::msg).context("an operator's name")?;
+        ensure!(
+            !peers_keys.contains(key),
+            "{key} cannot be both the other node's key and operator {name}'s; an operator makes \
+             their own with `twinvol fleet keygen`"
+        );
+        for earlier in &operators[..at] {
+            ensure!(
+                earlier.name != *name && earlier.key != *key,
+                "there is already an operator with that name or key, {}; revoke that one first",
+                earlier.name
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Who is let in now. Clones share it, so that a change takes effect without a restart.
+#[derive(Clone)]
+pub(crate) struct Roster(Arc<Mutex<Arc<Admitted>>>);
+
+struct Admitted {
+    credentials: Credentials,
+    operators: Vec<Operator>,
+}
+
+impl Roster {
+    pub(crate) fn new(nodes_key: &SecretKey, operators: &[Operator]) -> Result<Roster> {
+        let keys: Vec<_> = operators.iter().map(|operator| operator.key).collect();
+        let credentials = Credentials::speaking(PROTOCOL, nodes_key, &keys)?;
+        let admitted = Admitted { credentials, operators: operators.to_vec() };
+        Ok(Roster(Arc::new(Mutex::new(Arc::new(admitted)))))
+    }
+
+    pub(crate) fn replace(&self, nodes_key: &SecretKey, operators: &[Operator]) -> Result<()> {
+        let admitted = Roster::new(nodes_key, operators)?.admitted();
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = admitted;
+        Ok(())
+    }
+
+    fn admitted(&self) -> Arc<Admitted> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn operator(&self, key: PublicKey) -> Option<Operator> {
+        self.admitted().operators.iter().find(|operator| operator.key == key).cloned()
+    }
+}

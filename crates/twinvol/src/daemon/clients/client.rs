@@ -1,0 +1,228 @@
+//! One NBD connection.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use rustls::{ServerConfig, ServerConnection};
+use twinvol_mirror::{Export, Node};
+use twinvol_nbd::{Connection, Event, Request, TlsPolicy};
+
+use super::exports;
+use super::quota::{Load, MODEST, Quota};
+use crate::system::net::Stream;
+
+/// A payload longer than this must fit the quota before it is read.
+const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
+/// A client makes progress whenever it has moved this much. A trickle does not count.
+const PROGRESS_BYTES: usize = 1 << 20;
+const WRITES_PER_TURN: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Reading,
+    /// For room in the quota.
+    Waiting,
+    /// The last plain text has yet to be sent.
+    StartingTls,
+    /// Nothing more is read. It ends when its requests have been answered.
+    Closing,
+}
+
+pub(super) struct Client {
+    /// Never reused, unlike its place in the table.
+    pub(super) serial: u64,
+    pub(super) stream: Stream,
+    pub(super) nbd: Connection,
+    pub(super) export: Option<Export>,
+    /// Its requests that the node has.
+    pub(super) submitted: Load,
+    /// It is in the list of clients to look at in each turn.
+    pub(super) active: bool,
+    /// When it connected, until it opens an export. Then, when it last made progress.
+    pub(super) progressed: Duration,
+    tls: Option<Arc<ServerConfig>>,
+    phase: Phase,
+    input: BytesMut,
+    /// Parsed, but not yet within the quota.
+    held_back: Option<Request>,
+    /// The size of the large payload that is being read.
+    reserved_bytes: usize,
+    /// What the quota was last told that the payload and the unsent replies take.
+    charged_bytes: usize,
+    moved_bytes: usize,
+}
+
+impl Client {
+    pub(super) fn new(
+        serial: u64,
+        stream: Stream,
+        tls: Option<Arc<ServerConfig>>,
+        now: Duration,
+    ) -> Client {
+        Client {
+            serial,
+            stream,
+            nbd: Connection::new(if tls.is_some() { TlsPolicy::Required } else { TlsPolicy::Off }),
+            export: None,
+            submitted: Load::NONE,
+            active: false,
+            progressed: now,
+            tls,
+            phase: Phase::Reading,
+            input: BytesMut::new(),
+            held_back: None,
+            reserved_bytes: 0,
+            charged_bytes: 0,
+            moved_bytes: 0,
+        }
+    }
+
+    /// Adds to `requests` all that the quota allows, reading the socket once at most.
+    pub(super) fn receive(
+        &mut self,
+        node: &Node,
+        quota: &mut Quota,
+        scratch: &mut [u8],
+        requests: &mut Vec<(Request, Load)>,
+    ) -> io::Result<()> {
+        if self.phase == Phase::Waiting {
+            self.phase = Phase::Reading;
+        }
+        let mut has_read = false;
+        while self.phase == Phase::Reading {
+            let event = match self.held_back.take() {
+                Some(request) => Event::Request(request),
+                None => self
+                    .nbd
+                    .poll(&mut self.input, &|| exports::list(node))
+                    .map_err(io::Error::other)?,
+            };
+            match event {
+                Event::Request(request) => {
+                    let load = Load::request(exports::cost(&request.command));
+                    // A large payload was admitted before it was read.
+                    if std::mem::take(&mut self.reserved_bytes) > 0 || self.admit(quota, load) {
+                        self.submitted += load;
+                        quota.exchange(Load::NONE, load);
+                        requests.push((request, load));
+                    } else {
+                        self.held_back = Some(request);
+                    }
+                }
+                Event::NeedInput(_) if has_read || !self.stream.is_readable() => break,
+                Event::NeedInput(bytes) => {
+                    has_read = true;
+                    self.read(bytes, quota, scratch)?;
+                }
+                Event::Opened(export) => self.export = Some(exports::identify(&export)),
+                Event::StartTls => self.phase = Phase::StartingTls,
+                Event::Closed => self.phase = Phase::Closing,
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, needed: usize, quota: &mut Quota, scratch: &mut [u8]) -> io::Result<()> {
+        if self.reserved_bytes == 0 {
+            let large = if needed > SMALL_PAYLOAD_BYTES { self.input.len() + needed } else { 0 };
+            if !self.admit(quota, Load::request(large)) {
+                return Ok(());
+            }
+            if large > 0 {
+                self.reserved_bytes = large;
+                self.input.reserve(needed + scratch.len());
+                self.charge(quota);
+            }
+        }
+        let append = |bytes: &[u8]| {
+            self.input.extend_from_slice(bytes);
+            Ok(())
+        };
+        match self.stream.receive(scratch, append) {
+            Ok(count) => self.moved_bytes += count,
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => self.phase = Phase::Closing,
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn admit(&mut self, quota: &mut Quota, more: Load) -> bool {
+        self.charge(quota);
+        let allowed = quota.allows(self.submitted + Load::bytes(self.charged_bytes), more);
+        if !allowed {
+            self.phase = Phase::Waiting;
+        }
+        allowed
+    }
+
+    fn charge(&mut self, quota: &mut Quota) {
+        let bytes = self.reserved_bytes + self.nbd.output().remaining();
+        quota.exchange(Load::bytes(self.charged_bytes), Load::bytes(bytes));
+        self.charged_bytes = bytes;
+    }
+
+    pub(super) fn send(&mut self, quota: &mut Quota) -> io::Result<()> {
+        self.charge(quota);
+        for _ in 0..WRITES_PER_TURN {
+            self.moved_bytes += self.stream.send(self.nbd.output())?;
+        }
+        self.charge(quota);
+        if self.phase == Phase::StartingTls && !self.nbd.has_output() {
+            let config = self.tls.clone().expect("TLS is offered only when it is configured");
+            self.stream.start_tls(ServerConnection::new(config).map_err(io::Error::other)?);
+            self.phase = Phase::Reading;
+        }
+        Ok(())
+    }
+
+    /// Called once a second or so.
+    pub(super) fn tidy(&mut self, now: Duration) {
+        let moved = std::mem::take(&mut self.moved_bytes);
+        if self.export.is_some() && (moved >= PROGRESS_BYTES || self.charged_bytes <= MODEST.bytes)
+        {
+            self.progressed = now;
+        }
+        if moved == 0 && self.reserved_bytes == 0 {
+            self.input = BytesMut::from(&self.input[..]);
+        }
+    }
+
+    pub(super) fn stop_reading(&mut self) {
+        self.phase = Phase::Closing;
+    }
+
+    pub(super) fn has_volume_open(&self) -> bool {
+        self.export == Some(Export::Volume) && self.phase != Phase::Closing
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        self.phase == Phase::Waiting
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        (self.phase == Phase::Reading && self.stream.is_readable())
+            || (self.has_unsent() && self.stream.is_writable())
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        match self.phase {
+            Phase::Reading | Phase::StartingTls => false,
+            Phase::Waiting => self.stream.is_hung_up(),
+            Phase::Closing => {
+                self.stream.is_hung_up() || (self.submitted == Load::NONE && !self.has_unsent())
+            }
+        }
+    }
+
+    fn has_unsent(&self) -> bool {
+        self.nbd.has_output() || self.stream.has_backlog()
+    }
+
+    /// Requests that the node still has stay in the quota until it answers them.
+    pub(super) fn close(self, quota: &mut Quota) {
+        quota.exchange(Load::bytes(self.charged_bytes), Load::NONE);
+        self.stream.close();
+    }
+}

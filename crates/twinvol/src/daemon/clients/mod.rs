@@ -1,0 +1,293 @@
+//! The NBD server: many clients on the event loop, none of which can starve another.
+//!
+//! Each client gets one read in a turn, and a [`quota`] bounds what it can hold.
+
+mod client;
+mod exports;
+mod quota;
+pub(crate) mod tls;
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::{Registry, Token};
+use rustls::ServerConfig;
+use slab::Slab;
+use socket2::{Socket, TcpKeepalive};
+use twinvol_mirror::{Event, Export, Node, Reply, RequestError, RequestId};
+use twinvol_nbd::{Request, Ticket};
+
+use self::client::Client;
+use self::quota::{Load, Quota};
+use crate::daemon::token;
+use crate::log::Throttle;
+use crate::report::latency::{Operation, Requests};
+use crate::system::net::{Listener, Stream};
+
+const MAX_CLIENTS: usize = 1024;
+const ACCEPTS_PER_TURN: usize = 4;
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// A client that sits on memory for this long is closed, but only if others are waiting for it.
+/// A paused virtual machine is otherwise welcome to stay.
+const STALL_LIMIT: Duration = Duration::from_secs(2);
+/// A client whose machine has died stops counting as one, and blocking `resolve`, in a minute.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(6);
+
+pub(crate) struct Clients {
+    /// Gone once the daemon is stopping.
+    listener: Option<Listener>,
+    tls: Option<Arc<ServerConfig>>,
+    clients: Slab<Client>,
+    /// Those that may have something to do. An idle client costs a turn nothing.
+    active: Vec<usize>,
+    /// The key is the request's id.
+    submitted: Slab<Submitted>,
+    parsed: Vec<(Request, Load)>,
+    quota: Quota,
+    last_serial: u64,
+    /// The node's count of clients may be out of date.
+    recount: bool,
+    complaints: Throttle,
+    pub(crate) requests: Requests,
+}
+
+struct Submitted {
+    key: usize,
+    serial: u64,
+    ticket: Ticket,
+    load: Load,
+    operation: Operation,
+    since: Duration,
+}
+
+impl Clients {
+    pub(crate) fn new(
+        listener: Socket,
+        tls: Option<Arc<ServerConfig>>,
+        registry: &Registry,
+    ) -> io::Result<Clients> {
+        Ok(Clients {
+            listener: Some(Listener::new(listener, registry, token::NBD_LISTENER)?),
+            tls,
+            clients: Slab::new(),
+            active: Vec::new(),
+            submitted: Slab::new(),
+            parsed: Vec::new(),
+            quota: Quota::default(),
+            last_serial: 0,
+            recount: false,
+            complaints: Throttle::default(),
+            requests: Requests::default(),
+        })
+    }
+
+    pub(crate) fn note_readiness(&mut self, event: &mio::event::Event) {
+        if event.token() == token::NBD_LISTENER {
+            self.listener.iter_mut().for_each(Listener::note_readiness);
+        } else if let Some(client) = self.activate(event.token().0 - token::CLIENTS.0) {
+            client.stream.note_readiness(event);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Duration {
+        let can_go_on =
+            |client: &Client| client.has_work() || (client.is_waiting() && self.quota.freed);
+        if self.recount || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
+            return Duration::ZERO;
+        }
+        self.listener.as_ref().map_or(Duration::MAX, Listener::deadline)
+    }
+
+    /// Passes new requests to the node.
+    pub(crate) fn receive(
+        &mut self,
+        now: Duration,
+        node: &mut Node,
+        registry: &Registry,
+        scratch: &mut [u8],
+    ) {
+        self.accept(now, registry);
+        self.quota.freed = false;
+        if !self.active.is_empty() {
+            // They take turns at being first for what is left of the quota.
+            self.active.rotate_left(1);
+        }
+        let mut failed = Vec::new();
+        for index in 0..self.active.len() {
+            let key = self.active[index];
+            let client = &mut self.clients[key];
+            let had_volume_open = client.has_volume_open();
+            if let Err(error) = client.receive(node, &mut self.quota, scratch, &mut self.parsed) {
+                failed.push((key, error));
+            }
+            self.recount |= client.has_volume_open() != had_volume_open;
+            self.report_count(now, node);
+            self.submit_parsed(now, node, key);
+        }
+        for (key, error) in failed {
+            self.close(now, key, Some(error));
+        }
+        self.report_count(now, node);
+    }
+
+    fn submit_parsed(&mut self, now: Duration, node: &mut Node, key: usize) {
+        let client = &mut self.clients[key];
+        for (Request { ticket, command }, load) in self.parsed.drain(..) {
+            let export = client.export.expect("requests follow the handshake");
+            if let Some(request) = exports::request(export, command) {
+                let (serial, operation) = (client.serial, Operation::of(&request));
+                let id = self.submitted.insert(Submitted {
+                    key,
+                    serial,
+                    ticket,
+                    load,
+                    operation,
+                    since: now,
+                });
+                node.handle(now, Event::Request { id: id as RequestId, request });
+            } else {
+                client.nbd.reply_done(ticket);
+                client.submitted -= load;
+                self.quota.exchange(load, Load::NONE);
+            }
+        }
+    }
+
+    fn report_count(&mut self, now: Duration, node: &mut Node) {
+        if std::mem::take(&mut self.recount) {
+            let count = self.clients.iter().map(|(_, client)| u32::from(client.has_volume_open()));
+            node.handle(now, Event::Clients(count.sum()));
+        }
+    }
+
+    pub(crate) fn reply(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        result: Result<Reply, RequestError>,
+    ) {
+        let id = usize::try_from(id).expect("the id was a key");
+        let Submitted { key, serial, ticket, load, operation, since } = self.submitted.remove(id);
+        self.requests.record(operation, now.saturating_sub(since), result.is_err());
+        self.quota.exchange(load, Load::NONE);
+        if let Some(client) = self.activate(key).filter(|client| client.serial == serial) {
+            client.submitted -= load;
+            exports::reply(&mut client.nbd, ticket, result);
+        }
+    }
+
+    pub(crate) fn send(&mut self, now: Duration) {
+        let mut ended = Vec::new();
+        self.active.retain(|&key| {
+            let client = &mut self.clients[key];
+            let failure = client.send(&mut self.quota).err();
+            if failure.is_some() || client.is_finished() {
+                ended.push((key, failure));
+            }
+            client.active = client.has_work() || client.is_waiting();
+            client.active
+        });
+        for (key, failure) in ended {
+            self.close(now, key, failure);
+        }
+    }
+
+    /// Replies that are already due are sent if the socket takes them at once.
+    pub(crate) fn disconnect_from_volume(&mut self, now: Duration) {
+        for key in self.keys_where(|client| client.export == Some(Export::Volume)) {
+            let _ = self.clients[key].send(&mut self.quota);
+            self.close(now, key, None);
+        }
+    }
+
+    /// Each client is closed once it has the replies to what it has submitted.
+    pub(crate) fn stop(&mut self) {
+        self.listener = None;
+        for key in self.keys_where(|_| true) {
+            self.activate(key).into_iter().for_each(Client::stop_reading);
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.clients.is_empty()
+    }
+
+    /// Called once a second or so.
+    pub(crate) fn tidy(&mut self, now: Duration) {
+        self.clients.iter_mut().for_each(|(_, client)| client.tidy(now));
+        let contended = std::mem::take(&mut self.quota.contended);
+        let overdue = |client: &Client| match client.export {
+            None => now > client.progressed + HANDSHAKE_LIMIT,
+            Some(_) => contended && now > client.progressed + STALL_LIMIT,
+        };
+        for key in self.keys_where(overdue) {
+            self.close(now, key, Some(io::Error::other("it has stalled")));
+        }
+    }
+
+    fn accept(&mut self, now: Duration, registry: &Registry) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let accepted = self.listener.as_mut().and_then(|listener| listener.accept(now));
+            let Some((socket, address)) = accepted else { return };
+            if let Err(error) = self.add(now, socket, !address.is_unix(), registry)
+                && self.complaints.allows(now)
+            {
+                log!("refused an NBD client: {error}");
+            }
+        }
+    }
+
+    fn add(
+        &mut self,
+        now: Duration,
+        socket: Socket,
+        tcp: bool,
+        registry: &Registry,
+    ) -> io::Result<()> {
+        if self.clients.len() >= MAX_CLIENTS {
+            let unopened = self.clients.iter().filter(|(_, client)| client.export.is_none());
+            let (oldest, _) = unopened
+                .min_by_key(|(_, client)| client.serial)
+                .ok_or_else(|| io::Error::other(format!("{MAX_CLIENTS} are connected already")))?;
+            self.close(now, oldest, None);
+        }
+        if tcp {
+            socket.set_tcp_nodelay(true)?;
+            socket.set_tcp_keepalive(&KEEPALIVE)?;
+        }
+        let entry = self.clients.vacant_entry();
+        let stream = Stream::new(socket, registry, Token(token::CLIENTS.0 + entry.key()))?;
+        self.last_serial += 1;
+        entry.insert(Client::new(self.last_serial, stream, self.tls.clone(), now));
+        Ok(())
+    }
+
+    fn activate(&mut self, key: usize) -> Option<&mut Client> {
+        let client = self.clients.get_mut(key)?;
+        if !std::mem::replace(&mut client.active, true) {
+            self.active.push(key);
+        }
+        Some(client)
+    }
+
+    fn keys_where(&self, test: impl Fn(&Client) -> bool) -> Vec<usize> {
+        self.clients.iter().filter(|(_, client)| test(client)).map(|(key, _)| key).collect()
+    }
+
+    fn close(&mut self, now: Duration, key: usize, failure: Option<io::Error>) {
+        let client = self.clients.remove(key);
+        self.active.retain(|&other| other != key);
+        self.recount |= client.has_volume_open();
+        client.close(&mut self.quota);
+        if let Some(error) = failure
+            && !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)
+            && self.complaints.allows(now)
+        {
+            log!("closed an NBD client: {error}");
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! The connection to the other node: finding it, authenticating it, and moving messages over it.
+//!
+//! Heartbeats, and the judgement that a silent link is cut, are the node's business.
+
+mod dialler;
+pub mod frame;
+mod rendezvous;
+#[cfg(test)]
+mod tests;
+pub(crate) mod tls;
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::{Registry, Waker};
+use socket2::Socket;
+use twinvol_mirror::{Event, Lane, LinkId};
+
+use self::dialler::Dialler;
+use self::frame::{MAX_FRAME_BYTES, Outbox, Received};
+use self::rendezvous::{Chosen, Rendezvous};
+pub use self::tls::Credentials;
+use crate::daemon::token;
+use crate::directory::keys::PublicKey;
+use crate::directory::settings::HostPort;
+use crate::log::Throttle;
+use crate::system::net::{Listener, Stream};
+
+/// The peer can start on each write as soon as it is out, so they are small. A turn has room for
+/// a megabyte of them.
+const WRITE_BYTES: usize = 64 << 10;
+const WRITES_PER_TURN: usize = 16;
+const _: () = assert!(WRITE_BYTES + 2 * MAX_FRAME_BYTES <= Stream::MAX_ENCRYPTED_BYTES);
+
+/// After this long the link is read even without an event, in case the turn or the wait for
+/// events was interrupted. Otherwise the node could take our own delay for the peer's silence.
+const STALE_READINESS: Duration = Duration::from_millis(10);
+
+/// A lost link is redialled at once, unless this many in a row have been this brief.
+const MAX_BRIEF_LINKS: u32 = 3;
+const BRIEF: Duration = Duration::from_millis(100);
+
+pub(crate) struct Link {
+    rendezvous: Rendezvous,
+    live: Option<Live>,
+    last_id: LinkId,
+    brief_links: u32,
+    timeout: Duration,
+    staging: Vec<u8>,
+    announcements: Throttle,
+}
+
+struct Live {
+    id: LinkId,
+    connection: Chosen,
+    outbox: Outbox,
+    since: Duration,
+    last_read: Duration,
+    last_heard: Duration,
+    /// Found while sending; reported after what had already arrived.
+    failure: Option<io::Error>,
+}
+
+impl Link {
+    pub(crate) fn new(
+        listener: Socket,
+        peer: &HostPort,
+        credentials: Credentials,
+        link_timeout: Duration,
+        registry: &Registry,
+        waker: Arc<Waker>,
+    ) -> io::Result<Link> {
+        let listener = Listener::new(listener, registry, token::LINK_LISTENER)?;
+        let dialler = Dialler::new(peer, waker)?;
+        Ok(Link {
+            rendezvous: Rendezvous::new(credentials, dialler, listener, token::LINKS, link_timeout),
+            live: None,
+            last_id: 0,
+            brief_links: 0,
+            timeout: link_timeout,
+            staging: Vec::new(),
+            announcements: Throttle::default(),
+        })
+    }
+
+    pub(crate) fn note_readiness(&mut self, event: &mio::event::Event) {
+        match &mut self.live {
+            _ if event.token() == token::LINK_LISTENER => self.rendezvous.listener.note_readiness(),
+            Some(live) if live.connection.token == event.token() => {
+                live.connection.stream.note_readiness(event);
+            }
+            _ => self.rendezvous.note_readiness(event),
+        }
+    }
+
+    pub(crate) fn deadline(&self, wanted: bool) -> Duration {
+        match &self.live {
+            Some(live) if live.has_work() => Duration::ZERO,
+            live => self.rendezvous.deadline(wanted && live.is_none()),
+        }
+    }
+
+    /// Moves the search for a connection along. Returns the event for a new link.
+    pub(crate) fn connect(
+        &mut self,
+        now: Duration,
+        wanted: bool,
+        registry: &Registry,
+        scratch: &mut [u8],
+    ) -> Option<Event> {
+        let wanted = wanted && self.live.is_none();
+        let connection = self.rendezvous.advance(now, wanted, registry, scratch)?;
+        if self.brief_links < MAX_BRIEF_LINKS || self.announcements.allows(now) {
+            log!("linked with {}", connection.address);
+        }
+        self.last_id += 1;
+        let (id, outbox) = (self.last_id, Outbox::default());
+        let [since, last_read, last_heard] = [now; 3];
+        self.live =
+            Some(Live { id, connection, outbox, since, last_read, last_heard, failure: None });
+        Some(Event::LinkUp(id))
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        now: Duration,
+        scratch: &mut [u8],
+        mut deliver: impl FnMut(Event),
+    ) {
+        let Some(live) = &mut self.live else { return };
+        let id = live.id;
+        if let Err(error) = live.receive(now, scratch, &mut deliver) {
+            use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+            if !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) {
+                log!("closing the link: {error}");
+            }
+            self.reset(now, id);
+            deliver(Event::LinkDown(id));
+        }
+    }
+
+    /// A message for a link that has gone is dropped, as it would have been on the wire.
+    pub(crate) fn queue(&mut self, id: LinkId, lane: Lane, parts: Vec<Bytes>) {
+        if let Some(live) = self.live.as_mut().filter(|live| live.id == id) {
+            live.outbox.push(lane, parts);
+        }
+    }
+
+    /// Sends what clients are waiting for.
+    pub(crate) fn send(&mut self) {
+        for _ in 0..WRITES_PER_TURN {
+            self.send_once(|outbox, staging| outbox.take(staging, WRITE_BYTES));
+        }
+    }
+
+    /// Sends one frame of resync. More would hold up the next turn, and the clients with it.
+    pub(crate) fn send_bulk(&mut self) {
+        self.send_once(Outbox::take_bulk);
+    }
+
+    fn send_once(&mut self, take: impl FnOnce(&mut Outbox, &mut Vec<u8>)) {
+        if let Some(live) = &mut self.live
+            && live.failure.is_none()
+        {
+            live.failure = live.send(&mut self.staging, take).err();
+        }
+    }
+
+    pub(crate) fn reset(&mut self, now: Duration, id: LinkId) {
+        let Some(live) = self.live.take_if(|live| live.id == id) else { return };
+        live.connection.stream.reset();
+        self.brief_links = if now < live.since + BRIEF { self.brief_links + 1 } else { 0 };
+        if now > live.last_heard + self.timeout / 2 {
+            // All busy pairs behind one switch fall silent in the same millisecond, and the switch
+            // may be back already. The spell ends before a peer that we reset writes alone.
+            self.rendezvous.dialler.hurry_within(now..now + self.timeout / 5);
+        } else if self.brief_links < MAX_BRIEF_LINKS {
+            self.rendezvous.dialler.hurry();
+        } else {
+            self.rendezvous.dialler.wait(now);
+        }
+    }
+
+    /// The link stays up, unless the key at its other end is no longer trusted.
+    pub(crate) fn set_credentials(&mut self, credentials: Credentials) {
+        if let Some(live) = &mut self.live
+            && !credentials.trusted().contains(&live.connection.peer_key)
+        {
+            live.failure = Some(io::Error::other("its key is no longer trusted"));
+        }
+        self.rendezvous.set_credentials(credentials);
+    }
+
+    pub(crate) fn own_key(&self) -> PublicKey {
+        self.rendezvous.credentials.own_key()
+    }
+
+    /// Tells this pair from the machine's others. The same on both nodes, while they are linked.
+    pub(crate) fn pair_id(&self) -> u64 {
+        let peer = self.live.as_ref().map(|live| live.connection.peer_key);
+        peer.map_or(0, |peer| peer.abridged() ^ self.own_key().abridged())
+    }
+
+    pub(crate) fn trusted_keys(&self) -> &[PublicKey] {
+        self.rendezvous.credentials.trusted()
+    }
+
+    /// What keeps the nodes apart, if it is something that needs an operator.
+    pub(crate) fn problem(&self, now: Duration) -> Option<String> {
+        self.rendezvous.problem(now).filter(|_| self.live.is_none())
+    }
+
+    pub(crate) fn dial_error(&self) -> Option<String> {
+        self.rendezvous.dial_error.clone()
+    }
+}
+
+impl Live {
+    fn has_work(&self) -> bool {
+        let Chosen { stream, inbox, .. } = &self.connection;
+        let unsent = !self.outbox.is_empty() || stream.has_backlog();
+        self.failure.is_some()
+            || stream.is_readable()
+            || !inbox.is_empty()
+            || (stream.is_writable() && unsent)
+    }
+
+    fn receive(
+        &mut self,
+        now: Duration,
+        scratch: &mut [u8],
+        deliver: &mut impl FnMut(Event),
+    ) -> io::Result<()> {
+        let Chosen { stream, inbox, .. } = &mut self.connection;
+        if now > self.last_read + STALE_READINESS {
+            stream.assume_readable();
+        }
+        self.last_read = now;
+        let outcome = stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other));
+        let heard = !inbox.is_empty() || outcome.as_ref().is_ok_and(|&bytes| bytes > 0);
+        if heard {
+            self.last_heard = now;
+            deliver(Event::Heard(self.id));
+        }
+        while let Some(received) = inbox.pop() {
+            let Received::Message(bytes) = received else { return Err(rendezvous::out_of_turn()) };
+            deliver(Event::Message { link: self.id, bytes });
+        }
+        self.failure.take().map_or(outcome.map(drop), Err)
+    }
+
+    /// Frames are cut and encrypted only when the socket has room, so that a more urgent message
+    /// can still get ahead of the rest.
+    fn send(
+        &mut self,
+        staging: &mut Vec<u8>,
+        take: impl FnOnce(&mut Outbox, &mut Vec<u8>),
+    ) -> io::Result<()> {
+        let stream = &mut self.connection.stream;
+        if stream.flush()? {
+            staging.clear();
+            take(&mut self.outbox, staging);
+            if stream.send(&mut &staging[..])? < staging.len() {
+                return Err(io::Error::other("TLS took only part of a frame"));
+            }
+        }
+        Ok(())
+    }
+}

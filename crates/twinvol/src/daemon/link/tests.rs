@@ -1,0 +1,132 @@
+//! Two real links over loopback, turned by hand. The clock is simulated, so load cannot fail them.
+
+use std::net::{SocketAddr, TcpStream};
+
+use mio::{Events, Poll};
+
+use super::*;
+use crate::directory::keys::SecretKey;
+use crate::system::net::listen_tcp;
+
+struct End {
+    poll: Poll,
+    link: Link,
+    now: Duration,
+    up: Option<LinkId>,
+    links_made: u32,
+    messages: Vec<Bytes>,
+}
+
+fn listener() -> (Socket, SocketAddr) {
+    let socket = listen_tcp(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    (socket, address)
+}
+
+fn keys() -> [SecretKey; 2] {
+    [(); 2].map(|()| SecretKey::generate().unwrap())
+}
+
+impl End {
+    fn new(listener: Socket, peer: SocketAddr, key: &SecretKey, trusted: &SecretKey) -> End {
+        let poll = Poll::new().unwrap();
+        let waker = Arc::new(Waker::new(poll.registry(), token::WAKER).unwrap());
+        let credentials = Credentials::new(key, &[trusted.public()]).unwrap();
+        let (peer, timeout) = (peer.to_string().parse().unwrap(), Duration::from_millis(700));
+        let link =
+            Link::new(listener, &peer, credentials, timeout, poll.registry(), waker).unwrap();
+        End { poll, link, now: Duration::ZERO, up: None, links_made: 0, messages: Vec::new() }
+    }
+
+    fn turn(&mut self) {
+        let (mut events, mut scratch) = (Events::with_capacity(64), vec![0; 64 << 10]);
+        let _interrupted = self.poll.poll(&mut events, Some(Duration::from_millis(1)));
+        events.iter().for_each(|event| self.link.note_readiness(event));
+        self.now += Duration::from_millis(5);
+        self.link.receive(self.now, &mut scratch, |event| match event {
+            Event::Message { bytes, .. } => self.messages.push(bytes),
+            Event::LinkDown(_) => self.up = None,
+            _ => {}
+        });
+        self.link.send();
+        self.link.send_bulk();
+        let made = self.link.connect(self.now, true, self.poll.registry(), &mut scratch);
+        if let Some(Event::LinkUp(id)) = made {
+            self.up = Some(id);
+            self.links_made += 1;
+        }
+    }
+}
+
+fn run_until<const N: usize>(mut ends: [&mut End; N], done: impl Fn(&[&mut End; N]) -> bool) {
+    for _ in 0..10_000 {
+        if done(&ends) {
+            return;
+        }
+        ends.iter_mut().for_each(|end| end.turn());
+    }
+    panic!("it never happened");
+}
+
+fn link_and_talk(a: &mut End, b: &mut End) {
+    run_until([a, b], |ends| ends.iter().all(|end| end.up.is_some()));
+    let message: Bytes = (0..=250).cycle().take(3 << 20).collect();
+    for end in [&mut *a, &mut *b] {
+        end.messages.clear();
+        end.link.queue(end.up.unwrap(), Lane::Writes, vec![message.clone()]);
+    }
+    run_until([a, b], |ends| ends.iter().all(|end| end.messages == [message.clone()]));
+}
+
+#[test]
+fn nodes_that_dial_at_once_choose_the_same_connection() {
+    let ([key_a, key_b], (socket_a, at_a), (socket_b, at_b)) = (keys(), listener(), listener());
+    let mut a = End::new(socket_a, at_b, &key_a, &key_b);
+    let mut b = End::new(socket_b, at_a, &key_b, &key_a);
+    for round in 1..=10 {
+        link_and_talk(&mut a, &mut b);
+        assert_eq!((a.links_made, b.links_made), (round, round));
+        a.link.reset(a.now, a.up.take().unwrap());
+    }
+}
+
+#[test]
+fn one_direction_of_dialling_is_enough_even_through_a_crowd() {
+    let [one, other] = keys();
+    for (key_a, key_b) in [(&one, &other), (&other, &one)] {
+        let ((socket_a, _), (socket_b, at_b), (_deaf, nowhere)) =
+            (listener(), listener(), listener());
+        let _silent_crowd: Vec<_> = (0..100).map(|_| TcpStream::connect(at_b).unwrap()).collect();
+        let mut a = End::new(socket_a, at_b, key_a, key_b);
+        link_and_talk(&mut a, &mut End::new(socket_b, nowhere, key_b, key_a));
+    }
+}
+
+#[test]
+fn a_restarted_peer_waits_until_the_old_link_is_given_up() {
+    let [one, other] = keys();
+    for (key_a, key_b) in [(&one, &other), (&other, &one)] {
+        let ((socket_a, at_a), (socket_b, at_b)) = (listener(), listener());
+        let mut a = End::new(socket_a, at_b, key_a, key_b);
+        let mut old_b = End::new(socket_b, at_a, key_b, key_a);
+        link_and_talk(&mut a, &mut old_b);
+
+        let mut new_b = End::new(listener().0, at_a, key_b, key_a);
+        run_until([&mut a, &mut new_b], |[_, new_b]| new_b.now > Duration::from_secs(1));
+        assert_eq!((a.links_made, new_b.links_made), (1, 0));
+        a.link.reset(a.now, a.up.take().unwrap());
+        link_and_talk(&mut a, &mut new_b);
+    }
+}
+
+#[test]
+fn a_wrong_key_gets_no_link_and_both_operators_are_told() {
+    let ([key_a, key_b], (socket_a, at_a), (socket_b, at_b)) = (keys(), listener(), listener());
+    let mut a = End::new(socket_a, at_b, &key_a, &key_b);
+    let mut b = End::new(socket_b, at_a, &key_b, &SecretKey::generate().unwrap());
+    run_until([&mut a, &mut b], |ends| ends.iter().all(|end| end.now > Duration::from_secs(1)));
+    for end in [a, b] {
+        assert_eq!(end.links_made, 0);
+        assert!(end.link.problem(end.now).unwrap().contains(&key_a.public().to_string()));
+    }
+}

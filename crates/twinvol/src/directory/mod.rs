@@ -1,0 +1,326 @@
+//! The directory that holds all of one node.
+//!
+//! ```text
+//! twinvol.toml   settings and trusted keys; written last, so it marks a finished `init`
+//! key            the secret key; `key.next` is its successor during a rotation
+//! data/          the store's files; appears whole or not at all
+//! audit.log      what happened and who asked for it, hash-chained
+//! lock           held by whoever has the store open
+//! control        the running daemon's socket
+//! ```
+
+pub mod keys;
+pub mod settings;
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use twinvol_mirror::{Identity, Node};
+use twinvol_store::{Tuning, disk};
+
+use self::keys::{PublicKey, SecretKey};
+use self::settings::{NbdAddress, Settings};
+use crate::control::admin::Operator;
+use crate::daemon::disk::Files;
+use crate::report::Space;
+use crate::units;
+
+const SETTINGS: &str = "twinvol.toml";
+const KEY: &str = "key";
+const NEXT_KEY: &str = "key.next";
+const DATA: &str = "data";
+/// Lies in `data/` while the store is being formatted, when there is nothing in it to lose.
+const UNFINISHED: &str = "data/unfinished";
+
+/// How long a process that was just killed may take to let go.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// The same for its last disk operations, which outlive it.
+const DISK_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct Directory {
+    path: PathBuf,
+}
+
+/// Proof that no other process has the store open.
+pub struct Lock {
+    _file: File,
+}
+
+impl Directory {
+    pub fn new(path: impl Into<PathBuf>) -> Directory {
+        Directory { path: path.into() }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn has_settings(&self) -> bool {
+        self.path.join(SETTINGS).exists()
+    }
+
+    pub fn control_socket(&self) -> PathBuf {
+        self.path.join("control")
+    }
+
+    pub fn audit_log(&self) -> PathBuf {
+        self.path.join("audit.log")
+    }
+
+    /// Asks the file system, so it is not for the event loop. `used_bytes` is what the store holds.
+    pub fn space(&self, used_bytes: u64) -> io::Result<Space> {
+        let data = self.path.join(DATA);
+        let length = |file: disk::File| fs::metadata(data.join(file.name())).map(|it| it.len());
+        let found = rustix::fs::statvfs(&data)?;
+        let free_inside = length(disk::File::Blocks)?.saturating_sub(used_bytes);
+        Ok(Space {
+            disk_bytes: found.f_blocks * found.f_frsize,
+            store_bytes: disk::File::ALL.into_iter().map(length).sum::<io::Result<_>>()?,
+            room_bytes: found.f_bavail * found.f_frsize + free_inside,
+        })
+    }
+
+    pub fn init(&self, settings: &Settings) -> Result<PublicKey> {
+        settings.validate()?;
+        let created = DirBuilder::new().recursive(true).mode(0o700).create(&self.path);
+        created.with_context(|| format!("cannot create {}", self.path.display()))?;
+        sync_directory(&self.path.join(".."))?;
+
+        let ensure_unused = || {
+            ensure!(
+                !self.has_settings() && !self.has_store()?,
+                "{} already holds a node, which is left as it is; choose another directory",
+                self.path.display()
+            );
+            Ok(())
+        };
+        // Before the lock for the better message, and after it in case of a second `init`.
+        ensure_unused()?;
+        let lock = self.lock()?;
+        ensure_unused()?;
+
+        let key = SecretKey::generate()?;
+        self.replace(KEY, &key.to_text(), 0o600)?;
+        self.create_store(&lock, &settings.identity())?;
+        self.replace(SETTINGS, &settings.to_toml()?, 0o644)?;
+        Ok(key.public())
+    }
+
+    /// Relative paths in the file are relative to this directory.
+    pub fn settings(&self) -> Result<Settings> {
+        let mut settings = Settings::from_toml(&self.settings_text()?)
+            .with_context(|| format!("correct {}", self.path.join(SETTINGS).display()))?;
+        let base = std::path::absolute(&self.path)?;
+        if let NbdAddress::Unix(path) = &mut settings.nbd {
+            *path = base.join(&path);
+        }
+        if let Some(tls) = &mut settings.nbd_tls {
+            for path in [&mut tls.certificate, &mut tls.key, &mut tls.client_ca] {
+                *path = base.join(&path);
+            }
+        }
+        Ok(settings)
+    }
+
+    fn settings_text(&self) -> Result<String> {
+        let path = self.path.join(SETTINGS);
+        fs::read_to_string(&path).with_context(|| {
+            format!("cannot read {}; check the directory, or run `twinvol init`", path.display())
+        })
+    }
+
+    /// Keeps the rest of the file as the operator wrote it.
+    pub fn set_trusted_keys(&self, keys: &[PublicKey]) -> Result<()> {
+        let mut document: toml_edit::DocumentMut = self.settings_text()?.parse()?;
+        let keys: toml_edit::Array = keys.iter().map(PublicKey::to_string).collect();
+        document["trusted_keys"] = toml_edit::value(keys);
+        self.replace(SETTINGS, &document.to_string(), 0o644)
+    }
+
+    /// One to a line, and keeps the rest of the file as it is.
+    pub fn set_operators(&self, operators: &[Operator]) -> Result<()> {
+        let mut document: toml_edit::DocumentMut = self.settings_text()?.parse()?;
+        let mut list = toml_edit::Array::new();
+        for operator in operators {
+            let entry = operator.serialize(toml_edit::ser::ValueSerializer::new())?;
+            list.push_formatted(entry.decorated("\n    ", ""));
+        }
+        list.set_trailing_comma(true);
+        list.set_trailing("\n");
+        document["operators"] = toml_edit::value(list);
+        self.replace(SETTINGS, &document.to_string(), 0o644)
+    }
+
+    pub fn key(&self) -> Result<SecretKey> {
+        self.read_key(KEY)?.with_context(|| {
+            let dir = self.path.display();
+            format!("{dir} has no key; restore it, or make a new one with `twinvol rotate-key`")
+        })
+    }
+
+    pub fn next_key(&self) -> Result<Option<SecretKey>> {
+        self.read_key(NEXT_KEY)
+    }
+
+    pub fn set_next_key(&self, key: &SecretKey) -> Result<()> {
+        self.replace(NEXT_KEY, &key.to_text(), 0o600)
+    }
+
+    pub fn switch_to_next_key(&self) -> Result<()> {
+        fs::rename(self.path.join(NEXT_KEY), self.path.join(KEY))
+            .with_context(|| format!("cannot replace the key in {}", self.path.display()))?;
+        sync_directory(&self.path)
+    }
+
+    fn read_key(&self, name: &str) -> Result<Option<SecretKey>> {
+        let path = self.path.join(name);
+        let failed = || format!("cannot use {}", path.display());
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            text => text.with_context(failed)?,
+        };
+        ensure!(
+            fs::metadata(&path)?.mode() & 0o077 == 0,
+            "{0} is open to other users; run `chmod 600 {0}`",
+            path.display()
+        );
+        SecretKey::from_text(&text).map(Some).with_context(failed)
+    }
+
+    pub fn lock(&self) -> Result<Lock> {
+        let path = self.path.join("lock");
+        // An existing lock is opened for reading, so that a read-only disk can be exported.
+        let file = File::open(&path)
+            .or_else(|_| OpenOptions::new().append(true).create(true).mode(0o600).open(&path))
+            .with_context(|| format!("cannot open {}", path.display()))?;
+        ensure!(
+            lock_within(&file, LOCK_PATIENCE)?,
+            "{} is locked: another twinvol is already running on it; stop that one first",
+            self.path.display()
+        );
+        Ok(Lock { _file: file })
+    }
+
+    /// False for a new or emptied node. Part of a store is an error, never an empty node.
+    pub fn has_store(&self) -> Result<bool> {
+        let data = self.path.join(DATA);
+        let failed = || format!("cannot read {}", data.display());
+        if self.path.join(UNFINISHED).try_exists().with_context(failed)? {
+            return Ok(false);
+        }
+        let names: Vec<_> = match fs::read_dir(&data) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            entries => entries
+                .and_then(|all| all.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>())
+                .with_context(failed)?,
+        };
+        // `data/` may be the mount point of a fresh file system.
+        if names.iter().all(|name| name == "lost+found") {
+            return Ok(false);
+        }
+        match disk::File::ALL.iter().find(|file| !names.iter().any(|name| name == file.name())) {
+            None => Ok(true),
+            Some(absent) => bail!(
+                "{} is not empty, but lacks the file {:?}; restore it, or move everything out of \
+                 that directory to have this node filled from its peer",
+                data.display(),
+                absent.name()
+            ),
+        }
+    }
+
+    /// Only for a directory that does not [have a store](Self::has_store).
+    pub fn create_store(&self, _: &Lock, identity: &Identity) -> Result<()> {
+        let data = self.path.join(DATA);
+        let create = || -> Result<()> {
+            DirBuilder::new().recursive(true).mode(0o700).create(&data)?;
+            sync_directory(&self.path)?;
+            File::create(self.path.join(UNFINISHED))?;
+            sync_directory(&data)?;
+            let mut files = Files::create(&data)?;
+            Node::create(&mut files, identity, &Tuning::default(), keys::random_seed()?)?;
+            sync_directory(&data)?;
+            fs::remove_file(self.path.join(UNFINISHED))?;
+            sync_directory(&data)
+        };
+        create().with_context(|| format!("cannot create a store in {}", data.display()))
+    }
+
+    pub fn open_store(&self, _: &Lock, writable: bool) -> Result<Files> {
+        let data = self.path.join(DATA);
+        ensure!(self.has_store()?, "{} holds no data; use the other node", data.display());
+        let files = Files::open(&data, writable)
+            .with_context(|| format!("cannot open the store in {}", data.display()))?;
+        // The kernel may still be writing for a daemon that was killed. Each such write keeps
+        // its file open, and so locked, until it ends: recovery must not start before then.
+        for file in disk::File::ALL {
+            ensure!(
+                lock_within(files.get(file), DISK_PATIENCE)?,
+                "an earlier process is still writing to {}; check that disk",
+                data.display()
+            );
+        }
+        Ok(files)
+    }
+
+    pub fn check_identity(&self, settings: &Settings, stored: &Identity) -> Result<()> {
+        let describe = |identity: &Identity| {
+            let size = units::exact_size(identity.size_bytes);
+            format!("node {} of volume {} ({size})", identity.node, identity.volume)
+        };
+        ensure!(
+            *stored == settings.identity(),
+            "{} holds {}, but {SETTINGS} describes {}; put back the right data or settings",
+            self.path.join(DATA).display(),
+            describe(stored),
+            describe(&settings.identity())
+        );
+        Ok(())
+    }
+
+    /// After a crash the file is the old one or the new one.
+    fn replace(&self, name: &str, contents: &str, mode: u32) -> Result<()> {
+        let path = self.path.join(name);
+        let draft = self.path.join(format!(".{name}.{:08x}", fastrand::u32(..)));
+        let write = || -> io::Result<()> {
+            let mut file =
+                OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+            if rustix::process::geteuid().is_root() {
+                // The daemon runs as the directory's owner, and must be able to read this.
+                let owner = fs::metadata(&self.path)?;
+                std::os::unix::fs::fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+            }
+            file.write_all(contents.as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)
+        };
+        write()
+            .inspect_err(|_| drop(fs::remove_file(&draft)))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        sync_directory(&self.path)
+    }
+}
+
+pub(crate) fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path)
+        .and_then(|directory| directory.sync_all())
+        .with_context(|| format!("cannot sync {}", path.display()))
+}
+
+fn lock_within(file: &File, patience: Duration) -> io::Result<bool> {
+    let start = Instant::now();
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(true),
+            Err(TryLockError::Error(error)) => return Err(error),
+            Err(TryLockError::WouldBlock) if start.elapsed() > patience => return Ok(false),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
+        }
+    }
+}

@@ -1,0 +1,369 @@
+//! `twinvol.toml`. An unknown key is an error, so that a misspelt one cannot go unnoticed.
+
+use std::fmt;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use serde::{Deserialize, Serialize};
+use twinvol_mirror::{Config, CopyId, Identity, MAX_VOLUME_BYTES};
+
+use crate::control::admin::{self, Operator};
+use crate::directory::keys::PublicKey;
+use crate::units;
+
+/// A divergence copy is exported as this, followed by its id.
+pub const COPY_EXPORT_PREFIX: &str = "copy-";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub volume: String,
+    pub node: String,
+    pub size: Size,
+    pub listen: HostPort,
+    pub peer: HostPort,
+    pub nbd: NbdAddress,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub nbd_insecure: bool,
+    pub nbd_tls: Option<NbdTls>,
+    pub http: Option<HostPort>,
+    /// Where the admin API listens.
+    pub admin: Option<HostPort>,
+    #[serde(default)]
+    pub trusted_keys: Vec<PublicKey>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub operators: Vec<Operator>,
+
+    // What follows is optional, and described in `OPTIONAL_KEYS`.
+    pub auto_merge: Option<bool>,
+    #[serde(default, with = "humantime_serde")]
+    pub link_timeout: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    pub disk_timeout: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    pub peer_search: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    pub missing_wait: Option<Duration>,
+    pub scrub_per_second: Option<Size>,
+    pub machine_budget: Option<PathBuf>,
+    pub machine_resync_per_second: Option<Size>,
+    pub disk_engine: Option<DiskEngine>,
+    #[serde(default, with = "humantime_serde")]
+    pub busy_poll: Option<Duration>,
+}
+
+/// Ends a new file, as its documentation, and goes into twinvol.toml(5).
+pub(crate) const OPTIONAL_KEYS: &str = r#"
+# Optional, shown with their defaults. Restart the daemon after a change.
+
+# Merge a divergence without an operator when nothing overlaps. Set it on both nodes, and only
+# where each writes its own partition: a merge of two versions of one file system is neither.
+# auto_merge = false
+
+# Silence on the link for this long is a cut. Use the same value on both nodes.
+# link_timeout = "700ms"
+
+# A disk that completes nothing for this long takes its node out of the pair.
+# disk_timeout = "5s"
+
+# How long a node that starts looks for its peer before it serves alone.
+# peer_search = "2s"
+
+# How long a request for a block that is still on the other node waits for the link.
+# missing_wait = "10s"
+
+# How fast the background scrub reads; "0" turns it off.
+# scrub_per_second = "1MiB"
+
+# Nodes that name the same file, on a tmpfs, share one budget for resyncs and scrubs, which keeps
+# all their clients' writes fast. "auto" is /run/twinvol/budget, or else one in /dev/shm; or "off".
+# machine_budget = "auto"
+
+# The most that all those nodes together read and write for resyncs. Use the same value on each.
+# With "0" they take whatever the clients can spare.
+# machine_resync_per_second = "0"
+
+# "io_uring" or "threads". Threads are also used wherever the kernel refuses io_uring.
+# disk_engine = "io_uring"
+
+# How long a busy node keeps looking for work before it sleeps. It cuts latency by a third, and
+# takes a whole core while clients write. The default is "0s" with fewer than four cores.
+# busy_poll = "200us"
+"#;
+
+/// PEM files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NbdTls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// A client must show a certificate that this authority signed.
+    pub client_ca: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskEngine {
+    #[default]
+    IoUring,
+    Threads,
+}
+
+impl Settings {
+    pub fn from_toml(text: &str) -> Result<Settings> {
+        let settings: Settings = toml_edit::de::from_str(text)?;
+        settings.validate()?;
+        Ok(settings)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml_edit::ser::to_string(self)? + OPTIONAL_KEYS)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        check_name(&self.volume).map_err(anyhow::Error::msg).context("volume")?;
+        check_name(&self.node).map_err(anyhow::Error::msg).context("node")?;
+        check_volume_size(self.size.0).map_err(anyhow::Error::msg).context("size")?;
+        ensure!(
+            !self.volume.starts_with(COPY_EXPORT_PREFIX),
+            "names that start with {COPY_EXPORT_PREFIX:?} are for divergence copies; give the \
+             volume another"
+        );
+        ensure!(
+            self.listen != self.peer,
+            "listen and peer are both {}; peer is where the other node listens",
+            self.peer
+        );
+        admin::check_operators(&self.operators, &self.trusted_keys)?;
+        let hour = Duration::from_secs(3600);
+        for (name, value, least) in [
+            ("link_timeout", self.link_timeout, Duration::from_millis(50)),
+            ("disk_timeout", self.disk_timeout, Duration::from_millis(100)),
+            ("peer_search", self.peer_search, Duration::ZERO),
+            ("busy_poll", self.busy_poll, Duration::ZERO),
+            ("missing_wait", self.missing_wait, Duration::ZERO),
+        ] {
+            let sensible = value.is_none_or(|value| (least..=hour).contains(&value));
+            ensure!(sensible, "set {name} to between {least:?} and an hour");
+        }
+        Ok(())
+    }
+
+    /// Whoever can reach plain NBD can read and overwrite the volume.
+    pub fn check_nbd_exposure(&self, address: SocketAddr) -> Result<()> {
+        let local = address.ip().to_canonical().is_loopback();
+        ensure!(
+            local || self.nbd_tls.is_some() || self.nbd_insecure,
+            "NBD on {address} would let anyone on the network read and overwrite the volume; use \
+             a loopback address or unix:PATH, require client certificates (--nbd-tls-certificate, \
+             --nbd-tls-key and --nbd-tls-client-ca; nbd_tls in twinvol.toml), or accept the risk \
+             (--nbd-insecure; nbd_insecure = true)"
+        );
+        Ok(())
+    }
+
+    pub fn identity(&self) -> Identity {
+        Identity { volume: self.volume.clone(), node: self.node.clone(), size_bytes: self.size.0 }
+    }
+
+    pub fn node_config(&self, unix_time_at_zero: Duration) -> Config {
+        let default = Config::default();
+        Config {
+            link_timeout: self.link_timeout.unwrap_or(default.link_timeout),
+            disk_timeout: self.disk_timeout.unwrap_or(default.disk_timeout),
+            peer_search: self.peer_search.unwrap_or(default.peer_search),
+            missing_wait: self.missing_wait.unwrap_or(default.missing_wait),
+            auto_merge: self.auto_merge.unwrap_or(default.auto_merge),
+            scrub_bytes_per_second: self
+                .scrub_per_second
+                .map_or(default.scrub_bytes_per_second, |size| size.0),
+            unix_time_at_zero,
+            audited: true,
+            ..default
+        }
+    }
+
+    /// Where a client on this machine finds the volume, or one of its copies.
+    pub fn nbd_uri(&self, copy: Option<CopyId>) -> String {
+        const ESCAPED: &AsciiSet =
+            &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+        let scheme = if self.nbd_tls.is_some() { "nbds" } else { "nbd" };
+        let export = copy.map_or(self.volume.clone(), |id| format!("{COPY_EXPORT_PREFIX}{id}"));
+        match &self.nbd {
+            NbdAddress::Unix(path) => {
+                let path = percent_encode(path.as_os_str().as_encoded_bytes(), ESCAPED);
+                format!("{scheme}+unix:///{export}?socket={path}")
+            }
+            NbdAddress::Tcp(HostPort(address)) => match address.parse::<SocketAddr>() {
+                Ok(any) if any.ip().is_unspecified() => {
+                    format!("{scheme}://localhost:{}/{export}", any.port())
+                }
+                _ => format!("{scheme}://{address}/{export}"),
+            },
+        }
+    }
+}
+
+/// Names go into URIs, metric labels and unit names, so they are kept plain.
+pub fn check_name(name: &str) -> Result<String, String> {
+    let plain = name.len() <= 63
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    plain.then(|| name.to_owned()).ok_or_else(|| {
+        "use 1 to 63 letters, digits, '-', '_' or '.', starting with a letter or digit".to_owned()
+    })
+}
+
+pub fn check_volume_size(bytes: u64) -> Result<Size, String> {
+    let fits =
+        (1..=MAX_VOLUME_BYTES).contains(&bytes) && bytes.is_multiple_of(units::block_bytes(1));
+    fits.then_some(Size(bytes)).ok_or_else(|| {
+        format!("use a multiple of 4KiB, from 4KiB to {}", units::exact_size(MAX_VOLUME_BYTES))
+    })
+}
+
+/// Bytes, written with a unit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Size(pub u64);
+
+impl FromStr for Size {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        units::parse_size(text).map(Size)
+    }
+}
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&units::exact_size(self.0))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct HostPort(String);
+
+impl HostPort {
+    /// The address, if it needs no name lookup.
+    pub fn literal(&self) -> Option<SocketAddr> {
+        self.0.parse().ok()
+    }
+
+    /// May block. Never empty.
+    pub fn resolve(&self) -> Result<Vec<SocketAddr>> {
+        let failed = || format!("cannot look up {self}; check the name, or use an IP address");
+        let addresses: Vec<_> = self.0.to_socket_addrs().with_context(failed)?.collect();
+        ensure!(!addresses.is_empty(), failed());
+        Ok(addresses)
+    }
+}
+
+impl FromStr for HostPort {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_host = |host: &str| !host.is_empty() && !host.contains([':', '/', ' ']);
+        let valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+            port.parse::<u16>().is_ok() && (is_host(host) || text.parse::<SocketAddr>().is_ok())
+        });
+        valid.then(|| HostPort(text.to_owned())).ok_or_else(|| {
+            format!("{text:?} is not HOST:PORT; write it like 10.0.0.1:7700 or [fd00::1]:7700")
+        })
+    }
+}
+
+impl fmt::Display for HostPort {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum NbdAddress {
+    Tcp(HostPort),
+    Unix(PathBuf),
+}
+
+impl FromStr for NbdAddress {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.strip_prefix("unix:") {
+            Some("") => Err("write the socket's path after \"unix:\"".to_owned()),
+            Some(path) => Ok(NbdAddress::Unix(path.into())),
+            None => text.parse().map(NbdAddress::Tcp),
+        }
+    }
+}
+
+impl fmt::Display for NbdAddress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            NbdAddress::Tcp(address) => address.fmt(f),
+            NbdAddress::Unix(path) => write!(f, "unix:{}", path.display()),
+        }
+    }
+}
+
+/// Spells a value in the file as it is spelt on the command line.
+macro_rules! stored_as_text {
+    ($($name:ty),*) => {$(
+        impl TryFrom<String> for $name {
+            type Error = String;
+
+            fn try_from(text: String) -> Result<Self, String> {
+                text.parse()
+            }
+        }
+
+        impl From<$name> for String {
+            fn from(value: $name) -> String {
+                value.to_string()
+            }
+        }
+    )*};
+}
+
+stored_as_text!(Size, HostPort, NbdAddress);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = "volume = 'v'\nnode = 'a'\nsize = '1GiB'\nlisten = 'a:1'\n\
+                           peer = 'b:1'\nnbd = 'unix:/run/a b'\n";
+
+    #[test]
+    fn the_documented_defaults_are_the_real_ones() {
+        let uncommented = OPTIONAL_KEYS.lines().filter(|line| line.contains(" = "));
+        let spelt_out: String = uncommented.map(|line| format!("{}\n", &line[2..])).collect();
+        let config = |text: &str| {
+            format!("{:?}", Settings::from_toml(text).unwrap().node_config(Duration::ZERO))
+        };
+        assert_eq!(config(&format!("{MINIMAL}{spelt_out}")), config(MINIMAL));
+    }
+
+    #[test]
+    fn a_misspelt_key_is_named() {
+        let error = Settings::from_toml(&format!("{MINIMAL}link_timout = '1s'")).unwrap_err();
+        assert!(error.to_string().contains("link_timout"), "{error}");
+    }
+
+    #[test]
+    fn a_broken_table_header_is_an_error_and_not_a_panic() {
+        assert!(Settings::from_toml("==\n[.").is_err());
+    }
+
+    #[test]
+    fn a_socket_path_is_escaped_in_a_uri() {
+        let uri = Settings::from_toml(MINIMAL).unwrap().nbd_uri(Some(CopyId(10)));
+        assert_eq!(uri, "nbd+unix:///copy-0000000a?socket=/run/a%20b");
+    }
+}

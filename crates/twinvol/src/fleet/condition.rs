@@ -1,0 +1,113 @@
+//! Which pairs need an operator first.
+
+use serde::Serialize;
+use twinvol_mirror::State;
+
+use crate::report::Report;
+use crate::report::health::Health;
+use crate::units::block_bytes;
+
+/// A pair as a whole, the most endangered first. Scripts rely on these names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(into = "&str")]
+pub(crate) enum Condition {
+    Failed,
+    Incomplete,
+    Diverged,
+    Diverging,
+    Blocked,
+    Joining,
+    Unreachable,
+    Separated,
+    Resyncing,
+    Attention,
+    Connected,
+}
+
+impl Condition {
+    /// From the nodes that answered. If they disagree, the worse one counts.
+    pub(super) fn of(nodes: &[&Report], has_problems: bool) -> Condition {
+        let has_written_alone = |node: &&Report| {
+            node.status.state == State::Separated && node.status.changed_blocks > 0
+        };
+        let each = nodes.iter().map(|node| match node.status.state {
+            State::Failed => Condition::Failed,
+            State::Separated if node.status.missing_blocks > 0 => Condition::Incomplete,
+            State::Diverged => Condition::Diverged,
+            State::Separated if nodes.len() == 2 && nodes.iter().all(has_written_alone) => {
+                Condition::Diverging
+            }
+            _ if node.troubles().any(|found| found.severity == Health::Err) => Condition::Blocked,
+            State::Joining => Condition::Joining,
+            State::Separated => Condition::Separated,
+            State::Resyncing => Condition::Resyncing,
+            State::Connected if has_problems => Condition::Attention,
+            State::Connected => Condition::Connected,
+        });
+        each.min().unwrap_or(Condition::Unreachable)
+    }
+
+    pub(crate) fn name(self) -> &'static str {
+        self.described().0
+    }
+
+    /// What it means, and the next step.
+    pub(crate) fn advice(self) -> &'static str {
+        self.described().1
+    }
+
+    /// `Err` will not end by itself or with the link's return, or cannot be known to.
+    pub(crate) fn health(self) -> Health {
+        match self {
+            Condition::Connected => Health::Ok,
+            worse if worse <= Condition::Unreachable => Health::Err,
+            _ => Health::Warn,
+        }
+    }
+
+    fn described(self) -> (&'static str, &'static str) {
+        match self {
+            Condition::Failed => {
+                ("failed", "A node is out of service. Move its clients, and repair its disk.")
+            }
+            Condition::Incomplete => {
+                ("incomplete", "Cut during a resync, so one node lacks blocks. Restore the link.")
+            }
+            Condition::Diverged => {
+                ("diverged", "Both nodes wrote. Choose a winner with `twinvol fleet resolve`.")
+            }
+            Condition::Diverging => {
+                ("diverging", "Cut, and both nodes have written. Restore the link, then resolve.")
+            }
+            Condition::Blocked => {
+                ("blocked", "A full disk, a refused key or the like needs you. See its problem.")
+            }
+            Condition::Unreachable => {
+                ("unreachable", "No node could be asked, so nothing is known. See why for each.")
+            }
+            Condition::Separated => {
+                ("separated", "Not mirroring. Restore the link or the other node.")
+            }
+            Condition::Joining => ("joining", "A new node has not met the other yet. Start both."),
+            Condition::Resyncing => ("resyncing", "Mirroring, and catching up by itself."),
+            Condition::Attention => {
+                ("attention", "Level, but a node has a problem or could not be asked.")
+            }
+            Condition::Connected => ("connected", "Level: each write is on both disks."),
+        }
+    }
+}
+
+impl From<Condition> for &str {
+    fn from(condition: Condition) -> Self {
+        condition.name()
+    }
+}
+
+pub(super) fn unmirrored_bytes(nodes: &[&Report]) -> u64 {
+    let nodes: Vec<_> = nodes.iter().map(|node| &node.status).collect();
+    let own = nodes.iter().flat_map(|node| [node.changed_blocks, node.missing_blocks]);
+    // The source of a resync knows what is left even if its target could not be asked.
+    let to_resync = nodes.iter().map(|node| node.resync_remaining_blocks);
+    block_bytes(to_resync.fold(own.fold(0, u64::saturating_add), u64::max))
+}

@@ -1,0 +1,189 @@
+//! Whether a node needs an operator: OK, WARN or ERR, and why.
+//!
+//! Scripts and alerts rely on the identifiers: add to them, and never rename one. Each is
+//! explained in docs/monitoring.md.
+
+use serde::{Deserialize, Serialize};
+use twinvol_mirror::{Problem, State};
+
+use super::Report;
+use crate::units::{blocks, size};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    #[default]
+    Ok,
+    /// Clients are served, but with less safety, or something awaits an operator.
+    Warn,
+    /// Requests fail or wait, or the pair will not mirror again without an operator.
+    Err,
+}
+
+impl Health {
+    pub const ALL: [Health; 3] = [Health::Ok, Health::Warn, Health::Err];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Health::Ok => "OK",
+            Health::Warn => "WARN",
+            Health::Err => "ERR",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    pub id: String,
+    pub severity: Health,
+    /// Ends with the next step.
+    pub message: String,
+}
+
+/// A kind of finding.
+#[derive(Clone, Copy)]
+pub(crate) struct Check {
+    pub(crate) id: &'static str,
+    pub(crate) severity: Health,
+}
+
+impl Check {
+    pub(crate) fn finding(self, message: impl Into<String>) -> Finding {
+        Finding { id: self.id.to_owned(), severity: self.severity, message: message.into() }
+    }
+}
+
+macro_rules! checks {
+    ($($id:ident: $severity:ident,)*) => {
+        $(pub(crate) const $id: Check = Check { id: stringify!($id), severity: Health::$severity };)*
+        pub(crate) const CHECKS: &[Check] = &[$($id),*];
+    };
+}
+
+checks! {
+    DISK_FAILED: Err,
+    DISK_HUNG: Err,
+    DISK_FULL: Err,
+    PEER_DISK_FULL: Err,
+    OLD_DISK: Err,
+    JOINING: Err,
+    DIVERGED: Err,
+    MIRRORING_REFUSED: Err,
+    LINK_REFUSED: Err,
+    BLOCKS_MISSING: Err,
+    BLOCKS_LOST: Err,
+    SEPARATED: Warn,
+    SERVING_OLD_IMAGE: Warn,
+    RESYNCING: Warn,
+    RESYNC_PAUSED: Warn,
+    COPIES_HELD: Warn,
+    COPY_UNREADABLE: Warn,
+    DAMAGE_SEEN: Warn,
+    SPACE_LOW: Warn,
+    AUDIT_LOG_BEHIND: Warn,
+    AUDIT_LOG_BROKEN: Warn,
+}
+
+/// Findings that say no more than the state does.
+pub(crate) const OF_STATES: [Check; 6] =
+    [JOINING, DIVERGED, SEPARATED, SERVING_OLD_IMAGE, RESYNCING, RESYNC_PAUSED];
+
+pub(crate) fn of_problem((problem, sentence): (Problem, String)) -> Finding {
+    let check = match problem {
+        Problem::DiskFailed => DISK_FAILED,
+        Problem::DiskHung => DISK_HUNG,
+        Problem::DiskFull => DISK_FULL,
+        Problem::PeerDiskFull => PEER_DISK_FULL,
+        Problem::OldDisk => OLD_DISK,
+        Problem::MirroringRefused => MIRRORING_REFUSED,
+        Problem::BlocksMissing => BLOCKS_MISSING,
+        Problem::BlocksLost => BLOCKS_LOST,
+        Problem::CopyUnreadable => COPY_UNREADABLE,
+    };
+    check.finding(sentence)
+}
+
+/// Adds what follows from the report's own figures, and sums up.
+pub(crate) fn assess(report: &mut Report) {
+    let more = [of_state(report), copies_held(report), damage_seen(report), space_low(report)];
+    report.findings.extend(more.into_iter().flatten());
+    report.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
+    report.health = report.findings.first().map_or(Health::Ok, |worst| worst.severity);
+}
+
+fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
+    Some(match status.state {
+        // A failed node has a finding that says why.
+        State::Connected | State::Failed => return None,
+        State::Joining => JOINING.finding(
+            "this node is empty, and clients wait; start the other node, and check the keys",
+        ),
+        State::Diverged => DIVERGED.finding(
+            "both nodes wrote while apart; see `twinvol diff`, and choose with `twinvol resolve`",
+        ),
+        State::Separated if status.serving_whole_image => SERVING_OLD_IMAGE.finding(
+            "this node serves its image from before an unfinished resync; restore the link",
+        ),
+        State::Separated => {
+            SEPARATED.finding("writes go to one disk only; restore the link or the other node")
+        }
+        State::Resyncing if status.resync_limit_bytes_per_second == Some(0) => {
+            RESYNC_PAUSED.finding("the resync is paused; run `twinvol resync --resume`")
+        }
+        State::Resyncing => {
+            RESYNCING.finding("some blocks are on one disk only; wait for the resync to finish")
+        }
+    })
+}
+
+fn copies_held(report: &Report) -> Option<Finding> {
+    let (copies, held) = (&report.copies, report.blocks_in_copies());
+    (!copies.is_empty()).then(|| {
+        COPIES_HELD.finding(format!(
+            "{} keep{} {} that the volume lacks; see `twinvol copies`, recover what is needed, \
+             then `twinvol release`",
+            if copies.len() == 1 {
+                "a divergence copy".into()
+            } else {
+                format!("{} divergence copies", copies.len())
+            },
+            if copies.len() == 1 { "s" } else { "" },
+            blocks(held)
+        ))
+    })
+}
+
+fn damage_seen(Report { status, .. }: &Report) -> Option<Finding> {
+    let (damaged, repaired) =
+        (status.counters.damaged_blocks_total, status.counters.repaired_blocks_total);
+    (damaged > 0).then(|| {
+        DAMAGE_SEEN.finding(format!(
+            "{damaged} block(s) failed their checksum since this node started, and {repaired} were \
+             repaired; run `twinvol verify`, and check the disk"
+        ))
+    })
+}
+
+/// Under a tenth of the disk, unless that would still hold the volume and one whole copy of it.
+fn space_low(report: &Report) -> Option<Finding> {
+    let space = report.space?;
+    let enough = (space.disk_bytes / 10).min(report.status.size_bytes.saturating_mul(2));
+    (space.room_bytes < enough).then(|| {
+        SPACE_LOW.finding(format!(
+            "there is room for only {} more; free space on this disk, or release a divergence copy",
+            size(space.room_bytes)
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_identifier_is_documented_with_its_severity() {
+        let manual = include_str!("../../../../docs/monitoring.md");
+        for check in super::CHECKS {
+            let row = format!("| `{}` | {} |", check.id, check.severity.name());
+            assert!(manual.contains(&row), "docs/monitoring.md lacks {row}");
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! What a node tells operators. A [`Report`] is its status, [`health`] judges that, and [`summary`]
+//! puts it in words. [`diff`] is what each side wrote, divided up by [`partitions`].
+//!
+//! These types are what `--json` prints. Scripts rely on their fields: add to them, and never
+//! rename one. `twinvol fleet` reads older nodes' reports, so a new field needs `#[serde(default)]`.
+
+pub mod diff;
+pub mod health;
+pub mod latency;
+pub mod partitions;
+pub mod summary;
+
+use serde::{Deserialize, Serialize};
+use twinvol_mirror::{CopyInfo, DivergenceId, Status};
+
+use self::health::{COPIES_HELD, Finding, Health, OF_STATES};
+use self::latency::{Histogram, Requests};
+use crate::directory::keys::PublicKey;
+use crate::directory::settings::Settings;
+use crate::units::{block_bytes, blocks, date};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub status: Status,
+    pub version: String,
+    pub key: PublicKey,
+    pub trusted_keys: Vec<PublicKey>,
+    pub uri: String,
+    /// Why the last attempt to reach the other node failed.
+    pub dial_error: Option<String>,
+    pub resync_bytes_per_second: Option<u64>,
+    pub copies: Vec<CopyReport>,
+    /// The worst of the findings, which come worst first.
+    pub health: Health,
+    pub findings: Vec<Finding>,
+    pub state_since_unix_seconds: Option<u64>,
+    /// `None` if the file system would not say.
+    pub space: Option<Space>,
+    pub audit: AuditReport,
+    #[serde(skip)]
+    pub requests: Requests,
+    #[serde(skip)]
+    pub syncs: Histogram,
+}
+
+impl Report {
+    /// The findings that say more than the state and the list of copies do.
+    pub fn troubles(&self) -> impl Iterator<Item = &Finding> {
+        let is_shown = |id| OF_STATES.iter().chain([&COPIES_HELD]).any(|check| check.id == id);
+        self.findings.iter().filter(move |finding| !is_shown(&finding.id))
+    }
+
+    /// Writes that only divergence copies hold.
+    pub(crate) fn blocks_in_copies(&self) -> u64 {
+        self.copies.iter().map(|copy| copy.changed_blocks).fold(0, u64::saturating_add)
+    }
+
+    /// Of the writes that are not mirrored yet.
+    pub fn first_lone_write_unix_seconds(&self) -> Option<u64> {
+        let since_shared = self.status.history.iter().rev().take_while(|it| it.node.is_some());
+        let first = since_shared.last().filter(|_| self.status.changed_blocks > 0);
+        first.map(|generation| generation.began_unix_seconds)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Space {
+    /// The file system that holds the store.
+    pub disk_bytes: u64,
+    /// The store's files, which never shrink.
+    pub store_bytes: u64,
+    /// Free on the file system, plus free inside the store.
+    pub room_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AuditReport {
+    /// Synced in the audit log, and the last one's hash.
+    pub entries: u64,
+    pub head: String,
+    pub waiting: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub id: String,
+    /// Whose writes it holds.
+    pub node: String,
+    pub changed_blocks: u64,
+    pub uri: String,
+    pub created_unix_seconds: u64,
+    pub complete: bool,
+    pub unreadable_blocks: u64,
+}
+
+impl CopyReport {
+    pub fn new(copy: CopyInfo, settings: &Settings) -> CopyReport {
+        CopyReport {
+            id: copy.id.to_string(),
+            node: copy.node,
+            changed_blocks: copy.changed_blocks,
+            uri: settings.nbd_uri(Some(copy.id)),
+            created_unix_seconds: copy.created_unix_seconds,
+            complete: copy.complete,
+            unreadable_blocks: copy.unreadable_blocks,
+        }
+    }
+
+    /// What it holds, and since when.
+    pub(crate) fn describe(&self) -> String {
+        let (amount, date) = (blocks(self.changed_blocks), date(self.created_unix_seconds));
+        format!("{amount} that {} wrote, set aside at {date}", self.node)
+    }
+}
+
+/// How far a resync has come.
+pub(crate) struct Progress {
+    pub(crate) done_bytes: u64,
+    pub(crate) total_bytes: u64,
+}
+
+impl Progress {
+    pub(crate) fn of(status: &Status) -> Progress {
+        let remaining = block_bytes(status.resync_remaining_blocks);
+        let total_bytes = block_bytes(status.resync_total_blocks).max(remaining);
+        Progress { done_bytes: total_bytes - remaining, total_bytes }
+    }
+
+    pub(crate) fn percent(&self) -> u128 {
+        (u128::from(self.done_bytes) * 100).checked_div(self.total_bytes.into()).unwrap_or(100)
+    }
+
+    pub(crate) fn seconds_left(&self, bytes_per_second: u64) -> u64 {
+        (self.total_bytes - self.done_bytes).div_ceil(bytes_per_second)
+    }
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Range {
+    pub offset: u64,
+    pub length: u64,
+}
+
+/// What a resolution would do, if nothing more were written.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub divergence: DivergenceId,
+    pub winner: String,
+    pub loser: String,
+    pub losers_clients: u32,
+    pub to_loser_blocks: u64,
+    pub to_winner_blocks: u64,
+    pub copy_blocks: u64,
+}

@@ -1,0 +1,177 @@
+//! A node's status for people: the state, what it means, and what to do next.
+
+use twinvol_mirror::{State, Status};
+
+use super::health::{Finding, Health, OF_STATES};
+use super::{Progress, Report};
+use crate::units::{self, blocks, size};
+
+const MANUALS: &str = "/usr/share/doc/twinvol";
+const LABEL_WIDTH: usize = 8;
+const TEXT_WIDTH: usize = 70;
+const BAR_WIDTH: usize = 30;
+
+pub fn state_name(state: State) -> &'static str {
+    match state {
+        State::Joining => "joining",
+        State::Connected => "connected",
+        State::Resyncing => "resyncing",
+        State::Separated => "separated",
+        State::Diverged => "diverged",
+        State::Failed => "failed",
+    }
+}
+
+pub fn render(report: &Report) -> String {
+    let status = &report.status;
+    let mut text = String::new();
+    let mut row = |label: &str, value: &str| {
+        let indent = format!("\n{:1$}", "", LABEL_WIDTH + 2);
+        text += &format!("{label:>LABEL_WIDTH$}: {}\n", value.replace('\n', &indent));
+    };
+
+    let ids: Vec<_> = report.findings.iter().map(|finding| finding.id.as_str()).collect();
+    let ids = if ids.is_empty() { String::new() } else { format!(" ({})", ids.join(", ")) };
+    row("health", &wrap(&format!("{}{ids}", report.health.name())));
+    let (total, used) = (size(status.size_bytes), size(status.used_bytes));
+    row("volume", &format!("{} ({total}, {used} used)", status.volume));
+    row("node", &status.node);
+    let since = report.state_since_unix_seconds.map(|time| format!(", since {}", ago(time)));
+    row("state", &format!("{}{}", state_name(status.state), since.unwrap_or_default()));
+    let (meaning, action) = explain(status);
+    row("status", &wrap(meaning));
+    if let Some(action) = action {
+        row("action", &wrap(action));
+    }
+    for Finding { id, message, .. } in &report.findings {
+        if OF_STATES.iter().all(|check| check.id != id) {
+            row("problem", &wrap(&format!("{id}: {message}")));
+        }
+    }
+    if report.health != Health::Ok {
+        let section = state_name(status.state);
+        row("see", &format!("{MANUALS}/runbook.md#{section}\n{MANUALS}/monitoring.md"));
+    }
+    if let (State::Diverged | State::Resyncing, Some(rule)) = (status.state, status.rule) {
+        row("verdict", &wrap(&rule.to_string()));
+    }
+    if status.state == State::Resyncing {
+        row("resync", &progress(report));
+    }
+    if status.changed_blocks > 0 {
+        let since =
+            report.first_lone_write_unix_seconds().map(|time| format!(", since {}", ago(time)));
+        let changed = format!(
+            "{} on this node only{}",
+            blocks(status.changed_blocks),
+            since.unwrap_or_default()
+        );
+        row("changed", &wrap(&changed));
+    }
+    if status.missing_blocks > 0 {
+        row("missing", &format!("{} on the other node only", blocks(status.missing_blocks)));
+    }
+    let peer = status.peer.as_deref().unwrap_or("not met yet");
+    match (status.linked, &report.dial_error) {
+        (true, _) => row("peer", &format!("{peer}, linked")),
+        (false, None) => row("peer", &format!("{peer}, no link")),
+        (false, Some(error)) => row("peer", &wrap(&format!("{peer}, no link ({error})"))),
+    }
+    row("clients", &format!("{} at {}", status.clients, report.uri));
+    if let Some(oldest) = report.copies.iter().map(|copy| copy.created_unix_seconds).min() {
+        row("copies", &format!("{} held, the oldest since {}", report.copies.len(), ago(oldest)));
+    }
+    if let Some(space) = report.space {
+        let (room, disk) = (size(space.room_bytes), size(space.disk_bytes));
+        row("space", &format!("room for {room} more, on a disk of {disk}"));
+    }
+    if let Some(newest) = status.doubt_copies.last() {
+        let (count, id) = (status.doubt_copies.len(), &newest.id);
+        let meaning = "They matter only if the other node was rolled back to a snapshot.";
+        row("doubt", &wrap(&format!("{count} small copies, the newest {id}. {meaning}")));
+    }
+    text
+}
+
+fn ago(unix_seconds: u64) -> String {
+    let age = units::unix_time().as_secs().saturating_sub(unix_seconds);
+    format!("{} ({} ago)", units::date(unix_seconds), units::span(age))
+}
+
+pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
+    const RESTORE_OR_REVERT: &str = "Restore the link. If the other node is gone for good, \
+        `twinvol revert` goes back to the last whole image.";
+    match status.state {
+        State::Joining => (
+            "This node is new or was emptied. Clients wait until it has met the other node.",
+            Some("Start the other node, and check that each trusts the other's key."),
+        ),
+        State::Connected => {
+            ("The nodes are level. Each write is on both disks before its reply.", None)
+        }
+        State::Resyncing => (
+            "New writes are mirrored while the blocks that one node lacks are copied.",
+            (status.resync_limit_bytes_per_second == Some(0))
+                .then_some("The resync is paused. `twinvol resync --resume` lets it go on."),
+        ),
+        State::Separated if status.serving_whole_image => (
+            "The link was lost during a resync. This node serves its last whole image, which is \
+             older than the other node's data.",
+            Some("Restore the link. Writing here before then may make the pair diverge."),
+        ),
+        State::Separated if status.missing_blocks > 0 => (
+            "The link was lost during a resync. Reading a block that has not arrived yet fails.",
+            Some(if status.has_whole_image { RESTORE_OR_REVERT } else { "Restore the link." }),
+        ),
+        State::Separated => (
+            "This node is not mirroring. Writes go to its own disk only, and are marked.",
+            Some(if status.linked {
+                "The nodes are in touch. Unless a problem is shown here, wait for their verdict."
+            } else {
+                "Restore the link or the other node. If only one side writes meanwhile, the pair \
+                 becomes level by itself."
+            }),
+        ),
+        State::Diverged => (
+            "Both nodes wrote while they were apart. Both still take writes, nothing is mirrored, \
+             and neither version will be overwritten.",
+            Some(
+                "See what each wrote with `twinvol diff`, then choose with `twinvol resolve \
+                 --winner NODE`. The other side's writes are kept as a divergence copy.",
+            ),
+        ),
+        State::Failed => (
+            "This node is out of service.",
+            Some("Move clients to the other node, repair or replace this disk, and restart."),
+        ),
+    }
+}
+
+/// A bar, and under it the amounts, the rate and the time left.
+pub fn progress(report: &Report) -> String {
+    let status = &report.status;
+    let progress = Progress::of(status);
+    let (done, total, percent) = (progress.done_bytes, progress.total_bytes, progress.percent());
+    let bar = "#".repeat(usize::try_from(percent).unwrap_or(100) * BAR_WIDTH / 100);
+    let mut text = format!("[{bar:-<BAR_WIDTH$}] {percent}%\n{} of {}", size(done), size(total));
+    if let Some(rate) = report.resync_bytes_per_second.filter(|&rate| rate > 0) {
+        let left = units::span(progress.seconds_left(rate));
+        text += &format!(" at {}/s, {left} to go", size(rate));
+    }
+    match status.resync_limit_bytes_per_second {
+        None => text,
+        Some(0) => text + ", paused",
+        Some(limit) => format!("{text}, limited to {}/s", size(limit)),
+    }
+}
+
+fn wrap(sentence: &str) -> String {
+    let mut lines: Vec<String> = Vec::new();
+    for word in sentence.split_whitespace() {
+        match lines.last_mut() {
+            Some(line) if line.len() + word.len() < TEXT_WIDTH => *line += &format!(" {word}"),
+            _ => lines.push(word.to_owned()),
+        }
+    }
+    lines.join("\n")
+}

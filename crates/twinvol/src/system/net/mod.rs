@@ -1,0 +1,93 @@
+//! Sockets, as the link, the NBD server and the operators' services all use them.
+
+mod impatient;
+mod listener;
+mod stream;
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileTypeExt;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::{Domain, SockAddr, Socket, Type};
+
+pub(crate) use self::impatient::Impatient;
+pub(crate) use self::listener::Listener;
+pub(crate) use self::stream::Stream;
+
+const BACKLOG: i32 = 1024;
+
+pub(crate) fn listen_tcp(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket)
+}
+
+/// Takes the place of a socket that nobody listens on any more, and of nothing else.
+pub(crate) fn listen_unix(path: &Path) -> io::Result<Socket> {
+    if path.symlink_metadata().is_ok_and(|found| found.file_type().is_socket())
+        && connect_unix(path).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    {
+        std::fs::remove_file(path)?;
+    }
+    let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    by_short_path(path, |path| socket.bind(&SockAddr::unix(path)?))?;
+    socket.listen(BACKLOG)?;
+    Ok(socket)
+}
+
+pub(crate) fn connect_unix(path: &Path) -> io::Result<UnixStream> {
+    by_short_path(path, |path| UnixStream::connect(path))
+}
+
+/// A socket address holds 107 bytes. A longer path is reached through its open directory.
+fn by_short_path<T>(path: &Path, action: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) if SockAddr::unix(path).is_err() => {
+            let parent = File::open(parent)?;
+            action(&Path::new(&format!("/proc/self/fd/{}", parent.as_raw_fd())).join(name))
+        }
+        _ => action(path),
+    }
+}
+
+/// Serves each connection on a thread of its own, away from the event loop. Connections beyond
+/// `limit` are closed.
+pub(crate) fn serve_on_threads(
+    name: &'static str,
+    listener: Socket,
+    limit: usize,
+    serve: impl Fn(Socket) + Send + Sync + 'static,
+) -> io::Result<()> {
+    let thread = move || std::thread::Builder::new().name(name.into());
+    let serve = Arc::new(serve);
+    let accept = move || {
+        loop {
+            match listener.accept() {
+                // Each serving thread holds one reference, and this thread holds one more.
+                Ok((socket, _)) if Arc::strong_count(&serve) <= limit => {
+                    let serve = serve.clone();
+                    let _closed_if_refused = thread().spawn(move || serve(socket));
+                }
+                Ok(_) => {}
+                Err(_) => std::thread::sleep(Duration::from_millis(100)),
+            }
+        }
+    };
+    thread().spawn(accept).map(drop)
+}
+
+/// `None` if the socket was not ready.
+pub(crate) fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}
