@@ -1,4 +1,7 @@
-//! What every phase of a node works with: its store, its ledger, and the way out.
+//! What every part of a node is handed: the store, the ledger, the clock, and the effects that it
+//! has made for the driver.
+//!
+//! Other modules add methods to [`Local`] for their own steps, such as `meeting::adoption`.
 
 use std::time::Duration;
 
@@ -19,6 +22,7 @@ pub(crate) struct Local {
     pub(crate) store: Store,
     /// Whoever changes it calls [`Self::save_ledger`] before the store is next polled.
     pub(crate) ledger: Ledger,
+    /// The commit that makes the last [`Self::save_ledger`] durable.
     pub(crate) ledger_saved: Ticket,
     pub(crate) volume_blocks: u32,
     pub(crate) now: Duration,
@@ -32,10 +36,12 @@ pub(crate) struct Local {
     pub(crate) counters: Counters,
     pub(crate) clients: u32,
     pub(crate) last_rule: Option<Rule>,
-    /// The last generation in which it has mirrored since it started.
+    /// The last generation in which this node has mirrored since it started.
     pub(crate) mirrored_in: Option<GenerationId>,
     pub(crate) unconfirmed: Option<Unconfirmed>,
+    /// The operator's cap, in bytes a second.
     pub(crate) resync_limit: Option<u64>,
+    /// What pacing has learned. It is kept here so that it outlives a link.
     pub(crate) usual_round_trip: UsualRoundTrip,
     pub(crate) tail: Tail,
     pub(crate) share: Share,
@@ -43,7 +49,7 @@ pub(crate) struct Local {
     pub(crate) in_lone_generation: bool,
     /// A write found no room, and the store is still short of it.
     pub(crate) disk_full: bool,
-    /// It left the pair for that reason, and does not rejoin until there is room.
+    /// This node left the pair because its disk is full, and does not rejoin until there is room.
     pub(crate) too_full_to_mirror: bool,
     /// The volume has been replaced under its clients, who must go before they write again.
     pub(crate) clients_must_go: bool,
@@ -96,6 +102,7 @@ impl Local {
         self.contents().set(set)
     }
 
+    /// The blocks of the volume that the peer still owes.
     pub(crate) fn missing(&self) -> &BlockSet {
         self.set(Set::Missing(View::Volume))
     }
@@ -117,10 +124,12 @@ impl Local {
         self.ledger_saved = self.store.ticket();
     }
 
+    /// Changes `set` by another of the store's sets. The record is tiny however large they are.
     pub(crate) fn combine(&mut self, set: Set, op: SetOp, with: Set) {
         self.store.log(Record::Combine { set, op, with });
     }
 
+    /// Changes `set` by these blocks.
     pub(crate) fn edit(&mut self, set: Set, op: SetOp, blocks: BlockSet) {
         if !blocks.is_empty() {
             self.store.log(Record::Edit { set, op, blocks });
@@ -142,7 +151,7 @@ impl Local {
     /// Room for `blocks`, at the cost of what can be spared if the disk is full.
     pub(crate) fn room(&mut self, blocks: usize, mirroring: bool) -> Room {
         match self.store.room(blocks) {
-            Room::No if self.give_up_something(mirroring) => Room::Later,
+            Room::No if self.give_up_an_image(mirroring) => Room::Later,
             Room::No if !self.disk_full => {
                 self.disk_full = true;
                 self.notice(Notice::DiskFull);

@@ -1,8 +1,10 @@
-//! Mirroring: from an adoption by both nodes until the link is lost.
+//! A *session* is the time of mirroring: from an adoption by both nodes until the link is lost.
 //!
 //! The first node numbers every write, and both apply them in that order. The second node forwards
 //! its clients' writes and hears their place while the first one syncs. So a write through either
 //! node costs one round trip and one sync.
+//!
+//! Meanwhile the session runs the resync. The pair is *level* once neither node lacks a block.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -22,7 +24,7 @@ use crate::wire::{
 };
 use crate::{Act, CopyId, Lane, LinkLoss, Notice};
 
-/// What takes effect at its place among the writes.
+/// What the peer sends among its writes, and must take effect at just that place.
 enum InOrder {
     Write { token: Option<u64>, change: Change },
     Check(Range<u32>),
@@ -42,10 +44,12 @@ pub(crate) struct Session {
     head_start: HeadStart,
     replicas: Replicas,
     pub(crate) verifier: Verifier,
-    /// The commit after which this node lacks nothing, and whether the peer has been told.
-    whole_at: Option<Ticket>,
-    is_whole: bool,
+    /// The commit after which this node lacks nothing.
+    complete_at: Option<Ticket>,
+    /// That commit is durable, and the peer has been told.
+    is_complete: bool,
     peer_lacks: u64,
+    /// For the operator's progress bar. It grows if more turns out to be lacking.
     pub(crate) resync_total: u64,
     /// `resync_total` as the session began.
     planned_blocks: u64,
@@ -75,8 +79,8 @@ impl Session {
             head_start: HeadStart::default(),
             replicas: Replicas::new(local),
             verifier: Verifier::default(),
-            whole_at: (lacks == 0).then(Ticket::default),
-            is_whole: false,
+            complete_at: (lacks == 0).then(Ticket::default),
+            is_complete: false,
             peer_lacks: peer.lacking_blocks,
             resync_total: lacks.saturating_add(peer.lacking_blocks),
             planned_blocks: lacks.saturating_add(peer.lacking_blocks),
@@ -86,7 +90,7 @@ impl Session {
 
     /// What this node lacks, as the peer and operators are told: never zero until that is durable.
     pub(crate) fn lacks(&self, local: &Local) -> u64 {
-        local.lacking_blocks().max(u64::from(!self.is_whole))
+        local.lacking_blocks().max(u64::from(!self.is_complete))
     }
 
     pub(crate) fn remaining(&self, local: &Local) -> u64 {
@@ -94,9 +98,10 @@ impl Session {
     }
 
     pub(crate) fn is_level(&self) -> bool {
-        self.is_whole && self.peer_lacks == 0
+        self.is_complete && self.peer_lacks == 0
     }
 
+    /// Asks the peer to send the missing ones of these blocks out of turn.
     pub(crate) fn hurry(&self, local: &mut Local, target: Target, blocks: Range<u32>) {
         if let Some(view) = local.view_of(target) {
             let blocks = local.set(Set::Missing(view)).within(blocks);
@@ -104,10 +109,12 @@ impl Session {
         }
     }
 
+    /// See [`HeadStart`]. `asked` says whether any request is waiting.
     pub(crate) fn holds_clients(&mut self, local: &mut Local, asked: impl Fn() -> bool) -> bool {
         self.head_start.holds(local, &self.receiver.unavailable, asked)
     }
 
+    /// Whether one of these blocks is missing here, and unreadable on the peer.
     pub(crate) fn cannot_supply(&self, local: &Local, blocks: Range<u32>) -> bool {
         self.receiver.unavailable.within(blocks).iter().any(|block| local.missing().contains(block))
     }
@@ -116,6 +123,7 @@ impl Session {
         self.receiver.unavailable.intersection(local.missing()).len()
     }
 
+    /// Pacing and the machine's budget both steer by the latency of mirrored writes.
     pub(crate) fn write_took(&mut self, local: &mut Local, latency: Duration) {
         let is_level = self.is_level();
         self.sender.write_took(local, latency, is_level);
@@ -185,7 +193,7 @@ impl Session {
                 self.inbox.push_back(InOrder::Check(blocks));
             }
             Message::Verify(message) => self.verifier.receive(local, self.seat, message)?,
-            // It crossed the adoption.
+            // Sent before the peer knew that the meeting was over.
             Message::Meeting(_) | Message::Working(_) => {}
             Message::Copies(_)
             | Message::Repair(_)
@@ -290,10 +298,10 @@ impl Session {
         }
         local.drop_whole_image_if_level();
         self.resync_total = self.resync_total.max(self.remaining(local));
-        if !self.is_whole && local.lacking_blocks() == 0 {
-            self.is_whole =
-                *self.whole_at.get_or_insert(local.store.ticket()) <= local.store.durable();
-            if self.is_whole {
+        if !self.is_complete && local.lacking_blocks() == 0 {
+            self.is_complete =
+                *self.complete_at.get_or_insert(local.store.ticket()) <= local.store.durable();
+            if self.is_complete {
                 local.send(Lane::Control, Message::Lacking(0));
             }
         }
@@ -311,6 +319,7 @@ impl Session {
         at_once.into_iter().chain(self.sender.deadline(local)).min()
     }
 
+    /// The link is lost. Whatever the peer has not confirmed by now is in doubt.
     pub(crate) fn end(self, local: &mut Local) {
         let confirmed = self.peer_durable.min(local.contents().last_write());
         local.store.log(Record::Confirm(confirmed));

@@ -87,7 +87,8 @@ pub(crate) struct Proposal {
     pub(crate) decision: Decision,
     pub(crate) generation: Generation,
     /// The name and place of the divergence copy, should there be one.
-    pub(crate) copy: (CopyId, u64),
+    pub(crate) copy_id: CopyId,
+    pub(crate) copy_ordinal: u64,
     pub(crate) asked_by: Option<(Seat, CommandId)>,
     pub(crate) asker: Option<Asker>,
 }

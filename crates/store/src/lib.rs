@@ -45,7 +45,7 @@ pub use format::checksum;
 pub use log::commit::Ticket;
 pub use log::recovery::{OpenError, Recovered, create, recover};
 pub use slots::read::{Block, ReadId};
-pub use store::{Room, Store};
+pub use store::{Room, Store, Totals};
 
 pub const BLOCK_BYTES: usize = 4096;
 /// Slots are numbered in 32 bits, which leaves as much again for frozen images.

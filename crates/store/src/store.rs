@@ -27,6 +27,14 @@ pub enum Room {
     No,
 }
 
+/// Since the store was opened.
+#[derive(Clone, Copy, Debug)]
+pub struct Totals {
+    pub syncs: u64,
+    pub written_bytes: u64,
+    pub snapshots: u64,
+}
+
 /// 16 MiB: with this much waiting for the disk, taking more would only lengthen the queue.
 const MAX_UNWRITTEN_BLOCKS: usize = 4096;
 /// A trim is a tiny record, but each slot that it frees is work, now and again when the slot is
@@ -48,7 +56,7 @@ pub struct Store {
     /// successful one says nothing about the pages that the first one lost.
     failure: Option<DiskError>,
     last_commit: Duration,
-    /// When commits, and reads, last moved or had nothing to wait for.
+    /// When commits, and reads, last made progress or began to wait. `MAX` while there are none.
     commits_moved: Duration,
     reads_moved: Duration,
 }
@@ -84,7 +92,8 @@ impl Store {
         &self.contents
     }
 
-    /// Asks for room to write this many blocks, or with 0, to log a large record.
+    /// Asks for room to write this many blocks, or with 0, to log a large record. If there is none,
+    /// the store sets about making it.
     pub fn room(&mut self, blocks: usize) -> Room {
         let blocks = u32::try_from(blocks).unwrap_or(u32::MAX);
         let ring_bytes = self.checkpoints.superblock.ring_blocks as usize * BLOCK_BYTES;
@@ -103,6 +112,7 @@ impl Store {
         }
     }
 
+    /// The files cannot grow, and nothing under way will free a slot.
     fn is_out_of_space(&self) -> bool {
         self.space.was_just_refused()
             && !self.space.is_warming()
@@ -130,7 +140,7 @@ impl Store {
 
     /// Applies a record at once. It is durable once [`Self::durable`] reaches [`Self::ticket`].
     pub fn log(&mut self, record: Record) {
-        if matches!(record, Record::GoBack(_) | Record::Surrender(_)) {
+        if matches!(record, Record::GoBack(_) | Record::GiveUpSurroundings(_)) {
             self.checkpoints.make_way(&mut self.contents);
         }
         self.contents.apply(&record);
@@ -144,11 +154,13 @@ impl Store {
         }
     }
 
+    /// See [`Record::Freeze`].
     pub fn freeze(&mut self) -> ImageId {
         self.log(Record::Freeze);
         self.contents.newest_image()
     }
 
+    /// See [`Record::Excerpt`].
     pub fn excerpt(&mut self, blocks: BlockSet) -> ImageId {
         self.log(Record::Excerpt(blocks));
         self.contents.newest_image()
@@ -167,7 +179,7 @@ impl Store {
     }
 
     /// An entry's data, if it is so new that it is still in memory.
-    pub fn peek(&self, entry: Entry) -> Option<Bytes> {
+    pub fn unwritten_data(&self, entry: Entry) -> Option<Bytes> {
         self.commits.unwritten(entry.slot()).cloned()
     }
 
@@ -227,11 +239,12 @@ impl Store {
         offset_of(self.slots.used)
     }
 
-    /// Syncs, bytes written and snapshots, since the store was opened.
-    pub fn totals(&self) -> (u64, u64, u64) {
-        (self.io.syncs, self.io.written_bytes, self.checkpoints.snapshots_made)
+    pub fn totals(&self) -> Totals {
+        let Io { syncs, written_bytes, .. } = self.io;
+        Totals { syncs, written_bytes, snapshots: self.checkpoints.snapshots_made }
     }
 
+    /// Takes the outcome of an operation that [`Self::poll`] returned.
     pub fn complete(&mut self, now: Duration, id: OpId, outcome: Outcome) {
         let (io, tuning) = (&mut self.io, &self.tuning);
         match (io.complete(id), outcome) {
@@ -291,6 +304,9 @@ impl Store {
         self.io.ready.drain(..)
     }
 
+    /// Closes the open batch if it is due and the ring has room. One that somebody waits for is due
+    /// as soon as the disk can take it. Any other only vouches or frees slots, and waits for a
+    /// lull.
     fn commit(&mut self, now: Duration) {
         let commits = &mut self.commits;
         let due = if commits.open.urgent {
@@ -317,6 +333,7 @@ impl Store {
             self.ledger = None;
             commits.close(superblock, &mut self.io);
         } else if needed <= u64::from(superblock.ring_blocks) {
+            // It waits for the ring, and the ledger may change again meanwhile.
             commits.open.records.truncate(records);
         } else {
             self.failure = Some(DiskError::Io("a commit is larger than the ring".into()));

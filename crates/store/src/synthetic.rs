@@ -8,6 +8,7 @@ use std::num::NonZeroU32;
 use crate::block_map::BlockMap;
 use crate::disk::{Disk, File, Op};
 use crate::format::{self, Checkpoint, Part};
+use crate::log::recovery::run_all;
 use crate::{
     BLOCK_BYTES, BlockSet, Entry, Mark, OpenError, Record, Recovered, Set, SetOp, Tuning, View,
     checksum, offset_of, zeros,
@@ -79,7 +80,7 @@ pub fn fill(disk: &mut dyn Disk, shape: Shape, tuning: &Tuning) -> Result<(), Op
 
     (superblock.checkpoint, superblock.synced) = (out.checkpoint, end.block);
     disk.run(Op::Sync { file: checkpoint.file() })?;
-    Ok(superblock.rewrite().into_iter().try_for_each(|op| disk.run(op).map(drop))?)
+    run_all(disk, superblock.rewrite())
 }
 
 struct Output<'a> {

@@ -1,9 +1,11 @@
-//! The node's end of the audit log: an outbox of deeds, kept in the ledger.
+//! The node's end of the audit log. A *deed* is an entry that the log does not have yet, and it
+//! waits in an outbox in the ledger.
 //!
 //! - A deed that changes the store is saved in the same commit as that change, so after any crash
 //!   the store holds both or neither. It is handed to the driver once that commit is durable.
-//! - Any other deed costs no commit. It is handed over in its turn, and rides in the next ledger.
-//! - A deed leaves the outbox only when the driver says that the log has it. Nothing waits for that.
+//! - Any other deed costs no commit. It is handed over in its turn, and saved with the next ledger.
+//! - A deed leaves the outbox only when the driver says that the log has it. Nothing waits for
+//!   that.
 
 mod act;
 mod asker;
@@ -209,7 +211,7 @@ impl Local {
                 force: method == Method::Replace { force: true },
                 to_loser_blocks: plan.missing[winner.other()].len(),
                 to_winner_blocks: plan.missing[winner].len(),
-                copy: (!plan.copy.is_empty()).then(|| proposal.copy.0.to_string()),
+                copy: (!plan.copy.is_empty()).then(|| proposal.copy_id.to_string()),
                 copy_blocks: plan.copy.len(),
             });
         }

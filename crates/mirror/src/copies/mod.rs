@@ -7,7 +7,7 @@ use twinvol_store::{ImageId, Record, Set, SetOp, Ticket, View};
 pub(crate) use self::replicas::Replicas;
 use crate::ledger::{Copy, Listing};
 use crate::local::Local;
-use crate::wire::{CopiesMessage, require};
+use crate::wire::{CopiesMessage, Target, require};
 use crate::{Act, Answer, Asker, CommandId, CopyId, Lane, LinkLoss, Notice, Refusal};
 
 /// Each copy slows overwrites a little, and lengthens the ledger.
@@ -36,7 +36,8 @@ impl Local {
         }
     }
 
-    /// At the start of a meeting.
+    /// At the start of a meeting: repeats the releases that the peer has not confirmed, and tells
+    /// it of the copies that are left.
     pub(crate) fn announce_copies(&mut self) {
         for id in self.ledger.tombstones.clone() {
             self.send(Lane::Control, CopiesMessage::Release(id, self.ledger.outbox.releaser(id)));
@@ -47,13 +48,14 @@ impl Local {
 
     pub(crate) fn learn_copies(&mut self, listings: Vec<Listing>) -> Result<(), LinkLoss> {
         for listing in listings {
-            match self.ledger.copies.iter_mut().find(|copy| copy.listing.id == listing.id) {
+            let is_released = self.ledger.tombstones.contains(&listing.id);
+            match self.ledger.copy_mut(listing.id) {
                 // The disk that had it may be back.
                 Some(copy) if copy.lost => {
                     copy.lost = false;
                     self.save_ledger();
                 }
-                None if !self.ledger.tombstones.contains(&listing.id) => {
+                None if !is_released => {
                     // Forks and restored disks can take an honest pair past the limit, but not far.
                     require(self.ledger.copies.len() < 4 * MAX_COPIES && listing.node.len() < 256)?;
                     self.list_copy(listing, None);
@@ -77,6 +79,14 @@ impl Local {
         }
     }
 
+    /// `None` for a copy that this node has no image of.
+    pub(crate) fn view_of(&self, target: Target) -> Option<View> {
+        match target {
+            Target::Volume => Some(View::Volume),
+            Target::Copy(id) => self.ledger.copy(id)?.image.map(View::Image),
+        }
+    }
+
     /// What the peer owes this node, in the volume and in the copies.
     pub(crate) fn lacking_blocks(&self) -> u64 {
         let lacking = |copy: &Copy| match copy.image {
@@ -88,17 +98,18 @@ impl Local {
     }
 
     /// The disk is full. Gives up the next thing that holds no acknowledged write of its own: a
-    /// copy's surroundings, then the last whole image if the peer is there to make up for it.
-    pub(crate) fn give_up_something(&mut self, mirroring: bool) -> bool {
+    /// copy's *surroundings*, which are the blocks that the loser did not write, and then the last
+    /// whole image if the peer is there to make up for it. Returns false if nothing is left.
+    pub(crate) fn give_up_an_image(&mut self, mirroring: bool) -> bool {
         let images =
             self.ledger.copies.iter().filter_map(|copy| Some((copy.listing.id, copy.image?)));
         if let Some((id, image)) =
-            images.into_iter().find(|&(_, image)| !self.contents().has_surrendered(image))
+            images.into_iter().find(|&(_, image)| !self.contents().has_given_up_surroundings(image))
         {
-            self.store.log(Record::Surrender(image));
+            self.store.log(Record::GiveUpSurroundings(image));
             self.audit(Act::GivenUp { copy: Some(id.to_string()) });
             self.notice(Notice::SurroundingsGivenUp { id: id.to_string() });
-        } else if mirroring && self.ledger.whole.is_some() {
+        } else if mirroring && self.ledger.whole_image.is_some() {
             self.drop_whole_image();
             self.audit(Act::GivenUp { copy: None });
             self.notice(Notice::WholeImageGivenUp);

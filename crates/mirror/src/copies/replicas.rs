@@ -21,10 +21,11 @@ struct Surveying {
 }
 
 pub(crate) struct Replicas {
-    /// Wherever this node's volume was not yet the pair's, a copy may differ from the peer's volume.
+    /// The blocks that this node was missing when the session began. There its volume says nothing
+    /// of the peer's, so its answers to a survey name them all.
     missing_at_start: BlockSet,
     surveying: Option<Surveying>,
-    /// What the peer has not yet been told that it owes.
+    /// Missing blocks of copies that the peer has not yet been asked to send.
     unclaimed: Vec<(CopyId, BlockSet)>,
 }
 
@@ -54,6 +55,7 @@ impl Replicas {
                 local.ledger.copies.iter().find(|copy| copy.image.is_none() && !copy.lost)
         {
             let (copy, image) = (copy.listing.id, local.store.freeze());
+            // What the volume was missing is not lost to this image: the peer will send it.
             local.transfer(Set::Lost(image), Set::Missing(View::Image(image)));
             self.surveying = Some(Surveying { copy, image, next_chunk: Some(0) });
         }
@@ -65,7 +67,7 @@ impl Replicas {
         }
     }
 
-    /// Answers the peer.
+    /// Answers one slice of the peer's survey.
     pub(crate) fn survey(&self, local: &mut Local, copy: CopyId, from_chunk: u32) {
         let survey = local.ledger.copy(copy).and_then(|copy| copy.image).map(|image| {
             let (mut survey, mut chunks) =
@@ -105,7 +107,7 @@ impl Replicas {
         }
         if surveying.next_chunk.is_none() {
             self.surveying = None;
-            if let Some(copy) = local.ledger.copies.iter_mut().find(|copy| copy.listing.id == id) {
+            if let Some(copy) = local.ledger.copy_mut(id) {
                 (copy.image, copy.lost) = ((!lost).then_some(image), lost);
             }
             if local.ledger.copy(id).is_none_or(|copy| copy.lost) {

@@ -14,12 +14,15 @@ pub type LinkId = u64;
 
 /// The largest read or write. Zeroing has no such limit.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// The most blocks that such a request touches, if it is not aligned.
+pub(crate) const MAX_REQUEST_BLOCKS: usize = MAX_REQUEST_BYTES / crate::BLOCK_BYTES + 1;
 /// The largest message on the link: the largest write, its two edge blocks and its head.
 pub const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
 
 #[derive(Debug)]
 pub enum Event {
-    /// Every request gets exactly one [`Effect::Reply`]. The driver bounds how many are outstanding.
+    /// Every request gets exactly one [`Effect::Reply`]. The driver bounds how many are
+    /// outstanding.
     Request {
         id: RequestId,
         request: Request,

@@ -8,23 +8,24 @@ use bytes::Bytes;
 use twinvol_store::{BLOCK_BYTES, Block, Entry, ReadId, checksum};
 
 use crate::local::Local;
-use crate::operator::peek::Asker;
+use crate::operator::peek::Peeker;
 use crate::wire::{Hash, RepairMessage, require};
-use crate::{Lane, LinkId, LinkLoss, MAX_REQUEST_BYTES, Notice};
-
-const MAX_REPAIR_BLOCKS: usize = MAX_REQUEST_BYTES / BLOCK_BYTES + 1;
+use crate::{Lane, LinkId, LinkLoss, MAX_REQUEST_BLOCKS, Notice};
 
 /// Whom a read is for.
 pub(crate) enum Job {
+    /// A client's read, by its token.
     Client(u64),
+    /// The partly covered blocks of a client's write, by its token.
     Edges(u64),
     Scrub,
-    /// Void once that link is gone.
+    /// Of no use once that link is gone.
     Session(Option<LinkId>, SessionJob),
-    /// To repair the peer's blocks.
+    /// To repair the peer's blocks, by the token that it asked with.
     Lend(Option<LinkId>, u64),
+    /// Not a read: the store is rewriting a damaged block, and reports that like one.
     Mend,
-    Peek(Asker),
+    Peek(Peeker),
 }
 
 pub(crate) enum SessionJob {
@@ -46,6 +47,7 @@ pub(crate) struct Finished {
 #[derive(Default)]
 pub(crate) struct Reader {
     jobs: BTreeMap<ReadId, Job>,
+    /// Reads that found damage, and wait for the peer's version.
     repairing: BTreeMap<u64, Finished>,
     tokens: u64,
     finished: Vec<Finished>,
@@ -107,7 +109,7 @@ impl Reader {
     ) -> Result<(), LinkLoss> {
         match message {
             RepairMessage::Ask { token, mut blocks } => {
-                blocks.truncate(MAX_REPAIR_BLOCKS);
+                blocks.truncate(MAX_REQUEST_BLOCKS);
                 let find =
                     |(block, checksum)| Some((block, local.contents().find(block, checksum)?));
                 let entries = blocks.into_iter().filter_map(find).collect();
@@ -128,6 +130,7 @@ impl Reader {
         }
     }
 
+    /// Puts what the peer `found` in place of the damaged blocks, for the reader and on the disk.
     fn mend(&mut self, local: &mut Local, mut read: Finished, found: Vec<(u32, Bytes)>) {
         const MAX_NOTICES: usize = 4;
         let mut found: BTreeMap<_, _> = found.into_iter().collect();

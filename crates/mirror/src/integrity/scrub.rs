@@ -42,7 +42,8 @@ impl Scrub {
         if self.deadline(local).is_none_or(|due| local.now < due) {
             return;
         }
-        // Small sips do not show in the clients' latency, and large ones save an idle node's wake-ups.
+        // Small sips do not show in the clients' latency, and large ones save an idle node's
+        // wake-ups.
         let blocks = if clients_are_writing { 4 } else { 128 };
         let (entries, next) = local.contents().page(self.view, self.next_block, blocks);
         // An image that was dropped, or has given blocks up, yields no entries and so no pause.

@@ -19,7 +19,7 @@ use crate::{Act, CopyId, DoubtCopyInfo, Notice};
 
 /// Ordinary crashes make them too, so the oldest gives way instead of waiting for an operator.
 pub const MAX_DOUBT_COPIES: usize = 8;
-/// Only large trims put more than this in flight.
+/// 256 MiB. Only large trims put more than this in flight.
 const MAX_IN_FLIGHT_BLOCKS: u64 = 1 << 16;
 /// One for each name that a node of the pair has had.
 const MAX_WRITE_OFFS: usize = 8;
@@ -100,7 +100,8 @@ impl Local {
         homes.is_some_and(|(then, now)| then != now)
     }
 
-    /// What the pair would lose if the peer's disk turned out to have been replaced.
+    /// What the pair would lose if the peer's disk turned out to have been replaced: the writes
+    /// that this node went back on exist only there.
     pub(crate) fn forgone(&self) -> Option<WriteOff> {
         (!self.set(Set::Forgone).is_empty()).then_some(())?;
         Some(WriteOff {
@@ -110,8 +111,9 @@ impl Local {
         })
     }
 
-    /// A standing is durable, so it confirms writes just as a session does. If this meeting comes
-    /// to nothing, a backup that lacks them is still recognised at the next.
+    /// A standing tells how far the peer's durable log reaches, so it confirms writes just as a
+    /// session does. If this meeting comes to nothing, a backup that lacks them is still recognised
+    /// at the next.
     pub(crate) fn note_peers_log(&mut self, nodes: &[Standing; 2], seat: Seat) {
         let reached = nodes[seat.other()].last_write.min(self.contents().last_write());
         if relate(nodes) == Relation::SameBase && reached > self.contents().confirmed() {
@@ -119,7 +121,8 @@ impl Local {
         }
     }
 
-    /// Part of an adoption, before it changes the sets or the history.
+    /// Notes where the files are, and writes off what a replaced disk has taken with it. Part of an
+    /// adoption, before that changes the sets or the history.
     pub(crate) fn take_precautions(
         &mut self,
         nodes: &[Standing; 2],
@@ -139,6 +142,7 @@ impl Local {
                 precautions.write_off(&WriteOff { first_ordinal, ..forgone.clone() });
             }
         }
+        // A node that is owed nothing so far can only be owed blocks from the new generation on.
         if let Some(base) = nodes[seat].history.base()
             && !(flags[seat].incomplete || flags[seat].forked)
         {
@@ -148,8 +152,9 @@ impl Local {
         }
     }
 
-    /// Part of an adoption, before `replaced` becomes missing. Keeps whichever of those blocks the
-    /// peer may lack only because it is a backup that passes for a node which crashed.
+    /// Makes a doubt copy, if the peer could be a backup that passes for a node which crashed.
+    /// Writes that seem to have been in flight may then have been acknowledged. Part of an
+    /// adoption, before `replaced` becomes missing.
     pub(crate) fn keep_doubt(
         &mut self,
         adoption: GenerationId,
@@ -162,11 +167,12 @@ impl Local {
             return;
         }
         let (ours, theirs, mut suspect) = (&nodes[seat], &nodes[seat.other()], BlockSet::new());
+        // The peer has restarted, and lacks our last writes.
         if !theirs.stayed_up && theirs.last_write < ours.last_write {
             suspect.union_with(self.set(Set::Doubt));
         }
-        // With no write in this base, its doubt is older: it was to receive those blocks from us,
-        // and went back to its last whole image instead.
+        // If the peer has doubt but no write in this base, its doubt is from an earlier one: it was
+        // to receive those blocks from us, and went back to its last whole image instead.
         if theirs.last_write == 0 {
             // A `revert` also puts its own lone writes in doubt, and there may be millions. Blocks
             // that it has written itself are the ones whose older version matters least.

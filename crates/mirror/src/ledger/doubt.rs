@@ -1,8 +1,10 @@
-//! Clears the doubt about writes that the peer turns out to have.
+//! *Doubt*: the blocks of mirrored writes that the peer had not confirmed when mirroring ended.
+//! They may be on one disk or on both, so the next resync copies them, unless the peer turns out to
+//! have them.
 //!
-//! A cut nearly always loses the confirmation of a write that is on both disks, and that the other
-//! node has acknowledged. Copying its blocks would do more harm than waste: that node could be left
-//! missing what its own clients wrote, and fail to read it after the next cut.
+//! That exception matters. A cut nearly always loses the confirmation of a write that is on both
+//! disks, and that the other node has acknowledged. Copying its blocks would leave that node
+//! missing what its own clients wrote, and it could fail to read them after the next cut.
 
 use std::ops::Range;
 
@@ -21,7 +23,7 @@ pub(crate) struct Unconfirmed {
 }
 
 impl Local {
-    /// Mirroring has ended. It began with no doubt.
+    /// Mirroring has ended. A session begins with no doubt, so these writes account for all of it.
     pub(crate) fn doubt_unconfirmed(&mut self) {
         let writes = self.contents().unconfirmed_writes().collect::<Vec<_>>();
         if !writes.is_empty() {
@@ -30,8 +32,9 @@ impl Local {
         }
     }
 
-    /// [`Self::note_peers_log`] follows in the same commit, and from then on gives away a backup of
-    /// the peer that lacks these writes.
+    /// Takes the writes that the peer's log reaches out of doubt. That is safe even if the peer is
+    /// later restored from a backup without them: [`Self::note_peers_log`] follows in the same
+    /// commit, and makes such a backup count as old.
     pub(crate) fn clear_doubt(&mut self, ours: &Standing, theirs: &Standing) {
         if relate(&[ours.clone(), theirs.clone()]) != Relation::SameBase {
             return;

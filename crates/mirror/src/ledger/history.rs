@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// A node that is further behind than this is still recognised, by its base's ordinal. The only
-/// loss is that lone writes on it can no longer be shown to be known, so an operator decides.
+/// A disk that is further behind than this is still recognised as old, by its base's ordinal. But
+/// nothing then shows that its lone writes were ever reconciled, so an operator decides.
 pub(crate) const MAX_GENERATIONS: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

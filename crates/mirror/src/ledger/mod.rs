@@ -1,5 +1,8 @@
 //! What a node remembers besides its blocks and their marks. It is saved in the store's log, so
 //! it changes in the same commit as they do.
+//!
+//! This file has what is stored. The others have the steps that change it outside a meeting, and
+//! the reasons for each part.
 
 pub(crate) mod backups;
 pub(crate) mod doubt;
@@ -24,8 +27,9 @@ pub(crate) struct Ledger {
     pub(crate) history: History,
     pub(crate) seal: Option<Seal>,
     /// Present only while blocks are missing.
-    pub(crate) whole: Option<WholeImage>,
-    /// The missing blocks were chosen without bitmaps, so most of them are already right.
+    pub(crate) whole_image: Option<WholeImage>,
+    /// The missing blocks were chosen without marks, because a disk was old. Most are right
+    /// already, so the resync compares hashes before it sends any.
     pub(crate) by_hash: bool,
     /// The peer has shown this disk to be an old one. It serves nothing until it adopts.
     pub(crate) outdated: bool,
@@ -33,7 +37,7 @@ pub(crate) struct Ledger {
     pub(crate) copies: Vec<Copy>,
     /// Copies released here that the peer may still hold.
     pub(crate) tombstones: Vec<CopyId>,
-    /// Stored after the rest, where the first ledgers ended.
+    /// This and what follows came later. `to_bytes` appends them, so that older ledgers still load.
     #[serde(skip)]
     pub(crate) last_lone_write_unix_seconds: Option<u64>,
     #[serde(skip)]
@@ -90,7 +94,7 @@ impl Ledger {
             peer: None,
             history: History::default(),
             seal: None,
-            whole: None,
+            whole_image: None,
             by_hash: false,
             outdated: false,
             copies: Vec::new(),
@@ -124,20 +128,24 @@ impl Ledger {
         postcard::to_stdvec(&all).expect("writing to memory cannot fail").into()
     }
 
-    /// New, or not yet sure that the peer took it in.
+    /// The node is new, and has not yet made an adoption that its peer is known to share.
     pub(crate) fn is_joining(&self) -> bool {
         self.seal.as_ref().map_or(&self.history, |seal| &seal.history).base().is_none()
     }
 
     /// What clients see while there is no peer to fetch missing blocks from.
     pub(crate) fn view_alone(&self) -> View {
-        self.whole
+        self.whole_image
             .filter(|whole| !whole.used)
             .map_or(View::Volume, |whole| View::Image(whole.image))
     }
 
     pub(crate) fn copy(&self, id: CopyId) -> Option<&Copy> {
         self.copies.iter().find(|copy| copy.listing.id == id)
+    }
+
+    pub(crate) fn copy_mut(&mut self, id: CopyId) -> Option<&mut Copy> {
+        self.copies.iter_mut().find(|copy| copy.listing.id == id)
     }
 
     pub(crate) fn next_copy_ordinal(&self) -> u64 {
@@ -194,7 +202,7 @@ mod tests {
             peer: Some("b".into()),
             history,
             seal: Some(seal),
-            whole: Some(WholeImage { image: ImageId(13), used: true, behind: false }),
+            whole_image: Some(WholeImage { image: ImageId(13), used: true, behind: false }),
             by_hash: true,
             copies: vec![Copy { listing, image: Some(ImageId(14)), lost: false }],
             tombstones: vec![CopyId(15)],

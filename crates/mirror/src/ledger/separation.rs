@@ -10,7 +10,8 @@ use crate::local::Local;
 use crate::{Act, Notice};
 
 impl Local {
-    /// Ends what a crash interrupted: mirroring, a plan being saved, a survey or an export.
+    /// Ends what a crash interrupted: mirroring, a plan being saved, and the images that only a
+    /// survey or an export needed.
     pub(crate) fn recover(&mut self) {
         self.ledger.precautions.home = self.ledger.precautions.home.or(self.config.home);
         self.separate();
@@ -18,7 +19,8 @@ impl Local {
         self.drop_whole_image_if_level();
         let copies = self.ledger.copies.iter().filter_map(|copy| copy.image);
         let copies = copies.chain(self.ledger.precautions.doubt_copies.iter().map(|c| c.image));
-        let needed: Vec<_> = copies.chain(self.ledger.whole.map(|whole| whole.image)).collect();
+        let needed: Vec<_> =
+            copies.chain(self.ledger.whole_image.map(|whole| whole.image)).collect();
         let stray: Vec<_> =
             self.contents().images().filter(|image| !needed.contains(image)).collect();
         stray.into_iter().for_each(|image| self.store.log(Record::Drop(image)));
@@ -28,14 +30,18 @@ impl Local {
     pub(crate) fn separate(&mut self) {
         self.in_lone_generation = false;
         self.doubt_unconfirmed();
+        // The last whole image lacks whatever was mirrored after it was frozen.
         let mirrored = self.contents().last_write() > 0;
-        if let Some(whole) = self.ledger.whole.as_mut().filter(|whole| mirrored && !whole.behind) {
+        if let Some(whole) =
+            self.ledger.whole_image.as_mut().filter(|whole| mirrored && !whole.behind)
+        {
             whole.behind = true;
             self.save_ledger();
         }
     }
 
-    /// Comes before every lone write, in the same commit.
+    /// Comes before every lone write, in the same commit. The first one forks if the node is
+    /// serving its last whole image, and begins a lone generation.
     pub(crate) fn prepare_lone_write(&mut self) {
         if self.ledger.view_alone() != View::Volume {
             let missing_blocks = self.missing().len();
@@ -53,7 +59,8 @@ impl Local {
             let parent = parent.map(|parent| parent.to_string());
             self.audit(Act::LoneGeneration { generation: id.to_string(), parent });
         }
-        // At most once a second, and in the write's own commit. No read needs to wait for it.
+        // The time is only for `diff` to show, so no read needs to wait for it as for
+        // `save_ledger`. It changes at most once a second.
         let now = Some(self.unix_seconds());
         if std::mem::replace(&mut self.ledger.last_lone_write_unix_seconds, now) != now {
             self.store.log(Record::Ledger(self.ledger.to_bytes()));

@@ -1,8 +1,8 @@
 //! The last whole image: the volume as it was before a resync began to replace its blocks.
 //!
 //! Half-way through a resync, the volume is a mix of old and new that no client could use. So a
-//! target that loses its peer serves the image instead, unless a client has already *used* the newer
-//! data. To take a write there it *forks*: the image becomes its volume again.
+//! target that loses its peer serves the image instead, unless a client has already *used* the
+//! newer data. To take a write there it *forks*: the image becomes its volume again.
 
 use twinvol_store::{ImageId, Record, Set, SetOp, View};
 
@@ -13,9 +13,10 @@ use crate::{CopyId, Notice};
 const MISSING: Set = Set::Missing(View::Volume);
 
 impl Local {
-    /// A client is about to depend on data that the last whole image lacks.
-    pub(crate) fn mark_used(&mut self) {
-        if let Some(whole) = self.ledger.whole.as_mut().filter(|whole| !whole.used) {
+    /// A client is about to depend on data that the last whole image lacks. From now on only an
+    /// operator may go back to it.
+    pub(crate) fn note_newer_data_used(&mut self) {
+        if let Some(whole) = self.ledger.whole_image.as_mut().filter(|whole| !whole.used) {
             whole.used = true;
             self.save_ledger();
             self.notice(Notice::Used);
@@ -24,15 +25,19 @@ impl Local {
 
     /// Makes the last whole image the volume again. Returns the copy of what that sets aside.
     pub(crate) fn fork(&mut self, by_operator: bool) -> Option<CopyId> {
-        let whole = self.ledger.whole.expect("the caller saw an image");
+        let whole = self.ledger.whole_image.expect("the caller saw an image");
         let aside = self.store.go_back(whole.image);
         let replaced = Set::Own(aside);
         self.unconfirmed = None;
+        // The volume now differs from the peer's wherever it went back, or was still to be sent a
+        // block. If those were acknowledged writes, the next verdict must be a divergence.
         let may_differ = if whole.behind { Set::Forgone } else { Set::Doubt };
         self.combine(may_differ, SetOp::Union, replaced);
         self.combine(may_differ, SetOp::Union, MISSING);
         // A trim of a missing block that was blank here replaced nothing, and yet is undone too.
         self.combine(may_differ, SetOp::Union, Set::Changed);
+        // The image is older than the sealed adoption, so it lacks the lone writes sealed there
+        // too.
         if !self.set(Set::SealedMissing).is_empty() {
             self.combine(may_differ, SetOp::Union, Set::SealedChanged);
         }
@@ -47,6 +52,7 @@ impl Local {
         self.drop_whole_image_if_level();
         self.notice(Notice::Forked { behind: whole.behind, by_operator });
 
+        // What was set aside needs no copy if it was only in flight, and no client has seen it.
         let changed_blocks = self.set(replaced).len();
         if changed_blocks == 0 || !(whole.behind || whole.used) {
             self.store.log(Record::Drop(aside));
@@ -67,21 +73,22 @@ impl Local {
     }
 
     pub(crate) fn drop_whole_image_if_level(&mut self) {
-        if (self.ledger.whole.is_some() || self.ledger.by_hash) && self.missing().is_empty() {
+        if (self.ledger.whole_image.is_some() || self.ledger.by_hash) && self.missing().is_empty() {
             self.ledger.by_hash = false;
             self.drop_whole_image();
         }
     }
 
     pub(crate) fn drop_whole_image(&mut self) {
-        if let Some(whole) = self.ledger.whole.take() {
+        if let Some(whole) = self.ledger.whole_image.take() {
             self.drop_image_if_unheld(whole.image);
         }
         self.save_ledger();
     }
 
+    /// The last whole image and an export may share one image, which goes when neither needs it.
     pub(crate) fn drop_image_if_unheld(&mut self, image: ImageId) {
-        let is_whole_image = self.ledger.whole.is_some_and(|whole| whole.image == image);
+        let is_whole_image = self.ledger.whole_image.is_some_and(|whole| whole.image == image);
         if !is_whole_image && !self.frozen.contains(&image) {
             self.store.log(Record::Drop(image));
         }

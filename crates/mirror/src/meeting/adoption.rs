@@ -1,9 +1,15 @@
-//! The steps that change a node's generation. Each is logged without a poll in between, so it is
-//! one commit, and a crash leaves all of it or none.
+//! *Adopting* a plan: a node takes the new shared generation, and the plan's blocks become missing.
+//!
+//! Two disks cannot commit at once, so the link may fail when only one node has adopted. What an
+//! adoption replaces is therefore *sealed*, not dropped. Once the peer is known to have adopted
+//! too, the seal is broken. If it turns out not to have, the adoption is undone.
+//!
+//! Each step is logged without a poll of the store in between. So it is one commit, and a crash
+//! leaves all of it or none.
 
 use twinvol_store::{Record, Set, SetOp, View};
 
-use super::plan::{Method, Plan};
+use super::plan::{Decision, Method, Plan};
 use super::verdict::{Flags, Relation, Standing, relate};
 use crate::ledger::history::{Generation, History};
 use crate::ledger::{Listing, Seal, WholeImage};
@@ -22,6 +28,7 @@ const SEALED: [(Set, Set); 4] = [
 ];
 
 impl Local {
+    /// Drops a plan that was being saved, and will not be adopted.
     pub(crate) fn forget_staged(&mut self) {
         self.clear(Set::StagedMissing);
         self.clear(Set::StagedOwn);
@@ -37,7 +44,7 @@ impl Local {
         nodes: &[Standing; 2],
         flags: &[Flags; 2],
     ) -> Option<CopyId> {
-        let Proposal { decision, generation, copy: (copy_id, ordinal), .. } = proposal;
+        let Proposal { decision, generation, .. } = proposal;
         let (loser, relation) = (decision.winner.other(), relate(nodes));
         assert_eq!(self.set(Set::StagedMissing).len(), plan.missing[seat].len());
         self.audit_adoption(proposal, plan, seat, nodes);
@@ -45,47 +52,10 @@ impl Local {
         self.ask_again_for_unread();
 
         // Both images are frozen before anything new is missing, let alone replaced.
-        let copy = (!plan.copy.is_empty()).then(|| {
-            let image = (seat == loser).then(|| self.store.freeze());
-            if let Some(image) = image {
-                self.transfer(Set::StagedOwn, Set::Own(image));
-            }
-            let listing = Listing {
-                ordinal: *ordinal,
-                id: *copy_id,
-                node: nodes[loser].identity.node.clone(),
-                changed_blocks: plan.copy.len(),
-                created_unix_seconds: generation.began_unix_seconds,
-            };
-            self.list_copy(listing, image);
-            *copy_id
-        });
+        let copy = (!plan.copy.is_empty()).then(|| self.make_copy(proposal, plan, seat, nodes));
         let gains = !plan.missing[seat].is_empty();
-        if gains && self.missing().is_empty() && relation != Relation::New(seat) {
-            self.ledger.whole =
-                Some(WholeImage { image: self.store.freeze(), used: false, behind: false });
-        }
-        if let Some(whole) = &mut self.ledger.whole {
-            let is_old = relation == Relation::Old(seat);
-            // Our own lone writes count too: from here on, `changed` no longer speaks for them.
-            let wrote = flags[0].wrote || flags[1].wrote;
-            whole.behind |= is_old || decision.method != Method::Resync || wrote;
-            // Where each side has its own partition, even a side that happened to be quiet is in
-            // use. A fork at its next write would leave a copy, or an overlap, for an operator.
-            let has_own_partition = nodes.iter().all(|node| node.auto_merge);
-            whole.used |= is_old || decision.merges() || has_own_partition;
-        }
-
-        SEALED.into_iter().for_each(|(set, sealed)| self.transfer(set, sealed));
-        self.transfer(Set::StagedMissing, MISSING);
-        self.ledger.seal = Some(Seal {
-            history: self.ledger.history.clone(),
-            last_write: self.contents().last_write(),
-            confirmed: self.contents().confirmed(),
-            outdated: self.ledger.outdated,
-            copy,
-        });
-        self.store.log(Record::Renumber { last_write: 0, confirmed: 0 });
+        self.keep_whole_image(gains, *decision, seat, nodes, flags);
+        self.seal(copy);
 
         let peer = &nodes[seat.other()];
         if relation == Relation::New(seat) || relation == Relation::Old(seat) {
@@ -109,6 +79,74 @@ impl Local {
             peer_missing_blocks: plan.missing[seat.other()].len(),
         });
         copy
+    }
+
+    /// The loser freezes its volume. The winner only lists the copy, and fetches it in the session.
+    fn make_copy(
+        &mut self,
+        proposal: &Proposal,
+        plan: &Plan,
+        seat: Seat,
+        nodes: &[Standing; 2],
+    ) -> CopyId {
+        let loser = proposal.decision.winner.other();
+        let image = (seat == loser).then(|| self.store.freeze());
+        if let Some(image) = image {
+            self.transfer(Set::StagedOwn, Set::Own(image));
+        }
+        let listing = Listing {
+            ordinal: proposal.copy_ordinal,
+            id: proposal.copy_id,
+            node: nodes[loser].identity.node.clone(),
+            changed_blocks: plan.copy.len(),
+            created_unix_seconds: proposal.generation.began_unix_seconds,
+        };
+        self.list_copy(listing, image);
+        proposal.copy_id
+    }
+
+    /// Freezes the last whole image if this node `gains` missing blocks and has none yet, and notes
+    /// what going back to that image would cost from now on.
+    fn keep_whole_image(
+        &mut self,
+        gains: bool,
+        decision: Decision,
+        seat: Seat,
+        nodes: &[Standing; 2],
+        flags: &[Flags; 2],
+    ) {
+        let relation = relate(nodes);
+        if gains && self.missing().is_empty() && relation != Relation::New(seat) {
+            self.ledger.whole_image =
+                Some(WholeImage { image: self.store.freeze(), used: false, behind: false });
+        }
+        if let Some(whole) = &mut self.ledger.whole_image {
+            let is_old = relation == Relation::Old(seat);
+            // Our own lone writes count too: from here on, `changed` no longer speaks for them.
+            let wrote = flags[0].wrote || flags[1].wrote;
+            whole.behind |= is_old || decision.method != Method::Resync || wrote;
+            // Where each side has its own partition, even a side that happened to be quiet is in
+            // use. A fork at its next write would leave a copy, or an overlap, for an operator.
+            let has_own_partition = nodes.iter().all(|node| node.auto_merge);
+            // An old disk's image must not be served again, and after a merge both sides are in
+            // use. So are those of a volume that merges by itself, even if one happened to be
+            // quiet: a fork at its next write would leave a copy, or an overlap, for an operator.
+            whole.used |= is_old || decision.merges() || has_own_partition;
+        }
+    }
+
+    /// Sets the old marks and history aside, where [`Self::unseal`] can find them.
+    fn seal(&mut self, copy: Option<CopyId>) {
+        SEALED.into_iter().for_each(|(set, sealed)| self.transfer(set, sealed));
+        self.transfer(Set::StagedMissing, MISSING);
+        self.ledger.seal = Some(Seal {
+            history: self.ledger.history.clone(),
+            last_write: self.contents().last_write(),
+            confirmed: self.contents().confirmed(),
+            outdated: self.ledger.outdated,
+            copy,
+        });
+        self.store.log(Record::Renumber { last_write: 0, confirmed: 0 });
     }
 
     fn learn(&mut self, generations: &[Generation]) {
@@ -140,11 +178,14 @@ impl Local {
         self.save_ledger();
     }
 
-    /// No data has moved, so the blocks that the adoption made missing still hold what they did.
+    /// Undoes the adoption. No data has moved, so the blocks that it made missing still hold what
+    /// they did. Lone writes made since then keep their marks and their generations.
     fn unseal(&mut self) {
         let Seal { history, last_write, confirmed, outdated, copy } =
             self.ledger.seal.take().expect("sealed");
         self.undo_precautions();
+        // If the volume was whole before the adoption, a fork since then went back to that very
+        // volume. It gave up only what the adoption promised, so nothing is forgone.
         if self.set(Set::SealedMissing).is_empty() {
             // A fork since then gave up only what this adoption promised, our own writes included.
             self.clear(Set::Forgone);

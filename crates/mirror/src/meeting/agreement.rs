@@ -23,12 +23,13 @@ use crate::wire::{Adopted, MeetingMessage, Proposal, require};
 use crate::{Lane, LinkLoss, Notice, Refusal};
 
 impl Meeting {
+    /// Takes the steps that wait for the disk. Those that wait for the peer follow below.
     pub(super) fn advance_round(&mut self, local: &mut Local) -> Result<(), LinkLoss> {
         let (Some(round), Step::Exchanging(exchange)) = (&mut self.round, &mut self.step) else {
             return Ok(());
         };
         if round.stage < Stage::Draining {
-            self.work[0] += u64::from(round.save_slice(local, exchange));
+            self.work.ours += u64::from(round.save_slice(local, exchange));
         }
         let is_ready = round.stage == Stage::Saving
             && round.is_saved(local)
@@ -117,6 +118,7 @@ impl Meeting {
         Ok(())
     }
 
+    /// No lone write is under way any more, so these marks are the last.
     fn hold(&mut self, local: &mut Local) {
         let (Some(round), Step::Exchanging(exchange)) = (&mut self.round, &mut self.step) else {
             return;
@@ -124,7 +126,7 @@ impl Meeting {
         round.stage = Stage::Holding;
         exchange.send_the_rest(local);
         local.send(Lane::Control, MeetingMessage::Final);
-        self.work[0] += 1;
+        self.work.ours += 1;
     }
 
     /// Both nodes now have the same facts, which cannot change. So both adopt, or neither does.
@@ -156,6 +158,7 @@ impl Meeting {
         (round.stage, round.logged) = (Stage::Adopted, local.store.ticket());
     }
 
+    /// Nothing has been adopted. `refusal` is for the operator, if one asked on this node.
     pub(super) fn abandon(&mut self, local: &mut Local, refusal: Refusal) {
         let round = self.round.take().expect("the caller saw a round");
         local.forget_staged();

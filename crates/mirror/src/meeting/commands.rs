@@ -10,9 +10,10 @@ use crate::wire::MeetingMessage;
 use crate::{Answer, CommandId, DivergenceId, Lane, Refusal, Resolution};
 
 pub(super) enum Asked {
-    /// For the peer's marks as of this question, once that has been put.
+    /// `diff`. It waits for the answer to this question of the exchange, once that has been asked.
     Compare(Option<u64>),
-    /// `None` once it has gone to the first node.
+    /// The operator's choice, and the divergence that it is meant for. `None` once it has been
+    /// proposed, or passed to the first node.
     Resolve(Option<(Resolution, Option<DivergenceId>)>),
 }
 

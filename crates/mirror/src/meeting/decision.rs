@@ -12,6 +12,7 @@ use crate::wire::{MeetingMessage, Proposal};
 use crate::{Asker, CommandId, CopyId, Lane, Notice, Refusal, Resolution};
 
 impl Meeting {
+    /// Takes note of the verdict whenever it changes, as a node's first lone write can make it do.
     pub(super) fn judge(&mut self, local: &mut Local) {
         let Some(exchange) = self.exchange() else { return };
         let Some(verdict) = exchange.verdict().filter(|&verdict| Some(verdict) != self.verdict)
@@ -30,13 +31,14 @@ impl Meeting {
         local.notice(Notice::Judged { rule: verdict.rule() });
     }
 
+    /// What to do without an operator, if anything.
     pub(super) fn automatic_decision(&self) -> Option<Decision> {
         let exchange = self.exchange().filter(|x| !x.flags[0].full && !x.flags[1].full)?;
         let decision = Decision::automatic(self.verdict?, &exchange.nodes)?;
         (decision.method != Method::MergeIfDisjoint || !self.overlaps).then_some(decision)
     }
 
-    /// The first node starts and abandons rounds.
+    /// The first node abandons a round that no longer fits the facts, and starts one if it can.
     pub(super) fn lead(&mut self, local: &mut Local) {
         if self.exchange().is_none_or(|exchange| exchange.seat != Seat::First) {
             return;
@@ -77,6 +79,7 @@ impl Meeting {
         Ok(())
     }
 
+    /// Names the new shared generation, and starts a round on both nodes.
     fn propose(
         &mut self,
         local: &mut Local,
@@ -99,8 +102,9 @@ impl Meeting {
             kind: Kind::Shared(base),
             began_unix_seconds: local.unix_seconds(),
         };
-        let copy = (CopyId(local.rng.u32(..)), local.ledger.next_copy_ordinal());
-        let proposal = Proposal { verdict, decision, generation, copy, asked_by, asker };
+        let (copy_id, copy_ordinal) = (CopyId(local.rng.u32(..)), local.ledger.next_copy_ordinal());
+        let proposal =
+            Proposal { verdict, decision, generation, copy_id, copy_ordinal, asked_by, asker };
         local.send(Lane::Control, MeetingMessage::Prepare(Box::new(proposal.clone())));
         self.round = Some(Round::new(proposal));
     }

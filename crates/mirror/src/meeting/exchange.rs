@@ -1,4 +1,6 @@
-//! Keeping the peer informed of our marks, in slices, while lone writes add to them.
+//! Keeping the peer informed of our marks while lone writes add to them.
+//!
+//! Marks go in slices, so that neither the link nor the event loop is held up by millions of them.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,6 +20,14 @@ const MAX_UNACKNOWLEDGED: u32 = 8;
 /// How long a trickle of new marks is collected before it is sent.
 const TRICKLE: Duration = Duration::from_millis(5);
 
+/// A busy node's marks never stop coming. So to learn that it has all of them *up to now*, the
+/// other node asks a numbered question, which is answered once everything before it has been sent.
+/// Question 1 needs no asking: the verdict waits for its answer. `diff` asks the later ones.
+struct Questions {
+    asked: u64,
+    answered: u64,
+}
+
 pub(super) struct Exchange {
     pub(super) seat: Seat,
     pub(super) nodes: [Standing; 2],
@@ -25,15 +35,16 @@ pub(super) struct Exchange {
     pub(super) flags: [Flags; 2],
     theirs: Marks,
     their_last_write_unix_seconds: Option<u64>,
+    /// Our [`Marks::held`], as far as it has been listed.
     held: BlockSet,
     /// The blocks that have yet to be looked through for `held`.
     unlisted: Range<u32>,
     unsent: Marks,
+    /// Updates on their way. A bound keeps heartbeats from queueing behind them.
     unacknowledged: u32,
     last_sent: Option<Duration>,
-    /// The latest questions, and the latest that were answered. The first needs no asking.
-    our_question: (u64, u64),
-    their_question: (u64, u64),
+    our_questions: Questions,
+    their_questions: Questions,
     question_unsent: bool,
 }
 
@@ -71,18 +82,19 @@ impl Exchange {
             unsent,
             unacknowledged: 0,
             last_sent: None,
-            our_question: (1, 0),
-            their_question: (1, 0),
+            our_questions: Questions { asked: 1, answered: 0 },
+            their_questions: Questions { asked: 1, answered: 0 },
             question_unsent: false,
         }
     }
 
     /// `None` until each node has had all of the other's marks once.
     pub(super) fn verdict(&self) -> Option<Verdict> {
-        (self.our_question.1 > 0 && self.their_question.1 > 0)
+        (self.our_questions.answered > 0 && self.their_questions.answered > 0)
             .then(|| judge(&self.nodes, &self.flags))
     }
 
+    /// Both nodes' marks, with each set cut down by `part`.
     pub(super) fn marks(&self, local: &Local, part: impl Fn(&BlockSet) -> BlockSet) -> [Marks; 2] {
         self.seat.pair(Marks::of(local.contents(), &self.held, &part), self.theirs.part(&part))
     }
@@ -95,7 +107,7 @@ impl Exchange {
         self.theirs.changed.len()
     }
 
-    /// After the adoption, which has sealed ours.
+    /// The blocks that either node had in flight. For after the adoption, which has sealed ours.
     pub(super) fn doubt(&self, local: &Local) -> BlockSet {
         self.theirs.doubt.clone().union(local.set(Set::SealedDoubt))
     }
@@ -110,12 +122,12 @@ impl Exchange {
     /// Asks for the peer's marks up to now.
     pub(super) fn ask(&mut self) -> u64 {
         self.question_unsent = true;
-        self.our_question.0 += 1;
-        self.our_question.0
+        self.our_questions.asked += 1;
+        self.our_questions.asked
     }
 
     pub(super) fn is_answered(&self, question: u64) -> bool {
-        self.our_question.1 >= question
+        self.our_questions.answered >= question
     }
 
     pub(super) fn wrote_alone(&mut self, blocks: Range<u32>) {
@@ -137,8 +149,8 @@ impl Exchange {
         self.theirs.add(&update.marks);
         self.flags[self.seat.other()] = update.flags;
         self.their_last_write_unix_seconds = update.last_lone_write_unix_seconds;
-        self.their_question.0 = update.asks;
-        self.our_question.1 = update.answers;
+        self.their_questions.asked = update.asks;
+        self.our_questions.answered = update.answers;
         local.send(Lane::Control, MeetingMessage::MarksReceived);
         Ok(())
     }
@@ -150,7 +162,7 @@ impl Exchange {
     pub(super) fn deadline(&self, local: &Local) -> Option<Duration> {
         let is_urgent = !self.has_little_unsent()
             || self.question_unsent
-            || self.their_question.0 > self.their_question.1
+            || self.their_questions.asked > self.their_questions.answered
             || self.flags[self.seat] != current_flags(local);
         match self.last_sent {
             _ if self.unacknowledged >= MAX_UNACKNOWLEDGED => None,
@@ -159,7 +171,7 @@ impl Exchange {
         }
     }
 
-    /// Says whether it did work that the meeting was waiting for.
+    /// Sends the next slice, if it is due. Says whether the verdict was waiting for that.
     pub(super) fn poll(&mut self, local: &mut Local) -> bool {
         if self.deadline(local).is_none_or(|due| local.now < due) {
             return false;
@@ -175,7 +187,7 @@ impl Exchange {
         for (slice, unsent) in slice.sets_mut().into_iter().zip(self.unsent.sets_mut()) {
             *slice = unsent.take_front(SLICE_BLOCKS);
         }
-        let catching_up = self.their_question.1 == 0;
+        let catching_up = self.their_questions.answered == 0;
         self.send(local, slice);
         catching_up
     }
@@ -187,15 +199,15 @@ impl Exchange {
 
     fn send(&mut self, local: &mut Local, marks: Marks) {
         if self.unlisted.is_empty() && self.unsent.len() == 0 {
-            self.their_question.1 = self.their_question.0;
+            self.their_questions.answered = self.their_questions.asked;
         }
         let flags = current_flags(local);
         let update = MarksUpdate {
             marks,
             flags,
             last_lone_write_unix_seconds: local.ledger.last_lone_write_unix_seconds,
-            asks: self.our_question.0,
-            answers: self.their_question.1,
+            asks: self.our_questions.asked,
+            answers: self.their_questions.answered,
         };
         local.send(Lane::Control, MeetingMessage::Marks(Box::new(update)));
         self.flags[self.seat] = flags;

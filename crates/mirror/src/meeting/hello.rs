@@ -12,6 +12,7 @@ use crate::wire::{MeetingMessage, require};
 use crate::{Lane, LinkLoss, Notice};
 
 impl Meeting {
+    /// Says hello. Once the peer has too, settles by its hello and sends our standing.
     pub(super) fn greet(&mut self, local: &mut Local) {
         let Step::Greeting { flushed, said_hello, theirs } = &mut self.step else { return };
         if !*said_hello && local.store.durable() >= *flushed {
@@ -29,6 +30,7 @@ impl Meeting {
         }
     }
 
+    /// Both standings are in.
     pub(super) fn begin_exchange(
         &mut self,
         local: &mut Local,
@@ -39,7 +41,8 @@ impl Meeting {
         local.clear_doubt(&ours, &theirs);
         let exchange = Exchange::new(local, ours, theirs);
         local.note_peers_log(&exchange.nodes, exchange.seat);
-        // The verdict waits for a list of every block with data, which can take a while.
+        // Stop serving now: the verdict waits for a list of every block with data, which can take a
+        // while.
         if relate(&exchange.nodes) == Relation::Old(exchange.seat) && !local.has_written_alone() {
             local.set_outdated(true);
         }
@@ -71,6 +74,7 @@ impl Local {
         })
     }
 
+    /// An old disk serves nothing, even after a restart, until it adopts.
     pub(crate) fn set_outdated(&mut self, outdated: bool) {
         if std::mem::replace(&mut self.ledger.outdated, outdated) != outdated {
             self.save_ledger();

@@ -11,13 +11,15 @@ use crate::ledger::backups::is_written_off;
 use crate::seat::Seat;
 use crate::{LosersClients, Refusal, Resolution};
 
+/// One node's account of where it may differ from its peer. [`Set`] explains the first four.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Marks {
     pub(crate) changed: BlockSet,
     pub(crate) doubt: BlockSet,
     pub(crate) forgone: BlockSet,
     pub(crate) missing: BlockSet,
-    /// Every block with data. Only where one disk is new or old, so that bitmaps say nothing.
+    /// Every block with data. Listed only where one disk is new or old, since the other marks then
+    /// do not show all that differs.
     pub(crate) held: BlockSet,
 }
 
@@ -69,9 +71,9 @@ impl Marks {
 pub(crate) enum Method {
     /// The other side has no writes of its own.
     Resync,
-    Replace {
-        force: bool,
-    },
+    /// The winner's volume replaces the loser's.
+    Replace { force: bool },
+    /// Each side gets the other's writes, and where both wrote, the winner's stay.
     Merge,
     /// A merge that holds only if nothing overlaps.
     MergeIfDisjoint,
@@ -142,11 +144,13 @@ pub(crate) struct Plan {
     pub(crate) missing: [BlockSet; 2],
     /// The loser's writes that leave the volume, and so go into a divergence copy.
     pub(crate) copy: BlockSet,
-    /// Blocks that forbid the decision: an overlap, or what the winner needs `--force` to do without.
+    /// Blocks that forbid the decision: an overlap, or what the winner needs `--force` to do
+    /// without.
     pub(crate) obstacles: BlockSet,
 }
 
-/// What counts as written by each side.
+/// What counts as written by each side: its lone writes, and those that its peer has forgone.
+/// Against an old disk, any block with data may be one.
 pub(crate) fn written(nodes: &[Standing; 2], marks: &[Marks; 2]) -> [BlockSet; 2] {
     let mut written = [Seat::First, Seat::Second]
         .map(|seat| marks[seat].changed.clone().union(&marks[seat.other()].forgone));
@@ -154,7 +158,8 @@ pub(crate) fn written(nodes: &[Standing; 2], marks: &[Marks; 2]) -> [BlockSet; 2
         written[old.other()].union_with(&marks[0].held);
         written[old.other()].union_with(&marks[1].held);
         if is_written_off(nodes, old) {
-            // Its marks went when it adopted, so nothing says which blocks it still owed.
+            // The old disk holds writes that the pair has lost, but it dropped their marks when it
+            // adopted. They may be in any block.
             marks.iter().for_each(|marks| written[old].union_with(&marks.held));
         }
     }
@@ -168,6 +173,7 @@ impl Plan {
         let any_written = written[0].clone().union(&written[1]);
         let doubt = marks.iter().fold(BlockSet::new(), |all, m| all.union(&m.doubt).union(&m.held));
 
+        // What each node is to be sent.
         let mut gain = [BlockSet::new(), BlockSet::new()];
         let mut plan = Plan::default();
         if decision.merges() {
@@ -189,6 +195,7 @@ impl Plan {
                 }
             }
         }
+        // The loser cannot keep what it never received.
         plan.copy.subtract(&marks[loser].missing);
         for seat in [winner, loser] {
             // A node cannot supply what it lacks itself.

@@ -10,9 +10,11 @@ use crate::seat::Seat;
 use crate::wire::{Adopted, Proposal};
 use crate::{CopyId, LinkLoss};
 
-/// Scattered blocks cost far more each than whole chunks do.
+/// The most stale blocks that are planned again in one go, and so the most that may be left until
+/// writes are held. Scattered blocks cost far more each than whole chunks do.
 const PATCH_BLOCKS: u64 = 1024;
 
+/// `agreement` has a diagram.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
     Saving,
@@ -34,8 +36,8 @@ pub(super) struct Round {
     /// The first block that the plan has not reached.
     next_block: Option<u32>,
     /// Blocks whose marks have changed since the plan passed them.
-    pub(super) outdated: BlockSet,
-    /// Covers the bulk of the plan, and later the adoption.
+    pub(super) stale: BlockSet,
+    /// The commit that the present stage waits for: the plan, the last lone write, or the adoption.
     pub(super) logged: Ticket,
     waits_for_disk: bool,
     pub(super) peer_prepared: bool,
@@ -50,7 +52,7 @@ impl Round {
             stage: Stage::Saving,
             plan: Plan::default(),
             next_block: Some(0),
-            outdated: BlockSet::new(),
+            stale: BlockSet::new(),
             logged: Ticket::default(),
             waits_for_disk: false,
             peer_prepared: false,
@@ -70,7 +72,7 @@ impl Round {
     }
 
     fn has_much_left(&self) -> bool {
-        self.next_block.is_some() || self.outdated.len() > PATCH_BLOCKS
+        self.next_block.is_some() || self.stale.len() > PATCH_BLOCKS
     }
 
     pub(super) fn can_go_on(&self) -> bool {
@@ -95,7 +97,8 @@ impl Round {
         }
     }
 
-    /// Says whether it got further with the bulk of the plan.
+    /// Plans and saves the next slice of the volume, or else of the stale blocks. Says whether it
+    /// was the former, which counts as the meeting's progress.
     pub(super) fn save_slice(&mut self, local: &mut Local, exchange: &Exchange) -> bool {
         self.waits_for_disk = local.store.room(0) != Room::Yes;
         if self.waits_for_disk {
@@ -103,7 +106,7 @@ impl Round {
         }
         let Some(start) = self.next_block else {
             if self.has_much_left() {
-                let window = self.outdated.take_front(PATCH_BLOCKS);
+                let window = self.stale.take_front(PATCH_BLOCKS);
                 self.patch(local, exchange, &window);
             }
             return false;
@@ -115,15 +118,16 @@ impl Round {
             end += CHUNK_BLOCKS;
         }
         self.save(local, exchange, &BlockSet::new(), &marks);
-        self.outdated.remove_range(start..end);
+        self.stale.remove_range(start..end);
         self.next_block = (end < local.volume_blocks).then_some(end);
         self.logged = local.store.ticket();
         true
     }
 
+    /// Writes are held, so what is stale now is all that will be.
     pub(super) fn save_the_rest(&mut self, local: &mut Local, exchange: &Exchange) {
         assert!(self.next_block.is_none());
-        let window = std::mem::take(&mut self.outdated);
+        let window = std::mem::take(&mut self.stale);
         self.patch(local, exchange, &window);
     }
 
@@ -132,6 +136,8 @@ impl Round {
         self.save(local, exchange, window, &marks);
     }
 
+    /// Plans for `marks`, in place of what the plan said about `window`, and stages our part of
+    /// that.
     fn save(
         &mut self,
         local: &mut Local,

@@ -17,15 +17,16 @@ pub(crate) struct Standing {
     pub(crate) identity: Identity,
     pub(crate) disk_id: u64,
     pub(crate) history: History,
-    /// How far its log reaches in the base, and how far it knows that the peer's did.
+    /// The number of its last mirrored write in the base.
     pub(crate) last_write: u64,
+    /// It knows that the peer's disk had every write up to this number.
     pub(crate) confirmed: u64,
     /// It has been running since it mirrored in the base. So it is no backup, and holds every write
     /// that was acknowledged there.
     pub(crate) stayed_up: bool,
     /// It stayed up, and had clients when the meeting began.
     pub(crate) in_service: bool,
-    /// Its files are copies of those that last mirrored.
+    /// Its files are copies of those that last mirrored, so it may be a restored backup.
     pub(crate) moved: bool,
     /// It was missing no block when the meeting began.
     pub(crate) whole: bool,
@@ -38,30 +39,41 @@ pub(crate) struct Standing {
 /// What a node says of itself that its clients can change during a meeting.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Flags {
+    /// It has written alone since the base.
     pub(crate) wrote: bool,
     /// It went back to an image that lacks acknowledged writes.
     pub(crate) forked: bool,
+    /// It is missing blocks.
     pub(crate) incomplete: bool,
     /// It has no room to mirror.
     pub(crate) full: bool,
     pub(crate) clients: u32,
+    /// Its newest generation.
     pub(crate) tip: Option<GenerationId>,
 }
 
 /// How two nodes' histories are related.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Relation {
+    /// They are not two halves of one pair, for this reason.
     Strangers(Rule),
     BothNew,
+    /// This node has an empty disk.
     New(Seat),
+    /// This node has an earlier state of its disk, such as a backup. Its marks then say nothing of
+    /// what it lacks.
     Old(Seat),
+    /// The usual case: both go on from their last session, so their marks show all that may differ.
     SameBase,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Verdict {
+    /// Data may flow from `source` without an operator.
     Automatic { rule: Rule, source: Seat },
+    /// Either direction would overwrite acknowledged writes, so an operator must choose.
     Diverged(Rule),
+    /// No direction is safe.
     Refuse(Rule),
 }
 
@@ -78,10 +90,12 @@ pub(crate) fn mismatch(a: &Standing, b: &Standing) -> Option<Rule> {
     }
 }
 
-/// Whether `node` lacks writes of their common base, and a crash is not the reason.
+/// Whether `node` lacks writes of their common base, and a crash is not the reason. A crash loses
+/// only writes that the node has not confirmed.
 fn lacks_writes(node: &Standing, peer: &Standing) -> bool {
-    // Files may also have been moved after a crash. To call them old then costs a comparison of
-    // hashes, but beside an incomplete peer it would stop the pair.
+    // Copied files that lack any write at all are taken for a backup. They may only have been moved
+    // after a crash, and that mistake usually costs just a comparison of hashes. But an incomplete
+    // peer cannot be the source, so there it would stop the pair.
     let is_restored = node.moved && peer.whole;
     node.last_write < if is_restored { peer.last_write } else { peer.confirmed }
 }

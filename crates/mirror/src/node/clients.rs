@@ -3,10 +3,11 @@
 //! What then happens to a request is in `requests`.
 
 use super::{Node, Phase};
-use crate::requests::{Body, Gate, Read, Route, Span};
+use crate::requests::{Body, Gate, Read, Route, Span, Wants};
 use crate::{Effect, Export, LinkLoss, Request, RequestError, RequestId};
 
 impl Node {
+    /// Only queues it, for [`Self::serve_clients`].
     pub(super) fn request(&mut self, id: RequestId, request: Request) {
         let local = &mut self.local;
         match request {
@@ -22,14 +23,15 @@ impl Node {
                 self.writes.push(local, id, Span { offset, body: Body::Zeros(length) })
             }
             Request::Read { export, offset, length } => {
-                self.reads.push(local, Read::new(id, export, offset, length, false))
+                self.reads.push(local, Read::new(id, export, offset, length, Wants::Data))
             }
             Request::Extents { export, offset, length } => {
-                self.reads.push(local, Read::new(id, export, offset, length, true))
+                self.reads.push(local, Read::new(id, export, offset, length, Wants::Extents))
             }
         }
     }
 
+    /// Starts the requests that may start, and replies to those that are complete.
     pub(super) fn serve_clients(&mut self) {
         if std::mem::take(&mut self.local.clients_must_go) {
             self.writes.fail_unapplied(&mut self.local, RequestError::Replaced);
@@ -37,15 +39,16 @@ impl Node {
                 .fail(&mut self.local, RequestError::Replaced, |export| export == Export::Volume);
             self.local.effects.push(Effect::DisconnectClients);
         }
-        let search_is_over = match &self.phase {
-            Phase::Alone => self.searching_until.is_some_and(|until| self.local.now >= until),
+        let has_looked_enough = match &self.phase {
+            Phase::Alone => self.looking_until.is_some_and(|until| self.local.now >= until),
             Phase::Meeting(meeting) => meeting.may_serve(&self.local),
             Phase::Mirroring(_) => true,
         };
-        self.searching_until.take_if(|_| search_is_over);
+        self.looking_until.take_if(|_| has_looked_enough);
 
         let asked = || self.writes.has_own_queued() || !self.reads.is_idle();
         let held = self.phase.session().is_some_and(|s| s.holds_clients(&mut self.local, asked));
+        // If that costs the link, the writes that are left take the other route.
         while !held && let Err(cause) = self.run_writes() {
             self.lose_link(cause);
         }
@@ -75,9 +78,10 @@ impl Node {
         self.writes.run(&mut self.local, &mut self.reader, route)
     }
 
+    /// A node that may be behind its peer serves nothing.
     pub(super) fn read_gate(&self) -> Gate {
         let ledger = &self.local.ledger;
-        if ledger.is_joining() || self.searching_until.is_some() {
+        if ledger.is_joining() || self.looking_until.is_some() {
             self.hold()
         } else if ledger.outdated {
             if self.phase.is_converging() {
@@ -90,6 +94,7 @@ impl Node {
         }
     }
 
+    /// Writes wait whenever reads do, and while a meeting needs the marks to stand still.
     fn write_gate(&self) -> Gate {
         // A first lone write can make a divergence, so it waits while the peer might yet mirror it.
         let is_first = !self.local.has_written_alone();
@@ -111,6 +116,7 @@ impl Node {
         }
     }
 
+    /// A node that is stopping has no time to wait.
     fn hold(&self) -> Gate {
         if self.stopping.is_some() { Gate::Fail(RequestError::Unavailable) } else { Gate::Hold }
     }

@@ -10,6 +10,7 @@ use crate::{
 };
 
 impl Node {
+    /// Unless it refuses, the command is answered now or by whichever part it is handed to.
     pub(super) fn command(&mut self, id: CommandId, command: Command) -> Result<(), Refusal> {
         let (has_peer, is_converging) = (self.phase.has_peer(), self.phase.is_converging());
         let is_serving = self.read_gate() == Gate::Open;
@@ -51,13 +52,17 @@ impl Node {
             }
             (Command::Release(copy), _) if has_peer => self.releases.start(local, id, copy),
             (Command::Release(_), _) => return Err(Refusal::NoLink),
-            (Command::Revert, _) if local.ledger.whole.is_none() && !local.ledger.outdated => {
+            (Command::Revert, _)
+                if local.ledger.whole_image.is_none() && !local.ledger.outdated =>
+            {
                 return Err(Refusal::NoWholeImage);
             }
             (Command::Revert, _) if is_converging => return Err(Refusal::PeerReachable),
             (Command::Revert, _) => self.revert(id),
             (Command::Freeze, _) if !is_serving => return Err(Refusal::NotServing),
             (Command::Freeze, phase) => {
+                // What clients see. On a node that serves its last whole image, that is frozen
+                // already.
                 let image = match (phase, local.ledger.view_alone()) {
                     (Phase::Alone | Phase::Meeting(_), View::Image(whole)) => whole,
                     _ => local.store.freeze(),
@@ -88,7 +93,7 @@ impl Node {
         // These leave the volume before they are durable, so they must not be acknowledged.
         self.writes.fail_applied(local, RequestError::Replaced);
         let missing_blocks = local.missing().len();
-        let copy = local.ledger.whole.is_some().then(|| local.fork(true)).flatten();
+        let copy = local.ledger.whole_image.is_some().then(|| local.fork(true)).flatten();
         let (asker, (name, copy_blocks)) = (local.asker(id), local.describe_copy(copy));
         local.audit(Act::Revert { asker, missing_blocks, copy: name, copy_blocks });
         local.set_outdated(false);
@@ -96,6 +101,7 @@ impl Node {
         local.answer_when_durable(id, Answer::Reverted { copy });
     }
 
+    /// Gives the answers that waited for the disk, and the answer to `Stop` once all is at rest.
     pub(super) fn finish_commands(&mut self) {
         let (durable, failed) = (self.local.store.durable(), self.failed);
         let due: Vec<_> = self

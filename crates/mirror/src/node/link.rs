@@ -20,6 +20,8 @@ impl Node {
             (self.local.now, self.local.now + self.heartbeat());
     }
 
+    /// Repairs, peeks and releases work during a meeting too, since a diverged pair stays in one.
+    /// All else belongs to one phase.
     pub(super) fn receive(&mut self, message: Message) -> Result<(), LinkLoss> {
         let (local, has_peer) = (&mut self.local, self.phase.has_peer());
         match (message, &mut self.phase) {
@@ -89,6 +91,7 @@ impl Node {
         self.local.send(Lane::Control, message);
     }
 
+    /// Every way of losing the link ends here. Does nothing if there is none.
     pub(super) fn lose_link(&mut self, cause: LinkLoss) {
         let Some(link) = self.local.link.take() else { return };
         self.local.effects.push(Effect::DropLink(link));
@@ -117,7 +120,8 @@ impl Node {
         let now = self.local.now;
         self.local.too_full_to_mirror |= cause == LinkLoss::DiskFull;
         match cause {
-            LinkLoss::Paused if !self.local.has_written_alone() => self.search(),
+            // A node that has written alone cannot be overwritten, so it has nothing to wait for.
+            LinkLoss::Paused if !self.local.has_written_alone() => self.look_for_peer(),
             // A peer that keeps connecting and failing must not hold a write for ever.
             LinkLoss::Closed | LinkLoss::DiskFull | LinkLoss::BadMessage
                 if self.writes.oldest_queued().is_none_or(|since| {
@@ -128,6 +132,6 @@ impl Node {
             }
             _ => {}
         }
-        self.searching_until.take_if(|until| now >= *until);
+        self.looking_until.take_if(|until| now >= *until);
     }
 }

@@ -1,4 +1,8 @@
-//! One node: its phase, its link, and the order in which its parts are driven.
+//! One node: its phase, and the order in which its parts are driven.
+//!
+//! [`Node::handle`] only takes note of an event. [`Node::poll`] then does all the work that has
+//! become possible: for the peer (`link`), for `clients`, and for the operator's `commands`. So
+//! events that arrive together share one commit.
 
 mod clients;
 mod commands;
@@ -23,12 +27,15 @@ use crate::session::Session;
 use crate::wire::Message;
 use crate::{CommandId, Config, Effect, Event, Identity, LinkLoss, Notice, RequestError, Whose};
 
+/// A link starts a meeting, and a meeting that both nodes conclude starts a session. Losing the
+/// link ends either.
 enum Phase {
     Alone,
     Meeting(Box<Meeting>),
     Mirroring(Box<Session>),
 }
 
+/// One half of a pair.
 pub struct Node {
     pub(crate) local: Local,
     phase: Phase,
@@ -38,14 +45,18 @@ pub struct Node {
     releases: Releases,
     peeks: Peeks,
     scrub: Scrub,
+    /// When the driver last called. A long gap means that the process was paused.
     last_run: Option<Duration>,
     last_heard: Duration,
     next_heartbeat: Duration,
-    /// This node may be stale, and serves nothing until it has met its peer or this time has come.
-    searching_until: Option<Duration>,
+    /// The peer may have gone on without this node. So it holds its clients' requests until it has
+    /// met the peer, or this time has come.
+    looking_until: Option<Duration>,
+    /// A first lone write waits until then, in case the peer is back at once.
     grace_until: Duration,
     disk_hung: bool,
     failed: bool,
+    /// The `Stop` commands that have no answer yet.
     stopping: Option<Vec<CommandId>>,
 }
 
@@ -110,34 +121,12 @@ impl Node {
             last_run: None,
             last_heard: Duration::ZERO,
             next_heartbeat: Duration::ZERO,
-            searching_until: None,
+            looking_until: None,
             grace_until: Duration::ZERO,
             disk_hung: false,
             failed: false,
             stopping: None,
         })
-    }
-
-    pub fn identity(&self) -> &Identity {
-        &self.local.ledger.identity
-    }
-
-    /// For tests, which compare the marks with what really differs.
-    pub fn inspect(&self) -> &Store {
-        &self.local.store
-    }
-
-    /// The wall clock may be set while a node runs, and the audit log should follow it.
-    pub fn set_wall_clock(&mut self, now: Duration, unix_time: Duration) {
-        self.local.config.unix_time_at_zero = unix_time.saturating_sub(now);
-    }
-
-    pub fn share(&mut self) -> &mut Share {
-        &mut self.local.share
-    }
-
-    pub fn wants_link(&self) -> bool {
-        self.local.link.is_none() && !self.failed && !self.disk_hung && self.stopping.is_none()
     }
 
     /// Cheap. Its effects come from the next [`Self::poll`].
@@ -195,7 +184,7 @@ impl Node {
         }
         let phase = match &self.phase {
             Phase::Alone => {
-                [self.searching_until, Some(self.grace_until)].map(|at| at.filter(|&at| at > now))
+                [self.looking_until, Some(self.grace_until)].map(|at| at.filter(|&at| at > now))
             }
             Phase::Meeting(meeting) => [meeting.deadline(local), None],
             Phase::Mirroring(session) => {
@@ -212,26 +201,54 @@ impl Node {
             .fold(now + self.heartbeat(), Duration::min)
     }
 
+    /// Fixed when the store was created.
+    pub fn identity(&self) -> &Identity {
+        &self.local.ledger.identity
+    }
+
+    /// For tests, which compare the marks with what really differs.
+    pub fn inspect(&self) -> &Store {
+        &self.local.store
+    }
+
+    /// The wall clock may be set while a node runs, and the audit log should follow it.
+    pub fn set_wall_clock(&mut self, now: Duration, unix_time: Duration) {
+        self.local.config.unix_time_at_zero = unix_time.saturating_sub(now);
+    }
+
+    /// See [`Share`].
+    pub fn share(&mut self) -> &mut Share {
+        &mut self.local.share
+    }
+
+    /// Whether the driver should try to reach the peer.
+    pub fn wants_link(&self) -> bool {
+        self.local.link.is_none() && !self.failed && !self.disk_hung && self.stopping.is_none()
+    }
+
+    /// A node that has just started, or has not run for so long that its peer has given up on it,
+    /// cannot know whether it is up to date.
     fn set_clock(&mut self, now: Duration) {
         self.local.now = now;
         match self.last_run.replace(now) {
-            None => self.search(),
+            None => self.look_for_peer(),
             Some(last) if now > last + self.local.config.link_timeout => {
                 self.local.store.excuse_stall();
                 self.lose_link(LinkLoss::Paused);
                 // Time in which this process did not run is not time spent looking.
-                if self.searching_until.is_some() || self.grace_until > last {
-                    self.search();
+                if self.looking_until.is_some() || self.grace_until > last {
+                    self.look_for_peer();
                 }
             }
             Some(_) => {}
         }
     }
 
-    fn search(&mut self) {
-        self.searching_until = Some(self.local.now + self.local.config.peer_search);
+    fn look_for_peer(&mut self) {
+        self.looking_until = Some(self.local.now + self.local.config.peer_search);
     }
 
+    /// Notices a disk that has failed, hangs or has room again, and a link that has gone silent.
     fn check_health(&mut self) {
         let now = self.local.now;
         if let Some(error) = self.local.store.failure().filter(|_| !self.failed) {
@@ -247,7 +264,7 @@ impl Node {
             !self.failed && self.local.store.stalled_for(now) > self.local.config.disk_timeout;
         if self.disk_hung {
             self.lose_link(LinkLoss::DiskHung);
-            self.search();
+            self.look_for_peer();
         }
         if self.local.disk_full && !self.local.store.is_short_of_space() {
             (self.local.disk_full, self.local.too_full_to_mirror) = (false, false);
@@ -258,6 +275,7 @@ impl Node {
         }
     }
 
+    /// Hands the blocks that the disk has read to whoever asked for them.
     fn deliver_reads(&mut self) {
         let local = &mut self.local;
         for Finished { job, blocks, repaired } in
@@ -266,7 +284,7 @@ impl Node {
             match (job, self.phase.session()) {
                 (Job::Client(token), _) => self.reads.data_read(token, blocks),
                 (Job::Edges(token), _) => self.writes.edges_read(token, blocks),
-                (Job::Peek(asker), _) => self.peeks.read(local, asker, blocks),
+                (Job::Peek(peeker), _) => self.peeks.read(local, peeker, blocks),
                 (Job::Scrub, _) => self.scrub.read(local.now),
                 (Job::Session(link, job), Some(session)) if link == local.link => {
                     session.read_finished(local, job, blocks, repaired);
@@ -276,6 +294,7 @@ impl Node {
         }
     }
 
+    /// The work that no client is waiting for.
     fn background(&mut self) {
         let local = &mut self.local;
         if let Phase::Mirroring(session) = &mut self.phase {

@@ -35,7 +35,7 @@ impl Node {
         let resync = session.filter(|session| !session.is_level());
         // Until an adoption is settled, what it sealed still counts as not mirrored.
         let count = |set, sealed| local.set(set).len() + local.set(sealed).len();
-        let (disk_syncs_total, disk_written_bytes_total, checkpoints_total) = local.store.totals();
+        let disk = local.store.totals();
         Status {
             state: self.state(),
             volume: ledger.identity.volume.clone(),
@@ -50,7 +50,7 @@ impl Node {
             doubt_blocks: count(Set::Doubt, Set::SealedDoubt),
             missing_blocks: local.missing().len(),
             serving_whole_image: session.is_none() && ledger.view_alone() != View::Volume,
-            has_whole_image: ledger.whole.is_some(),
+            has_whole_image: ledger.whole_image.is_some(),
             outdated: ledger.outdated,
             doubt_copies: self.doubt_copies(),
             resync_total_blocks: resync.map_or(0, |session| session.resync_total),
@@ -59,9 +59,9 @@ impl Node {
             used_bytes: local.store.used_bytes(),
             history: ledger.history.iter().map(describe).collect(),
             counters: Counters {
-                disk_syncs_total,
-                disk_written_bytes_total,
-                checkpoints_total,
+                disk_syncs_total: disk.syncs,
+                disk_written_bytes_total: disk.written_bytes,
+                checkpoints_total: disk.snapshots,
                 ..local.counters.clone()
             },
         }

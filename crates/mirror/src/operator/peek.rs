@@ -13,7 +13,7 @@ use crate::wire::{PeekMessage, require};
 use crate::{Answer, CommandId, Lane, LinkId, LinkLoss, Refusal, Whose};
 
 #[derive(Clone, Copy)]
-pub(crate) enum Asker {
+pub(crate) enum Peeker {
     Operator(CommandId),
     /// Void once that link is gone.
     Peer(Option<LinkId>, CommandId),
@@ -34,7 +34,7 @@ impl Peeks {
     ) {
         self.0.insert(id, whose);
         match whose {
-            Whose::Own => self.look(local, reader, Asker::Operator(id), block),
+            Whose::Own => self.look(local, reader, Peeker::Operator(id), block),
             Whose::Peers => local.send(Lane::Control, PeekMessage::Ask { id, block }),
         }
     }
@@ -47,38 +47,38 @@ impl Peeks {
     ) -> Result<(), LinkLoss> {
         match message {
             PeekMessage::Ask { id, block } => {
-                self.look(local, reader, Asker::Peer(local.link, id), block)
+                self.look(local, reader, Peeker::Peer(local.link, id), block)
             }
             PeekMessage::Seen { id, data } => {
                 require(self.0.get(&id) == Some(&Whose::Peers))?;
                 require(data.as_ref().is_none_or(|data| data.len() == BLOCK_BYTES))?;
-                self.tell(local, Asker::Operator(id), data);
+                self.tell(local, Peeker::Operator(id), data);
             }
         }
         Ok(())
     }
 
-    fn look(&mut self, local: &mut Local, reader: &mut Reader, asker: Asker, block: u32) {
+    fn look(&mut self, local: &mut Local, reader: &mut Reader, peeker: Peeker, block: u32) {
         match local.contents().place(local.ledger.view_alone(), block) {
-            Place::Slot(entry) => reader.start(local, vec![(block, entry)], Job::Peek(asker)),
-            Place::Zero if block < local.volume_blocks => self.tell(local, asker, zeros(1).next()),
-            Place::Zero | Place::Missing | Place::Lost => self.tell(local, asker, None),
+            Place::Slot(entry) => reader.start(local, vec![(block, entry)], Job::Peek(peeker)),
+            Place::Zero if block < local.volume_blocks => self.tell(local, peeker, zeros(1).next()),
+            Place::Zero | Place::Missing | Place::Lost => self.tell(local, peeker, None),
         }
     }
 
-    pub(crate) fn read(&mut self, local: &mut Local, asker: Asker, mut blocks: Vec<Block>) {
-        self.tell(local, asker, blocks.pop().and_then(|block| block.data));
+    pub(crate) fn read(&mut self, local: &mut Local, peeker: Peeker, mut blocks: Vec<Block>) {
+        self.tell(local, peeker, blocks.pop().and_then(|block| block.data));
     }
 
-    fn tell(&mut self, local: &mut Local, asker: Asker, data: Option<Bytes>) {
-        match asker {
-            Asker::Operator(id) if self.0.remove(&id).is_some() => {
+    fn tell(&mut self, local: &mut Local, peeker: Peeker, data: Option<Bytes>) {
+        match peeker {
+            Peeker::Operator(id) if self.0.remove(&id).is_some() => {
                 local.answer(id, Ok(Answer::Peeked(data)))
             }
-            Asker::Peer(link, id) if link == local.link => {
+            Peeker::Peer(link, id) if link == local.link => {
                 local.send(Lane::Control, PeekMessage::Seen { id, data })
             }
-            Asker::Operator(_) | Asker::Peer(..) => {}
+            Peeker::Operator(_) | Peeker::Peer(..) => {}
         }
     }
 

@@ -1,6 +1,10 @@
 //! The clients' path: from a request to its reply.
+//!
+//! `writes` and `reads` hold the requests that are under way. `change` and `edges` turn a write of
+//! any bytes into one of whole blocks.
 
 mod change;
+mod edges;
 mod reads;
 mod writes;
 
@@ -8,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) use self::change::{Body, Change, Span};
-pub(crate) use self::reads::{Read, Reads};
+pub(crate) use self::reads::{Read, Reads, Wants};
 pub(crate) use self::writes::{Route, Writes};
 use crate::local::Local;
 use crate::session::Session;
@@ -37,7 +41,7 @@ fn overlap(a: &Range<u32>, b: &Range<u32>) -> bool {
     a.start < b.end && b.start < a.end
 }
 
-/// A request's wait for blocks that the peer owes.
+/// A request's wait for missing blocks. Without a link, it gives up after `missing_wait`.
 #[derive(Default)]
 struct Fetch {
     asked_on: Option<LinkId>,

@@ -17,29 +17,39 @@ use crate::{Export, Extent, MAX_REQUEST_BYTES, Reply, RequestError, RequestId};
 /// Bounds the work of one request for extents. The client asks again for the rest.
 const MAX_EXTENTS: usize = 2048;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wants {
+    Data,
+    /// Only where the data is.
+    Extents,
+}
+
 pub(crate) struct Read {
     id: RequestId,
     export: Export,
     offset: u64,
     length: u32,
-    /// It asks where the data is, and not for the data.
-    extents: bool,
+    wants: Wants,
     fetch: Fetch,
 }
 
 struct Started {
     read: Read,
-    /// What must be complete before the reply: writes, and the ledger.
+    /// The reply waits until so many writes have completed,
     writes: u64,
+    /// and until this commit is durable, which may say that the newer data has been used.
     ledger: Ticket,
     result: Option<Result<Reply, RequestError>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Reads {
+    /// For the gate, an interrupted write or missing blocks.
     waiting: Vec<Read>,
+    /// By token.
     on_disk: BTreeMap<u64, Started>,
     tokens: u64,
+    /// They have their result, and wait until it is safe to show.
     finished: Vec<Started>,
 }
 
@@ -49,9 +59,9 @@ impl Read {
         export: Export,
         offset: u64,
         length: u32,
-        extents: bool,
+        wants: Wants,
     ) -> Read {
-        Read { id, export, offset, length, extents, fetch: Fetch::default() }
+        Read { id, export, offset, length, wants, fetch: Fetch::default() }
     }
 
     fn blocks(&self) -> Range<u32> {
@@ -91,7 +101,7 @@ impl Read {
                 }
             }
         };
-        if self.extents {
+        if self.wants == Wants::Extents {
             return Ok(Some(view));
         }
         if matches!(view, View::Image(image) if local.set(Set::Lost(image)).intersects(self.blocks()))
@@ -105,6 +115,7 @@ impl Read {
         Ok(Some(view))
     }
 
+    /// The bytes asked for, from those of their blocks that are not zeros.
     fn assemble(&self, blocks: Vec<Block>) -> Result<Reply, RequestError> {
         let (mut parts, wanted) = (Vec::with_capacity(blocks.len() + 1), self.blocks());
         let mut next = wanted.start;
@@ -123,6 +134,7 @@ impl Read {
         Ok(Reply::Data(parts))
     }
 
+    /// Missing and lost blocks count as data, so that no client skips them as zeros.
     fn describe(&self, local: &Local, view: View) -> Reply {
         let (contents, mut blocks) = (local.contents(), self.blocks());
         let (entries, next) = contents.page(view, blocks.start, MAX_EXTENTS);
@@ -157,14 +169,17 @@ impl Read {
 impl Reads {
     pub(crate) fn push(&mut self, local: &mut Local, read: Read) {
         let end = read.offset.checked_add(read.length.into());
-        let too_long = !read.extents && read.length as usize > MAX_REQUEST_BYTES;
+        let too_long = read.wants == Wants::Data && read.length as usize > MAX_REQUEST_BYTES;
         if too_long || end.is_none_or(|end| end > offset_of(local.volume_blocks)) {
             reply(local, read.id, Err(RequestError::OutOfRange));
         } else if read.length == 0 {
             reply(
                 local,
                 read.id,
-                Ok(if read.extents { Reply::Extents(Vec::new()) } else { Reply::Data(Vec::new()) }),
+                Ok(match read.wants {
+                    Wants::Data => Reply::Data(Vec::new()),
+                    Wants::Extents => Reply::Extents(Vec::new()),
+                }),
             );
         } else {
             self.waiting.push(read);
@@ -209,14 +224,16 @@ impl Reads {
         view: View,
     ) {
         let blocks = read.blocks();
+        // Once a client has seen a block that is newer than the last whole image, going back to
+        // that image would take it away again.
         if let (View::Volume, View::Image(whole)) = (view, local.ledger.view_alone())
             && !local.contents().replaced(whole, blocks.clone()).is_empty()
         {
-            local.mark_used();
+            local.note_newer_data_used();
         }
         let writes = if read.export == Export::Volume { writes.needed_for(&blocks) } else { 0 };
         let mut entries = Vec::new();
-        let result = if read.extents {
+        let result = if read.wants == Wants::Extents {
             Some(Ok(read.describe(local, view)))
         } else {
             local.contents().slots_in(view, blocks, &mut entries);
@@ -239,6 +256,7 @@ impl Reads {
         }
     }
 
+    /// Replies to the reads whose result nothing can take back.
     pub(crate) fn complete(&mut self, local: &mut Local, writes: &Writes) {
         let durable = local.store.durable();
         let is_safe =
@@ -249,7 +267,8 @@ impl Reads {
         }
     }
 
-    /// What they saw may include writes that are now interrupted, so they start again.
+    /// The link is lost. What reads saw may include writes that are now interrupted, so they start
+    /// again.
     pub(crate) fn restart(&mut self) {
         let started =
             std::mem::take(&mut self.on_disk).into_values().chain(self.finished.drain(..));

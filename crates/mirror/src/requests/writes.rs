@@ -1,16 +1,23 @@
-//! A write is queued, expanded to whole blocks, applied, and acknowledged once it is durable:
-//! here, and while mirroring on the peer as well.
+//! A write, from its arrival to its reply. The methods of [`Writes`] are in this order:
+//!
+//! 1. `push` queues it.
+//! 2. `run` takes it from the queue once the store has room. While mirroring, the second node
+//!    `forward`s it, and the first node queues it like one of its own.
+//! 3. `start` makes whole blocks of it, which may have to wait for its `edges`.
+//! 4. `apply` logs it in the store. While mirroring, that numbers it and sends it to the second
+//!    node, whose session logs it too and calls `followed`.
+//! 5. `complete` replies once it is durable here, and while mirroring, on the peer as well.
 //!
 //! A write that a cut interrupts was logged as mirrored, which does not say "this side wrote".
-//! So it is never acknowledged as it stands. It goes back to the queue and is applied again.
+//! So it is never acknowledged as it stands: `interrupt` queues it to be applied again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
-use twinvol_store::{Block, Mark, Place, Room, Ticket, View};
+use twinvol_store::{Block, Mark, Room, Ticket, View};
 
+use super::edges::Edges;
 use super::{Change, Fetch, Span, overlap, reply};
 use crate::integrity::reader::{Job, Reader};
 use crate::local::Local;
@@ -22,6 +29,7 @@ use crate::{Lane, LinkLoss, Reply, RequestError, RequestId};
 
 /// Where writes go now.
 pub(crate) enum Route<'a> {
+    /// A meeting that is under way has to hear of each lone write.
     Alone(Option<&'a mut Meeting>),
     Mirrored(&'a mut Session),
 }
@@ -42,6 +50,7 @@ struct Write {
     fetch: Fetch,
 }
 
+/// Logged in the store, and waiting to become durable.
 struct Applied {
     blocks: Range<u32>,
     ticket: Ticket,
@@ -52,26 +61,22 @@ struct Applied {
     own: Option<Write>,
 }
 
-enum Edges {
-    Known(Vec<(u32, Option<Bytes>)>),
-    OnDisk(Vec<(u32, twinvol_store::Entry)>),
-    Missing(Vec<Range<u32>>),
-    Damaged,
-}
-
 #[derive(Default)]
 pub(crate) struct Writes {
     queue: VecDeque<Write>,
     /// Waiting for the peer to supply an edge.
     blocked: Vec<Write>,
-    /// By token: waiting for the disk to read an edge, and for the first node to give a number.
+    /// By token: waiting for the disk to read an edge.
     reading: BTreeMap<u64, Write>,
+    /// By token: waiting for the first node to give it a number.
     forwarded: BTreeMap<u64, Write>,
     tokens: u64,
+    /// In the order in which they were logged, which is also the order in which they complete.
     applied: VecDeque<Applied>,
     /// How many have left `applied`.
     completed: u64,
-    /// Applied once already, and not yet again. No read may see them in between.
+    /// Writes that a cut interrupted, until their reply. Reads of their blocks wait: they might
+    /// otherwise see such a write, then an older one applied again, and then the first once more.
     interrupted: Vec<(RequestId, Range<u32>)>,
 }
 
@@ -142,6 +147,7 @@ impl Writes {
         self.blocked.drain(..).rev().for_each(|write| self.queue.push_front(write));
         while let Some(next) = self.queue.front() {
             let mirrored = matches!(route, Route::Mirrored(_));
+            // This write will fork, which changes marks that the peer has already been sent.
             if matches!(route, Route::Alone(Some(_))) && local.ledger.view_alone() != View::Volume {
                 return Err(LinkLoss::Forked);
             }
@@ -166,7 +172,7 @@ impl Writes {
     }
 
     fn forward(&mut self, local: &mut Local, write: Write) {
-        local.mark_used();
+        local.note_newer_data_used();
         self.tokens += 1;
         local.send(
             Lane::Writes,
@@ -184,7 +190,7 @@ impl Writes {
     ) {
         let session = if let Route::Mirrored(session) = route { Some(&**session) } else { None };
         let view = if session.is_some() { View::Volume } else { local.ledger.view_alone() };
-        match write.find_edges(local, view) {
+        match Edges::of(&write.span, &write.edges, local, view) {
             Edges::Known(edges) => {
                 let change = write.span.expand(&edges);
                 self.apply(local, route, write, change, edges.is_empty());
@@ -227,9 +233,10 @@ impl Writes {
             }
             Route::Mirrored(session) => {
                 if own.is_some() {
-                    local.mark_used();
+                    local.note_newer_data_used();
                 }
                 let number = session.apply(local, &change);
+                // The peer still has the data of whole blocks that it forwarded.
                 let change = (own.is_some() || !aligned).then_some(change);
                 local.send(Lane::Writes, WriteMessage::Next { token, change });
                 Some(number)
@@ -271,6 +278,7 @@ impl Writes {
         self.applied.push_back(Applied { blocks, ticket, number, at: local.now, own });
     }
 
+    /// On the second node: the first could not read an edge of this write.
     pub(crate) fn rejected(&mut self, local: &mut Local, token: u64) {
         if let Some(write) = self.forwarded.remove(&token) {
             self.finish(local, write.origin, Err(RequestError::Unavailable));
@@ -333,7 +341,7 @@ impl Writes {
         count
     }
 
-    /// Fails every write that has not been applied. There is no session.
+    /// Fails every write that has not been applied.
     pub(crate) fn fail_unapplied(&mut self, local: &mut Local, error: RequestError) {
         self.take_unapplied().for_each(|write| self.finish(local, write.origin, Err(error)));
     }
@@ -343,39 +351,6 @@ impl Writes {
         for write in std::mem::take(&mut self.applied).into_iter().filter_map(|applied| applied.own)
         {
             self.finish(local, write.origin, Err(error));
-        }
-    }
-}
-
-impl Write {
-    /// An earlier read of an edge counts only if no write has replaced the block since.
-    fn find_edges(&self, local: &Local, view: View) -> Edges {
-        let (mut known, mut on_disk, mut missing) = (Vec::new(), Vec::new(), Vec::new());
-        for block in self.span.edges() {
-            match local.contents().place(view, block) {
-                Place::Zero => known.push((block, None)),
-                Place::Missing => missing.push(block..block + 1),
-                Place::Lost => return Edges::Damaged,
-                Place::Slot(entry) => {
-                    let read =
-                        self.edges.iter().find(|read| read.number == block && read.entry == entry);
-                    match (
-                        read,
-                        read.map_or_else(|| local.store.peek(entry), |read| read.data.clone()),
-                    ) {
-                        (_, Some(data)) => known.push((block, Some(data))),
-                        (Some(_), None) => return Edges::Damaged,
-                        (None, None) => on_disk.push((block, entry)),
-                    }
-                }
-            }
-        }
-        if !missing.is_empty() {
-            Edges::Missing(missing)
-        } else if !on_disk.is_empty() {
-            Edges::OnDisk(on_disk)
-        } else {
-            Edges::Known(known)
         }
     }
 }

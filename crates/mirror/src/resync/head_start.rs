@@ -31,7 +31,7 @@ impl HeadStart {
         has_requests: impl FnOnce() -> bool,
     ) -> bool {
         // After a mirrored write the image is behind too, and going back to it is a divergence.
-        let lacks_only_doubt = local.ledger.whole.is_some_and(|whole| !whole.behind)
+        let lacks_only_doubt = local.ledger.whole_image.is_some_and(|whole| !whole.behind)
             && local.contents().last_write() == 0;
         if !lacks_only_doubt || local.missing().len() <= unavailable.len() {
             return false;

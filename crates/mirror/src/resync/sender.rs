@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, View};
+use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set};
 
 use super::echo::{Echo, Traffic};
 use super::pacer::Pacer;
@@ -12,7 +12,7 @@ use super::stream::{Picked, Stream};
 use crate::integrity::reader::{Job, Reader, SessionJob};
 use crate::local::Local;
 use crate::wire::{Batch, Hash, ResyncMessage, Target, hash, require};
-use crate::{CopyId, Lane, LinkLoss, MAX_REQUEST_BYTES};
+use crate::{CopyId, Lane, LinkLoss, MAX_REQUEST_BLOCKS};
 
 struct UnderWay {
     /// `None` once it has been sent.
@@ -50,6 +50,7 @@ impl Sender {
         }
     }
 
+    /// The peer asks for these blocks of a copy. Sending starts after the `last` slice of them.
     pub(crate) fn claim(
         &mut self,
         local: &Local,
@@ -70,6 +71,7 @@ impl Sender {
         Ok(())
     }
 
+    /// A client of the peer is waiting for these, so they go at once and unpaced.
     pub(crate) fn hurry(
         &mut self,
         local: &mut Local,
@@ -77,8 +79,7 @@ impl Sender {
         target: Target,
         mut wanted: BlockSet,
     ) -> Result<(), LinkLoss> {
-        let most = (MAX_REQUEST_BYTES / BLOCK_BYTES + 1) as u64;
-        require(local.is_in_volume(&wanted) && wanted.len() <= most)?;
+        require(local.is_in_volume(&wanted) && wanted.len() <= MAX_REQUEST_BLOCKS as u64)?;
         match self.streams.get_mut(&target) {
             Some(stream) => {
                 // What was spared is on its way already, in a write or in an earlier answer.
@@ -158,6 +159,8 @@ impl Sender {
         reader.start(local, entries, Job::Session(local.link, SessionJob::Batch(id)));
     }
 
+    /// The disk has read a batch. After an old disk, its hashes go first, and [`Self::wanted`]
+    /// follows.
     pub(crate) fn batch_read(&mut self, local: &mut Local, id: u64, blocks: Vec<Block>) {
         let Some(UnderWay { batch: Some(batch), lane }) = self.under_way.get_mut(&id) else {
             return;
@@ -180,6 +183,7 @@ impl Sender {
         }
     }
 
+    /// Sends those blocks of a batch whose hashes differed.
     pub(crate) fn wanted(
         &mut self,
         local: &mut Local,
@@ -233,14 +237,5 @@ impl Sender {
     /// The pair is level, so the memory can go.
     pub(crate) fn finish(&mut self) {
         self.streams.clear();
-    }
-}
-
-impl Local {
-    pub(crate) fn view_of(&self, target: Target) -> Option<View> {
-        match target {
-            Target::Volume => Some(View::Volume),
-            Target::Copy(id) => self.ledger.copy(id)?.image.map(View::Image),
-        }
     }
 }

@@ -51,9 +51,10 @@ impl Picked {
     }
 }
 
-/// A slot's place in its bucket, then its block, big-endian so that the bytes sort.
+/// A slot's place in its bucket (2 bytes), then its block (4), big-endian so that the bytes sort.
 type Sorted = [u8; 6];
 
+/// It alternates between sorting the blocks that are owed, and sending what it has sorted.
 #[derive(Default)]
 pub(super) struct Stream {
     /// Sent blocks stay in it: taking each out of a large set costs as much as encrypting it.

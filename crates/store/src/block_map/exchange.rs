@@ -4,9 +4,7 @@
 
 use std::ops::Range;
 
-use super::leaf::{
-    Keyed, LEAF_BLOCKS, Leaf, MAX_SPARSE, entry_of, key_of, keyed, new_table, pack, unpack,
-};
+use super::leaf::{Keyed, LEAF_BLOCKS, Leaf, MAX_SPARSE, entry_of, key_of, keyed, pack, unpack};
 use super::{BlockMap, key_in_leaf};
 use crate::BlockSet;
 use crate::block_set::Ascending;
@@ -40,9 +38,7 @@ impl Leaf {
         }
         merged.extend(rest);
         if merged.len() > MAX_SPARSE {
-            let mut table = new_table();
-            merged.iter().for_each(|keyed| table[key_of(keyed)] = pack(entry_of(*keyed)));
-            *self = Leaf::Dense(table);
+            *self = Leaf::dense(merged);
         } else {
             list.clear();
             list.reserve_exact(merged.len());

@@ -46,7 +46,7 @@ const DENSE_BYTES: usize = LEAF_BLOCKS as usize * size_of::<Packed>();
 /// Beyond this a sparse leaf would be larger than a dense one.
 pub(super) const MAX_SPARSE: usize = DENSE_BYTES / size_of::<Keyed>();
 
-pub(super) fn new_table() -> Box<[Packed]> {
+fn new_table() -> Box<[Packed]> {
     vec![pack(None); LEAF_BLOCKS as usize].into()
 }
 
@@ -83,6 +83,12 @@ pub(super) enum Leaf {
 
 impl Leaf {
     pub(super) const EMPTY: Leaf = Leaf::Sparse(Vec::new());
+
+    pub(super) fn dense(list: &[Keyed]) -> Leaf {
+        let mut table = new_table();
+        list.iter().for_each(|keyed| table[key_of(keyed)] = pack(entry_of(*keyed)));
+        Leaf::Dense(table)
+    }
 
     pub(super) fn is_empty(&self) -> bool {
         matches!(self, Leaf::Sparse(list) if list.is_empty())
@@ -121,9 +127,7 @@ impl Leaf {
                 None
             }
             (Err(_), Some(_)) => {
-                let mut table = new_table();
-                list.iter().for_each(|keyed| table[key_of(keyed)] = pack(entry_of(*keyed)));
-                *self = Leaf::Dense(table);
+                *self = Leaf::dense(list);
                 self.set(key, entry)
             }
         }

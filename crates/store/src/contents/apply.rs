@@ -49,7 +49,7 @@ impl Contents {
                     self.sets.remove(&set(id));
                 }
             }
-            &Record::Surrender(id) => self.surrender(id),
+            &Record::GiveUpSurroundings(id) => self.give_up_surroundings(id),
             &Record::Revert { image, changed } => {
                 let replaced = self.replaced(image, ALL_BLOCKS);
                 for block in replaced.iter() {
@@ -62,7 +62,7 @@ impl Contents {
         }
     }
 
-    /// Returns the view that the write goes to.
+    /// Marks the blocks, which are then no longer missing. Returns the view that the write goes to.
     fn mark(&mut self, blocks: Range<u32>, mark: Mark) -> View {
         let view = match mark {
             Mark::Mirrored => {
@@ -100,6 +100,7 @@ impl Contents {
         self.free_if_unused(block, old);
     }
 
+    /// The volume's entry `old` has been replaced. Each image that still shared it keeps it now.
     pub(super) fn keep_for_images(&mut self, block: u32, old: Option<Entry>) {
         for (&id, image) in &mut self.images {
             let is_in = |set| set_in(&self.sets, set).contains(block);

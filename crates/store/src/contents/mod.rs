@@ -24,9 +24,11 @@ pub enum Place {
     Slot(Entry),
     /// The peer still owes it.
     Missing,
+    /// An image has no content for it, and never will.
     Lost,
 }
 
+/// What an image takes from the volume when a block there is overwritten.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Keeps {
     Everything,
@@ -107,6 +109,7 @@ impl Contents {
         self.scalars.confirmed
     }
 
+    /// The blocks of the mirrored writes that the peer has not confirmed.
     pub fn unconfirmed(&self) -> impl Iterator<Item = Range<u32>> + '_ {
         self.scalars.unconfirmed.iter().map(|(_, blocks)| blocks.clone())
     }
@@ -121,7 +124,7 @@ impl Contents {
         self.images.iter().filter(move |(_, image)| held(image)).map(|(&id, _)| id)
     }
 
-    pub fn has_surrendered(&self, image: ImageId) -> bool {
+    pub fn has_given_up_surroundings(&self, image: ImageId) -> bool {
         self.images.get(&image).is_some_and(|image| image.keeps == Keeps::OwnBlocks)
     }
 

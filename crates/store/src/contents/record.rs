@@ -11,6 +11,7 @@ use crate::{BlockSet, Entry};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ImageId(pub u64);
 
+/// A version of the volume that can be read: the present one, or a frozen image.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum View {
     Volume,
@@ -31,9 +32,10 @@ pub enum Mark {
 /// The persistent sets of blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Set {
-    /// Written alone since the base.
+    /// Written alone since the last shared generation. Only this means "this side wrote".
     Changed,
-    /// May differ from the peer for another reason.
+    /// May differ from the peer, though not by a lone write. Mostly, it was in flight at a cut or
+    /// crash.
     Doubt,
     /// Written by the peer, and given up by going back to the last whole image.
     Forgone,
@@ -83,6 +85,7 @@ pub enum Record {
     Confirm(u64),
     /// Moves what the peer has not confirmed into [`Set::Doubt`].
     DoubtUnconfirmed,
+    /// Sets the count of mirrored writes, which starts again in each shared generation.
     Renumber {
         last_write: u64,
         confirmed: u64,
@@ -99,9 +102,10 @@ pub enum Record {
     },
     /// Makes an image of the volume. What the volume is missing is lost to it.
     Freeze,
+    /// The image is gone at once, and its slots are freed a slice at a time.
     Drop(ImageId),
-    /// From now on the image keeps only its own blocks.
-    Surrender(ImageId),
+    /// From now on the image keeps only its own blocks, to make room on a full disk.
+    GiveUpSurroundings(ImageId),
     /// The volume becomes the image again. The blocks that this changes are put in `changed`.
     /// Only found in old logs: it works block by block, and [`Record::GoBack`] has replaced it.
     Revert {

@@ -42,7 +42,7 @@ impl Contents {
         shared.without(&self.replaced(image, ALL_BLOCKS))
     }
 
-    pub(super) fn surrender(&mut self, id: ImageId) {
+    pub(super) fn give_up_surroundings(&mut self, id: ImageId) {
         let Some(image) = self.images.get_mut(&id) else { return };
         image.keeps = Keeps::OwnBlocks;
         let missing = Set::Missing(View::Image(id));
@@ -90,7 +90,7 @@ mod tests {
                 (4, _) => add(Set::Missing(View::Volume)),
                 (5, Some(image)) => add(Set::Missing(View::Image(image))),
                 (6, Some(image)) => add(Set::Own(image)),
-                (7, Some(image)) if rng.bool() => Record::Surrender(image),
+                (7, Some(image)) if rng.bool() => Record::GiveUpSurroundings(image),
                 (8, _) if rng.bool() => Record::Excerpt(blocks),
                 _ => {
                     for (block, slot) in blocks.iter().zip(&mut slots) {
@@ -173,9 +173,9 @@ mod tests {
     }
 
     #[test]
-    fn surrendering_does_what_dropping_each_block_would() {
+    fn giving_up_surroundings_does_what_dropping_each_block_would() {
         for (mut quick, mut plain, id) in twins() {
-            quick.apply(&Record::Surrender(id));
+            quick.apply(&Record::GiveUpSurroundings(id));
             assert_scans_saw(&mut quick, &mut plain);
             let view = View::Image(id);
             for block in BLOCKS.into_iter().flatten() {

@@ -94,6 +94,7 @@ impl Checkpoints {
         snapshot.and_then(|snapshot| snapshot.next_frame).into_iter().chain(retry).min()
     }
 
+    /// The commit has become durable.
     pub(crate) fn add(&mut self, commit: &Commit) {
         self.unjournaled.extend_from_slice(&commit.batch.records);
         if let Some(snapshot) = self.snapshot.as_mut().filter(|s| commit.ticket > s.as_of) {
@@ -172,6 +173,8 @@ impl Checkpoints {
         }
     }
 
+    /// Appends `records`, or else all that is unjournaled, and then has both superblocks name the
+    /// result.
     fn start_update(
         &mut self,
         mut checkpoint: Checkpoint,

@@ -2,6 +2,10 @@
 //!
 //! A commit's data and its frame in the ring are written together, then one sync covers both.
 //! Commits become durable in order.
+//!
+//! After a crash, nothing in a commit says whether its own sync finished. So each commit *vouches*
+//! for those that were durable when it was made. Recovery trusts what is vouched for, and checks
+//! the data of the rest, any of which may be torn.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,7 +16,8 @@ use crate::format::{self, CommitHead, Position, RING_START, Superblock};
 use crate::io::{Io, Purpose};
 use crate::{BLOCK_BYTES, offset_of};
 
-/// Numbers a commit, since the store was opened.
+/// Numbers a commit, since the store was opened. Work that must wait for the disk keeps one, and
+/// goes on once [`Store::durable`](crate::Store::durable) has reached it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
 
@@ -28,6 +33,7 @@ pub(crate) struct Batch {
     slots: Vec<u32>,
     /// How many of them are not resync.
     pub(crate) client_blocks: usize,
+    /// The slots that its records leave unused.
     pub(crate) freed: Vec<u32>,
     /// Something waits for it. Otherwise it can ride along with the next one.
     pub(crate) urgent: bool,
@@ -49,6 +55,7 @@ pub(crate) struct Commit {
 }
 
 pub(crate) struct Commits {
+    /// What the next commit will hold.
     pub(crate) open: Batch,
     in_flight: VecDeque<Commit>,
     syncing: bool,
@@ -56,6 +63,7 @@ pub(crate) struct Commits {
     pub(crate) wants_ring: bool,
     /// Data that a read cannot yet get from the disk.
     unwritten: BTreeMap<u32, Bytes>,
+    /// The last commit that was sent to the disk.
     closed: Ticket,
     end: Position,
     pub(crate) durable: Ticket,
@@ -98,6 +106,7 @@ impl Commits {
         self.in_flight.back().is_some_and(|commit| commit.writes_left > 0)
     }
 
+    /// Recent commits have had 16 blocks or more.
     pub(crate) fn is_busy(&self) -> bool {
         self.recent_blocks >= 16 * 16
     }
@@ -115,6 +124,7 @@ impl Commits {
         !(self.unvouched.is_empty() && self.open.records.is_empty() && self.open.freed.is_empty())
     }
 
+    /// Whether more commits would make slots free.
     pub(crate) fn holds_freed_slots(&self) -> bool {
         !self.open.freed.is_empty()
             || self.in_flight.iter().any(|commit| !commit.batch.freed.is_empty())
@@ -174,6 +184,7 @@ impl Commits {
         }
     }
 
+    /// Starts one sync for all the commits that are fully written, unless one is running.
     pub(crate) fn sync(&mut self, io: &mut Io) {
         let written = self.in_flight.iter().take_while(|commit| commit.writes_left == 0).last();
         if let Some(commit) = written.filter(|_| !self.syncing) {

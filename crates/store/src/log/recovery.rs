@@ -134,7 +134,8 @@ impl Recovered {
             let (head, body, hash) = format::unframe::<CommitHead>(store_id, &frame)?;
             Some((head, frame.slice_ref(body), hash, (frame.len() / BLOCK_BYTES) as u64))
         };
-        // Any intact commit can vouch, even one beyond a gap: that is how a gap is told from a tail.
+        // Any intact commit can vouch, even one beyond a gap: that is how a gap is told from a
+        // tail.
         let mut intact = 0;
         for (head, ..) in (0..ring_blocks.into()).filter_map(commit_at) {
             synced = synced.max(head.synced);
@@ -169,7 +170,7 @@ fn frame_in_ring(ring: &Bytes, at: usize) -> Option<Bytes> {
     })
 }
 
-fn run_all(disk: &mut dyn Disk, steps: [Op; 4]) -> Result<(), OpenError> {
+pub(crate) fn run_all(disk: &mut dyn Disk, steps: [Op; 4]) -> Result<(), OpenError> {
     Ok(steps.into_iter().try_for_each(|op| disk.run(op).map(drop))?)
 }
 

@@ -19,12 +19,13 @@ use self::census::Census;
 use crate::{Contents, ReadId};
 
 pub(crate) struct Slots {
-    /// Free slots that have been written before, so writing them changes no file metadata.
+    /// *Warm* slots: free, and written before, so that writing them changes no file metadata.
     free: RoaringBitmap,
     free_count: u32,
     /// Taken out of `free`, and being handed out. Runs are taken in rising order, round and round.
     run: Range<u32>,
-    /// Reserved in the file, and never written.
+    /// *Cold* slots: reserved in the file, and never written. The first write to each makes the
+    /// sync commit file metadata too.
     cold: Range<u32>,
     /// Past rule 1, and waiting for the reads before this one.
     behind_reads: VecDeque<(ReadId, Vec<u32>)>,

@@ -1,5 +1,6 @@
 //! Growing the files ahead of need, so that running out of space refuses a write instead of
-//! failing one.
+//! failing one. While commits are small, fresh space is also *warmed*: written with zeros ahead of
+//! use, so that no client waits for the file system to convert it.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -74,7 +74,7 @@ fn play() -> Bench {
         Record::DoubtUnconfirmed,
         Record::Renumber { last_write: 40, confirmed: 30 },
         Record::Zero { blocks: (3..300).into(), mark: Mark::Alone },
-        Record::Surrender(reverted),
+        Record::GiveUpSurroundings(reverted),
         Record::Combine { set: Set::SealedChanged, op: SetOp::Assign, with: Set::Changed },
         Record::Edit { set: Set::Changed, op: SetOp::Subtract, blocks: (0..2).into() },
         Record::Edit { set: Set::Changed, op: SetOp::Intersect, blocks: (0..9).into() },
@@ -100,7 +100,7 @@ fn describe(contents: &Contents, disk: &mut MemoryDisk) -> Vec<String> {
     let (last_write, confirmed) = (contents.last_write(), contents.confirmed());
     let mut lines = vec![format!("{ledger:?} {last_write} {confirmed} {unconfirmed:?}")];
     for image in contents.images() {
-        lines.push(format!("{image:?} {}", contents.has_surrendered(image)));
+        lines.push(format!("{image:?} {}", contents.has_given_up_surroundings(image)));
         lines.extend(sets(image).map(|set| format!("{set:?} {:?}", contents.set(set))));
     }
     for view in contents.images().map(View::Image).chain([View::Volume]) {

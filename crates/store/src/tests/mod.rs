@@ -48,7 +48,7 @@ fn an_excerpt_holds_only_its_own_slots_through_checkpoints_and_restarts() {
     bench.run();
     let mut bench = Bench::open(bench.disk);
     (0..1000).for_each(|round| bench.write(round % 4, 2));
-    assert!(bench.store.totals().2 > 0, "no snapshot was made");
+    assert!(bench.store.totals().snapshots > 0, "no snapshot was made");
     let mut bench = Bench::open(bench.disk);
     assert_eq!(bench.disk.values(View::Image(image), 4), [0, 1, 0, 0]);
     assert_eq!(bench.store.used_bytes(), offset_of(5));
@@ -74,8 +74,8 @@ fn going_back_at_any_step_of_a_snapshot_is_recovered_at_every_later_one() {
         let aside = bench.store.go_back(image);
         bench.store.log(Record::Drop(image));
         bench.complete(under_way);
-        let snapshots = bench.store.totals().2;
-        while bench.store.totals().2 == snapshots {
+        let snapshots = bench.store.totals().snapshots;
+        while bench.store.totals().snapshots == snapshots {
             bench.write(3, 3);
             let found = crate::recover(&mut bench.disk).unwrap().contents;
             let mut value = |view, block| bench.disk.value(block, found.place(view, block));
