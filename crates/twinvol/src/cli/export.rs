@@ -148,8 +148,16 @@ impl Drop for Image<'_> {
 }
 
 fn check_destination(args: &args::Export) -> Result<()> {
-    let Ok(existing) = args.file.symlink_metadata() else { return Ok(()) };
     let path = args.file.display();
+    // A running daemon would keep the replaced file open, and the loss would show only at its
+    // next start. The file may as well belong to another node on this machine.
+    let neighbours = [".", ".."].map(|up| Directory::new(args.file.with_file_name(up)));
+    let mut nodes = neighbours.into_iter().chain([args.node.directory()]);
+    ensure!(
+        !nodes.any(|node| node.has_settings() && node.owns(&args.file)),
+        "{path} is among a node's own files; put the image somewhere else"
+    );
+    let Ok(existing) = args.file.symlink_metadata() else { return Ok(()) };
     ensure!(existing.is_file(), "{path} is not a regular file; name a new file for the image");
     ensure!(
         existing.len() == 0 || args.overwrite,

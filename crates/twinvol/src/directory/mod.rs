@@ -34,6 +34,9 @@ const SETTINGS: &str = "twinvol.toml";
 const KEY: &str = "key";
 const NEXT_KEY: &str = "key.next";
 const DATA: &str = "data";
+const AUDIT_LOG: &str = "audit.log";
+const LOCK: &str = "lock";
+const CONTROL: &str = "control";
 /// Lies in `data/` while the store is being formatted, when there is nothing in it to lose.
 const UNFINISHED: &str = "data/unfinished";
 
@@ -66,11 +69,21 @@ impl Directory {
     }
 
     pub fn control_socket(&self) -> PathBuf {
-        self.path.join("control")
+        self.path.join(CONTROL)
     }
 
     pub fn audit_log(&self) -> PathBuf {
-        self.path.join("audit.log")
+        self.path.join(AUDIT_LOG)
+    }
+
+    /// Whether a file put at `path` would replace one of this node's, or lie among its data.
+    /// Directories are compared by inode, since links and mounts give them many names.
+    pub(crate) fn owns(&self, path: &Path) -> bool {
+        let inode = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
+        let Some(holder) = inode(&path.with_file_name(".")) else { return false };
+        let own = [SETTINGS, KEY, NEXT_KEY, DATA, AUDIT_LOG, LOCK, CONTROL];
+        inode(&self.path.join(DATA)) == Some(holder)
+            || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))
     }
 
     /// Asks the file system, so it is not for the event loop. `used_bytes` is what the store holds.
@@ -194,7 +207,7 @@ impl Directory {
     }
 
     pub fn lock(&self) -> Result<Lock> {
-        let path = self.path.join("lock");
+        let path = self.path.join(LOCK);
         // An existing lock is opened for reading, so that a read-only disk can be exported.
         let file = File::open(&path)
             .or_else(|_| OpenOptions::new().append(true).create(true).mode(0o600).open(&path))

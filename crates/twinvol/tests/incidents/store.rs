@@ -88,6 +88,24 @@ fn a_sparse_raw_image_can_be_exported_running_stopped_or_crashed() {
 }
 
 #[test]
+fn an_export_never_replaces_a_nodes_own_files() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..10);
+    let (own, link) = (&pair.a.settings.dir, pair.scratch().join("link"));
+    std::os::unix::fs::symlink(data_dir(&pair.a), &link).unwrap();
+    let others = data_dir(&pair.b).join("blocks");
+    for file in [own.join("data/blocks"), own.join("audit.log"), link.join("blocks"), others] {
+        let refusal = pair.a.run("export", &[text(&file), "--overwrite"]).refused();
+        assert_mentions(&refusal, "a node's own files");
+    }
+    pair.a.run("export", &[text(&own.join("beside.img"))]).ok();
+
+    pair.nodes().iter().for_each(|node| node.stop());
+    pair.start();
+    pair.assert_level(&record);
+}
+
+#[test]
 fn an_export_under_load_shows_one_moment() {
     let pair = depot().start();
     let blocks = 0..8192;
