@@ -210,8 +210,6 @@ impl Stage<'_> {
         self.reach("pauses");
         self.recorder.event(What::Pause(node), || {
             self.depot.node(node).pause();
-            // The signal is only on its way, and the record must not claim a stop too early.
-            twinvol_rig::within(PATIENCE, || self.depot.node(node).pid().is_none_or(is_stopped));
         });
         self.conditions[node].set(Condition::Paused);
     }
@@ -388,12 +386,4 @@ impl Stage<'_> {
             self.recorder.event(What::Kill(node), || self.depot.node(node).kill());
         }
     }
-}
-
-fn is_stopped(pid: u32) -> bool {
-    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads.into_iter().all(|thread| {
-        let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-        stat.is_empty() || stat.contains(") T ") || stat.contains("(iou-")
-    })
 }

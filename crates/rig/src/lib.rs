@@ -37,13 +37,21 @@ pub use twinvol_nbd_client as nbd;
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Polls until `condition` holds, and says whether it did within `limit`.
-pub fn within(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+pub fn within(limit: Duration, condition: impl FnMut() -> bool) -> bool {
+    within_polling(limit, Duration::from_millis(20), condition)
+}
+
+fn within_polling(
+    limit: Duration,
+    interval: Duration,
+    mut condition: impl FnMut() -> bool,
+) -> bool {
     let start = Instant::now();
     while !condition() {
         if start.elapsed() > limit {
             return false;
         }
-        std::thread::sleep(Duration::from_millis(20));
+        std::thread::sleep(interval);
     }
     true
 }

@@ -11,6 +11,7 @@ use nix::unistd::{SysconfVar, sysconf};
 use serde_json::Value;
 
 use crate::nbd::{self, Address, Client, Stream, Uri};
+use crate::process::wait_until_stopped;
 use crate::{Namespace, Output, PATIENCE, Process, run, tied_command, within};
 
 /// What a node is made from. Clone and change them to make an impostor or a replacement.
@@ -186,8 +187,13 @@ impl Node {
         assert!(status.is_some_and(|s| s.success()), "{} ended: {status:?}", self.settings.name);
     }
 
-    pub fn pause(&self) {
-        self.daemon().iter_mut().for_each(Process::pause);
+    /// As [`Process::pause`]. Other threads can use the node while this waits.
+    pub fn pause(&self) -> bool {
+        self.begin_pause().is_none_or(wait_until_stopped)
+    }
+
+    pub(crate) fn begin_pause(&self) -> Option<u32> {
+        self.daemon().as_mut()?.begin_pause()
     }
 
     pub fn resume(&self) {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use tempfile::TempDir;
 
 use crate::nbd::Address;
+use crate::process::wait_until_stopped;
 use crate::{Link, Node, Settings};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -183,6 +184,13 @@ impl Pair {
         self.a.spawn();
         self.b.start();
         self.a.wait_until("an answer", crate::PATIENCE, |_| true);
+    }
+
+    /// Freezes both daemons at one moment, so that neither finishes its work without the other.
+    #[track_caller]
+    pub fn pause(&self) {
+        let signalled = self.nodes().map(Node::begin_pause);
+        assert!(signalled.into_iter().flatten().all(wait_until_stopped), "a daemon did not stop");
     }
 
     /// Waits until each node has reported `state`.

@@ -1,14 +1,16 @@
 //! Child processes that cannot outlive their owner.
 
 use std::ffi::OsStr;
-use std::io;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 use std::thread;
 use std::time::Duration;
+use std::{fs, io};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+
+use crate::PATIENCE;
 
 /// A command that the kernel kills when the thread that spawned it ends. On a bare machine,
 /// without util-linux, it is an ordinary command.
@@ -119,8 +121,15 @@ impl Process {
         self.exit_status()
     }
 
-    pub fn pause(&mut self) {
+    /// SIGSTOP, and a bounded wait. Says whether every thread has stopped.
+    pub fn pause(&mut self) -> bool {
+        self.begin_pause().is_none_or(wait_until_stopped)
+    }
+
+    /// Returns the id to wait for, unless it has ended.
+    pub(crate) fn begin_pause(&mut self) -> Option<u32> {
         self.signal(Signal::SIGSTOP);
+        self.exit_status().is_none().then(|| self.id())
     }
 
     pub fn resume(&mut self) {
@@ -144,9 +153,40 @@ impl Process {
     }
 }
 
+/// Says whether every thread stopped within [`PATIENCE`]; one that is stuck on a hung disk never
+/// does. SIGSTOP goes to one thread, and the others work on until that one gets a core.
+pub(crate) fn wait_until_stopped(pid: u32) -> bool {
+    // The kernel's io_uring workers are listed as threads, but run none of the program.
+    let is_still = |stat: String| [") T ", ") Z ", "(iou-"].iter().any(|sign| stat.contains(sign));
+    let has_stopped = || {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        threads
+            .all(|thread| fs::read_to_string(thread.path().join("stat")).ok().is_none_or(is_still))
+    };
+    crate::within_polling(PATIENCE, Duration::from_micros(200), has_stopped)
+}
+
 impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
         let _ = self.0.wait();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_paused_process_has_stopped_by_the_time_that_pause_returns() {
+        let mut command = tied_command("sleep");
+        command.arg("600");
+        let mut process = Process::spawn(command);
+        for _ in 0..200 {
+            assert!(process.pause());
+            let status = fs::read_to_string(format!("/proc/{}/status", process.id())).unwrap();
+            assert!(status.contains("State:\tT"), "{status}");
+            process.resume();
+        }
     }
 }

@@ -304,7 +304,7 @@ fn the_fleet_sees_a_divergence_coming_that_neither_node_can() {
 fn a_stall_on_the_operators_machine_is_not_blamed_on_the_nodes() {
     let fleet = Fleet::new();
     let pair = fleet.enlist("york", depot());
-    pair.nodes().iter().for_each(|node| node.pause());
+    pair.pause();
     let mut command = fleet.command(BINARY);
     let screen = fleet.file("screen");
     command.args(["fleet", "status", "--timeout", "3s"]).stdout(File::create(&screen).unwrap());

@@ -43,7 +43,7 @@ fn a_frozen_peer_does_not_stop_sales() {
     let pair = depot().start();
     for writer in Side::BOTH {
         let peer = pair.node(writer.other());
-        ride_out(&pair, writer, || peer.pause(), || peer.resume());
+        ride_out(&pair, writer, || assert!(peer.pause()), || peer.resume());
     }
 }
 

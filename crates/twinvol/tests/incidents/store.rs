@@ -59,7 +59,7 @@ fn killing_both_nodes_under_load_loses_no_acknowledged_write() {
         let on_a = Load::start(&pair.a, &record, 0..2000);
         let on_b = Load::start(&pair.b, &record, 2000..4000);
         // Frozen first, so that neither outlives the other and writes alone.
-        pair.nodes().iter().for_each(|node| node.pause());
+        pair.pause();
         pair.nodes().iter().for_each(|node| node.kill());
         on_a.finish_interrupted(&mut record);
         on_b.finish_interrupted(&mut record);

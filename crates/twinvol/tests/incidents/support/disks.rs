@@ -172,15 +172,7 @@ impl FaultyDisk {
                 self.0.resume();
             }
         }
-        self.device.nbdfuse.pause();
-        // The signal goes to one thread, and the others serve on until that one gets a core.
-        let threads = format!("/proc/{}/task", self.device.nbdfuse.id());
-        wait_until("every thread of nbdfuse has stopped", || {
-            fs::read_dir(&threads).unwrap().all(|thread| {
-                let status = fs::read_to_string(thread.unwrap().path().join("status"));
-                status.is_ok_and(|status| status.contains("State:\tT"))
-            })
-        });
+        assert!(self.device.nbdfuse.pause(), "a thread of nbdfuse did not stop");
         Hung(&mut self.device.nbdfuse)
     }
 }
