@@ -7,7 +7,9 @@ use std::thread;
 use std::time::Duration;
 use std::{fs, io};
 
+use nix::sys::ptrace;
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::waitpid;
 use nix::unistd::Pid;
 
 use crate::PATIENCE;
@@ -130,6 +132,17 @@ impl Process {
     pub(crate) fn begin_pause(&mut self) -> Option<u32> {
         self.signal(Signal::SIGSTOP);
         self.exit_status().is_none().then(|| self.id())
+    }
+
+    /// Holds the main thread alone, as a debugger would, while `meanwhile` runs. The others run on.
+    #[track_caller]
+    pub fn with_main_thread_stuck(&mut self, meanwhile: impl FnOnce()) {
+        let main = Pid::from_raw(self.id().cast_signed());
+        ptrace::seize(main, ptrace::Options::empty()).expect("root may trace its child");
+        ptrace::interrupt(main).expect("it is being traced");
+        waitpid(main, None).expect("it stops for its tracer");
+        meanwhile();
+        ptrace::detach(main, None).expect("it is still stopped");
     }
 
     pub fn resume(&mut self) {

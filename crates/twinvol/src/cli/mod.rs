@@ -38,7 +38,9 @@ pub fn main() -> ExitCode {
         Ok(command) => command,
         Err(usage) => return health::bad_usage(&usage).unwrap_or_else(|| usage.exit()),
     };
-    let Err(error) = run(command) else { return ExitCode::SUCCESS };
+    let outcome = run(command);
+    crate::log::flush();
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
     // Output that is piped into `head` ends this way, and there is nothing to explain.
     let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
     if outermost.is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {

@@ -46,6 +46,7 @@ use crate::system::{self, memory, net};
 use crate::{http, units};
 
 pub fn serve(directory: &Directory) -> Result<()> {
+    crate::log::flush_on_panic();
     owner::take(directory.path())?;
     let supervisor = Supervisor::from_environment().context("correct or unset NOTIFY_SOCKET")?;
     let settings = directory.settings()?;

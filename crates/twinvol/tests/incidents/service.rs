@@ -1,7 +1,7 @@
 //! A node as a service: what it tells systemd, which these tests play, and whose its files are.
 
-use std::fs;
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, chown, symlink};
 use std::os::unix::net::{UnixDatagram, UnixStream};
@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use rustix::io::ioctl_fionbio;
 use tempfile::TempDir;
 use twinvol_rig::nbd::Address;
 use twinvol_rig::{Node, PATIENCE, Process, Settings, Side, wait_until};
@@ -79,23 +80,62 @@ fn a_node_is_ready_without_its_peer_and_says_its_state_and_that_it_stops() {
 fn the_watchdog_starves_when_only_the_event_loop_is_stuck() {
     let pair = depot().init();
     let systemd = Systemd::new();
-    let (mut journal, log) = UnixStream::pair().unwrap();
-    let mut serve = systemd.serve(&pair.a);
-    serve.stderr(OwnedFd::from(log.try_clone().unwrap()));
-    let _daemon = Process::spawn(serve);
+    let mut daemon = Process::spawn(systemd.serve(&pair.a));
     for _ in 0..10 {
         systemd.wait_for("WATCHDOG=1");
     }
 
-    // With its log full, the loop blocks in its next line, and the other threads live on.
-    log.set_nonblocking(true).unwrap();
-    while (&log).write(b"\n").is_ok() {}
-    log.set_nonblocking(false).unwrap();
-    pair.b.start();
-    wait_until("the beats stop", || systemd.hear(2 * WATCHDOG).is_none());
-
-    std::thread::spawn(move || io::copy(&mut journal, &mut io::sink()));
+    daemon.with_main_thread_stuck(|| {
+        wait_until("the beats stop", || systemd.hear(2 * WATCHDOG).is_none());
+        // The other threads live on: the control socket's refuses nonsense by itself.
+        let mut control = UnixStream::connect(pair.a.settings.dir.join("control")).unwrap();
+        control.set_read_timeout(Some(PATIENCE)).unwrap();
+        control.write_all(b"nonsense\n").unwrap();
+        assert_mentions(&io::read_to_string(control).unwrap(), "did not understand");
+    });
     systemd.wait_for("WATCHDOG=1");
+}
+
+/// `log` is the daemon's standard error, and `reader` its other end.
+fn ride_out_a_stuck_log(mut reader: impl Read, log: OwnedFd) {
+    let pair = depot().init();
+    let mut log = File::from(log);
+    ioctl_fionbio(&log, true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    ioctl_fionbio(&log, false).unwrap();
+    let mut serve = pair.a.twinvol("serve");
+    serve.stderr(log);
+    let mut daemon = Process::spawn(serve);
+
+    pair.b.start();
+    pair.b.wait_for("connected");
+    let mut record = Record::written(&pair.a, 0..100);
+    pair.b.kill();
+    record.write(&pair.a, 50..150);
+    pair.b.start();
+    pair.assert_level(&record);
+
+    // The reader comes back only once the node has stopped, and still gets every line, in order.
+    daemon.terminate();
+    wait_until("it has stopped", || !pair.a.settings.dir.join("control").exists());
+    let mut text = String::new();
+    reader.read_to_string(&mut text).unwrap();
+    let lines = ["listening on", " mirroring\n", " writing alone", " level with", " stopped\n"];
+    let rest = lines.iter().try_fold(&text[..], |rest, line| Some(rest.split_once(line)?.1));
+    assert!(rest.is_some(), "{}", text.trim());
+    assert!(daemon.wait(PATIENCE).unwrap().success());
+}
+
+#[test]
+fn a_journal_that_is_not_reading_stalls_no_write_and_loses_no_line() {
+    let (journal, log) = UnixStream::pair().unwrap();
+    ride_out_a_stuck_log(journal, log.into());
+}
+
+#[test]
+fn a_full_pipe_stalls_no_write_and_loses_no_line() {
+    let (reader, log) = io::pipe().unwrap();
+    ride_out_a_stuck_log(reader, log.into());
 }
 
 #[test]
