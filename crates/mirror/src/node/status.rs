@@ -4,7 +4,9 @@ use twinvol_store::{Set, View};
 
 use super::Phase;
 use crate::ledger::history::{Generation, Kind};
-use crate::{CopyInfo, Counters, DoubtCopyInfo, GenerationInfo, Node, Problem, State, Status};
+use crate::{
+    CopyId, CopyInfo, Counters, DoubtCopyInfo, GenerationInfo, Node, Problem, State, Status,
+};
 
 impl Node {
     pub fn state(&self) -> State {
@@ -130,15 +132,33 @@ impl Node {
         }
         for copy in self.copies().iter().filter(|copy| copy.unreadable_blocks > 0) {
             let CopyInfo { id, unreadable_blocks, .. } = copy;
+            let advice = self.advice_on_holes(*id);
             report(
                 Problem::CopyUnreadable,
                 true,
                 &format!(
-                    "{unreadable_blocks} block(s) of divergence copy {id} cannot be read here; try the other node"
+                    "{unreadable_blocks} block(s) of divergence copy {id} cannot be read here; {advice}"
                 ),
             );
         }
         problems
+    }
+
+    /// A node asks its peer for all that it lacks of a copy, so as a rule a hole is on both.
+    fn advice_on_holes(&self, id: CopyId) -> &'static str {
+        let local = &self.local;
+        match local.ledger.copy(id).and_then(|copy| copy.image) {
+            Some(image) if local.contents().has_given_up_surroundings(image) => {
+                "some were given up for space, so try the other node"
+            }
+            Some(image) if !local.set(Set::Unread(image)).is_empty() => {
+                "the other node failed to read some, so check its disk and try there"
+            }
+            _ => {
+                "the other node's copy lacks them too, so save the rest with `twinvol export \
+                 --copy ID --zero-unreadable`"
+            }
+        }
     }
 }
 

@@ -48,6 +48,7 @@ fn revert_gives_back_a_whole_file_system_and_then_a_new_peer_can_join() {
     // What was set aside has reached the new node too, holes and all.
     let copy = pair.a.copies().remove(0);
     tie.assert_in(&mut open_copy(&pair.a, &copy), "what was set aside");
+    assert!(!wait_for_problem(&pair.a, "lacks them too").to_string().contains("try the other"));
     let salvage = ["--copy", copy_id(&copy), text(&image), "--overwrite"];
     assert_mentions(&pair.a.run("export", &salvage).refused(), "--zero-unreadable");
     pair.a.run("export", &[&salvage[..], &["--zero-unreadable"]].concat()).ok();

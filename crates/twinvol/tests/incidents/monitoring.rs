@@ -71,6 +71,7 @@ fn status_and_health_tell_each_state_and_what_to_do() {
     // The fork's copy keeps what had arrived, and lacks the rest.
     let diverged = assert_health(&pair.b, "ERR", &["DIVERGED", "COPY_UNREADABLE", "COPIES_HELD"]);
     assert_mentions(&diverged, "twinvol diff");
+    assert_mentions(&diverged, "--zero-unreadable");
     resolve(&pair.a, "a", &[]).ok();
     pair.wait_for("connected");
     pair.a.run("release", &[copy_id(&pair.b.copies()[0]), "--yes"]).ok();
