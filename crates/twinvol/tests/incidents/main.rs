@@ -19,6 +19,7 @@ mod full_disk;
 mod gone_for_good;
 mod import;
 mod interrupted_resync;
+mod machine;
 mod mirroring;
 mod monitoring;
 mod old_disks;

@@ -17,7 +17,6 @@ use twinvol_rig::{Node, PATIENCE, Process, Settings, Side, wait_until};
 use crate::support::*;
 
 const WATCHDOG: Duration = Duration::from_secs(1);
-const NOBODY: u32 = 65_534;
 
 struct Systemd {
     socket: UnixDatagram,

@@ -4,12 +4,13 @@
 mod budget;
 
 use std::fs::File;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::fs::{Mode, OFlags};
+use rustix::process::geteuid;
 use rustix::time::{ClockId, clock_gettime};
 use twinvol_mirror::Share;
 
@@ -171,13 +172,19 @@ fn open(path: &Path) -> Result<File> {
     ensure!(kind == TMPFS, "{} is not on a tmpfs", path.display());
     let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(path, flags, Mode::from_raw_mode(0o660))?);
-    ensure!(file.metadata()?.is_file(), "{} is not a file", path.display());
+    let (found, holder) = (file.metadata()?, path.with_file_name(".").metadata()?);
+    ensure!(found.is_file(), "{} is not a file", path.display());
+    // Root's file would shut the service's nodes out of their own directory's budget. A second
+    // link could be a trick, to have root give away some other file.
+    if geteuid().is_root() && found.uid() == 0 && holder.uid() != 0 && found.nlink() == 1 {
+        fchown(&file, Some(holder.uid()), Some(holder.gid()))?;
+    }
     Ok(file)
 }
 
 /// Anybody can make files there, so it must be this user's.
 fn open_own() -> Result<File> {
-    let user = rustix::process::geteuid().as_raw();
+    let user = geteuid().as_raw();
     let path = PathBuf::from(format!("/dev/shm/twinvol-budget-{user}"));
     let file = open(&path)?;
     ensure!(file.metadata()?.uid() == user, "{} is another user's", path.display());

@@ -25,6 +25,8 @@ pub(crate) use terminal::{on_a_terminal, on_a_terminal_after};
 pub(crate) use turns::wait_for_turn;
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_twinvol");
+/// Plays the service's user.
+pub(crate) const NOBODY: u32 = 65_534;
 pub(crate) const BLOCK: u64 = 4096;
 pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const TIB: u64 = 1 << 40;
