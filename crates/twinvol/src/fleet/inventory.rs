@@ -55,18 +55,24 @@ fn parse(text: &str) -> Inventory {
         let pair = check_name(pair).unwrap_or_else(|_| format!("line:{line}"));
         let entries = inventory.entry(pair).or_default();
         let endpoint = parse_line(&words).and_then(|endpoint| {
-            if let Some(first) = first_lines.get(&endpoint.key.to_string()) {
-                return Err(format!("line {first} has this key too; remove one of the two"));
+            // A key at two addresses is for the nodes to sort out: only one of them can prove it.
+            let node = format!("{} {}", endpoint.address, endpoint.key);
+            if let Some(first) = first_lines.get(&node) {
+                return Err(repeats(*first));
             }
             if entries.iter().filter(|entry| entry.endpoint.is_ok()).count() == 2 {
                 return Err("this pair has two nodes already; give each pair its own name".into());
             }
-            first_lines.insert(endpoint.key.to_string(), line);
+            first_lines.insert(node, line);
             Ok(endpoint)
         });
         entries.push(Entry { line, endpoint });
     }
     inventory
+}
+
+pub(super) fn repeats(first_line: usize) -> String {
+    format!("line {first_line} is this same node; remove one of the two")
 }
 
 fn parse_line(words: &[&str]) -> Result<Endpoint, String> {

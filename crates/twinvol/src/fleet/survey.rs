@@ -1,13 +1,14 @@
 //! What every node says of itself now.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
 
 use super::ask::ask_all_fairly;
 use super::condition::{self, Condition};
-use super::inventory::{Entry, Inventory};
+use super::inventory::{Entry, Inventory, repeats};
 use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
 use crate::directory::keys::SecretKey;
@@ -41,13 +42,21 @@ pub(crate) fn survey(inventory: Inventory, key: &SecretKey, timeout: Duration) -
     let endpoints = inventory.values().flatten().filter_map(|entry| entry.endpoint.clone().ok());
     let questions: Vec<_> = endpoints.map(|endpoint| (endpoint, Query::Status)).collect();
     let mut answers = ask_all_fairly(key, &questions, timeout).into_iter();
+    let mut first_lines = BTreeMap::new();
     let mut member = |Entry { line, endpoint }| {
-        let answer =
-            endpoint.clone().and_then(|_| match answers.next().expect("each endpoint was asked") {
-                Ok(Response::Status(report)) => Ok(*report),
+        let answer = endpoint.clone().and_then(|endpoint: Endpoint| {
+            match answers.next().expect("each endpoint was asked") {
+                // One node under two addresses must not count, or be acted on, twice.
+                Ok(Response::Status(report)) => {
+                    match *first_lines.entry(endpoint.key).or_insert(line) {
+                        first if first == line => Ok(*report),
+                        first => Err(repeats(first)),
+                    }
+                }
                 Ok(_) => Err(Failure::Nonsense.to_string()),
                 Err(failure) => Err(failure.to_string()),
-            });
+            }
+        });
         let (endpoint, error) = (endpoint.ok(), answer.as_ref().err().cloned());
         let address = endpoint.as_ref().map(|endpoint| endpoint.address.to_string());
         Member { line, address, error, status: answer.ok(), endpoint }

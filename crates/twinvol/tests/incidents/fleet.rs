@@ -301,6 +301,23 @@ fn the_fleet_sees_a_divergence_coming_that_neither_node_can() {
 }
 
 #[test]
+fn a_key_pasted_into_the_wrong_line_costs_that_line_only() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    let [a, b] = [twinvol_rig::Side::A, twinvol_rig::Side::B].map(|side| pair.key(side));
+    let inventory = fleet.file("pasted");
+    let lines = pair.nodes().map(|node| {
+        let dir = text(&node.settings.dir);
+        tool(BINARY, &["fleet", "line", dir]).replace(a, b)
+    });
+    fs::write(&inventory, lines.concat()).unwrap();
+    let (code, status) = fleet.json(&["status", "--inventory", text(inventory.as_ref())]);
+    let nodes = &status["pairs"][0]["nodes"];
+    assert_mentions(&nodes[0]["error"].to_string(), a);
+    assert_eq!((code, &nodes[1]["status"]["node"]), (1, &Value::from("b")));
+}
+
+#[test]
 fn a_stall_on_the_operators_machine_is_not_blamed_on_the_nodes() {
     let fleet = Fleet::new();
     let pair = fleet.enlist("york", depot());
