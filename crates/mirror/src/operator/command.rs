@@ -112,7 +112,7 @@ pub enum Refusal {
     NoLink,
     #[error("the link was lost before both nodes confirmed; once it is back, see `twinvol status`")]
     Interrupted,
-    #[error("the pair is not level; wait until `twinvol status` says connected")]
+    #[error("the pair is not level; `twinvol status` says what it needs to become connected")]
     NotLevel,
     #[error("another such command is in progress; see `twinvol status` when it has finished")]
     Busy,

@@ -133,7 +133,7 @@ pub(super) enum Command {
     RotateKey {
         #[command(flatten)]
         node: Node,
-        /// Start using the new key
+        /// Start using the new key. The other node must trust it, or the next cut will not heal
         #[arg(long)]
         finish: bool,
     },
@@ -282,7 +282,7 @@ pub(super) struct Export {
 #[derive(Args)]
 #[group(required = true, multiple = false)]
 pub(super) struct Pace {
-    /// Move at most this much a second, like 50MiB
+    /// Move at most this much a second in each direction, like 50MiB
     #[arg(long, value_name = "SIZE")]
     pub(super) limit: Option<Size>,
     /// Move only the blocks that a client is waiting for

@@ -30,8 +30,9 @@ pub(super) fn audit(args: &args::Audit) -> Result<()> {
     }
     if !audit.intact {
         bail!(
-            "the audit log does not verify; keep a copy of {}, and compare it with the other \
-             node's, which records the same decisions",
+            "the audit log does not verify; keep a copy of what is left of {}, and compare it with \
+             the other node's, which records the same decisions. Once a break is recorded and you \
+             have looked into it, `--pin HEAD` accepts it",
             path.display()
         );
     }

@@ -115,7 +115,11 @@ pub(super) fn finish_rotation(directory: &Directory) -> Result<()> {
     reload(directory)?;
     say!("{}", next.public());
     if let Ok(old) = old {
-        eprintln!("Now run `twinvol untrust DIR {}` on the other node.", old.public());
+        eprintln!(
+            "Check that the other node trusts this key: if it does not, the link lasts only until \
+             the next cut. Then run `twinvol untrust DIR {}` there.",
+            old.public()
+        );
     }
     Ok(())
 }

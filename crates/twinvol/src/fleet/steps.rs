@@ -160,7 +160,7 @@ pub(crate) fn plan_releases(pairs: &[Pair], is_wanted: impl Fn(&CopyReport) -> b
         if let Some(obstacle) = pair.obstacle() {
             steps.push(Step::none(&pair.pair, Outcome::Failed, obstacle));
         } else if copies.is_empty() {
-            steps.push(Step::none(&pair.pair, Outcome::Unchanged, "it holds no such copy"));
+            steps.push(Step::none(&pair.pair, Outcome::Unchanged, "it holds no copy that matches"));
         } else {
             steps.extend(copies.into_iter().map(|copy| release(pair, copy)));
         }

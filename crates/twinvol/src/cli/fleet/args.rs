@@ -82,7 +82,7 @@ pub(in crate::cli) struct Fleet {
 pub(in crate::cli) struct Action {
     #[command(flatten)]
     pub(super) fleet: Fleet,
-    /// The pairs to act on; * and ? are wildcards
+    /// The pairs to act on, unless --all or --plan is given; * and ? are wildcards
     #[arg(value_name = "PAIR", required_unless_present_any = ["all", "plan"])]
     pub(super) pairs: Vec<String>,
     /// Act on every pair

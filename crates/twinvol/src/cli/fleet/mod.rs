@@ -40,7 +40,7 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
                 latest.is_none_or(|latest| copy.created_unix_seconds <= latest)
                     && (ids.is_empty() || ids.iter().any(|id| id.to_string() == copy.id))
             };
-            let warning = "Each planned copy is destroyed on both nodes, for good.";
+            let warning = "Each planned copy will be destroyed on both nodes, for good.";
             act(&action, warning, |pairs, _| steps::plan_releases(pairs, is_wanted))
         }
     }
@@ -119,7 +119,7 @@ fn serve(fleet: &Fleet, address: &HostPort) -> Result<()> {
 fn resolve(Resolve { action, winner, terms }: Resolve) -> Result<()> {
     let wish = terms.resolution(winner);
     let warning =
-        "Each planned pair is resolved. What its loser wrote stays, in a divergence copy.";
+        "Each planned pair will be resolved. What its loser wrote stays, in a divergence copy.";
     act(&action, warning, |pairs, key| steps::plan_resolutions(pairs, &wish, key))
 }
 

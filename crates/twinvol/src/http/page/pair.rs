@@ -160,7 +160,7 @@ fn facts(side: &Side<'_>, wrote: Option<&SideReport>) -> Vec<(&'static str, Stri
     let changed = own.map(|own| own.changed_blocks).or(wrote.map(|w| w.changes.changed_blocks));
     let data = match side.state() {
         Some(State::Connected) => Some("level with the other node".to_owned()),
-        Some(State::Resyncing) => Some("being brought level".into()),
+        Some(State::Resyncing) => Some("resyncing with the other node".into()),
         _ => changed.map(|count| format!("{} written alone", amount(count))),
     };
     let missing = own.map(|own| own.missing_blocks).filter(|&count| count > 0);
