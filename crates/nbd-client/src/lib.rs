@@ -107,10 +107,6 @@ impl Client {
         self.call(Request::Trim { offset, length }).map(drop)
     }
 
-    pub fn write_zeroes(&mut self, offset: u64, length: u32) -> Result<()> {
-        self.call(Request::WriteZeroes { offset, length }).map(drop)
-    }
-
     pub fn flush(&mut self) -> Result<()> {
         self.call(Request::Flush).map(drop)
     }
