@@ -11,6 +11,9 @@ const FIRST_ECHOES: u32 = 8;
 /// Less than this is noise from scheduling, and little beside a durable write.
 const HARMLESS_DELAY: Duration = Duration::from_millis(1);
 
+/// Jitter makes an echo late now and then. A queue makes them all late.
+const LATE_IN_A_ROW: u32 = 4;
+
 /// The round trip with no resync about. It outlives a link: when 300 pairs meet together, each
 /// would otherwise take the others' queue for the way things are.
 #[derive(Default)]
@@ -21,7 +24,7 @@ pub(crate) struct UsualRoundTrip {
 }
 
 impl UsualRoundTrip {
-    /// It falls readily, and rises by a part in `inertia` at most.
+    /// One echo raises it by a part in `inertia` at most.
     fn learn(&mut self, now: Duration, round_trip: Duration, inertia: Option<u32>) {
         if self.echoes < FIRST_ECHOES {
             self.value = if self.echoes == 0 { round_trip } else { self.value.min(round_trip) };
@@ -30,7 +33,7 @@ impl UsualRoundTrip {
             self.next_lesson = now + SELDOM / 2;
             self.value = match round_trip.checked_sub(self.value) {
                 Some(more) => self.value + more.min(self.value) / inertia,
-                None => (self.value * 3 + round_trip) / 4,
+                None => (self.value * 15 + round_trip) / 16,
             };
         }
     }
@@ -50,6 +53,7 @@ pub(crate) enum Traffic {
 pub(crate) struct Echo {
     sent: Option<Duration>,
     under_way: bool,
+    late_in_a_row: u32,
 }
 
 impl Echo {
@@ -58,7 +62,7 @@ impl Echo {
         let gap = if is_steering { OFTEN } else { SELDOM };
         let is_due = !self.under_way && self.sent.is_none_or(|sent| now >= sent + gap);
         if is_due {
-            *self = Echo { sent: Some(now), under_way: true };
+            (self.sent, self.under_way) = (Some(now), true);
         }
         is_due
     }
@@ -78,7 +82,9 @@ impl Echo {
             Traffic::Resync => None,
         };
         usual.learn(now, round_trip, inertia);
-        Some(round_trip > usual.value + HARMLESS_DELAY.max(usual.value / 2))
+        let is_late = round_trip > usual.value + HARMLESS_DELAY.max(usual.value / 2);
+        self.late_in_a_row = if is_late { self.late_in_a_row.saturating_add(1) } else { 0 };
+        Some(self.late_in_a_row >= LATE_IN_A_ROW)
     }
 }
 
@@ -89,10 +95,10 @@ mod tests {
     #[test]
     fn a_queue_is_not_mistaken_for_the_usual_but_a_longer_way_is_learnt() {
         let (mut usual, mut now) = (UsualRoundTrip::default(), Duration::ZERO);
+        let mut echo = Echo::default();
         let mut last_of = |echoes, millis, traffic| {
             let mut met_a_queue = None;
             for _ in 0..echoes {
-                let mut echo = Echo::default();
                 now += SELDOM;
                 assert!(echo.start(now, true) && !echo.start(now + SELDOM, true));
                 met_a_queue = echo.finish(now + Duration::from_millis(millis), &mut usual, traffic);
@@ -100,6 +106,7 @@ mod tests {
             met_a_queue.unwrap()
         };
         assert!(!last_of(10, 2, Traffic::Level));
+        assert!(!last_of(2, 30, Traffic::Resync));
         assert!(last_of(1000, 6, Traffic::Resync));
         assert!(last_of(10, 6, Traffic::Aside));
         assert!(!last_of(100, 6, Traffic::Aside));

@@ -21,8 +21,8 @@ const QUIET: Duration = Duration::from_millis(100);
 const IDLE_WINDOW: usize = 16;
 /// Beside clients a batch takes about 60 us of either node's turn.
 const SMALL_BATCH_BLOCKS: usize = 15;
-/// Whatever the pace, a block goes for this many of the clients' writes. So a busy pair, which has
-/// more to make up, is level in a bounded multiple of the time that it was cut.
+/// Whatever the pace, a block goes for this many of the clients' writes, unless those are backing
+/// up. So a busy pair, which has more to make up, is level in a few times as long as it was cut.
 const WRITES_PER_BLOCK: usize = 4;
 const EPOCH: Duration = Duration::from_millis(15);
 /// An epoch waits for this many writes, but no longer than [`QUIET`].
@@ -48,7 +48,7 @@ struct Epoch {
     /// The writes that began and ended in it.
     writes: u32,
     latency: Duration,
-    /// Whether every echo met a queue. `None` until one is back.
+    /// What the latest echo said. `None` until one is back.
     link_queues: Option<bool>,
     peer_held_back: bool,
     /// The pace held a batch back, so a faster one would have made a difference.
@@ -66,6 +66,8 @@ pub(crate) struct Pacer {
     next_probe: Duration,
     writes_in_flight: u64,
     writes_since_batch: usize,
+    /// The mean write is as slow as the slowest used to be.
+    clients_are_backed_up: bool,
     last_write: Duration,
     last_batch: Duration,
     /// When the peer last sent resync of its own, which has to fit in the same allowance.
@@ -86,6 +88,7 @@ impl Pacer {
             next_probe: now + EPOCH,
             writes_in_flight: 0,
             writes_since_batch: 0,
+            clients_are_backed_up: false,
             last_write: now,
             last_batch: now,
             last_received: None,
@@ -108,7 +111,7 @@ impl Pacer {
     }
 
     pub(crate) fn echoed(&mut self, met_a_queue: bool) {
-        self.epoch.link_queues = Some(met_a_queue && self.epoch.link_queues.unwrap_or(true));
+        self.epoch.link_queues = Some(met_a_queue);
     }
 
     pub(crate) fn peer_held_back(&mut self) {
@@ -144,7 +147,7 @@ impl Pacer {
         self.mode = match self.mode {
             Mode::Sending if has_clients && now >= self.next_probe => Mode::Draining,
             Mode::Sending if is_over && self.epoch.link_queues.is_some() => {
-                self.steer(now, mean);
+                self.steer(now, mean, tail);
                 if has_clients {
                     tail.steer(now, self.pace, age / self.epoch.writes.max(1));
                     self.pace = self.pace.min(tail.ceiling.unwrap_or(Pace::FASTEST));
@@ -170,10 +173,13 @@ impl Pacer {
         self.epoch = Epoch { start: now, ..Epoch::default() };
     }
 
-    fn steer(&mut self, now: Duration, mean: Option<Duration>) {
+    fn steer(&mut self, now: Duration, mean: Option<Duration>, tail: &Tail) {
         let is_shared = self.last_received.is_some_and(|last| now < last + QUIET);
         let percent = if is_shared { SLOWDOWN_PERCENT / 2 } else { SLOWDOWN_PERCENT };
-        let allowed = self.undisturbed.map(|usual| FAST_ENOUGH.max(usual + usual * percent / 100));
+        // On a machine that stalls by itself, a short probe mostly misses the stalls.
+        let usual = self.undisturbed.map(|probed| probed.max(tail.usual_mean));
+        self.clients_are_backed_up = mean > Some(tail.usual.unwrap_or(QUIET));
+        let allowed = usual.map(|usual| FAST_ENOUGH.max(usual + usual * percent / 100));
         let is_slower = |times: u32| mean.zip(allowed).is_some_and(|(is, may)| is > may * times);
         let before = self.pace;
         if self.epoch.link_queues == Some(true) || self.epoch.peer_held_back || is_slower(2) {
@@ -196,7 +202,8 @@ impl Pacer {
         under_way: usize,
         limit: Option<u64>,
     ) -> Option<Duration> {
-        let has_fallen_behind = self.writes_since_batch >= SMALL_BATCH_BLOCKS * WRITES_PER_BLOCK;
+        let has_fallen_behind = self.writes_since_batch >= SMALL_BATCH_BLOCKS * WRITES_PER_BLOCK
+            && !self.clients_are_backed_up;
         let pace_allows = match (self.mode, self.pace) {
             (Mode::Probing, _) => return Some(self.epoch.start + EPOCH).filter(|&end| end > now),
             (Mode::Draining, _) => None,

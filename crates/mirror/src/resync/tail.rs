@@ -13,6 +13,7 @@ const ONE_IN: u32 = 100;
 const NEVER_SLOW: Duration = Duration::from_millis(2);
 /// The percentile is estimated by nudging it up by this part, and down by a 99th of that.
 const NUDGE: u32 = 64;
+const MEAN_OF: u32 = 1024;
 /// Hiccups happen without a resync too. This many writes' allowance may be overdrawn, or else that
 /// of the writes in this long.
 const OVERDRAFT: (u32, Duration) = (500, Duration::from_millis(300));
@@ -22,8 +23,9 @@ const LIFT_AFTER: (u32, Duration) = (250, Duration::from_secs(1));
 
 #[derive(Default)]
 pub(crate) struct Tail {
-    /// Learnt while level.
-    usual: Option<Duration>,
+    /// The 99th percentile and the mean, learnt while level.
+    pub(super) usual: Option<Duration>,
+    pub(super) usual_mean: Duration,
     /// The fast writes that it would take to make up for the slow ones.
     debt: u32,
     debt_before_epoch: u32,
@@ -35,6 +37,8 @@ pub(crate) struct Tail {
 impl Tail {
     pub(super) fn learn(&mut self, latency: Duration) {
         let usual = self.usual.get_or_insert(latency * 2);
+        let clipped = latency.min(*usual * 2);
+        self.usual_mean = (self.usual_mean * (MEAN_OF - 1) + clipped) / MEAN_OF;
         if latency > *usual {
             *usual += (*usual / NUDGE).max(Duration::from_micros(1));
         } else {
