@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use twinvol_mirror::{Export, Offline, Refusal};
+use twinvol_mirror::{Export, Offline, Refusal, State, Status};
 use twinvol_store::BLOCK_BYTES;
 
 use super::args;
@@ -24,9 +24,10 @@ pub(super) fn export(args: &args::Export) -> Result<()> {
     let mut image = Image::begin(args)?;
     let size_bytes = match Connection::open(&directory)? {
         Some(daemon) => {
-            let size_bytes = daemon.report()?.status.size_bytes;
+            let status = daemon.report()?.status;
+            check_not_resyncing(args, &status)?;
             read_from_daemon(&directory, &mut image)?;
-            size_bytes
+            status.size_bytes
         }
         None => read_from_disk(&directory, &mut image)?,
     };
@@ -42,6 +43,19 @@ pub(super) fn export(args: &args::Export) -> Result<()> {
         args.file.display(),
         size(size_bytes),
         size(image.data_bytes)
+    );
+    Ok(())
+}
+
+/// An image is of one moment, so blocks that arrive later never reach it. Without this, the export
+/// would fail only on coming to the first of them, which can take hours.
+fn check_not_resyncing(args: &args::Export, status: &Status) -> Result<()> {
+    let is_target = status.state == State::Resyncing && status.missing_blocks > 0;
+    ensure!(
+        !is_target || args.copy.is_some() || args.zero_unreadable,
+        "this node is being brought level, and still lacks {}; wait until `twinvol status` says \
+         connected, export on the other node, or pass --zero-unreadable to put zeros in their place",
+        blocks(status.missing_blocks)
     );
     Ok(())
 }

@@ -47,6 +47,18 @@ fn an_unused_target_serves_its_last_whole_image_and_reading_it_changes_nothing()
 }
 
 #[test]
+fn an_export_on_the_target_is_refused_until_the_resync_is_over() {
+    let HalfWay { pair, new, .. } = half_way();
+    let image = pair.scratch().join("target.img");
+    assert_mentions(&pair.b.run("export", &[text(&image)]).refused(), "says connected");
+    assert!(!image.exists());
+
+    pair.limit_resync(RESUME);
+    pair.assert_level(&new);
+    pair.b.run("export", &[text(&image)]).ok();
+}
+
+#[test]
 fn writing_on_the_last_whole_image_forks_and_an_operator_decides() {
     let HalfWay { pair, old: mut forked, new } = half_way();
     pair.separate();
