@@ -176,3 +176,24 @@ It catches a missing doubt copy in 14 of 3,000 seeds, where the usual ones catch
   I think that the pacer takes the simulated jitter for a queue. The incident now uses the usual link.
 
 With all this, seeds 0 to 149,999 pass, and 0 to 199,999 with `--restores`.
+
+## A second reading of the fork's excuse (`is_owed`)
+
+By a reader who wrote neither the rule nor the excuse. **The rule was wrong, and the excuse hides no lost write.**
+
+The old rule wanted a copy on the node that forks. After a rollback that passes for a crash, that node has been told that
+the blocks were only in flight, and every fork after an ordinary crash looks the same to it. `guarantees.md` says that such a fork
+makes no copy, and that the peer keeps the writes in a doubt copy.
+
+The excuse moves that duty, and does not lift it. It applies only to a fork without an operator, and only to a write that the peer's
+volume holds. The peer's next adoption is then checked as ever: it must keep that write in its volume or in a copy.
+
+| Tried | Result |
+|---|---|
+| Failing whenever the excuse changes the outcome, `--restores`, seeds 100,000 to 199,999 | It is used in 2: 132946 and 186381 |
+| The same, in `and_one_that_forks_when_only_some`, over 300 seeds | Used in all 300 |
+| A peer that makes no doubt copy after a fork, in that incident without its own assertions | The oracle alone fails all 300 |
+| That peer in 186381 | Fails: "B keeps no doubt copy" |
+| That peer in 132946 | Passes, rightly: the peer wrote too, so the verdict is a divergence |
+
+The writes are still lost if the peer's disk goes too before that adoption, as `guarantees.md` says of two replaced disks.
