@@ -112,6 +112,7 @@ impl Oracle {
         let is_old =
             self.replaced == Some(side) && matches!(rule, Rule::OldDisk | Rule::NoWholeSource);
         self.nodes[side].disk.now.known_old |= is_old;
+        self.nodes[side].may_yet_lose = false;
         match meaning(rule) {
             Meaning::Automatic => {}
             Meaning::Diverged => {
@@ -176,6 +177,7 @@ impl Oracle {
             || (meaning(rule) == Meaning::Diverged && self.merge_ordered);
         if plan.methods.iter().any(|method| method.winner() == Some(side.peer()))
             || plan.objection.is_some()
+            || watched.may_yet_lose
         {
             watched.requests.values_mut().for_each(|pending| pending.overtaken = true);
         }

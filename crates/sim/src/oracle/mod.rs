@@ -31,7 +31,9 @@ mod sight;
 
 use std::collections::BTreeMap;
 
-use twinvol_mirror::{Answer, Command, CommandId, CopyId, Node, Notice, Refusal, RequestId, State};
+use twinvol_mirror::{
+    Answer, Command, CommandId, CopyId, LosersClients, Node, Notice, Refusal, RequestId, State,
+};
 
 use self::copies::Kept;
 use self::lineage::{Blocks, Lineage, NEVER, Tick, WriteSet, Writes};
@@ -108,6 +110,9 @@ struct Watched {
     base: Option<Generation>,
     /// At its last verdict, the blocks that it had not heard its peer confirm.
     doubt: Blocks,
+    /// Since its last verdict, an order that sends its clients away was interrupted on its peer.
+    /// It may not have heard of that yet, and adopt the order all the same.
+    may_yet_lose: bool,
     checked_level: bool,
     /// It has been connected since it last missed a block, so its disk holds the whole volume.
     whole_on_disk: bool,
@@ -402,6 +407,10 @@ impl Oracle {
         let command = self.nodes[side].commands.remove(&id).expect("one answer for each command");
         match (command, result) {
             (Command::Resolve(resolution), Ok(_)) => self.resolved(&resolution),
+            (Command::Resolve(order), Err(Refusal::Interrupted)) => {
+                self.nodes[side.peer()].may_yet_lose |=
+                    order.winner == side.name() && order.clients != LosersClients::Keep;
+            }
             (Command::Freeze, result) => self.frozen(side, id, result),
             (Command::Verify, Ok(Answer::Verified(found))) => assert!(
                 found.differing_blocks <= self.damaged.count_ones().into() || self.erred_in_verify,
