@@ -197,3 +197,18 @@ volume holds. The peer's next adoption is then checked as ever: it must keep tha
 | That peer in 132946 | Passes, rightly: the peer wrote too, so the verdict is a divergence |
 
 The writes are still lost if the peer's disk goes too before that adoption, as `guarantees.md` says of two replaced disks.
+
+## The machine's budget in the simulator, and one more excuse
+
+Every fifth seed now takes the resync and scrub budgets away and gives them back. The other seeds are unchanged. A target that
+drops a confirmation instead of holding it back fails 3 of 10,000 seeds; before, that line never ran.
+
+- *For the next reader: `may_yet_lose` is a new excuse.* Seed 14695 then failed, 1 of 100,000, with "B fails request: Replaced". An
+  operator on A ordered a merge that A wins. A was stopped after its `Final`, and answered `Interrupted`. B had not heard, adopted, and sent
+  its clients away as ordered. The oracle had forgotten A's order, and took the adoption for an opposite one that B had been given.
+  The node was right. The oracle now lets a node fail its requests at an adoption if, since its last verdict, such an order against
+  it was interrupted on its peer. A winner that also sends its clients away fails 486 of 20,000 seeds without the excuse, 14695
+  included, and 485 with it.
+- The first form of `a_machine_without_budget_holds_up_the_resync_but_no_client` failed: I had guessed that a target without budget is sent
+  next to nothing. It holds back only confirmations, and the sender hears of that only with a confirmation, so it opens its whole
+  window of 16 batches, which was the whole volume. The test now has 32 batches, and allows exactly that one window.

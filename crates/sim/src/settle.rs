@@ -49,6 +49,7 @@ impl World {
             self.hang_disk(side, false);
             self.fail_disk(side, None);
             self.limit_disk(side, None);
+            self.use_up_budget(side, false, false);
         }
         // A node learns of a failed operation only once it runs.
         self.run_for(Duration::from_millis(5));

@@ -117,6 +117,17 @@ impl World {
         }
     }
 
+    /// The machine's budget for resyncs, or for scrubs, is used up by other nodes or is back.
+    pub fn use_up_budget(&mut self, side: Side, resync: bool, scrub: bool) {
+        let machine = &mut self.machines[side];
+        let Some(share) = machine.node.as_mut().map(Node::share) else { return };
+        if (share.resync_waits, share.scrub_waits) != (resync, scrub) {
+            (share.resync_waits, share.scrub_waits) = (resync, scrub);
+            machine.wake = Some(self.now);
+            self.trace(format_args!("{side}'s resync waits: {resync}, and its scrub: {scrub}"));
+        }
+    }
+
     pub fn hang_disk(&mut self, side: Side, hung: bool) {
         self.trace(format_args!("{side}'s disk hangs: {hung}"));
         if hung {

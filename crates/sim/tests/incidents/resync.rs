@@ -39,6 +39,30 @@ fn a_resync_resumes_after_a_crash() {
 }
 
 #[test]
+fn a_machine_without_budget_holds_up_the_resync_but_no_client() {
+    for crowded in Side::BOTH {
+        // A target holds back only its confirmations, so it may still be sent one window of 16.
+        let mut setup = Setup::new(20, Layout::dense(32));
+        setup.config.resync_batch_blocks = 1;
+        let mut pair = Pair::level_with(setup);
+        pair.split_writing(A, &Vec::from_iter(0..32), &[]);
+        pair.use_up_budget(crowded, true, true);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        pair.limit_resync(None);
+        pair.run_for(millis(5000));
+        let missing = pair.status(B).missing_blocks;
+        assert!(missing >= [32, 16][crowded], "{missing} are left, with {crowded} crowded");
+
+        assert_eq!(pair.read(B, 31), pair.read(A, 31));
+        assert_eq!(pair.status(B).missing_blocks, missing - 1);
+        pair.write(B, 30);
+        pair.use_up_budget(crowded, false, false);
+        pair.until(|world| world.both_are(State::Connected));
+    }
+}
+
+#[test]
 fn a_missing_block_is_fetched_for_a_read_or_a_partial_write() {
     let mut pair = paused_resync(3);
     assert_eq!(pair.read(B, 1), pair.read(A, 1));

@@ -1,12 +1,15 @@
 //! Random runs. Each seed first picks which faults and which kinds of client it will have at all,
 //! because a run with everything in it never gets far in any one direction.
 
+mod faults;
+
 use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{Command, CopyId, Export, LosersClients, Notice, Resolution, State};
 
+use self::faults::Mend;
 use crate::content::CELLS;
 use crate::{Backup, Coverage, Layout, Setup, Side, World};
 
@@ -88,16 +91,6 @@ const ACTS: [(Act, u8, u32); 31] = [
     (Act::EmptyDisk, 10, 3),
 ];
 
-/// The end of a fault.
-#[derive(Clone, Copy)]
-enum Mend {
-    Link(Side),
-    Restart(Side),
-    Resume(Side),
-    Disk(Side),
-    Room(Side),
-}
-
 struct Schedule {
     world: World,
     rng: Rng,
@@ -114,6 +107,9 @@ struct Schedule {
     mends: Vec<(Duration, Mend)>,
     backups: [Option<Backup>; 2],
     copies: Vec<CopyId>,
+    /// In some seeds, other nodes on the machines take the budget now and then. They have dice of
+    /// their own, so that the remaining seeds are what they would be without them.
+    neighbours: Option<Rng>,
 }
 
 fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
@@ -174,6 +170,7 @@ fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
         mends: Vec::new(),
         backups: [None, None],
         copies: Vec::new(),
+        neighbours: seed.is_multiple_of(5).then(|| Rng::with_seed(!seed).fork()),
         rng,
     };
     schedule.world.trace(format_args!("{:?}", schedule.acts));
@@ -201,6 +198,7 @@ impl Schedule {
                 |(_, weight): &&(Act, u32)| roll.checked_sub(*weight).map(|r| roll = r).is_none();
             let (act, _) = *self.acts.iter().find(rolled).expect("the weights add up");
             self.act(act);
+            self.share_machines();
             if self.world.both_are(State::Diverged) && self.rng.u8(..100) < self.operator_percent {
                 self.act(Act::Resolve);
             }
@@ -251,32 +249,6 @@ impl Schedule {
         }
     }
 
-    /// Faults last from a blip to longer than any timeout.
-    fn later(&mut self, mends: &[Mend]) {
-        let most_millis = pick(&mut self.rng, &[2, 100, 600, 1500, 1500, 1500, 4000, 12_000]);
-        let at = self.world.now() + Duration::from_micros(self.rng.u64(..most_millis * 1000));
-        self.mends.extend(mends.iter().map(|&mend| (at, mend)));
-    }
-
-    fn mend(&mut self, mend: Mend) {
-        let world = &mut self.world;
-        match mend {
-            Mend::Link(side) => world.block_towards(side, false),
-            Mend::Resume(side) => world.pause(side, false),
-            Mend::Disk(side) => world.hang_disk(side, false),
-            Mend::Room(side) => world.limit_disk(side, None),
-            Mend::Restart(side) => {
-                if world.state(side) == Some(State::Failed) || world.is_stopping(side) {
-                    world.kill(side);
-                }
-                while self.rng.u8(..5) == 0 {
-                    world.lose_power_while_starting(side);
-                }
-                world.start(side);
-            }
-        }
-    }
-
     fn side(&mut self, percent_on_a: u8) -> Side {
         if self.rng.u8(..100) < percent_on_a { Side::A } else { Side::B }
     }
@@ -311,41 +283,6 @@ impl Schedule {
                 }
             }
         }
-    }
-
-    fn split(&mut self) {
-        self.world.reset_link();
-        self.world.run_for(self.world.setup.link_latency * 2);
-        self.world.cut_link();
-        self.world.run_for(Duration::from_millis(220));
-        for _ in 0..self.rng.u8(..8) {
-            let act = pick(
-                &mut self.rng,
-                &[Act::Write, Act::Write, Act::Write, Act::PartialWrite, Act::Zero, Act::Read],
-            );
-            self.act(act);
-        }
-        let end = self.world.now() + Duration::from_millis(self.rng.u64(..50));
-        self.mends.extend(Side::BOTH.map(|side| (end, Mend::Link(side))));
-        // What comes next lands in the meeting, or just after it.
-        self.wait_for(Duration::from_millis(150));
-    }
-
-    fn roll_back(&mut self) {
-        if self.world.oracle.depends_on_one_disk() {
-            return;
-        }
-        let side = Side::any(&mut self.rng);
-        self.backups[side] = Some(self.world.back_up(side));
-        (0..self.rng.u8(1..4)).for_each(|_| self.write(Act::Write));
-        let round = self.world.setup.link_latency + self.world.setup.disk_latency[side];
-        let time = round * self.rng.u32(..600) / 100;
-        self.wait_for(time);
-        self.inflict(Act::Cut, side);
-        if self.rng.bool() {
-            self.inflict(Act::PowerLoss, side.peer());
-        }
-        self.inflict(Act::BackUpOrRestore, side);
     }
 
     fn write(&mut self, act: Act) {
@@ -419,98 +356,5 @@ impl Schedule {
             }
             _ => return None,
         })
-    }
-
-    fn inflict(&mut self, act: Act, side: Side) {
-        let (world, rng) = (&mut self.world, &mut self.rng);
-        // Nothing survives the loss of both disks.
-        let spare_disk = !world.oracle.depends_on_one_disk();
-        let mends: &[Mend] = match act {
-            Act::Cut => {
-                world.cut_link();
-                &Side::BOTH.map(Mend::Link)
-            }
-            Act::CutOneWay => {
-                world.block_towards(side, true);
-                &[Mend::Link(side)]
-            }
-            Act::Reset => {
-                world.reset_link();
-                &[]
-            }
-            Act::Kill => {
-                world.kill(side);
-                &[Mend::Restart(side)]
-            }
-            Act::PowerLoss => {
-                world.lose_power(side);
-                &[Mend::Restart(side)]
-            }
-            Act::Blackout => {
-                return Side::BOTH.into_iter().for_each(|s| self.inflict(Act::PowerLoss, s));
-            }
-            Act::Pause => {
-                world.pause(side, true);
-                &[Mend::Resume(side)]
-            }
-            Act::HangDisk => {
-                world.hang_disk(side, true);
-                if rng.u8(..8) == 0 {
-                    // Long enough to be noticed.
-                    self.write(Act::Write);
-                    self.world.run_for(self.world.setup.config.disk_timeout);
-                }
-                &[Mend::Disk(side)]
-            }
-            Act::FailDisk => {
-                world.fail_disk(side, Some(rng.u32(..8)));
-                &[Mend::Restart(side)]
-            }
-            Act::FillDisk => {
-                world.limit_disk(side, Some(pick(rng, &[0, 0, 3, 20])));
-                if rng.bool() { &[Mend::Room(side)] } else { &[] }
-            }
-            Act::DamageBlock => {
-                let block = pick(rng, &world.layout().blocks);
-                world.damage_block(side, block, rng.bool());
-                &[]
-            }
-            Act::DamageRecords if spare_disk => {
-                world.damage_records(side);
-                &[]
-            }
-            Act::BackUpOrRestore => match &self.backups[side] {
-                Some(backup) if spare_disk && rng.u8(..4) > 0 => {
-                    if world.setup.seed.is_multiple_of(4) {
-                        world.restore_by_copying(backup);
-                    } else {
-                        world.restore(backup);
-                    }
-                    &[Mend::Restart(side)]
-                }
-                _ if spare_disk => {
-                    self.backups[side] = Some(world.back_up(side));
-                    &[]
-                }
-                _ => &[],
-            },
-            Act::EmptyDisk if spare_disk => {
-                let mut identity = world.identity(side);
-                match rng.u8(..24) {
-                    0 => identity.volume = "cameras".into(),
-                    1 => identity.node = side.peer().name().into(),
-                    2 => identity.size_bytes += 4096,
-                    _ => {}
-                }
-                world.replace_disk(side, &identity);
-                &[Mend::Restart(side)]
-            }
-            Act::Clients => {
-                world.set_clients(side, rng.u32(..3));
-                &[]
-            }
-            _ => &[],
-        };
-        self.later(mends);
     }
 }
