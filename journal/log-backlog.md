@@ -16,3 +16,5 @@ logs to the journal. A daemon that ends with an error prints that last message w
 
 **A fault test changed.** The watchdog's test now holds the main thread with `ptrace`, and also checks that another
 thread answers meanwhile. Its limits are the same.
+It still fails for a daemon that feeds the watchdog from a second thread, and the test of a full pipe fails for one
+that writes its log as before.
