@@ -85,7 +85,7 @@ store appending, and so zeroing fresh space first, where a small one reuses slot
 - **Doing it lazily** would bound the stall at any size. But every lookup, freeze, snapshot and sweep would have to know about a
   half-reverted volume, and the set of replaced blocks is needed at once anyway. Not built.
 - **Chosen: exchanging leaves.** The new record `GoBack` trades the image's entries for the volume's, in a merge for each leaf, so
-  what is set aside needs no new memory. `Surrender` moves its entries to a map that is swept in slices.
+  what is set aside needs no new memory. `GiveUpSurroundings` moves its entries to a map that is swept in slices.
 - The rules for what an image keeps still exist once: sets only pick out the blocks to apply them to. `Revert` stays for old logs,
   and a test holds the new code to the same result as the old.
 - A snapshot under way would have to remember every entry, so it is started again. The exception is a journal without space, which

@@ -85,6 +85,6 @@ With real data throughout, the same rate would take about 350 s, which misses th
 ## Going back to an image, and surrendering one: not changed at the time
 
 With 18 million blocks, the store alone in memory took 3.6 to 4.8 s for `Revert` and 2.6 s for
-`Surrender`. The profile is flat: a dozen lookups a block. Working a leaf at a time would need a second
+`GiveUpSurroundings`. The profile is flat: a dozen lookups a block. Working a leaf at a time would need a second
 copy of the rules for what an image keeps, and by estimate would still outlast the link's timeout.
 It was done later after all: see [cheap-nodes.md](cheap-nodes.md).
