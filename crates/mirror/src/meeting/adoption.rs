@@ -128,9 +128,7 @@ impl Local {
             // Where each side has its own partition, even a side that happened to be quiet is in
             // use. A fork at its next write would leave a copy, or an overlap, for an operator.
             let has_own_partition = nodes.iter().all(|node| node.auto_merge);
-            // An old disk's image must not be served again, and after a merge both sides are in
-            // use. So are those of a volume that merges by itself, even if one happened to be
-            // quiet: a fork at its next write would leave a copy, or an overlap, for an operator.
+            // Nor may it go back by itself to an old disk's image, or behind a merge.
             whole.used |= is_old || decision.merges() || has_own_partition;
         }
     }
