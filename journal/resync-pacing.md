@@ -28,14 +28,35 @@ a second in all, so 75,000 would leave the clients little.
 **Snapshots were in the tail.** A frame of 256 KiB of a sparse map is 12,000 leaves, a cache miss each: 4 ms in one
 turn. They are now scanned 128 leaves at a time.
 
-**What remains** is about 25 syncs a second that take 2 to 5 ms, on one node at a time. Wrong guesses: our polling
-starving the kernel's worker (yielding every turn, and not polling at all, changed nothing), and the daemon's huge pages.
-Part of it is the benchmark itself, which runs `twinvol status` every 20 ms while it waits: starting any twinvol command
-that often took a connected p99 from 2.0 to 3.4 ms. I blamed a huge page that the allocator took before `main`, and
-removed it, but the effect remains (2.8 to 3.7 ms). Asking every 700 ms instead gave a resync p99 of 2.0 and 2.4 times
-connected, in two runs. Why a starting process delays a sync is not known.
+## Second attempt: the tail was the scheduler, and a second thread did not help
 
-Result, three runs: p99 5.5 (6.5) ms, which is 3.3 times connected, and level in 0.24 (0.33) of the split. Both
-miss. Skewed traffic through the second node (one run) gave 2.6 times and 0.17. On two machines (one run) p99 was 1.4 times connected, and level took 0.40: resync and writes together sent
-about 1.7 Gbit/s, and that link saturates near 1.7. Not tried: a second connection and thread for resync, which would
-take its encryption and socket work (about 4 us a block) off the event loop.
+The first pacer ended at a p99 of 3.3 times connected, and level in 0.24 of the split. About 25 syncs a second took 2 to 5 ms.
+I had blamed our polling, then huge pages, and then a huge page taken before `main`. All wrong.
+
+**A trace of the scheduler settled it.** In 1.2 s of a resync, the kernel's sync worker waited 2 ms for a core 30 times, and the
+load's threads 54 times, with most cores idle: each had been woken on a core where something else was running. Connected, that
+happened a dozen times, and more briefly. Running the daemons at real-time priority made p99 40 ms, which points the same way.
+This kernel packs threads onto few cores, and the benchmark started `twinvol status` fifty times a second while it waited.
+
+**So part of the gain is a change of the benchmark**, which now reads the log while a resync runs. The same binary gave a p99 of
+5.0 ms with the old polling and 2.8 without. A script that polls that hard on such a kernel will still see it; `twinvol events` is
+the way to wait. Yielding after every turn, `nice`, and a 100 us time slice made no clear difference.
+
+**A second connection, with its own thread**, took TLS and the socket off the event loop, where a profile put about 40% of the
+source's time. I expected it to be the fix. One run for each cell, after a split of 7 s:
+
+| Batches under way | Resync, s: one link; two | p99 ms: one link; two |
+|---|---|---|
+| 12 of 15 blocks | 1.24; 1.44 | 2.7; 2.8 |
+| 20 of 15 | 1.12; 1.31 | 3.1; 3.7 |
+| 6 of 32 | 1.86; 2.20 | 2.9; 2.3 |
+| 10 of 32 | 1.50; 1.79 | 3.3; 3.2 |
+| 5 of 64 | 1.91; 2.66 | 2.3; 2.8 |
+
+It is no better at equal speed, for 300 more lines and a second way for the link to fail. It is in
+[experiments/resync-pacing](../experiments/resync-pacing). It was not tried across a real network, where it would also keep
+writes from queueing behind resync in one socket.
+
+That table also shows p99 growing less than the median, so the clients may now be slowed by 100%, not 70. Four runs then gave
+1.2 to 1.9 times the connected p99, and 0.17 to 0.20 of the split. The README has the final figures.
+What the pacer does beside other pairs is in [sharing.md](sharing.md).

@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: x.sh NAME PREFIX [bench args]
+# usage: cycle.sh "KNOB=VALUE ..." COMMAND_PREFIX [bench args]
 n=$1; p=$2; shift 2; export $n
 printf '#!/bin/sh\n[ "$1" = serve ] && exec %s %s "$@"\nexec %s "$@"\n' "$p" $PWD/target/release/twinvol $PWD/target/release/twinvol > /tmp/w.sh; chmod +x /tmp/w.sh
 B=/tmp/w.sh; [ -z "$p" ] && B=target/release/twinvol
