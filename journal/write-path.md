@@ -66,7 +66,7 @@ but only until slots are reused, and was not built.
 The marks cost nothing measurable: separated, 101,000 (worst 93,000) writes/s, against 96,000 (94,000) with the one
 line that sets them removed.
 
-The link timeout stays at 700 ms, which is the whole of the stall at a cut. Two TCP retransmissions in a row take
-600 ms, so a shorter one would turn lost packets into splits. That is reasoning; other values were not measured. At 700 ms, two separate
+The link timeout stays at 700 ms, which is nearly all of the stall at a cut: it is the shortest of five that never
+split on a link that loses packets ([link-timeout.md](link-timeout.md)). At 700 ms, two separate
 machines ran 30 minutes with their link saturated (54,600 writes/s, 98 million in all) and never split, though one
 write took 508 ms. The file stayed at 2.7 GiB for a working set of 1.9.
