@@ -175,9 +175,10 @@ impl Oracle {
         now.may_be_used |= self.replaced.is_some()
             || self.auto_merge
             || (meaning(rule) == Meaning::Diverged && self.merge_ordered);
+        let may_lose = std::mem::take(&mut watched.may_yet_lose);
         if plan.methods.iter().any(|method| method.winner() == Some(side.peer()))
             || plan.objection.is_some()
-            || watched.may_yet_lose
+            || (may_lose && meaning(rule) == Meaning::Diverged)
         {
             watched.requests.values_mut().for_each(|pending| pending.overtaken = true);
         }
