@@ -209,7 +209,8 @@ impl Stage<'_> {
     pub(crate) fn pause(&self, node: Node) {
         self.reach("pauses");
         self.recorder.event(What::Pause(node), || {
-            self.depot.node(node).pause();
+            // A daemon that has ended, or is stuck on a hung disk, does not stop.
+            let _ = self.depot.node(node).pause();
         });
         self.conditions[node].set(Condition::Paused);
     }

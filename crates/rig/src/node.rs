@@ -188,8 +188,9 @@ impl Node {
     }
 
     /// As [`Process::pause`]. Other threads can use the node while this waits.
+    #[must_use]
     pub fn pause(&self) -> bool {
-        self.begin_pause().is_none_or(wait_until_stopped)
+        self.begin_pause().is_some_and(wait_until_stopped)
     }
 
     pub(crate) fn begin_pause(&self) -> Option<u32> {

@@ -190,7 +190,9 @@ impl Pair {
     #[track_caller]
     pub fn pause(&self) {
         let signalled = self.nodes().map(Node::begin_pause);
-        assert!(signalled.into_iter().flatten().all(wait_until_stopped), "a daemon did not stop");
+        for pid in signalled {
+            assert!(wait_until_stopped(pid.expect("both daemons run")), "a daemon did not stop");
+        }
     }
 
     /// Waits until each node has reported `state`.

@@ -123,9 +123,10 @@ impl Process {
         self.exit_status()
     }
 
-    /// SIGSTOP, and a bounded wait. Says whether every thread has stopped.
+    /// SIGSTOP, and a bounded wait. Says whether it was still running, and every thread has stopped.
+    #[must_use]
     pub fn pause(&mut self) -> bool {
-        self.begin_pause().is_none_or(wait_until_stopped)
+        self.begin_pause().is_some_and(wait_until_stopped)
     }
 
     /// Returns the id to wait for, unless it has ended.

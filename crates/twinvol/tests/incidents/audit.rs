@@ -203,7 +203,7 @@ fn a_release_that_reaches_the_peer_only_after_a_crash_still_says_who_asked() {
     diverge_by_restarts(&pair);
     resolve(&pair.a, "a", &[]).ok();
     pair.wait_for("connected");
-    pair.b.pause();
+    assert!(pair.b.pause());
     let mut release = pair.a.twinvol("release");
     release.args([copy_id(&pair.a.copies()[0]), "--yes"]).env("SUDO_USER", "dave");
     release.stderr(Stdio::null());

@@ -102,7 +102,7 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
     diverge_by_turns(&york, 0..10, 5..20);
     hull.b.kill();
     Record::written(&hull.a, 0..3);
-    leeds.b.pause();
+    assert!(leeds.b.pause());
     Record::written(&leeds.a, 0..256);
     derby.b.stop();
     derby.b.run("rotate-key", &[]).ok();
@@ -328,7 +328,7 @@ fn a_stall_on_the_operators_machine_is_not_blamed_on_the_nodes() {
     let mut status = Process::spawn(command);
     let threads = format!("/proc/{}/task", status.id());
     twinvol_rig::wait_until("it is asking both", || fs::read_dir(&threads).unwrap().count() >= 3);
-    status.pause();
+    assert!(status.pause());
     pair.nodes().iter().for_each(|node| node.resume());
     // No guess: this is its timeout, and some more.
     std::thread::sleep(Duration::from_millis(3500));

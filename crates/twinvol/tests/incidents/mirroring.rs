@@ -54,7 +54,7 @@ fn a_write_that_reached_only_one_disk_before_both_nodes_died_ends_the_same_on_bo
     let record = Record::written(&pair.a, 0..100);
     let mut client = pair.a.client();
     client.set_timeout(Duration::from_millis(500)).unwrap();
-    pair.b.pause();
+    assert!(pair.b.pause());
     assert!(client.write(100 * BLOCK, &[1; 4096]).is_err());
     pair.a.kill();
     pair.b.kill();

@@ -77,7 +77,7 @@ fn a_node_that_thaws_or_restarts_catches_up_before_it_answers() {
     for side in Side::BOTH {
         let (stale, current) = (pair.node(side), pair.node(side.other()));
         let mut waiting = stale.client();
-        stale.pause();
+        assert!(stale.pause());
         record.write(current, 0..500);
         stale.resume();
         record.assert_in(&mut waiting, "the thawed node");
