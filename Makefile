@@ -5,8 +5,8 @@ TWINVOL := $(or $(CARGO_TARGET_DIR),target)/release/twinvol
 TOOLS := $(or $(CARGO_TARGET_DIR),target)/tools
 
 # Real clients, real firewalls and real file systems, for the end-to-end tests.
-TEST_PACKAGES := bsdutils chromium e2fsprogs fdisk fio fuse3 iproute2 jq libnbd-bin mount nbdkit \
-	nftables openssl python3-libnbd qemu-utils sqlite3 util-linux
+TEST_PACKAGES := bsdutils chromium e2fsprogs fdisk fio fuse3 iproute2 jq libnbd-bin man-db mount \
+	nbdkit nftables openssl python3-libnbd qemu-utils sqlite3 util-linux
 
 # Network namespaces and loop devices need root. Only the test programs get it, not the compiler.
 ifneq ($(shell id -u),0)
