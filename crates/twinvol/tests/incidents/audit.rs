@@ -138,6 +138,8 @@ fn assert_log_matches_store(node: &Node, audit: &Value) {
     for gone in ids("release").chain(ids("undone")).filter(|copy| !copy.is_null()) {
         held.remove(held.iter().position(|copy| *copy == gone).expect("only a copy can go"));
     }
+    // The store lists by age, so a copy whose release was cut short returns to its old place.
+    held.sort_by_key(|copy| ids("copy").position(|first| first == *copy));
     let copies: Vec<_> = node.copies().iter().map(|copy| copy["id"].clone()).collect();
     assert_eq!(held, copies, "{audit:#}");
     for copy in ids("copy") {
