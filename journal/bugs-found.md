@@ -119,3 +119,8 @@
 - **Found by:** seed 5334253, the one failure in 400,000.
 - **Cause:** the freeze was sent 35 us before an adoption and carried out just after it, so its image lacked the block that had just become missing. The oracle allows that of a freeze sent after the adoption, but noted the missing blocks only when the freeze was sent, and at writes.
 - **Fix:** it notes them whenever they change until the freeze is answered, as it does for requests. The node is unchanged.
+
+## A merge with an old disk missed an overlap that arose after the verdict
+- **Found by:** seeds 70142402 and 70558296, and 80027819 with `--restores`: 3 of 1,250,000; `a_merge_with_an_old_disk_keeps_a_trim_that_it_overwrote_only_after_the_verdict`.
+- **Cause:** against an old disk, every block with data on either node counts as written by its peer. Those blocks were listed once, when the meeting began. If the old disk then filled an empty block, a merge took that for its write alone. So it replaced the peer's trim, even if the peer was the winner, and kept no copy of the trim. Only zeros were ever lost.
+- **Fix:** all that the old disk has written alone counts too. Both nodes must make the same plan, so the protocol is now `twinvol/7`.

@@ -157,6 +157,9 @@ pub(crate) fn written(nodes: &[Standing; 2], marks: &[Marks; 2]) -> [BlockSet; 2
     if let Relation::Old(old) = relate(nodes) {
         written[old.other()].union_with(&marks[0].held);
         written[old.other()].union_with(&marks[1].held);
+        // `held` is listed once, and the old disk may have filled more blocks since. Its peer's
+        // zeros in those may be a trim.
+        written[old.other()].union_with(&marks[old].changed);
         if is_written_off(nodes, old) {
             // The old disk holds writes that the pair has lost, but it dropped their marks when it
             // adopted. They may be in any block.

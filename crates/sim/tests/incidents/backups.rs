@@ -65,6 +65,31 @@ fn copied_files_that_lack_only_the_last_sale_are_an_old_disk() {
 }
 
 #[test]
+fn a_merge_with_an_old_disk_keeps_a_trim_that_it_overwrote_only_after_the_verdict() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(1);
+        let trim = |pair: &mut Pair, side| {
+            let cells = pair.layout().block(1);
+            let request = pair.start_zero(side, cells);
+            pair.wait_for(request).unwrap();
+        };
+        let backup = pair.back_up(side);
+        trim(&mut pair, side.peer());
+        pair.run_for(millis(500));
+        pair.separate();
+        pair.restore_by_copying(&backup);
+        pair.start(side);
+        // So that neither node has data in the block when they list what they hold.
+        trim(&mut pair, side);
+        pair.heal_until(State::Diverged);
+        let late = pair.write(side, 1);
+        let copy = pair.resolve(side, true).unwrap().expect("both sides wrote the block");
+        pair.heal_and_settle();
+        assert_eq!((pair.read(side.peer(), 1), pair.read_copy(side, copy, 1)), (late, 0));
+    }
+}
+
+#[test]
 fn files_that_were_moved_and_lack_nothing_are_not_an_old_disk() {
     let mut pair = filled_pair(2);
     pair.separate();

@@ -19,7 +19,7 @@ use rustls::{
 use crate::directory::keys::{PublicKey, SecretKey};
 
 /// Covers the frames and the messages in them. Change it whenever either changes.
-const PROTOCOL: &str = "twinvol/6";
+const PROTOCOL: &str = "twinvol/7";
 
 /// A reason for a failed handshake that only an operator can remove.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
