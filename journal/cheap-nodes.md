@@ -102,10 +102,7 @@ The store's figures, and one of 1.8 s for the daemon on a saturated machine, are
 the usual case. Building the set from plain bits instead of a sorted list was tried, and was slower. The stall still grows with the
 map, so it passes 1 s at about 20 million blocks. The simulator passed 100,000 seeds, with 8,000 forks and 960 surrenders.
 
-## Why does starting a command delay a busy pair's syncs?
+## Afterwards
 
-Still not known. `twinvol --version` opens none of a node's files, writes nothing and takes 2 ms of CPU. A probe timed direct writes
-with a sync while, in turns of half a second, nothing, `true`, twinvol with and without its huge page, or a 2 ms busy loop was started
-40 times a second. All five had 26 to 34 syncs a second of 2 to 5 ms, so the neighbours drowned any effect. Two suspects are left for a quiet
-machine, and neither is ours. This kernel has `preempt=none` and, by its command line, packs tasks onto few cores, so a sync's worker may wait behind any new
-process. And the machine has a balloon with free page reporting, whose work on the host may hold up the disk's.
+The patient interval was shortened to 200 to 700 ms, since the wait counts towards the time to level; the table above is for 400 to 1,200.
+Why starting a command delays a busy pair's syncs is in [resync-pacing.md](resync-pacing.md): a probe here was drowned by the neighbours.

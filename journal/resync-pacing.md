@@ -22,8 +22,7 @@ clients' latency, against a probe of 15 ms each second with the resync stopped. 
 gave level in 0.44, 0.31 and 0.20 of the split, with no clear order in p99. 70% was kept, since p99 ranks first and
 the median doubles there.
 
-**Order.** The source sends in the order of its slots. Block order was not built: the disk does 110,000 random reads
-a second in all, so 75,000 would leave the clients little.
+**Order.** The source sends in the order of its slots. Block order was built too: see [resync-order.md](resync-order.md).
 
 **Snapshots were in the tail.** A frame of 256 KiB of a sparse map is 12,000 leaves, a cache miss each: 4 ms in one
 turn. They are now scanned 128 leaves at a time.
