@@ -212,3 +212,29 @@ drops a confirmation instead of holding it back fails 3 of 10,000 seeds; before,
 - The first form of `a_machine_without_budget_holds_up_the_resync_but_no_client` failed: I had guessed that a target without budget is sent
   next to nothing. It holds back only confirmations, and the sender hears of that only with a confirmation, so it opens its whole
   window of 16 batches, which was the whole volume. The test now has 32 batches, and allows exactly that one window.
+
+## A second reading of e3de086, 5517661, 1144eee and 3f55fe5
+
+By a reader who wrote none of them. **Each had a real reason, and none can hide a lost write or a wrong read.** Two were
+looser than they had to be.
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| e3de086, `may_yet_lose` | Yes. Seed 14695 fails without it, on a node that does as it was told | It excuses only the error `Replaced`, on requests that are open at an adoption. What was acknowledged, and what a read may return, do not depend on it. But it lasted until the next verdict, and covered automatic adoptions. **Now** (4cb0ab2) it covers one adoption, of a divergence. A winner that sends its clients away fails 232 of 10,000 seeds without it, and 231 in either form |
+| 5517661, the incident without budget | Yes, by its author's account; the first form was never committed. A sender hears of a held confirmation only with the next one | Yes. The bounds have no slack: exactly 32 and 16 blocks are left. If the sender, or the target, ignores the budget, none is left and it fails |
+| 1144eee, the watchdog | Its way of sticking the loop was a bug, which was fixed | Stricter: a daemon that has died no longer passes for a stuck one. It fails if another thread feeds the watchdog |
+| 3f55fe5, `pause` waits | Not a correction | Stricter for most callers. But a process that had ended counted as paused, which `hang()` used to notice, and five callers dropped the result. **Now** (158169a) it does not, and only the drill, which may pause a node on a hung disk, ignores it |
+
+**A change of my own, for the next reader** (2e221fb). `kills_in_the_middle_of_decisions_under_load` failed once, on a busy machine.
+The kills left a `release` on B alone, unanswered, so the copy came back at the next meeting, and B logged it again. The log and
+the store held the same three copies. But the test wanted them in the order of their *last* entries, and the store lists
+by age. It now wants the order of their first entries, and is as exact as before.
+The author of the drill's new checks read it, and agrees.
+
+**Two of those new checks**, which failed at the drill's seed 1401 and were replaced. I only read them.
+
+- `power_release` now looks at each node before they meet. A release that was answered must have taken effect on both, and then the
+  copy must stay gone. Only a release on one node may be taken back, and that node's log must say so. Nothing is excused that destroys data.
+- `meet_again` accepts a refusal only from an incomplete node, `revert` must then succeed, and every sale must still be found.
+  Here the guarantee was corrected to match the system, which needs one more step from the operator than it had said.
+- The same commit adds an idle moment to the backups and moves their dice, so seed 1401 is no longer the run that failed.

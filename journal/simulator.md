@@ -57,6 +57,34 @@ How often the first million reached each thing:
 
 `TooManyCopies` has a scripted test. `Stuck`, the meeting's last-resort timeout, has none here.
 
+## The closing run, with new seeds
+
+By someone who wrote neither the core nor the oracle, on 4 to 18 threads beside other work. **It found one bug**, in three seeds:
+"A merge with an old disk missed an overlap" in `bugs-found.md`. The node was fixed, and the oracle was not changed for it.
+
+| Run | Cases | Failed at c61b9be | Failed at 6ca9b05 |
+|---|---|---|---|
+| Seeds from 70,000,000 | 1,000,000 | 2 | 0, in 590 s |
+| Seeds from 80,000,000, `--restores` | 250,000 | 1 | 0, in 372 s |
+| Seeds from 90,000,000, first run after the fix | 1,000,000 | | 0, in 339 s |
+| Seeds from 91,000,000, `--restores`, likewise | 250,000 | | 0, in 242 s |
+| Search with single faults | 46,845 | 0 | 0, in 12 s |
+
+The search with two faults was not repeated. A bug that takes 400,000 seeds to show may not be the last of its kind.
+
+**`make planted` at 6ca9b05 catches all 25**, in 441 s, and passes with no bug. Each fails at least one named test. The drill was not run on them.
+
+| Random schedules | Bugs |
+|---|---|
+| Caught by seed 18 | no-sync, early-reply, early-own-reply, lost-mark, no-promotion, reversed-direction, stale-resync-block, no-copy, copy-overwritten, forgotten-seal, unsealed-marks, no-doubt, skipped-checksum, dropped-doubt-copy |
+| Caught later | no-fork-flag (111), early-slot-reuse (298), reuse-under-read (10,570) |
+| Missed in 30,000 seeds, so only named tests catch them (how many) | no-doubt-copy (2), no-write-off (1), every-fork-diverges (5), no-head-start (2), image-forgets-own-writes (1), early-deed (3), forgotten-deed (4), late-overlap (1) |
+
+**From a fresh clone**, in a bare Debian 12 that had only make, git, sudo, certificates and the Rust toolchain: `make demo` took 143 s and then
+`.ci/run` 586 s, downloads and builds included, and all 391 tests passed. A user with sudo took 138 s and 592 s. Both ran at once at 6ca9b05,
+on 18 cores that they shared with the runs above. At c61b9be the package's test had failed for want of `man`, and one
+other test once (`changed-tests.md`). Under sudo the tests leave files that belong to root in `target/tmp`.
+
 ## Can it fail?
 
 Each bug below was planted alone in a copy of the tree at ce5f23e. The count is of failing seeds in 3,000.
