@@ -1,6 +1,7 @@
 //! Runs the scenarios on several depots at once, checks each round, and keeps what fails.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
@@ -42,6 +43,15 @@ pub struct Plan {
     /// Play only the scenarios with these names
     #[arg(long, value_delimiter = ',')]
     pub only: Vec<String>,
+    /// Leave out the long scenarios, and audit the logs only at the end of each round
+    #[arg(long)]
+    pub brief: bool,
+    /// Let the volume merge by itself. Only the scenario `both-sell` has rules for that
+    #[arg(long, conflicts_with_all = ["only", "brief"])]
+    pub auto_merge: bool,
+    /// A heavier load: each client sends up to this many requests at once, and never rests
+    #[arg(long)]
+    pub depth: Option<NonZeroUsize>,
     /// Chooses the faults and loads; the timing is the machine's
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -72,8 +82,11 @@ struct Campaign<'a> {
 pub fn run(plan: &Plan) -> Result<Tally> {
     let names: Vec<&str> = scenario::ALL.iter().map(|scenario| scenario.name).collect();
     ensure!(plan.only.iter().all(|name| names.contains(&&**name)), "the scenarios are {names:?}");
-    let wanted =
-        |s: &&Scenario| plan.only.is_empty() || plan.only.iter().any(|name| name == s.name);
+    let wanted = |s: &&Scenario| match &plan.only[..] {
+        [] if plan.auto_merge => s.name == "both-sell",
+        [] => !(plan.brief && s.long),
+        only => only.iter().any(|name| name == s.name),
+    };
     let scenarios: Vec<_> = scenario::ALL.iter().filter(wanted).collect();
     let mut rng = Rng::with_seed(plan.seed);
     let mut deck = scenarios.repeat(plan.passes);
@@ -146,7 +159,10 @@ impl Campaign<'_> {
         mut rng: Rng,
     ) -> Result<Option<Round>> {
         let began = Instant::now();
-        let shape = Shape::random(&mut rng);
+        let mut shape = Shape::random(&mut rng);
+        if let Some(depth) = self.plan.depth {
+            shape = Shape { depth: depth.get(), rest: Duration::ZERO, ..shape };
+        }
         let (writer, victim) = (rng.usize(..2), rng.usize(..2));
         let cast = Cast { writer, both_write: rng.u8(..5) < 2, victim, flaps: self.plan.flaps };
         let image = match last.map(|last| &last.ending) {
@@ -244,5 +260,7 @@ fn play(
                 .inspect_err(|_| stage.abandon())
         })
     })?;
-    stage.close()
+    let ending = stage.close()?;
+    NODES.into_iter().try_for_each(|node| stage.audit(node).map(drop))?;
+    Ok(ending)
 }

@@ -5,13 +5,14 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Mutex;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use twinvol_rig::{Pair, Side};
 
 use crate::area::Area;
 use crate::campaign::Plan;
 use crate::disk::{Disk, Platter};
+use crate::logbook::Logbook;
 use crate::operator::Ledger;
 use crate::record::{Image, NODES, Node, peer};
 
@@ -25,6 +26,9 @@ pub(crate) struct Depot {
     _scratch: TempDir,
     pub(crate) area: Area,
     pub(crate) memory: Mutex<Memory>,
+    logbook: Mutex<Logbook>,
+    pub(crate) merges_by_itself: bool,
+    pub(crate) brief: bool,
 }
 
 #[derive(Default)]
@@ -53,9 +57,23 @@ impl Depot {
         for toml in &plan.config {
             builder = builder.config(toml);
         }
+        if plan.auto_merge {
+            builder = builder.config("auto_merge = true");
+        }
         let pair = builder.init();
         let area = Area::new(plan.area_mib, volume_bytes, salt)?;
-        let depot = Depot { pair, disks, _scratch: scratch, area, memory: Mutex::default() };
+        let (memory, logbook) = Default::default();
+        let (merges_by_itself, brief) = (plan.auto_merge, plan.brief);
+        let depot = Depot {
+            pair,
+            disks,
+            _scratch: scratch,
+            area,
+            memory,
+            logbook,
+            merges_by_itself,
+            brief,
+        };
         depot.memory().keys = Side::BOTH.map(|side| depot.pair.key(side).to_owned());
         NODES.into_iter().for_each(|node| depot.sync_configuration(node));
         depot.pair.start();
@@ -69,6 +87,19 @@ impl Depot {
 
     pub(crate) fn memory(&self) -> std::sync::MutexGuard<'_, Memory> {
         self.memory.lock().expect("one thread plays the operator")
+    }
+
+    pub(crate) fn logbook(&self) -> std::sync::MutexGuard<'_, Logbook> {
+        self.logbook.lock().expect("one thread plays the auditor")
+    }
+
+    /// Makes a stopped node's data the result of emptying `data/` and copying the files in.
+    pub(crate) fn copy_data_in(&self, node: Node) -> Result<()> {
+        let script = r#"cp -a --sparse=always "$0"/. "$1" && rm "$0"/* && cp -a "$1"/* "$0" && sync -f "$0""#;
+        let (data, tape) = (self.node(node).settings.dir.join("data"), TempDir::new()?);
+        let output = Command::new("sh").args(["-c", script]).arg(data).arg(tape.path()).output()?;
+        ensure!(output.status.success(), "cannot copy the backup in: {output:?}");
+        Ok(())
     }
 
     /// The rig edits this one file without a sync. What `twinvol` writes, it must sync itself.
@@ -95,6 +126,7 @@ impl Depot {
     pub(crate) fn replace_with_empty_disk(&self, node: Node) {
         let (emptied, other) = (self.node(node), self.node(peer(node)));
         emptied.wipe();
+        self.logbook().disk_replaced(node);
         let mut memory = self.memory();
         memory.keys[node] = emptied.init();
         self.sync_configuration(node);

@@ -1,5 +1,6 @@
 //! What the operator does once the faults are over: wait, resolve, verify, read copies, release.
 
+use std::collections::HashSet;
 use std::thread;
 
 use anyhow::{Context, Result};
@@ -17,6 +18,8 @@ use crate::stage::{Stage, Stuck};
 pub(crate) struct Ledger {
     kept: Vec<KeptCopy>,
     released: Vec<String>,
+    /// A scenario wants a copy to release.
+    keep_one: bool,
 }
 
 struct KeptCopy {
@@ -29,6 +32,15 @@ impl Ledger {
     /// A backup may be from before a release.
     pub(crate) fn forget_releases(&mut self) {
         self.released.clear();
+    }
+
+    pub(crate) fn oldest(&mut self) -> Option<String> {
+        self.keep_one = self.kept.is_empty();
+        self.kept.first().map(|copy| copy.id.clone())
+    }
+
+    pub(crate) fn oldest_was_released(&mut self) {
+        self.released.push(self.kept.remove(0).id);
     }
 
     fn knows(&self, id: &str) -> bool {
@@ -109,29 +121,53 @@ impl Stage<'_> {
     pub(crate) fn resolve_during(&self, fault: impl FnOnce() -> Result<()>) -> Result<()> {
         self.settle()?;
         let winner = self.below(2);
-        let mut command = self.depot.node(self.below(2)).twinvol("resolve");
-        command.args(["--winner", Side::BOTH[winner].name(), "--yes", "--keep-clients"]);
+        let arguments = ["--winner", Side::BOTH[winner].name(), "--yes", "--keep-clients"];
+        let (decision, mut command) = self.ask(self.below(2), "resolve", &arguments);
+        let before = NODES.map(|node| self.shared_generations(node));
         command.args(self.one_in(2).then_some("--merge"));
         self.reach("resolutions with a fault in the middle");
-        self.recorder.event(What::Resolve { loser: Some(peer(winner)), disconnects: false }, || {
-            thread::scope(|scope| {
-                scope.spawn(|| twinvol_rig::run(&mut command));
-                fault()
-            })?;
-            self.restore_all()?;
-            self.settle().map(drop)
-        })
+        self.recorder.event(
+            What::Resolve { loser: Some(peer(winner)), disconnects: false },
+            || {
+                thread::scope(|scope| {
+                    scope.spawn(|| twinvol_rig::run(&mut command));
+                    fault()
+                })?;
+                self.restore_all()?;
+                self.settle().map(drop)
+            },
+        )?;
+        // Only a decision gives a diverged pair a new generation in common.
+        for node in NODES {
+            let took_effect = !self.shared_generations(node).is_subset(&before[node]);
+            self.outcome(node, &decision, took_effect);
+        }
+        Ok(())
+    }
+
+    fn shared_generations(&self, node: Node) -> HashSet<String> {
+        let status = self.depot.node(node).status();
+        let history = status["history"].as_array().into_iter().flatten();
+        history.filter(|entry| entry["node"].is_null()).map(|e| e["id"].to_string()).collect()
+    }
+
+    pub(crate) fn pace_resync(&self, node: Node, flag: &str) -> Result<()> {
+        require(Promise::Settles, &self.depot.node(node).run("resync", &[flag]))
+    }
+
+    pub(crate) fn lists_copy(&self, node: Node, id: &str) -> Result<bool> {
+        Ok(self.list(node)?.iter().any(|copy| copy.id() == id))
     }
 
     fn resolve(&self, winner: Node, merge: bool, clients: &str) -> Result<()> {
         let mut arguments = vec!["--winner", Side::BOTH[winner].name(), "--yes", clients];
         arguments.extend(merge.then_some("--merge"));
-        let asked = self.depot.node(self.below(2));
-        let mut output = asked.run("resolve", &arguments);
+        let asked = self.below(2);
+        let mut output = self.decide(asked, "resolve", &arguments);
         if !output.succeeded() && output.stderr.contains("--force") {
             self.reach("resolutions that needed --force");
             arguments.push("--force");
-            output = asked.run("resolve", &arguments);
+            output = self.decide(asked, "resolve", &arguments);
         }
         require(Promise::Resolves, &output)?;
         let following = [State::Resyncing, State::Connected];
@@ -210,7 +246,7 @@ impl Stage<'_> {
         let mut client = self.client(peer(winner))?;
         client.flush()?;
         let arguments = ["--winner", Side::BOTH[winner].name(), "--yes"];
-        let output = self.depot.node(self.below(2)).run("resolve", &arguments);
+        let output = self.decide(self.below(2), "resolve", &arguments);
         if output.code != Some(1) {
             return Err(Stuck(Promise::GuardsClients, format!("{output:?}")).into());
         }
@@ -251,14 +287,14 @@ impl Stage<'_> {
             }
         }
 
-        self.release_all_but(usize::from(!self.one_in(3)), ledger)?;
+        self.release_all_but(usize::from(!self.one_in(3) || ledger.keep_one), ledger)?;
         Ok(new_copies)
     }
 
     pub(crate) fn release_all_but(&self, newest: usize, ledger: &mut Ledger) -> Result<()> {
         ledger.released.drain(..ledger.released.len().saturating_sub(4));
         for KeptCopy { id, .. } in ledger.kept.drain(..ledger.kept.len().saturating_sub(newest)) {
-            let output = self.depot.node(self.below(2)).run("release", &[&id, "--yes"]);
+            let output = self.decide(self.below(2), "release", &[&id, "--yes"]);
             require(Promise::CopiesUntilReleased, &output)?;
             self.reach("copies released");
             ledger.released.push(id);

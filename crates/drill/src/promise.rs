@@ -51,6 +51,12 @@ promises! {
     HistoryBounded: "the history stays bounded",
     RepairsDamage: "a block with flipped bits is repaired from the peer",
     NeverCrashes: "a node never exits unasked, and always starts",
+    LogVerifies: "the audit log verifies, after any power loss",
+    DecisionsLogged: "... and lists just the decisions that took effect",
+    Reverts: "revert gives the last whole image",
+    CopiedBackup: "a backup that is copied in costs no acknowledged write",
+    RolledBack: "... nor does a rollback, given the doubt copies",
+    MergesByItself: "auto_merge keeps both sides' writes, unattended",
 }
 
 impl fmt::Display for Promise {

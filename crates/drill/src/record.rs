@@ -112,6 +112,10 @@ pub enum What {
     },
     /// Someone else applies faults that the record does not show.
     UnknownFaults,
+    /// The operator puts the node back to earlier data, which may diverge the pair.
+    SetBack(Node),
+    /// Both nodes take writes that the record does not show.
+    Unrecorded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -355,7 +355,10 @@ impl Stage<'_> {
         if silent {
             pair.link().heal();
         }
-        Ok(())
+        if self.depot.brief {
+            return Ok(());
+        }
+        nodes.iter().try_for_each(|&node| self.audit_after_power_loss(node))
     }
 
     /// Ends every fault.

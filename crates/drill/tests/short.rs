@@ -1,4 +1,4 @@
-//! The short form of `make drill`: every scenario once, on one pair. Needs root.
+//! The short form of `make drill`: all but the long scenarios once, on one pair. Needs root.
 
 use std::path::Path;
 use std::process::Command;
@@ -8,7 +8,9 @@ use twinvol_rig::build_daemon;
 #[test]
 fn every_promise_holds_through_every_scenario() {
     let mut drill = Command::new(env!("CARGO_BIN_EXE_twinvol-drill"));
-    drill.args(["run", "--flaps", "4", "--area-mib", "16", "--twinvol"]).arg(build_daemon());
+    drill
+        .args(["run", "--brief", "--flaps", "4", "--area-mib", "16", "--twinvol"])
+        .arg(build_daemon());
     drill.arg("--evidence").arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join("drill"));
     assert!(drill.status().unwrap().success());
 }

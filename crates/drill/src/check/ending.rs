@@ -72,7 +72,8 @@ fn check_verdict(
         outdated[peer(node)].is_none()
             && !timeline.any(|what| !reboot(what) && !matches!(what, What::Resolve { .. }))
     });
-    if quiet || only_reboots {
+    let other_cause = timeline.any(|what| matches!(what, What::SetBack(_) | What::Unrecorded));
+    if (quiet || only_reboots) && !other_cause {
         let why = if quiet { "one node wrote nothing alone" } else { "one node only rebooted" };
         tally.observe(Promise::NoFalseDivergence, !diverged, || format!("diverged, though {why}"));
     }

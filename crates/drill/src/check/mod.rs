@@ -16,7 +16,7 @@ mod writes;
 pub use resolution::{Aftermath, aftermath};
 
 use crate::promise::Tally;
-use crate::record::{Action, Round};
+use crate::record::{Action, Round, What};
 use timeline::Timeline;
 use writes::Writes;
 
@@ -41,5 +41,25 @@ pub fn check(round: &Round) -> Tally {
     tally.reach("writes left in doubt", count(|w| w.acknowledged.is_none()) as u64);
     let reads = round.requests.iter().filter(|r| matches!(r.action, Action::Read(_)));
     tally.reach("reads answered", reads.filter(|r| r.acknowledged()).count() as u64);
+    count_faults_at_peak(round, &writes, &mut tally);
     tally
+}
+
+/// Says how heavy the load really was: the faults that met a depot's peak rate, or more.
+fn count_faults_at_peak(round: &Round, writes: &Writes, tally: &mut Tally) {
+    const WINDOW: u64 = 100_000;
+    const WRITES_IN_WINDOW: usize = 1500;
+    for event in &round.events {
+        let faults = match event.what {
+            What::PowerLoss(_) => "power losses",
+            What::Cut | What::Kill(_) | What::Pause(_) => "cuts, kills and pauses",
+            _ => continue,
+        };
+        let window = event.start.saturating_sub(WINDOW)..event.start;
+        let recent =
+            writes.all.iter().filter_map(|w| w.acknowledged).filter(|t| window.contains(t));
+        if recent.count() >= WRITES_IN_WINDOW {
+            tally.reach(format!("{faults} at 15,000 writes/s or more"), 1);
+        }
+    }
 }

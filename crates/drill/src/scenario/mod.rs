@@ -1,6 +1,9 @@
 //! What befalls a depot in one round. A scenario may leave any fault in place: the operator ends
 //! them all afterwards.
 
+mod backups;
+mod decisions;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,6 +20,8 @@ pub(crate) struct Scenario {
     /// It cannot follow straight on from a resolution, while the loser is still catching up.
     pub(crate) needs_level: bool,
     pub(crate) loses_power: bool,
+    /// Too slow for `make test`.
+    pub(crate) long: bool,
 }
 
 /// Who does what in this round.
@@ -29,7 +34,7 @@ pub(crate) struct Cast {
 }
 
 const fn scenario(name: &'static str, play: fn(&Stage, &Cast) -> Result<()>) -> Scenario {
-    Scenario { name, play, needs_level: false, loses_power: false }
+    Scenario { name, play, needs_level: false, loses_power: false, long: false }
 }
 
 impl Scenario {
@@ -39,6 +44,10 @@ impl Scenario {
 
     const fn power(self) -> Scenario {
         Scenario { loses_power: true, ..self }
+    }
+
+    const fn long(self) -> Scenario {
+        Scenario { long: true, ..self }
     }
 }
 
@@ -69,6 +78,11 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("power-checkpoint", power_checkpoint).power().level(),
     scenario("power-resolve", power_resolve).power(),
     scenario("power-diverged", power_diverged).power(),
+    scenario("power-release", decisions::power_release).power().level().long(),
+    scenario("power-revert", decisions::power_revert).power().level().long(),
+    scenario("copied-backup", backups::copied_backup).level().long(),
+    scenario("rollback", backups::rollback).level().long(),
+    scenario("both-sell", backups::both_sell).level().long(),
 ];
 
 impl Cast {
@@ -244,6 +258,7 @@ fn old_disk(stage: &Stage, cast: &Cast) -> Result<()> {
         opening.outdated[victim] = Some(backup.image.clone());
         opening.disk_replaced = true;
         memory.ledger.forget_releases();
+        stage.depot.logbook().disk_replaced(victim);
     }
     cast.begin(stage);
     stage.load.read_on(victim, true);

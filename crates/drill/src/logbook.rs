@@ -1,0 +1,177 @@
+//! The auditor: remembers each decision that was asked for and whether it took effect, and holds
+//! both nodes' audit logs to that. What took effect is never learnt from the logs themselves.
+
+use std::process::Command;
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::promise::Promise;
+use crate::record::{NODES, Node};
+use crate::stage::{Stage, Stuck};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Decision {
+    /// The command, and the `event` of its entry.
+    verb: &'static str,
+    /// Given as `SUDO_USER`, so that the entry names the very command that caused it.
+    claim: String,
+    /// Of a release. A node that learns of one later may not know who asked.
+    copy: Option<String>,
+}
+
+/// What each node's log must say.
+#[derive(Default)]
+pub(crate) struct Logbook {
+    asked: u32,
+    took_effect: [Vec<(Decision, bool)>; 2],
+    /// The head as it was after the last power loss, and so certainly on the disk.
+    pins: [Option<String>; 2],
+}
+
+impl Logbook {
+    /// The log is on the disk, and goes with it.
+    pub(crate) fn disk_replaced(&mut self, node: Node) {
+        self.took_effect[node].clear();
+        self.pins[node] = None;
+    }
+}
+
+/// `twinvol audit --json`.
+#[derive(Deserialize)]
+pub(crate) struct Log {
+    head: String,
+    checked_against_store: bool,
+    entries: Vec<Value>,
+    waiting: Vec<Value>,
+}
+
+impl Log {
+    pub(crate) fn events(&self, event: &str) -> impl Iterator<Item = &Value> {
+        self.entries.iter().chain(&self.waiting).filter(move |entry| entry["event"] == event)
+    }
+
+    /// How often it says that `decision` took effect, and does not take that back.
+    fn times(&self, decision: &Decision) -> usize {
+        let its_own = |entry: &&Value| match entry["asker"]["claim"].as_str() {
+            Some(claim) => claim == decision.claim,
+            None => decision.copy.as_ref().is_some_and(|copy| entry["copy"] == **copy),
+        };
+        let stands = |entry: &&Value| {
+            decision.verb != "resolve"
+                || self.events("undone").all(|undone| undone["generation"] != entry["generation"])
+        };
+        self.events(decision.verb).filter(its_own).filter(stands).count()
+    }
+}
+
+impl Stage<'_> {
+    /// A command that the logs can be searched for. Say what came of it with [`Self::outcome`].
+    pub(crate) fn ask(
+        &self,
+        node: Node,
+        verb: &'static str,
+        arguments: &[&str],
+    ) -> (Decision, Command) {
+        let mut logbook = self.depot.logbook();
+        logbook.asked += 1;
+        let claim = format!("drill-{}", logbook.asked);
+        let mut command = self.depot.node(node).twinvol(verb);
+        command.args(arguments).env("SUDO_USER", &claim);
+        let copy = (verb == "release").then(|| arguments[0].to_owned());
+        (Decision { verb, claim, copy }, command)
+    }
+
+    /// Runs a command on a healthy pair, which must do it on both nodes or refuse it.
+    pub(crate) fn decide(
+        &self,
+        node: Node,
+        verb: &'static str,
+        arguments: &[&str],
+    ) -> twinvol_rig::Output {
+        let (decision, mut command) = self.ask(node, verb, arguments);
+        let output = twinvol_rig::run(&mut command);
+        NODES.into_iter().for_each(|node| self.outcome(node, &decision, output.succeeded()));
+        output
+    }
+
+    pub(crate) fn outcome(&self, node: Node, decision: &Decision, took_effect: bool) {
+        let did = if took_effect { "took effect" } else { "did not" };
+        self.reach(format!("audited on one node: a {} that {did}", decision.verb));
+        self.depot.logbook().took_effect[node].push((decision.clone(), took_effect));
+    }
+
+    pub(crate) fn compare(&self, node: Node, log: &Log, decision: &Decision, took_effect: bool) {
+        let times = log.times(decision);
+        self.recorder.inspect(Promise::DecisionsLogged, times == usize::from(took_effect), || {
+            format!("node {node} lists {decision:?} {times} times; took effect: {took_effect}")
+        });
+    }
+
+    /// Verifies the log, and looks for every decision whose outcome is known.
+    pub(crate) fn audit(&self, node: Node) -> Result<Log> {
+        let logbook = self.depot.logbook();
+        let mut arguments = vec!["--json"];
+        arguments.extend(logbook.pins[node].iter().flat_map(|pin| ["--pin", pin]));
+        let output = self.depot.node(node).run("audit", &arguments);
+        let log = serde_json::from_str::<Log>(&output.stdout).ok();
+        let Some(log) = log.filter(|log| output.succeeded() && log.checked_against_store) else {
+            let text =
+                format!("node {node}, {arguments:?}: {:.600} {}", output.stdout, output.stderr);
+            return Err(Stuck(Promise::LogVerifies, text).into());
+        };
+        self.recorder.inspect(Promise::LogVerifies, true, String::new);
+        for (decision, took_effect) in &logbook.took_effect[node] {
+            self.compare(node, &log, decision, *took_effect);
+        }
+        Ok(log)
+    }
+
+    /// Before the node has been started again, and so before it could mend anything.
+    pub(crate) fn audit_after_power_loss(&self, node: Node) -> Result<()> {
+        let log = self.audit(node)?;
+        self.reach("audits straight after a power loss");
+        if !log.waiting.is_empty() {
+            self.reach("audits that found entries only in the store");
+        }
+        self.depot.logbook().pins[node] = (!log.entries.is_empty()).then_some(log.head);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn times(verb: &'static str, entries: &[&Value], waiting: &[&Value]) -> usize {
+        let log = json!({
+            "head": "", "checked_against_store": true, "entries": entries, "waiting": waiting
+        });
+        let copy = (verb == "release").then(|| "c".into());
+        Log::deserialize(log).unwrap().times(&Decision { verb, claim: "me".into(), copy })
+    }
+
+    #[test]
+    fn a_resolve_counts_each_time_that_it_is_listed_unless_it_is_undone() {
+        let resolve =
+            |claim| json!({"event": "resolve", "generation": "g", "asker": {"claim": claim}});
+        let undone = |generation| json!({"event": "undone", "generation": generation});
+        let mine = &resolve("me");
+        assert_eq!(times("resolve", &[mine, &undone("h")], &[]), 1);
+        assert_eq!(times("resolve", &[], &[mine]), 1);
+        assert_eq!(times("resolve", &[mine], &[mine]), 2);
+        assert_eq!(times("resolve", &[mine], &[&undone("g")]), 0);
+        assert_eq!(times("resolve", &[&resolve("another")], &[]), 0);
+        assert_eq!(times("revert", &[mine], &[]), 0);
+    }
+
+    #[test]
+    fn a_release_without_an_asker_is_known_by_its_copy() {
+        let release = |copy| json!({"event": "release", "copy": copy});
+        assert_eq!(times("release", &[&release("c")], &[]), 1);
+        assert_eq!(times("release", &[&release("d")], &[]), 0);
+    }
+}
