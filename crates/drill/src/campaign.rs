@@ -22,6 +22,7 @@ use crate::scenario::{self, Cast, Scenario};
 use crate::stage::{self, Stage, Stuck};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+const WARM_UP: Duration = Duration::from_millis(400);
 
 #[derive(Debug, clap::Args)]
 pub struct Plan {
@@ -161,7 +162,7 @@ impl Campaign<'_> {
         let began = Instant::now();
         let mut shape = Shape::random(&mut rng);
         if let Some(depth) = self.plan.depth {
-            shape = Shape { depth: depth.get(), rest: Duration::ZERO, ..shape };
+            shape = Shape { depth: depth.get(), rest: Duration::ZERO, warm_up: WARM_UP, ..shape };
         }
         let (writer, victim) = (rng.usize(..2), rng.usize(..2));
         let cast = Cast { writer, both_write: rng.u8(..5) < 2, victim, flaps: self.plan.flaps };

@@ -35,6 +35,8 @@ pub(crate) struct Shape {
     pub(crate) depth: usize,
     /// Between a client's bursts.
     pub(crate) rest: Duration,
+    /// Before the first fault, so that a heavy load has reached its rate.
+    pub(crate) warm_up: Duration,
 }
 
 impl Shape {
@@ -44,12 +46,13 @@ impl Shape {
             mixed: rng.u8(..3) > 0,
             depth: [1, 4, 12][rng.usize(..3)],
             rest: Duration::from_millis([0, 0, 2][rng.usize(..3)]),
+            warm_up: Duration::ZERO,
         }
     }
 }
 
 pub(crate) struct Load {
-    shape: Shape,
+    pub(crate) shape: Shape,
     writing: [AtomicBool; 2],
     reading: [AtomicBool; 2],
     stopped: AtomicBool,

@@ -52,6 +52,12 @@ impl Log {
         self.entries.iter().chain(&self.waiting).filter(move |entry| entry["event"] == event)
     }
 
+    /// The newest event that names this copy.
+    pub(crate) fn last_about(&self, copy: &str) -> Option<&str> {
+        self.entries.iter().chain(&self.waiting).rfind(|entry| entry["copy"] == copy)?["event"]
+            .as_str()
+    }
+
     /// How often it says that `decision` took effect, and does not take that back.
     fn times(&self, decision: &Decision) -> usize {
         let its_own = |entry: &&Value| match entry["asker"]["claim"].as_str() {

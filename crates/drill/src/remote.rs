@@ -91,8 +91,13 @@ pub fn load(plan: &LoadPlan) -> Result<Tally> {
 
     let recorder = &Recorder::new(area, round);
     recorder.event(What::UnknownFaults, || eprintln!("recording; apply the faults now"));
-    let shape =
-        Shape { spread: Spread::Hot, mixed: true, depth: 4, rest: Duration::from_millis(1) };
+    let shape = Shape {
+        spread: Spread::Hot,
+        mixed: true,
+        depth: 4,
+        rest: Duration::from_millis(1),
+        warm_up: Duration::ZERO,
+    };
     let load = Load::new(shape);
     for node in NODES {
         load.write_on(node, node == 0 || plan.both_write);

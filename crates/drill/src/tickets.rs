@@ -122,6 +122,14 @@ impl<'a> Tickets<'a> {
         })
     }
 
+    pub(crate) fn sell_one(&self, node: Node, client: &mut Client) -> nbd::Result<()> {
+        let counter = &self.counter;
+        let ticket = counter.next.fetch_add(1, Relaxed);
+        client.write(counter.offset(ticket), &counter.data(ticket))?;
+        counter.sales().push(Sale { ticket, node, acknowledged: counter.recorder.now() });
+        Ok(())
+    }
+
     pub(crate) fn await_sale(&self, node: Node, limit: Duration) {
         let since = self.counter.recorder.now();
         twinvol_rig::within(limit, || {

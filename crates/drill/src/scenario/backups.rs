@@ -47,7 +47,7 @@ fn restore(stage: &Stage, cast: &Cast, by_copying: bool) -> Result<()> {
             tickets.await_sale(victim, Duration::from_secs(4));
         }
         stage.restore_all()?;
-        await_meeting(stage, survivor)?;
+        meet_again(stage, survivor)?;
         tickets.sell_on(survivor, stage.one_in(2));
         stage.settle_under_load(true)
     })?;
@@ -60,6 +60,25 @@ fn restore(stage: &Stage, cast: &Cast, by_copying: bool) -> Result<()> {
         .try_for_each(|n| tickets.find_all(n, (!by_copying).then_some(survivor), promise))
 }
 
+/// If the lost node was the source of an unfinished resync, neither is whole now, and they refuse to
+/// mirror. The operator does as the message says.
+fn meet_again(stage: &Stage, survivor: Node) -> Result<()> {
+    let refused = stage.insist(Promise::Settles, "a verdict", || {
+        let status = stage.depot.node(survivor).try_status()?;
+        let refused = status["findings"].as_array()?.iter().any(|f| f["id"] == "MIRRORING_REFUSED");
+        let incomplete = status["missing_blocks"].as_u64()? > 0;
+        (status["state"] != "separated" || (refused && incomplete)).then_some(refused)
+    })?;
+    if refused {
+        stage.reach("backups that were refused until the peer was reverted");
+        let (revert, mut command) = stage.ask(survivor, "revert", &["--yes"]);
+        let output = twinvol_rig::run(&mut command);
+        stage.recorder.inspect(Promise::Reverts, output.succeeded(), || format!("{output:?}"));
+        stage.outcome(survivor, &revert, output.succeeded());
+    }
+    await_meeting(stage, survivor)
+}
+
 /// Leaves the victim stopped. Returns its backup, and from when its sales may be on no other disk.
 fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Platter, Time)> {
     let (victim, survivor) = (cast.victim, peer(cast.victim));
@@ -69,9 +88,16 @@ fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Pl
     NODES.into_iter().for_each(sell);
     stage.linger(50..200);
 
-    let moment = ["connected", "connected", "separated", "resyncing"][stage.below(4)];
+    let moment = ["idle", "connected", "separated", "resyncing"][stage.below(4)];
     stage.reach(format!("backups taken while {moment}"));
-    if moment != "connected" {
+    let level = matches!(moment, "idle" | "connected");
+    let mut last_client = None;
+    if moment == "idle" {
+        NODES.into_iter().for_each(|node| tickets.sell_on(node, false));
+        last_client = Some(stage.client(cast.writer)?);
+        stage.linger(100..200);
+    }
+    if !level {
         tickets.sell_on(peer(cast.writer), cast.both_write && moment == "separated");
         stage.linger(50..100);
         stage.cut();
@@ -88,8 +114,11 @@ fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Pl
     let backup = stage.depot.disks[victim].backup();
 
     // The less that the backup lacks, the more it looks like a node that only crashed.
-    stage.linger(if stage.one_in(4) { 30..300 } else { 0..30 });
-    if stage.one_in(3) {
+    match &mut last_client {
+        Some(client) => tickets.sell_one(cast.writer, client)?,
+        None => stage.linger(if stage.one_in(4) { 30..300 } else { 0..30 }),
+    }
+    if moment != "idle" && stage.one_in(2) {
         if stage.one_in(2) {
             NODES.into_iter().for_each(|node| tickets.sell_on(node, false));
             stage.linger(0..20);
@@ -99,7 +128,7 @@ fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Pl
     } else {
         stage.cut_power(&NODES)?;
     }
-    let mirrored = lone_generations()? == alone_before && moment == "connected";
+    let mirrored = lone_generations()? == alone_before && level;
     Ok((backup, if mirrored { NEVER } else { taken }))
 }
 

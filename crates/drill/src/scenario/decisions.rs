@@ -46,12 +46,19 @@ pub(super) fn power_release(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.reach("releases with a power loss in the middle");
     let succeeded = interrupt(stage, command, nodes)?;
     stage.cut();
-    for &node in nodes {
+    let mut released = [false; 2];
+    for node in both {
+        let lost_power = nodes.contains(&node);
+        if !lost_power {
+            stage.await_state(node, &[State::Separated])?;
+        }
         let log = stage.audit(node)?;
-        recover(stage, &[node])?;
-        let gone = !stage.lists_copy(node, &id)?;
-        stage.compare(node, &log, &release, gone);
-        require_effect(stage, "release", succeeded, gone);
+        if lost_power {
+            recover(stage, &[node])?;
+        }
+        released[node] = !stage.lists_copy(node, &id)?;
+        stage.compare(node, &log, &release, released[node]);
+        require_effect(stage, "release", succeeded, released[node]);
     }
     stage.heal();
     stage.settle_under_load(true)?;
@@ -60,7 +67,17 @@ pub(super) fn power_release(stage: &Stage, cast: &Cast) -> Result<()> {
             let [a, b] = NODES.map(|node| stage.lists_copy(node, &id).ok());
             a.filter(|_| a == b).map(|listed| !listed)
         })?;
-    NODES.into_iter().for_each(|node| stage.outcome(node, &release, gone));
+    require_effect(stage, "release", released == [true; 2], gone);
+    for node in NODES {
+        stage.outcome(node, &release, released[node] || gone);
+        if released[node] && !gone {
+            stage.reach("releases on one node only, after which the copy came back");
+            let told = stage.audit(node)?.last_about(&id) == Some("copy");
+            stage.recorder.inspect(Promise::DecisionsLogged, told, || {
+                format!("copy {id} is back on node {node}, whose log does not say so")
+            });
+        }
+    }
     if gone {
         stage.depot.memory().ledger.oldest_was_released();
     }

@@ -96,6 +96,7 @@ impl Cast {
             // A reader makes a resync target stay on the new data, so sometimes there is none.
             stage.load.read_on(node, !stage.one_in(3));
         }
+        std::thread::sleep(stage.load.shape.warm_up);
         stage.linger(0..200);
     }
 
