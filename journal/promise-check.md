@@ -2,7 +2,8 @@
 
 `crates/drill` was written from the requirements, `docs/guarantees.md`, `docs/architecture.md` and
 `twinvol --help`, by someone who read none of the store, the mirror, the daemon or the simulator.
-`crates/drill/PROMISES.md` lists 46 promises: 30 are checked, and 16 are not, each with the reason.
+`crates/drill/PROMISES.md` lists 57 promises: 36 are checked, and 21 are not, each with the reason.
+The newest check is [the last section](#repeated-at-6ca9b05). The earlier ones had 30 and 16, and number the 16 from 31.
 
 ## Result
 
@@ -212,3 +213,106 @@ direct writes, so this tests the real network and restarts, not the syncs.
 `verify` found the nodes equal after each. The first round's faults were started on a timer, so the first of them may
 have come before the recording. A first try at the second round recorded nothing, because a power loss hit the drill's
 preparation; it was started again with the same seed and faults.
+
+## Repeated at 6ca9b05
+
+By a third person, who read none of the daemon, mirror, store or NBD code. The promises were listed again from the
+requirements, the README and `docs/`. The drill gained six (31 to 36), and the list six more that it does not check.
+Release builds, on 14 threads of a shared virtual machine. Each seed was new, and run once. **No promise was broken.**
+
+| Run | Seed | Rounds | Acknowledged writes | Power losses |
+|---|---|---|---|---|
+| As `make drill`, on 7 pairs | 1411 | 368 | 3,405,928 | 517 |
+| `--depth 128`, every scenario and then the power ones | 1412 | 100 | 4,397,533 | 154 |
+| `--auto-merge` | 1413 | 21 | 231,028 tickets | 99 |
+| `--only copied-backup,rollback`: 16 of each | 1414 | 34 | about 464,000 tickets | 66 |
+| A 4 TiB volume with the `threads` engine | 1419 | 31 | 137,454 | 45 |
+| The drill before these additions, at c61b9be, before the last fix | 1356 | 344 | 2,405,667 | 516 |
+
+In 1412, 44 power losses and 37 cuts, kills and pauses came when the pair had acknowledged 15,000 writes a second or
+more over the last 100 ms. In 1411, 18 and 13 did.
+
+In 1411 each of the 517 power losses was followed by an audit of the stopped node, and 287 of those found entries that
+were only in the store. Counted for each node, 254 resolves, 236 releases and 23 reverts took effect and were listed
+once; 96, 10 and 3 did not and were not. A fault hit the middle of 25 resolves, 11 releases and 25 reverts.
+
+```text
+promise                                                           tested   broken
+ 1 a write acknowledged while connected is on the peer            255036        0
+ 2 ... and still is after the peer loses power                     50608        0
+ 3 a read returns the node's latest acknowledged write           1477773        0
+ 4 ... also after the node loses power                            116493        0
+ 5 a read returns only what was written to that place            3021441        0
+ 6 a write is atomic for each block                              2245641        0
+ 7 what a connected node serves is on both disks                    5867        0
+ 8 a node that has served new data never serves old               849171        0
+ 9 a returning node catches up before it answers                  257888        0
+10 a node without its peer goes on writing                          2444        0
+11 requests fail only for the documented reasons                 6433485        0
+12 once level, the volume has every acknowledged write           1266694        0
+13 level nodes are identical, and verify agrees                      678        0
+14 once faults stop, the pair settles by itself                     2793        0
+15 resync copies only what changed                                    11        0
+16 changed_blocks covers what was acknowledged alone                4970        0
+17 if both wrote, the pair says diverged                              81        0
+18 ... and neither side is overwritten meanwhile                  125525        0
+19 no divergence unless both wrote alone                             207        0
+20 diff shows every block that each side wrote                        58        0
+21 resolve gives the winner's volume, or the merge                 33293        0
+22 the loser's writes stay readable in a copy                    2195250        0
+23 ... and on the winner too                                     2101679        0
+24 both nodes list a copy until it is released                      1414        0
+25 resolve refuses while the loser has clients                        29        0
+26 a node restarted without its peer knows it                       3786        0
+27 no node says connected after writing alone                       4970        0
+28 the history stays bounded                                      153637        0
+29 a block with flipped bits is repaired from the peer                 8        0
+30 a node never exits unasked, and always starts                     337        0
+31 the audit log verifies, after any power loss                     1332        0
+32 ... and lists just the decisions that took effect               24183        0
+33 revert gives the last whole image                                  23        0
+34 a backup that is copied in costs no acknowledged write             16        0
+35 ... nor does a rollback, given the doubt copies                    16        0
+36 auto_merge keeps both sides' writes, unattended                     0        0
+PASS: 0 promises broken, 35 of 36 tested; 368 rounds, 3405928 acknowledged writes, 517 power losses
+```
+
+### Each new check can fail
+
+At c61b9be, each within 7 rounds:
+
+| Promise | Broken by |
+|---|---|
+| 31 | A daemon whose syncs of `audit.log` did nothing (`LD_PRELOAD`) |
+| 32 | The planted bug `forgotten-deed`: a revert took effect, and was not listed |
+| 33 | A wrapper that wrote one block after the revert |
+| 34 | Leaving out the copying, so that the backup was put back in place: 1 of 9,017 sales was in neither the volume nor a divergence copy |
+| 35 | The planted bug `no-doubt-copy`: 1 of 6,093 sales was lost |
+| 36 | A wrapper that turned `auto_merge` off |
+
+The first 42 rollbacks never needed a doubt copy: a backup that lacks up to 30 ms of a busy node's writes was always
+recognised, or did no harm. It took a backup of an idle pair, one more write, and a power loss on both. Until that was
+added, 34 and 35 had not reached the case that tells them apart.
+
+### Three failed rounds, and two gaps in the documents
+
+The first run of the new scenarios (49c7c27 against c61b9be, seed 1401) failed three rounds. No write was seen to be
+lost. In both cases the system does something safe that the documents did not say, so they were changed, and so were the checks.
+
+| What failed | What the system does | The check now |
+|---|---|---|
+| 14, twice: no verdict of *diverged* for a backup with lone writes | The restored node had been the source of an unfinished resync. Mirroring is refused, and that node serves nothing, until the peer is reverted. The runbook knew of the refusal; `docs/guarantees.md` said only "diverged" | Accepts a refusal only if the peer is missing blocks, runs `revert` there, and then demands every ticket. Reached twice at 6ca9b05 |
+| 32: a `release` was in one log, yet the copy was still there | The release had taken effect on that node alone, and at the meeting the copy came back from the other. The log said both truly | Reads the effect on each node while they are apart. A copy that returns needs a later `copy` entry. Reached once since, at c61b9be |
+
+The replacements (cee5882) were read by someone else: see [changed-tests.md](changed-tests.md). With just those two, seed 1401
+passed. That commit also adds the idle backup, which changes the dice, so 1401 no longer plays the rounds that failed.
+
+### Not covered
+
+Promises 37 to 57 of `PROMISES.md`, among them the admin API, `fleet`, `events`, and the budget's rates. And:
+
+- The heavy load is a burst of seconds on 32 MiB, not a depot's 20 minutes; 110 of its 154 power losses met a lower rate.
+- The tickets are not in the record, so `twinvol-drill check` cannot judge them again. Nobody reads them until the end.
+- Thin: releases and reverts that did not take effect, promises 15 and 29, and no power loss on a joining node in 1411.
+- The drill passed at c61b9be with the bug that 6ca9b05 fixes, which the simulator found. So it does not show that fix.
+- `make test` runs `--brief`, without the five new scenarios: 81 and 85 s, against 86 and 92 s before, on three threads each.
