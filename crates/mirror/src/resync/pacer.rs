@@ -131,6 +131,15 @@ impl Pacer {
         self.mode == Mode::Probing || self.pace == Pace::SLOWEST
     }
 
+    /// For a write beside the resync. Writes that are slow while it stands aside are the new usual:
+    /// otherwise a neighbour that turns noisy would hold the resync at its slowest for good.
+    pub(super) fn judge_write(&self, latency: Duration, tail: &mut Tail) {
+        tail.judge(latency);
+        if self.stands_aside() {
+            tail.learn(latency);
+        }
+    }
+
     pub(super) fn batch_blocks(&self, now: Duration) -> usize {
         let has_it_all = !self.clients_are_writing(now) && self.pace > Pace::Window(1);
         if has_it_all { usize::MAX } else { SMALL_BATCH_BLOCKS }
@@ -297,6 +306,24 @@ mod tests {
             batches += under_way;
         }
         assert!(slow < 600 && batches > 4 * 60_000, "{slow} slow writes, {batches} batches");
+    }
+
+    #[test]
+    fn slow_writes_that_are_not_its_doing_do_not_starve_it() {
+        let (micros, mut tail) = (Duration::from_micros, Tail::default());
+        (0..10_000).for_each(|_| tail.learn(micros(1000)));
+        let mut pacer = Pacer::new(Duration::ZERO, &tail);
+        for write in 0..100_000 {
+            let (now, latency) =
+                (micros(write * 100), micros(if write % 30 == 0 { 6000 } else { 1000 }));
+            pacer.judge_write(latency, &mut tail);
+            pacer.write_started();
+            pacer.write_took(now, latency);
+            // The noise delays the echoes too, at first, and so brings it to its slowest.
+            pacer.echoed(write < 20_000);
+            pacer.adjust(now, if pacer.mode == Mode::Sending { 64 } else { 0 }, &mut tail);
+        }
+        assert_eq!(pacer.pace, Pace::FASTEST);
     }
 
     #[test]

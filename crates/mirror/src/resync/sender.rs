@@ -212,7 +212,7 @@ impl Sender {
         if is_level {
             local.tail.learn(latency);
         } else if self.streams.values().any(Stream::has_work) {
-            local.tail.judge(latency);
+            self.pacer.judge_write(latency, &mut local.tail);
         }
     }
 

@@ -23,7 +23,7 @@ const LIFT_AFTER: (u32, Duration) = (250, Duration::from_secs(1));
 
 #[derive(Default)]
 pub(crate) struct Tail {
-    /// The 99th percentile and the mean, learnt while level.
+    /// The 99th percentile and the mean, learnt while level, or while the resync stands aside.
     pub(super) usual: Option<Duration>,
     pub(super) usual_mean: Duration,
     /// The fast writes that it would take to make up for the slow ones.
