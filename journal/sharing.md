@@ -19,7 +19,7 @@ A resync pays after each batch and takes a ticket, which the clock serves. All n
 own usual, so the rate is steered by 15,000 samples a second. Tickets are in bytes, not times: reservations made at a low rate would
 hide a raised one for a second, and the rate would overshoot. A pair that is alone on its machine is not bound by it.
 
-On tmpfs, p99 in resyncs went from 160 times the calm figure to 1.45, and pairs were level in 2 s. Reconnects were spread out in the
+On tmpfs, p99 in resyncs went from 160 times the calm figure to 1.45, and pairs were level in 2 s. But that was a short run beside other jobs, which raised the calm figure; a longer one on an idle machine gave 3.7. Reconnects were spread out in the
 same step ([cheap-nodes.md](cheap-nodes.md)); with that alone, a longer storm gave 57 times. The scrubs share a fixed rate the same way.
 
 ## On separate machines: three attempts
@@ -55,8 +55,29 @@ over the brief's 74 GB, which the pacer moves at about 300 MiB/s on a large mach
 [experiments/resync-pacing](../experiments/resync-pacing). With the echo and the ceiling both off, a lone pair on a large machine was level
 in 0.17 and 0.19 of the split, against 0.17 to 0.20 with them, which is within the noise.
 
+## A neighbour that turns noisy
+
+In the final benchmark one cycle, on a disk that was slow for everything that round, ran out of time. A trial on a loaded machine took
+21 s to level after a split of 3, where the baseline took 3. The ceiling judged writes by what was usual *before* the split, so noise that
+began later held the resync at its slowest for good. To reproduce it, bursts of CPU and disk load were started during a 3 s split:
+
+| | Time to level / split |
+|---|---|
+| Noise from the start, for comparison | 0.27 |
+| As it was | not level after 17 s |
+| A larger least share: a block for each write | 5.1 |
+| Learning the usual whenever it trickles | 0.68 to 0.92, three runs |
+| **Learning it only while it stands aside** | 0.50 to 1.11, three runs |
+
+The last two are alike here. I chose the last because a one-core machine trickles all the time, and would learn its own effect. The storms
+and the full benchmark have not been repeated with it, and it is not proven that this was what stopped that cycle.
+
 ## What is left
 
+- **The ceiling can stick at one batch at a time.** It halves the pace *after* that epoch's speed-up, so by itself it goes no lower; and once
+  the debt is at its cap it stops halving. The resync then never stands aside, and learns only during probes. My first unit test of the fix
+  above showed this: slow writes alone, with prompt echoes, leave it there. It costs time, not data. Curing it also slows one-core machines,
+  so it needs a storm to judge.
 - The bottleneck in that test gives each machine its own queue. One shared queue, as in a real switch, was not available.
 - A target whose machine has no budget left still takes in what is under way, up to 4 MiB a pair, before the sender hears of it.
 - One busy pair on 20 machines stalled three times for 0.5 to 0.9 s with no cut and an idle core. It looks like TCP's retransmission

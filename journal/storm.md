@@ -25,6 +25,12 @@ All with 310 pairs and 15,170 writes/s, each once, on a 32-core virtual machine 
 No run lost a write, gave a wrong read, needed a full copy or diverged with one writer. Run 2 did not have
 the fix for the EIO, so its passing shows only that the failure is rare; a simulated incident holds the fix.
 
+With the machine's budget ([sharing.md](sharing.md)), at 6ca9b05 on an idle machine, the disk run gave a p99 of 134 ms before and
+216 in resyncs, a slowest write of 1.22 s, and level in 20 s. Part of that gain is the idle machine. Memory is in [cheap-nodes.md](cheap-nodes.md).
+
+On separate machines the drill has run three times on 20 and three times on 100, with 5 to 14 flaps, and lost nothing. What broke
+there was the pacing. The full 40 flaps have not run there, and requests for 1,000 and then 620 machines were refused.
+
 ## What broke at scale
 
 - **The disk, before any flap.** A lone write is two disk writes on each node, data and record, and a pair at
