@@ -317,7 +317,7 @@ Promises 37 to 57 of `PROMISES.md`, among them the admin API, `fleet`, `events`,
 - The drill passed at c61b9be with the bug that 6ca9b05 fixes, which the simulator found. So it does not show that fix.
 - `make test` runs `--brief`, without the five new scenarios: 81 and 85 s, against 86 and 92 s before, on three threads each.
 
-## Repeated at 2d2ca1c: one promise broken
+## Repeated at 2d2ca1c: two failures
 
 After a change to the resync's pacing, by a fourth person, who read none of the product's code. A release build; the
 runs shared 14 threads. Each seed was new, and run once.
@@ -326,8 +326,8 @@ runs shared 14 threads. Each seed was new, and run once.
 |---|---|---|
 | As `make drill`, on 7 pairs | 1451 | **1 of the first 253 rounds failed.** This was written before the run ended |
 | `--depth 128 --pairs 3 --power-losses 60` | 1452 | Nothing broken, 34 of 36 tested: 49 rounds, 1,268,647 acknowledged writes, 65 power losses (7 at 15,000 writes/s or more) |
-| The simulator | From 110,000,000 | 0 of 260000 failed |
-| The simulator, `--restores` | From 120,000,000 | 0 of 65000 failed |
+| The simulator | From 110,000,000 | **1 of 280,000 failed: seed 110273572.** Not replayed or explained yet |
+| The simulator, `--restores` | From 120,000,000 | 0 of 65,000 failed |
 
 `seed1451-pair5-round24-full-disk` broke promise 14. Both nodes wrote while a's disk was full. Node a logged "the disk has
 failed (the disk is full); repair or replace it, then restart", and was still `failed` 60 s later, with 7.3 GB free. The
