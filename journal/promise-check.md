@@ -324,11 +324,21 @@ runs shared 14 threads. Each seed was new, and run once.
 
 | Run | Seed | Result |
 |---|---|---|
-| As `make drill`, on 7 pairs | 1451 | **1 of the first 253 rounds failed.** This was written before the run ended |
+| As `make drill`, on 7 pairs | 1451 | **1 of 279 rounds failed.** The run was cut short there, so its other promises have no final tally |
 | `--depth 128 --pairs 3 --power-losses 60` | 1452 | Nothing broken, 34 of 36 tested: 49 rounds, 1,268,647 acknowledged writes, 65 power losses (7 at 15,000 writes/s or more) |
-| The simulator | From 110,000,000 | **1 of 280,000 failed: seed 110273572.** Not replayed or explained yet |
+| The simulator | From 110,000,000 | **1 of 280,000 failed: seed 110273572.** Not fixed; see below |
 | The simulator, `--restores` | From 120,000,000 | 0 of 65,000 failed |
 
 `seed1451-pair5-round24-full-disk` broke promise 14. Both nodes wrote while a's disk was full. Node a logged "the disk has
 failed (the disk is full); repair or replace it, then restart", and was still `failed` 60 s later, with 7.3 GB free. The
 runbook says that a node rejoins by itself once there is room. The cause is not known, and the round was not run again.
+
+Read afterwards, by the author, and **both still open**:
+
+- **The full disk.** The store treats ENOSPC as lack of room only when it grows a file or appends to a checkpoint. On any other write, or a
+  sync, it is a failed disk (`Store::complete`). Those go to reserved space, but ext4 can still need a block, to split an extent for one. Which
+  operation it was is not logged. The cure is to try a refused write again while holding its commit; a refused sync must stay fatal.
+  Nothing here involves the pacing change.
+- **Seed 110273572.** A was told to resolve in its own favour and disconnect the loser's clients, and lost power before it answered. B then
+  adopted, and failed a client's write with `Replaced`. That looks right of B: the oracle's `may_yet_lose` learns of such an order only
+  from its answer. Neither the oracle nor the system has been changed, and that reading needs a second person.
