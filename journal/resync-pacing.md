@@ -57,5 +57,6 @@ It is no better at equal speed, for 300 more lines and a second way for the link
 writes from queueing behind resync in one socket.
 
 That table also shows p99 growing less than the median, so the clients may now be slowed by 100%, not 70. Four runs then gave
-1.2 to 1.9 times the connected p99, and 0.17 to 0.20 of the split. The README has the final figures.
+1.2 to 1.9 times the connected p99, and 0.17 to 0.20 of the split. Other runs were worse: 0.26 to 0.28 on a busier host, and
+0.23 and 0.32 in the final benchmark, whose figures are in the README.
 What the pacer does beside other pairs is in [sharing.md](sharing.md).

@@ -35,7 +35,7 @@ the meeting's hold. Giving each of ten pairs another fixed rate, at 1,000 writes
 | Level after the last flap, s | not in the run | 7.4 | 3.8 | 2.1 | 1.1 | 0.6 | 0.8 to 1.2 |
 
 A core that runs out stalls everything for about 30 ms. So slow writes now set a ceiling (`tail.rs`), which is remembered from flap to
-flap. That gave 1.6 to 3.5 times, and level in 3 to 12 s. Its first version forgave part of the debt, and let 1.2% of writes be slow.
+flap. That gave 1.6 to 3.5 times, and level in 3 to 12 s, on the pairs at 1,000 writes/s; the one at 5,000 gave 16 times. Its first version forgave part of the debt, and let 1.2% of writes be slow.
 
 **2. Noise looked like congestion, and the least share was too much.** On 100 machines behind one 2.2 Gbit/s link, machines stalled by
 themselves (calm p99 33 ms), and many pairs crawled at the least pace for nothing. Meanwhile the rule "a block for every four writes"
@@ -53,7 +53,8 @@ is dropped while writes back up.
 A fixed rate is as good as the pacer, or better, where it was tuned. It is far worse one cluster later, and would take two and a half hours
 over the brief's 74 GB, which the pacer moves at about 300 MiB/s on a large machine. It remains as the operator's cap; the pure form is in
 [experiments/resync-pacing](../experiments/resync-pacing). With the echo and the ceiling both off, a lone pair on a large machine was level
-in 0.17 and 0.19 of the split, against 0.17 to 0.20 with them, which is within the noise.
+in 0.17 and 0.19 of the split, against 0.17 to 0.20 with them, which is within the noise: with only one of the two off,
+six runs gave 0.20 to 0.25.
 
 ## A neighbour that turns noisy
 
