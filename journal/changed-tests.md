@@ -238,3 +238,35 @@ The author of the drill's new checks read it, and agrees.
 - `meet_again` accepts a refusal only from an incomplete node, `revert` must then succeed, and every sale must still be found.
   Here the guarantee was corrected to match the system, which needs one more step from the operator than it had said.
 - The same commit adds an idle moment to the backups and moves their dice, so seed 1401 is no longer the run that failed.
+
+## Seed 110273572: which orders excuse `Replaced`. **Awaiting a second reader**
+
+By someone who wrote neither the rule nor the code under it. **The oracle was wrong, and the system is unchanged.**
+
+A was ordered to merge in its own favour (command 1321), and lost power after its `Final`, without answering. B adopted
+that order, and failed a write that it had not applied. No acknowledged write is touched, and the next meeting undoes the
+adoption. B cannot know that A is gone, and must send its clients away before its volume changes under them.
+
+The oracle forgot a node's open orders when it stopped, and `may_yet_lose` heard of one only from the answer `Interrupted`.
+That seldom showed, because an adoption for which it knew *no* order excused every `Replaced`. Here B held an opposite
+order, which never reached A, and the oracle took the adoption for that one.
+
+The order was not `--disconnect-clients`, as `promise-check.md` first said, but the default, which refuses while the loser has
+clients. B counted none: the simulator's requests do not depend on that count. The loser sends clients away under that order too, for
+one may attach after the last count. That is right, but `guarantees.md` did not say so, and now does.
+
+**The new rule.** `Replaced` is excused, `revert` apart, only at the adoption of a divergence, and only by an order that this node
+loses and that does not keep its clients. The order must be open, or have been cut short on the peer since this node's last verdict.
+
+- Wider in one way: an order is also cut short when its node stops.
+- Narrower in two: `--keep-clients` no longer excuses anything, and nor does an adoption that nobody ordered.
+
+| Failed seeds of 0 to 9,999, at b82a654 | Old rule | New rule |
+|---|---|---|
+| `winner-sends-clients-away` planted | 231 | 232 |
+| `kept-clients-sent-away` planted | **0** | 111 |
+
+With no bug, the new rule passes seeds 0 to 19,999, the 280,000 from 110,000,000 in which this one failed, and 0 to 29,999 with
+`--restores`. The seed is now in `tests/random.rs`. Since any change to the schedules gives it another run, the incident
+`a_loser_may_send_its_clients_away` plays the same story, and fails under the old rule with the same words. Its first form
+passed under both: its writes overlapped, so the copy showed the oracle that B's own order was not the one obeyed.

@@ -342,3 +342,4 @@ Read afterwards, by the author, and **both still open**:
 - **Seed 110273572.** A was told to resolve in its own favour and disconnect the loser's clients, and lost power before it answered. B then
   adopted, and failed a client's write with `Replaced`. That looks right of B: the oracle's `may_yet_lose` learns of such an order only
   from its answer. Neither the oracle nor the system has been changed, and that reading needs a second person.
+  *Since then:* a second person agreed, though the order was the default one, and replaced the rule. See [changed-tests.md](changed-tests.md).

@@ -14,6 +14,14 @@ fn random_schedules_keep_every_promise() {
     assert!(failures.is_empty(), "{failures}");
 }
 
+/// Seeds that once failed. A change to the schedules gives them other runs, so each has an incident too.
+#[test]
+fn so_do_the_seeds_that_once_failed() {
+    for seed in [14695, 110273572] {
+        schedule::run(seed, false);
+    }
+}
+
 #[test]
 fn so_do_schedules_full_of_restores() {
     let report = runner::run(0..3000, threads(), |seed| schedule::run_with_restores(seed, false));

@@ -1,6 +1,6 @@
 //! What must become of each volume when the nodes meet, or one goes back to its last whole image.
 
-use twinvol_mirror::{Command, CopyId, Node, Resolution, Rule};
+use twinvol_mirror::{Command, CopyId, LosersClients, Node, Resolution, Rule};
 
 use super::copies::Kept;
 use super::lineage::{Blocks, Lineage, Write, WriteSet, has};
@@ -28,6 +28,12 @@ pub(super) struct Plan {
     /// More than one if operators gave several orders at once, and the nodes might be obeying any.
     methods: Vec<Method>,
     seemingly_in_flight: [Blocks; 2],
+}
+
+/// Whether `order` lets `side` fail its clients' requests. One that refuses while there are any
+/// does too, for those who attach too late to be counted.
+fn sends_clients_away(order: &Resolution, side: Side) -> bool {
+    order.winner == side.peer().name() && order.clients != LosersClients::Keep
 }
 
 impl Contents {
@@ -151,6 +157,11 @@ impl Oracle {
         let plan = self.plans.iter_mut().find(|plan| plan.generation == generation);
         let plan = plan.expect("just made");
         let held = plan.copy.filter(|copy| self.copies[copy].holder == side);
+        let is_ordered_out =
+            self.nodes.iter().flat_map(|node| node.commands.values()).any(|open| {
+                matches!(open, Command::Resolve(order) if sends_clients_away(order, side)
+                && (plan.methods.contains(&Method::ordered(order)) || plan.objection.is_some()))
+            });
         let watched = &mut self.nodes[side];
         let (doubt_copy, kept) = watched.new_doubt_copy.take().unzip();
         let overwritten = plan.seemingly_in_flight[side] & watched.sight.missing & !was_missing;
@@ -176,10 +187,7 @@ impl Oracle {
             || self.auto_merge
             || (meaning(rule) == Meaning::Diverged && self.merge_ordered);
         let may_lose = std::mem::take(&mut watched.may_yet_lose);
-        if plan.methods.iter().any(|method| method.winner() == Some(side.peer()))
-            || plan.objection.is_some()
-            || (may_lose && meaning(rule) == Meaning::Diverged)
-        {
+        if (is_ordered_out || may_lose) && meaning(rule) == Meaning::Diverged {
             watched.requests.values_mut().for_each(|pending| pending.overtaken = true);
         }
         now.adopted.push((generation, outcome));
@@ -261,6 +269,11 @@ impl Oracle {
             over: [began; 2],
         });
         id
+    }
+
+    /// `side` was given `order`, and will never know whether its peer went on to adopt it.
+    pub(super) fn cut_short(&mut self, side: Side, order: &Resolution) {
+        self.nodes[side.peer()].may_yet_lose |= sends_clients_away(order, side.peer());
     }
 
     /// An operator has been told that both nodes hold this decision.

@@ -31,9 +31,7 @@ mod sight;
 
 use std::collections::BTreeMap;
 
-use twinvol_mirror::{
-    Answer, Command, CommandId, CopyId, LosersClients, Node, Notice, Refusal, RequestId, State,
-};
+use twinvol_mirror::{Answer, Command, CommandId, CopyId, Node, Notice, Refusal, RequestId, State};
 
 use self::copies::Kept;
 use self::lineage::{Blocks, Lineage, NEVER, Tick, WriteSet, Writes};
@@ -110,8 +108,8 @@ struct Watched {
     base: Option<Generation>,
     /// At its last verdict, the blocks that it had not heard its peer confirm.
     doubt: Blocks,
-    /// Since its last verdict, an order that sends its clients away was interrupted on its peer.
-    /// It may not have heard of that yet, and adopt the order all the same.
+    /// Since its last verdict, an order that sends its clients away was cut short on its peer, by the
+    /// link or by the peer's end. It may not have heard of that yet, and adopt the order all the same.
     may_yet_lose: bool,
     checked_level: bool,
     /// It has been connected since it last missed a block, so its disk holds the whole volume.
@@ -273,7 +271,11 @@ impl Oracle {
             pending.write.into_iter().for_each(|write| self.ended(write));
         }
         self.nodes[side].stopping = false;
-        self.nodes[side].commands.clear();
+        for command in std::mem::take(&mut self.nodes[side].commands).into_values() {
+            if let Command::Resolve(order) = command {
+                self.cut_short(side, &order);
+            }
+        }
         self.nodes[side].frozen.clear();
         self.nodes[side].freezing.clear();
     }
@@ -407,10 +409,7 @@ impl Oracle {
         let command = self.nodes[side].commands.remove(&id).expect("one answer for each command");
         match (command, result) {
             (Command::Resolve(resolution), Ok(_)) => self.resolved(&resolution),
-            (Command::Resolve(order), Err(Refusal::Interrupted)) => {
-                self.nodes[side.peer()].may_yet_lose |=
-                    order.winner == side.name() && order.clients != LosersClients::Keep;
-            }
+            (Command::Resolve(order), Err(Refusal::Interrupted)) => self.cut_short(side, &order),
             (Command::Freeze, result) => self.frozen(side, id, result),
             (Command::Verify, Ok(Answer::Verified(found))) => assert!(
                 found.differing_blocks <= self.damaged.count_ones().into() || self.erred_in_verify,

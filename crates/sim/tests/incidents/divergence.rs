@@ -104,6 +104,26 @@ fn resolve_refuses_while_the_loser_has_clients() {
     assert_eq!(pair.status(B).clients, 0);
 }
 
+/// A's end is tried at every step of its order. An opposite order on B, which A never hears, must
+/// not be taken for the one that B obeys.
+#[test]
+fn a_loser_may_send_its_clients_away_for_an_order_whose_node_has_died() {
+    let sends_away = |steps: usize| {
+        // With no overlap there is no copy, to show which of the two orders it was.
+        let mut pair = filled_pair(5);
+        pair.split_writing(A, &[1], &[3]);
+        pair.heal_until(State::Diverged);
+        let merge = |winner| Resolution { merge: true, ..wins(winner, LosersClients::Disconnect) };
+        pair.start_command(A, Command::Resolve(merge(A)));
+        let limit = pair.now() + millis(100);
+        (0..steps).for_each(|_| _ = pair.step(limit));
+        pair.lose_power(A);
+        pair.start_command(B, Command::Resolve(merge(B)));
+        pair.try_write(B, 9) == Err(RequestError::Replaced)
+    };
+    assert!((0..100).filter(|&steps| sends_away(steps)).count() > 0, "B never adopted alone");
+}
+
 #[test]
 fn of_two_opposite_commands_at_most_one_is_obeyed() {
     for seed in 0..20 {
