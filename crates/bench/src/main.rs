@@ -1,13 +1,17 @@
 //! The benchmark. It knows twinvol only through its command line and NBD, so it can measure any
 //! commit's binary. `docs/benchmark.md` says what each figure means.
+//!
+//! Each of the [`parts`] gets a pair from [`setup`], or one of the [`yardsticks`], runs a [`load`]
+//! on it, and puts its figures in the [`report`]. [`targets`] then judges those.
 
 mod load;
-mod others;
 mod parts;
 mod plot;
 mod report;
 mod setup;
+mod store_files;
 mod targets;
+mod yardsticks;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

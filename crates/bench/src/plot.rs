@@ -7,7 +7,7 @@ use twinvol_rig::plot::{Panel, Plot, Scale};
 
 use crate::load::{Latency, Record};
 
-/// Holds 1,500 writes at the brief's rate, which is enough for a 99th percentile.
+/// Holds 1,500 writes at a depot's peak, which is enough for a 99th percentile.
 const STEP: Duration = Duration::from_millis(100);
 
 pub(crate) fn latency_over_time(

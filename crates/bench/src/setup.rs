@@ -13,7 +13,7 @@ use crate::load::{BLOCK_BYTES, Endpoint, Load, now};
 use crate::report::{CPU, DISK_BYTES, SYNCS, Sheet};
 
 pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
-/// The brief's peak, in writes a second.
+/// A depot's peak, in writes a second.
 pub(crate) const DEPOT_RATE: u32 = 15_000;
 /// Followed by the id of the process that owns the directory.
 const SCRATCH_PREFIX: &str = "twinvol-bench-scratch.";
@@ -113,12 +113,6 @@ impl Subject {
 }
 
 impl Depot {
-    /// Cuts the link and waits until both nodes have noticed.
-    pub(crate) fn separate(&self) {
-        self.pair.link().cut();
-        self.pair.wait_for("separated");
-    }
-
     /// Waits for both nodes to say `state`, which at full size can take many minutes.
     /// Gives up at once if the load that should be running meanwhile has failed.
     pub(crate) fn reach(&self, state: &str, load: Option<&Load>) {

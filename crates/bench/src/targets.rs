@@ -55,13 +55,13 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
     let cell = |row: &str, measure| report.find(subject, Some(row), measure);
     let key = |measure| report.find(subject, None, measure);
     let times = |factor: f64, of: Option<Spread>| of.map(|spread| factor * spread.median);
-    let peer = |row, measure| report.find("", row, measure);
+    let yardstick = |row, measure| report.find("", row, measure);
     let fixed = |measure: Measure, bound| Target::new(measure.name(), key(measure), Some(bound));
     let mut targets = Vec::new();
 
     // 2 ms on a disk whose own p99 is 0.2 ms, and in proportion on any other.
     let connected = cell(cycle::CONNECTED, P99);
-    let bound = times(10.0, peer(Some(peers::DISK_ONE), P99)).map(AtMost);
+    let bound = times(10.0, yardstick(Some(peers::DISK_ONE), P99)).map(AtMost);
     targets.push(Target::new("connected p99, us: 10 x the disk's", connected, bound));
     let others =
         [cycle::SEPARATED, cycle::RESYNC, cycle::BOTH_WRITE, cycle::DIVERGED, cycle::COPY_HELD];
@@ -80,7 +80,7 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
     for side in Side::BOTH {
         let [saturated, one, beside] =
             [Case::Saturated, Case::One, Case::Beside].map(|case| case.row(side));
-        let qemu = |factor, row| times(factor, peer(Some(row), RATE)).map(AtLeast);
+        let qemu = |factor, row| times(factor, yardstick(Some(row), RATE)).map(AtLeast);
         targets.extend([
             Target::new(
                 format!("{saturated}, writes/s: 5 x QEMU"),
@@ -113,11 +113,11 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
         ..Target::new("separated writes/s: 0.95 x without marks", cell(&separated, RATE), bound)
     });
 
-    let stream = times(0.7, peer(None, peers::DISK_STREAM)).map(AtLeast);
+    let stream = times(0.7, yardstick(None, peers::DISK_STREAM)).map(AtLeast);
     let minutes =
         key(steady::MINUTES).map(|minutes| minutes.worst).filter(|minutes| *minutes < 30.0);
     let real = key(full::REAL_BLOCKS).map(|blocks| blocks.worst);
-    let real = real.filter(|blocks| *blocks < full::BRIEF_BLOCKS as f64);
+    let real = real.filter(|blocks| *blocks < full::FULL_SPLIT_BLOCKS as f64);
     let at_full_size = |target| Target {
         short_of: real.map(|blocks| format!("only {} real blocks", number(blocks))),
         ..target

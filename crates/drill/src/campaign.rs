@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
+use twinvol_rig::RaiseOnDrop;
 
 use crate::check::check;
 use crate::content::Value;
 use crate::depot::Depot;
-use crate::load::{Load, RaiseOnDrop, Shape};
+use crate::load::{Load, Shape};
 use crate::promise::Tally;
 use crate::record::{Ending, NODES, Opening, Round};
 use crate::recorder::Recorder;
@@ -250,7 +251,7 @@ fn play(
         }
         load.during(recorder, &|node| stage::connect(depot, node), rng, || {
             (scenario.play)(stage, cast)
-                .and_then(|()| stage.restore_all())
+                .and_then(|()| stage.end_faults())
                 .and_then(|()| {
                     // Further writes could cover up a block that the resync missed.
                     if stage.one_in(2) {

@@ -12,9 +12,8 @@ use twinvol_rig::{Pair, Side};
 use crate::area::Area;
 use crate::campaign::Plan;
 use crate::disk::{Disk, Platter};
-use crate::logbook::Logbook;
-use crate::operator::Ledger;
 use crate::record::{Image, NODES, Node, peer};
+use crate::stage::{ExpectedLogs, KnownCopies};
 
 /// The oldest is kept for good, so that some restores reach beyond the nodes' histories.
 const BACKUPS_KEPT: usize = 3;
@@ -26,7 +25,7 @@ pub(crate) struct Depot {
     _scratch: TempDir,
     pub(crate) area: Area,
     pub(crate) memory: Mutex<Memory>,
-    logbook: Mutex<Logbook>,
+    expected_logs: Mutex<ExpectedLogs>,
     pub(crate) merges_by_itself: bool,
     pub(crate) brief: bool,
 }
@@ -35,7 +34,7 @@ pub(crate) struct Depot {
 pub(crate) struct Memory {
     keys: [String; 2],
     pub(crate) backups: Vec<Backup>,
-    pub(crate) ledger: Ledger,
+    pub(crate) copies: KnownCopies,
 }
 
 /// Both disks of a level, idle pair.
@@ -62,7 +61,7 @@ impl Depot {
         }
         let pair = builder.init();
         let area = Area::new(plan.area_mib, volume_bytes, salt)?;
-        let (memory, logbook) = Default::default();
+        let (memory, expected_logs) = Default::default();
         let (merges_by_itself, brief) = (plan.auto_merge, plan.brief);
         let depot = Depot {
             pair,
@@ -70,7 +69,7 @@ impl Depot {
             _scratch: scratch,
             area,
             memory,
-            logbook,
+            expected_logs,
             merges_by_itself,
             brief,
         };
@@ -89,8 +88,8 @@ impl Depot {
         self.memory.lock().expect("one thread plays the operator")
     }
 
-    pub(crate) fn logbook(&self) -> std::sync::MutexGuard<'_, Logbook> {
-        self.logbook.lock().expect("one thread plays the auditor")
+    pub(crate) fn expected_logs(&self) -> std::sync::MutexGuard<'_, ExpectedLogs> {
+        self.expected_logs.lock().expect("one thread plays the auditor")
     }
 
     /// Makes a stopped node's data the result of emptying `data/` and copying the files in.
@@ -126,7 +125,7 @@ impl Depot {
     pub(crate) fn replace_with_empty_disk(&self, node: Node) {
         let (emptied, other) = (self.node(node), self.node(peer(node)));
         emptied.wipe();
-        self.logbook().disk_replaced(node);
+        self.expected_logs().disk_replaced(node);
         let mut memory = self.memory();
         memory.keys[node] = emptied.init();
         self.sync_configuration(node);

@@ -3,6 +3,16 @@
 //! The drill runs in rounds. In each, `load` writes and reads on both nodes while a scenario
 //! applies faults, and everything goes into a [`record::Round`]. [`check`] is a pure function of
 //! that record, so a saved round can be checked again. `PROMISES.md` lists what is checked.
+//!
+//! | Module | What it is for |
+//! |---|---|
+//! | [`campaign`] | Draws scenarios, plays each as a round, and keeps what fails. Start here |
+//! | `scenario` | What befalls the pair in a round, told with the faults and commands of `stage` |
+//! | `depot`, [`disk`] | The pair under test, and its disks, which can lose power |
+//! | `load`, `tickets` | The clients. They write [`content`] to the [`area`], or beside it |
+//! | `recorder`, [`record`] | All that was sent and seen |
+//! | [`check`], [`promise`] | The rules for that record, and the score |
+//! | [`remote`] | Only the load and the check, for nodes on other machines |
 
 pub mod area;
 pub mod campaign;
@@ -11,8 +21,6 @@ pub mod content;
 mod depot;
 pub mod disk;
 mod load;
-mod logbook;
-mod operator;
 pub mod promise;
 pub mod record;
 mod recorder;

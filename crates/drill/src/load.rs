@@ -5,6 +5,7 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use fastrand::Rng;
+use twinvol_rig::RaiseOnDrop;
 use twinvol_rig::nbd::{self, Client};
 
 use crate::area::EXTENT_SECTORS;
@@ -165,14 +166,5 @@ impl Load {
         };
         let sector = block * SECTORS_PER_BLOCK + within;
         Order { kind, sector, sectors: sectors.min(EXTENT_SECTORS - sector % EXTENT_SECTORS) }
-    }
-}
-
-/// Stops scoped threads even if their owner panics.
-pub(crate) struct RaiseOnDrop<'a>(pub(crate) &'a AtomicBool);
-
-impl Drop for RaiseOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Relaxed);
     }
 }

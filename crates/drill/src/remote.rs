@@ -13,13 +13,13 @@ use std::{fs, thread};
 use anyhow::{Context, Result, anyhow, ensure};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
-use twinvol_rig::PATIENCE;
 use twinvol_rig::nbd::{self, Client, Uri};
+use twinvol_rig::{PATIENCE, RaiseOnDrop};
 
 use crate::area::Area;
 use crate::check::check;
 use crate::content::Value;
-use crate::load::{Load, RaiseOnDrop, Shape, Spread};
+use crate::load::{Load, Shape, Spread};
 use crate::promise::Tally;
 use crate::record::{Ending, NODES, Node, Round, What};
 use crate::recorder::{Kind, Recorder};

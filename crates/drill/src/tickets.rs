@@ -9,11 +9,11 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use twinvol_rig::RaiseOnDrop;
 use twinvol_rig::nbd::{self, Client};
 
 use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::depot::Depot;
-use crate::load::RaiseOnDrop;
 use crate::promise::Promise;
 use crate::record::{NODES, Node, Time};
 use crate::recorder::Recorder;

@@ -1,6 +1,6 @@
 //! Real twinvol processes, and the faults that befall them, for tests, drills and benchmarks.
 //!
-//! The rig is a black box's outside: it knows twinvol only through its command line and NBD.
+//! The rig treats twinvol as a black box: it knows only its command line and NBD.
 //! What should always work panics when it does not, and the logs are then shown and kept.
 //!
 //! ```no_run
@@ -23,15 +23,19 @@ mod node;
 mod pair;
 pub mod plot;
 mod process;
+mod threads;
+mod usage;
 
 use std::time::{Duration, Instant};
 
 pub use build::build_daemon;
 pub use link::{Link, Namespace};
-pub use node::{Node, Settings, Usage};
+pub use node::{Node, Settings};
 pub use pair::{Builder, Pair, Side, unused_address};
 pub use process::{Output, Process, run, tied_command};
+pub use threads::{RaiseOnDrop, join};
 pub use twinvol_nbd_client as nbd;
+pub use usage::Usage;
 
 /// How long anything may take before the rig calls it stuck.
 pub const PATIENCE: Duration = Duration::from_secs(60);

@@ -12,7 +12,7 @@ use std::thread;
 
 use nix::sched::{CloneFlags, setns, unshare};
 
-use crate::{Side, run, tied_command};
+use crate::{Side, join, run, tied_command};
 
 const DEVICE: &str = "fibre";
 
@@ -54,8 +54,7 @@ impl Namespace {
 
 /// A namespace is a property of a thread, and the caller's must keep its own.
 fn on_spare_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    let result = thread::scope(|scope| scope.spawn(work).join());
-    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    thread::scope(|scope| join(scope.spawn(work)))
 }
 
 /// Each fault replaces the one before.

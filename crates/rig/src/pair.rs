@@ -202,6 +202,13 @@ impl Pair {
         self.b.wait_for(state);
     }
 
+    /// Cuts the link, and waits until both nodes have noticed.
+    #[track_caller]
+    pub fn separate(&self) {
+        self.link().cut();
+        self.wait_for("separated");
+    }
+
     /// Gives a node an empty disk and a new key, and has the two trust each other. Leaves it
     /// stopped.
     #[track_caller]
@@ -216,7 +223,7 @@ impl Pair {
     }
 
     /// Copies both logs to a directory that outlives the pair.
-    pub fn keep_logs(&self) -> std::io::Result<PathBuf> {
+    fn keep_logs(&self) -> std::io::Result<PathBuf> {
         let dir = TempDir::with_prefix("twinvol-logs-")?.keep();
         for node in self.nodes() {
             std::fs::write(dir.join(format!("{}.log", node.settings.name)), node.log())?;

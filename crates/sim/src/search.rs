@@ -1,8 +1,8 @@
 //! A bounded, exhaustive search on the real code: for each kind of meeting on a three-block volume,
 //! every fault (or every two) at every step from the link's return until the pair is level.
 //!
-//! A step is one delivery, disk completion or poll; for pairs of faults, only a poll. The order of the other steps is one seed's; the
-//! random schedules cover other orders.
+//! A step is one delivery, disk completion or poll; for pairs of faults, only a poll. The order of
+//! the other steps is one seed's; the random schedules cover other orders.
 
 use std::time::Duration;
 

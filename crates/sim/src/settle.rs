@@ -4,44 +4,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::{Answer, Command, Export, LosersClients, Refusal, Resolution, Rule, State};
+use twinvol_mirror::{Command, Export, LosersClients, Refusal, Resolution, Rule, State};
 use twinvol_store::{BLOCK_BYTES, View};
 
 use crate::content::CELLS;
 use crate::rules::{Meaning, meaning};
-use crate::{Outcome, Side, World};
+use crate::{Side, World};
 
 /// Far longer than any timeout in the default configuration.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(40);
 
 impl World {
-    pub fn state(&self, side: Side) -> Option<State> {
-        self.node(side).map(|node| node.state())
-    }
-
-    pub fn both_are(&self, state: State) -> bool {
-        Side::BOTH.iter().all(|&side| self.state(side) == Some(state))
-    }
-
-    /// Runs until the request is answered.
-    pub fn wait_for(&mut self, request: u64) -> Outcome {
-        let mut outcome = None;
-        self.run_until(PATIENCE, |world| {
-            outcome = world.take_outcome(request);
-            outcome.is_some()
-        });
-        outcome.unwrap_or_else(|| panic!("request {request} is never answered"))
-    }
-
-    pub fn command(&mut self, side: Side, command: Command) -> Result<Answer, Refusal> {
-        let (id, mut answer) = (self.start_command(side, command), None);
-        self.run_until(PATIENCE, |world| {
-            answer = world.take_answer(id);
-            answer.is_some()
-        });
-        answer.unwrap_or_else(|| panic!("command {id} is never answered"))
-    }
-
     /// Ends every fault but those of the link.
     pub(crate) fn mend_machines(&mut self) {
         for side in Side::BOTH {
@@ -66,7 +39,7 @@ impl World {
         }
     }
 
-    /// Promise 2: without its peer, a node still answers everything, unless it has nothing to serve.
+    /// Without its peer, a node still answers everything, unless it has nothing to serve.
     pub(crate) fn check_answers_alone(&mut self) {
         let waiting = |world: &World| {
             let serving =

@@ -9,13 +9,13 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tempfile::TempDir;
-use twinvol_rig::{Link, Side};
+use twinvol_rig::{Link, Side, join};
 
 use crate::clock::Clock;
 use crate::firewall::Firewall;
 use crate::plan::{Plan, Rates, Schedule};
+use crate::report;
 use crate::room::{Room, Site, usage};
-use crate::{join, report};
 
 /// 300 that flap, and some that never do.
 const FULL_PAIRS: u16 = 310;
@@ -26,7 +26,7 @@ const MEMORY_BYTES_PER_PAIR: u64 = 64 << 20;
 const DISK_BYTES_PER_PAIR: u64 = 80 << 20;
 const WORKING_SECONDS: u32 = 20;
 const FIRST_LINK_PORT: u16 = 7000;
-const FIRST_POST_PORT: u16 = 12_000;
+const FIRST_SIDE_CHANNEL_PORT: u16 = 12_000;
 const SET_UP_AT_ONCE: usize = 16;
 const SET_UP_SECONDS: f64 = 120.0;
 
@@ -111,7 +111,7 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
         namespace: Some(link.namespace(side).clone()),
         peer_host: Link::HOSTS[side.other().index()].to_owned(),
         link_port: FIRST_LINK_PORT + pair,
-        post_port: FIRST_POST_PORT + pair,
+        side_channel_port: FIRST_SIDE_CHANNEL_PORT + pair,
         config: args.config.clone(),
         watches_machine: (pair, side) == (0, Side::A),
     };

@@ -8,14 +8,14 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
-use twinvol_rig::Side;
+use twinvol_rig::{Side, join};
 
 use crate::clock::Clock;
 use crate::firewall::Firewall;
 use crate::outcome::Outcome;
 use crate::plan::{Plan, Rates, Schedule};
+use crate::report;
 use crate::room::{Room, Site};
-use crate::{join, report};
 
 /// Of the node's log, kept beside the result if something went wrong.
 const LOG_TAIL_LINES: usize = 150;
@@ -107,7 +107,7 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
         namespace: None,
         peer_host: hosts[(usize::from(args.index) + hosts.len() / 2) % hosts.len()].clone(),
         link_port: args.port,
-        post_port: args.port + 1,
+        side_channel_port: args.port + 1,
         config: args.config.clone(),
         watches_machine: true,
     };

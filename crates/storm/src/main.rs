@@ -41,10 +41,6 @@ enum Cli {
     },
 }
 
-fn join<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
 fn run(cli: Cli) -> Result<ExitCode> {
     match cli {
         Cli::Local(args) => local::run(&args),

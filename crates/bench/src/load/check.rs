@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use twinvol_rig::join;
 use twinvol_rig::nbd::{self, Client, Request};
 
-use super::{BLOCK_BYTES, Endpoint, Stamp, join};
+use super::{BLOCK_BYTES, Endpoint, Stamp};
 
 const CONNECTIONS: usize = 4;
 const DEPTH: usize = 64;
@@ -62,7 +63,7 @@ fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Stamp)>)
 mod tests {
     use super::*;
     use crate::load::{Pattern, Spec};
-    use crate::others::Server;
+    use crate::yardsticks::Server;
 
     #[test]
     fn a_load_reads_back_right_until_one_block_holds_an_older_write() {

@@ -9,11 +9,12 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use twinvol_rig::join;
 use twinvol_rig::nbd::{self, Client, Receiver, Request, Sender};
 
+use super::Action;
 use super::pattern::{BLOCK_BYTES, Places, Stamp};
 use super::record::{Completion, now};
-use super::{Action, join};
 
 const HAND_OVER_EVERY: Duration = Duration::from_millis(20);
 /// A sleeping thread wakes about this late. With cores to spare, a lane wakes early and spins

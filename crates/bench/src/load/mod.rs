@@ -7,12 +7,12 @@ mod record;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle, ScopedJoinHandle};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use twinvol_rig::nbd::{Client, Uri};
-use twinvol_rig::{Namespace, Node, PATIENCE};
+use twinvol_rig::{Namespace, Node, PATIENCE, join};
 
 pub(crate) use check::check;
 use lane::{Sink, Source};
@@ -213,8 +213,4 @@ impl Load {
         drop(self.stop);
         self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
-}
-
-fn join<T>(thread: ScopedJoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -8,10 +8,10 @@ use anyhow::Result;
 
 use super::{Through, seconds};
 use crate::load::{Action, BLOCK_BYTES, Endpoint, Pattern, Spec, check};
-use crate::others::{Server, fio_beside_twin, prewrite};
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{P99, RATE, Report, Sheet};
 use crate::setup::{DEPOT_RATE, Meter, Subject, disk_usage, mib, scratch};
+use crate::yardsticks::{Server, fio_beside_twin, prewrite};
 
 pub(crate) const SHARE_OF_FIO: Measure = Higher("aged 4 KiB writes / fio beside its twin");
 

@@ -171,7 +171,7 @@ impl Cycle<'_> {
         self.phases.begin(name);
         sleep(FOREWARNING);
         let cut_at = now();
-        self.depot.separate();
+        self.depot.pair.separate();
         sleep(AFTERMATH);
         cut_at
     }
@@ -269,7 +269,7 @@ fn idle_resync(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> 
     let depot = subject.depot(VOLUME_BYTES, bytes_of(2 * blocks))?;
     let (source, target) = (depot.pair.node(side), depot.pair.node(side.other()));
     let split_and_meet = |places| {
-        depot.separate();
+        depot.pair.separate();
         let fill = Spec::saturating().pattern(Pattern::Scattered(places));
         fill.action(Action::WriteStamped(stamp)).run_to_end(&Endpoint::volume_of(source))?;
         depot.pair.link().heal();

@@ -1,4 +1,4 @@
-//! The brief's case at full size: a 20-minute split at 15,000 writes a second, first with one side
+//! The case that twinvol is sized for: a 20-minute split at 15,000 writes a second, first with one side
 //! writing and then with both. The split's blocks are written as fast as the node takes them.
 //!
 //! Where the disk cannot hold them all, the rest are write-zeroes. Those are marked, exchanged and
@@ -13,14 +13,14 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use twinvol_rig::{Node, PATIENCE, Side};
 
-use crate::load::{
-    Action, BLOCK_BYTES, Endpoint, Pattern, Record, Spec, Stamp, check, now, scatter,
-};
+use super::phase;
+use crate::load::{Action, BLOCK_BYTES, Endpoint, Pattern, Spec, Stamp, check, now, scatter};
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
 use crate::setup::{DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BYTES, bytes_of, copy_on, mib};
 
-pub(crate) const BRIEF_BLOCKS: u64 = 18_000_000;
+/// Twenty minutes at [`DEPOT_RATE`].
+pub(crate) const FULL_SPLIT_BLOCKS: u64 = 18_000_000;
 pub(crate) const REAL_BLOCKS: Measure = Higher("changed blocks with real data");
 pub(crate) const RSS: Measure = Lower("peak RSS with the split written, MiB");
 pub(crate) const MEETING_STALL: Measure = Lower("stall at reconnect after the long split, ms");
@@ -39,7 +39,7 @@ pub(crate) enum Case {
 #[derive(clap::Args, Clone, Debug)]
 pub(crate) struct Args {
     /// Blocks that each writing side changes
-    #[arg(long, default_value_t = BRIEF_BLOCKS)]
+    #[arg(long, default_value_t = FULL_SPLIT_BLOCKS)]
     pub blocks: u64,
     /// How many of them get real data. `resync` stores each twice, `diverged` four times
     #[arg(long, default_value_t = 500_000)]
@@ -95,7 +95,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         sheet.key(REAL_BLOCKS, real as f64);
         sheet.key(Lower("changed blocks by write-zeroes"), (args.blocks - real) as f64);
         let depot = subject.depot(VOLUME_BYTES, bytes_of(real * sides))?;
-        depot.separate();
+        depot.pair.separate();
         match case {
             Case::Resync => one_side_wrote(args, &depot, sheet)?,
             Case::Diverged => both_wrote(args, &depot, sheet)?,
@@ -211,11 +211,6 @@ fn both_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     }
     sheet.key(Higher("blocks read back and right"), checked as f64);
     Ok(())
-}
-
-pub(super) fn phase(row: &str, window: Range<Duration>, record: &Record, sheet: &mut Sheet) {
-    sheet.put(row, Lower("seconds"), (window.end - window.start).as_secs_f64());
-    sheet.latency(row, record.latency(window));
 }
 
 fn report_level(args: &Args, to_level: Duration, sheet: &mut Sheet) {

@@ -4,25 +4,22 @@
 //! the same. The synthetic blocks hold zeros: the source of a resync reads and sends them like any
 //! data, but the target stores none, so its memory is better seen in `full`.
 
-use std::fs;
-use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use twinvol_rig::{Node, PATIENCE};
-use twinvol_store::Tuning;
-use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
-use twinvol_store::synthetic::{self, Shape};
+use twinvol_store::disk::{File, Op};
+use twinvol_store::synthetic::Shape;
 
-use super::full::{BRIEF_BLOCKS, phase};
-use super::seconds;
+use super::full::FULL_SPLIT_BLOCKS;
+use super::{phase, seconds};
 use crate::load::{Endpoint, Spec, now};
 use crate::report::Measure::Lower;
 use crate::report::{Report, Sheet};
 use crate::setup::{DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BYTES, bytes_of, mib};
+use crate::store_files::StoreFiles;
 
 /// Both checkpoint files of a very large store.
 const DISK_BYTES_PER_BLOCK: u64 = 22;
@@ -47,7 +44,7 @@ pub(crate) enum Case {
 #[derive(clap::Args, Clone, Debug)]
 pub(crate) struct Args {
     /// Mapped blocks. The whole volume is 1073741824
-    #[arg(long, default_value_t = BRIEF_BLOCKS)]
+    #[arg(long, default_value_t = FULL_SPLIT_BLOCKS)]
     blocks: u64,
     /// The longest that each case's load may run. Each second takes 60 MB of disk on each node
     #[arg(long, default_value = "40", value_parser = seconds)]
@@ -67,7 +64,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
         let bytes = args.blocks * DISK_BYTES_PER_BLOCK + bytes_of(writes);
         let average = if *case == Case::Snapshot { bytes / 2 } else { bytes };
         let depot = subject.depot(VOLUME_BYTES, average)?;
-        depot.separate();
+        depot.pair.separate();
         depot.pair.nodes().into_iter().for_each(Node::stop);
         match case {
             Case::Snapshot => snapshot(
@@ -210,7 +207,7 @@ fn fork(shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     target.wait_until("most of the resync", 20 * PATIENCE, |status| {
         status["missing_blocks"].as_u64().is_some_and(|missing| near_the_end.contains(&missing))
     });
-    depot.separate();
+    depot.pair.separate();
     let mut client = Endpoint::volume_of(target).connect()?;
     let mut write = || {
         let began_at = now();
@@ -279,59 +276,4 @@ fn memory(row: &str, node: &Node, sheet: &mut Sheet) {
     let usage = node.usage();
     sheet.put(row, Lower("RSS, MiB"), mib(usage.rss_bytes));
     sheet.put(row, Lower("peak RSS, MiB"), mib(usage.peak_rss_bytes));
-}
-
-/// In the order of [`File::ALL`].
-struct StoreFiles(Vec<fs::File>);
-
-impl StoreFiles {
-    fn of(node: &Node) -> Result<StoreFiles> {
-        let open = |file: File| {
-            let path = node.settings.dir.join("data").join(file.name());
-            let opened = fs::File::options().read(true).write(true).open(&path);
-            opened.with_context(|| format!("cannot open {}", path.display()))
-        };
-        File::ALL.into_iter().map(open).collect::<Result<_>>().map(StoreFiles)
-    }
-
-    fn fill(mut self, shape: Shape) -> Result<()> {
-        synthetic::fill(&mut self, shape, &Tuning::default())?;
-        // Direct writes would have to evict these pages one by one.
-        let forget = |file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-        Ok(self.0.iter().try_for_each(forget)?)
-    }
-
-    fn checkpoint_bytes(&self) -> Result<u64> {
-        self.0[1..].iter().map(|file| Ok(file.metadata()?.len())).sum()
-    }
-
-    fn try_run(&self, op: Op) -> std::io::Result<Bytes> {
-        match op {
-            Op::Read { file, offset, bytes } => {
-                let mut data = vec![0; bytes];
-                self.0[file as usize].read_exact_at(&mut data, offset)?;
-                return Ok(data.into());
-            }
-            Op::Write { file, offset, parts } => {
-                self.0[file as usize].write_all_at(&parts.concat(), offset)?
-            }
-            Op::Sync { file } => self.0[file as usize].sync_data()?,
-            Op::Reserve { file, offset, bytes } => {
-                let flags = rustix::fs::FallocateFlags::empty();
-                rustix::fs::fallocate(&self.0[file as usize], flags, offset, bytes)?
-            }
-        }
-        Ok(Bytes::new())
-    }
-}
-
-impl Disk for StoreFiles {
-    fn length(&mut self, file: File) -> Result<u64, DiskError> {
-        let metadata = self.0[file as usize].metadata();
-        metadata.map(|found| found.len()).map_err(|error| DiskError::Io(error.to_string()))
-    }
-
-    fn run(&mut self, op: Op) -> Outcome {
-        self.try_run(op).map_err(|error| DiskError::Io(error.to_string()))
-    }
 }

@@ -9,12 +9,15 @@ pub(crate) mod peak;
 pub(crate) mod peers;
 pub(crate) mod steady;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use clap::ValueEnum;
 use twinvol_rig::Side;
 
-use crate::load::Pattern;
+use crate::load::{Pattern, Record};
+use crate::report::Measure::Lower;
+use crate::report::Sheet;
 
 /// The node that takes the writes. One of the two numbers them, and the other forwards to it.
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -52,4 +55,10 @@ impl Traffic {
 /// Parses a number of seconds, which may have a fraction.
 fn seconds(text: &str) -> anyhow::Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+/// Reports how long a phase took, and the latency of the writes that were due in it.
+fn phase(row: &str, window: Range<Duration>, record: &Record, sheet: &mut Sheet) {
+    sheet.put(row, Lower("seconds"), (window.end - window.start).as_secs_f64());
+    sheet.latency(row, record.latency(window));
 }

@@ -78,7 +78,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
             let (side, row) = (through.side(), case.row(through.side()));
             let endpoint = Endpoint::volume_of(depot.pair.node(side));
             if separated {
-                depot.separate();
+                depot.pair.separate();
             }
             let background = (case == Case::Beside)
                 .then(|| Spec::per_second(DEPOT_RATE).remembered().start(&endpoint))

@@ -8,10 +8,10 @@ use clap::ValueEnum;
 
 use super::seconds;
 use crate::load::{Spec, check};
-use crate::others::{Server, fio, fio_beside_twin, fio_copy, prewrite};
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{CPU, RATE, Report, Sheet};
 use crate::setup::{DEPOT_RATE, VOLUME_BYTES, scratch};
+use crate::yardsticks::{Server, fio, fio_beside_twin, fio_copy, prewrite};
 
 pub(crate) const DISK_ONE: &str = "disk, one in flight";
 pub(crate) const DISK_SHARED: &str = "disk, 32 in flight, each of two jobs";
@@ -22,7 +22,7 @@ pub(crate) const QEMU_ONE: &str = "QEMU mirror, one in flight";
 const FILE_BYTES: u64 = 2 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub(crate) enum Peer {
+pub(crate) enum Yardstick {
     Disk,
     Null,
     Qemu,
@@ -31,7 +31,7 @@ pub(crate) enum Peer {
 #[derive(clap::Args, Clone, Debug)]
 pub(crate) struct Args {
     #[arg(long, value_enum, value_delimiter = ',', default_value = "disk,null,qemu")]
-    pub only: Vec<Peer>,
+    pub only: Vec<Yardstick>,
     /// Seconds for each row
     #[arg(long, default_value = "3", value_parser = seconds)]
     pub seconds: Duration,
@@ -39,14 +39,14 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args, dir: &Path, report: &mut Report) -> Result<()> {
     let sheet = &mut report.sheet("", "peers");
-    for peer in &args.only {
+    for yardstick in &args.only {
         let dir = scratch(dir, 2 * FILE_BYTES)?;
-        match peer {
-            Peer::Disk => disk(dir.path(), args.seconds, sheet)?,
-            Peer::Null => {
+        match yardstick {
+            Yardstick::Disk => disk(dir.path(), args.seconds, sheet)?,
+            Yardstick::Null => {
                 serve("nbdkit null", &Server::nbdkit_null(VOLUME_BYTES)?, args.seconds, sheet)?;
             }
-            Peer::Qemu => {
+            Yardstick::Qemu => {
                 let mirror = Server::qemu_mirror(dir.path(), FILE_BYTES)?;
                 serve("QEMU mirror", &mirror, args.seconds, sheet)?;
             }

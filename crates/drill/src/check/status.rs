@@ -59,9 +59,9 @@ fn check_separated(
     }
 }
 
-/// A request may fail on a node whose disk has failed, or whose clients the operator
-/// sends away, or after waiting for a block that a cut
-/// resync has not brought yet. A write of whole blocks needs none.
+/// A request may fail on a node whose disk has failed, or whose clients the operator sends away, or
+/// after waiting for a block that a cut resync has not brought yet. A write of whole blocks needs
+/// none.
 fn check_errors(round: &Round, timeline: &Timeline, tally: &mut Tally) {
     if timeline.any(|what| what == What::UnknownFaults) {
         return;

@@ -46,7 +46,7 @@ fn restore(stage: &Stage, cast: &Cast, by_copying: bool) -> Result<()> {
             tickets.sell_on(victim, true);
             tickets.await_sale(victim, Duration::from_secs(4));
         }
-        stage.restore_all()?;
+        stage.end_faults()?;
         meet_again(stage, survivor)?;
         tickets.sell_on(survivor, stage.one_in(2));
         stage.settle_under_load(true)
@@ -74,7 +74,7 @@ fn meet_again(stage: &Stage, survivor: Node) -> Result<()> {
         let (revert, mut command) = stage.ask(survivor, "revert", &["--yes"]);
         let output = twinvol_rig::run(&mut command);
         stage.recorder.inspect(Promise::Reverts, output.succeeded(), || format!("{output:?}"));
-        stage.outcome(survivor, &revert, output.succeeded());
+        stage.expect_logged(survivor, &revert, output.succeeded());
     }
     await_meeting(stage, survivor)
 }

@@ -1,5 +1,7 @@
-//! Power losses in the middle of `release` and `revert`. The node is audited while it is still
-//! stopped, and then started without its peer, to see what really took effect on it.
+//! Faults in the middle of `resolve`, `release` and `revert`.
+//!
+//! For the last two, the node is audited while it is still stopped, and then started without its
+//! peer, to see what really took effect on it.
 
 use std::process::Command;
 use std::thread;
@@ -7,10 +9,44 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use super::{Cast, both_write, recover, rewrite};
+use super::link::both_write;
+use super::{Cast, recover, rewrite};
+use crate::disk::Health;
 use crate::promise::Promise;
 use crate::record::{NODES, Node, State, What, peer};
 use crate::stage::Stage;
+
+/// Applies `fault` while the victim's disk is held in one of the flushes of a resolution.
+fn interrupt_resolve(stage: &Stage, cast: &Cast, fault: impl FnOnce() -> Result<()>) -> Result<()> {
+    both_write(stage, cast)?;
+    // With the clients quiet, the next flushes are the decision's own.
+    let quiet = !stage.one_in(3);
+    NODES.into_iter().for_each(|node| stage.load.write_on(node, !quiet));
+    stage.heal();
+    stage.resolve_during(|| {
+        let flushes = stage.rng.borrow_mut().u32(..3);
+        stage.depot.disks[cast.victim].hang_in_flush(flushes, Duration::from_millis(100));
+        NODES.into_iter().for_each(|node| stage.load.write_on(node, stage.one_in(2)));
+        fault()
+    })
+}
+
+pub(super) fn cut_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
+    interrupt_resolve(stage, cast, || {
+        stage.cut();
+        stage.depot.disks[cast.victim].set_health(Health::Working);
+        stage.linger(900..1300);
+        Ok(())
+    })
+}
+
+pub(super) fn power_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
+    interrupt_resolve(stage, cast, || {
+        let nodes = if stage.one_in(3) { &NODES[..] } else { &[cast.victim] };
+        stage.cut_power(nodes)?;
+        recover(stage, nodes)
+    })
+}
 
 /// Takes the power in one of the first node's next few flushes. Says whether the command succeeded.
 fn interrupt(stage: &Stage, mut command: Command, nodes: &[Node]) -> Result<bool> {
@@ -31,7 +67,7 @@ fn require_effect(stage: &Stage, verb: &str, succeeded: bool, took_effect: bool)
 
 pub(super) fn power_release(stage: &Stage, cast: &Cast) -> Result<()> {
     // The checker needs each new copy as evidence, so only one of an earlier round can go.
-    let Some(id) = stage.depot.memory().ledger.oldest() else {
+    let Some(id) = stage.depot.memory().copies.oldest() else {
         both_write(stage, cast)?;
         stage.heal();
         return stage.settle_under_load(true).map(drop);
@@ -57,7 +93,7 @@ pub(super) fn power_release(stage: &Stage, cast: &Cast) -> Result<()> {
             recover(stage, &[node])?;
         }
         released[node] = !stage.lists_copy(node, &id)?;
-        stage.compare(node, &log, &release, released[node]);
+        stage.check_logged(node, &log, &release, released[node]);
         require_effect(stage, "release", succeeded, released[node]);
     }
     stage.heal();
@@ -69,7 +105,7 @@ pub(super) fn power_release(stage: &Stage, cast: &Cast) -> Result<()> {
         })?;
     require_effect(stage, "release", released == [true; 2], gone);
     for node in NODES {
-        stage.outcome(node, &release, released[node] || gone);
+        stage.expect_logged(node, &release, released[node] || gone);
         if released[node] && !gone {
             stage.reach("releases on one node only, after which the copy came back");
             let told = stage.audit(node)?.last_about(&id) == Some("copy");
@@ -79,7 +115,7 @@ pub(super) fn power_release(stage: &Stage, cast: &Cast) -> Result<()> {
         }
     }
     if gone {
-        stage.depot.memory().ledger.oldest_was_released();
+        stage.depot.memory().copies.oldest_was_released();
     }
     Ok(())
 }
@@ -109,8 +145,8 @@ pub(super) fn power_revert(stage: &Stage, cast: &Cast) -> Result<()> {
     let log = stage.audit(target)?;
     recover(stage, &[target])?;
     let reverted = stage.await_state(target, &[State::Separated])?.missing_blocks == 0;
-    stage.compare(target, &log, &revert, reverted);
-    stage.outcome(target, &revert, reverted);
+    stage.check_logged(target, &log, &revert, reverted);
+    stage.expect_logged(target, &revert, reverted);
     require_effect(stage, "revert", succeeded, reverted);
     if reverted {
         let found = area.read_copy(&mut stage.client(target)?)?;

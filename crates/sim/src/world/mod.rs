@@ -1,26 +1,26 @@
 //! Two machines, the link between them and one clock: the driver's part, played from a seed.
 
+mod clients;
 mod faults;
 mod link;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{
-    Anchor, Answer, Command, CommandId, Config, Effect, Event, Export, Node, Notice, Refusal,
-    Reply, Request, RequestError, RequestId,
+    Anchor, Answer, CommandId, Config, Effect, Event, Node, Notice, Refusal, Reply, RequestError,
+    RequestId, State,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
 
 pub use faults::Backup;
 
-use crate::content::{self, Layout, WriteId};
+use crate::content::{Layout, WriteId};
 use crate::disk::{Moment, SimDisk};
-use crate::oracle::{Ask, Oracle};
+use crate::oracle::Oracle;
 use crate::{Coverage, Side};
 
 /// What stays the same throughout a run.
@@ -156,6 +156,14 @@ impl World {
         self.machines[side].node.as_ref()
     }
 
+    pub fn state(&self, side: Side) -> Option<State> {
+        self.node(side).map(|node| node.state())
+    }
+
+    pub fn both_are(&self, state: State) -> bool {
+        Side::BOTH.iter().all(|&side| self.state(side) == Some(state))
+    }
+
     pub(crate) fn is_stopping(&self, side: Side) -> bool {
         self.machines[side].stopping
     }
@@ -168,62 +176,6 @@ impl World {
     /// Every notice since the last call.
     pub fn take_notices(&mut self) -> Vec<(Side, Notice)> {
         std::mem::take(&mut self.notices)
-    }
-
-    pub fn start_write(&mut self, side: Side, cells: Range<usize>) -> RequestId {
-        let (offset, _) = self.layout().span(&cells);
-        let data = content::encode(self.oracle.next_write(), cells.clone());
-        self.submit(side, Ask::Write, cells, Request::Write { offset, data })
-    }
-
-    pub fn start_zero(&mut self, side: Side, cells: Range<usize>) -> RequestId {
-        let (offset, length) = self.layout().span(&cells);
-        self.submit(side, Ask::Zero, cells, Request::Zero { offset, length })
-    }
-
-    pub fn start_read(&mut self, side: Side, export: Export, cells: Range<usize>) -> RequestId {
-        let (offset, length) = self.layout().span(&cells);
-        self.submit(side, Ask::Read(export), cells, Request::Read { export, offset, length })
-    }
-
-    pub fn start_extents(&mut self, side: Side, export: Export, cells: Range<usize>) -> RequestId {
-        let (offset, length) = self.layout().span(&cells);
-        self.submit(side, Ask::Extents(export), cells, Request::Extents { export, offset, length })
-    }
-
-    fn submit(&mut self, side: Side, ask: Ask, cells: Range<usize>, request: Request) -> RequestId {
-        let id = self.new_id();
-        if self.node(side).is_some() && !self.is_stopping(side) {
-            let write = self.oracle.next_write();
-            self.trace(format_args!("{side} request {id}: {ask:?} of cells {cells:?} (w{write})"));
-            self.oracle.request(side, id, ask, cells);
-            self.deliver(side, Event::Request { id, request });
-        }
-        id
-    }
-
-    pub fn start_command(&mut self, side: Side, command: Command) -> CommandId {
-        let id = self.new_id();
-        if self.node(side).is_some() && !self.is_stopping(side) {
-            self.trace(format_args!("{side} command {id}: {command:?}"));
-            self.machines[side].stopping = matches!(command, Command::Stop);
-            self.oracle.command(side, id, &command);
-            self.deliver(side, Event::Command { id, command });
-        }
-        id
-    }
-
-    pub fn set_clients(&mut self, side: Side, clients: u32) {
-        self.trace(format_args!("{side} has {clients} clients"));
-        self.deliver(side, Event::Clients(clients));
-    }
-
-    pub fn take_outcome(&mut self, id: RequestId) -> Option<Outcome> {
-        self.outcomes.remove(&id)
-    }
-
-    pub fn take_answer(&mut self, id: CommandId) -> Option<Result<Answer, Refusal>> {
-        self.answers.remove(&id)
     }
 
     /// Runs whatever is due next, unless that is after `limit`.

@@ -10,11 +10,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use twinvol_drill::content::{Content, Value};
 use twinvol_rig::nbd::{self, Client, Receiver, Request, Sender, Uri};
-use twinvol_rig::{PATIENCE, Side};
+use twinvol_rig::{PATIENCE, Side, join};
 
-use super::ledger::{self, BLOCK_BYTES, Ledger};
+use super::expected::{self, BLOCK_BYTES, Expected};
 use crate::clock::{Clock, floor};
-use crate::join;
 use crate::outcome::{Breach, Breaches};
 use crate::plan::{Role, Timeline};
 
@@ -33,7 +32,7 @@ pub(super) struct Write {
 }
 
 pub(super) struct Record {
-    pub ledger: Ledger,
+    pub expected: Expected,
     /// In the order of their answers.
     pub writes: Vec<Write>,
     pub reads: u64,
@@ -80,7 +79,7 @@ impl Load<'_> {
     pub(super) fn run(&self) -> Record {
         let span = &self.timeline.load;
         let record = Mutex::new(Record {
-            ledger: Ledger::new(self.role, self.side),
+            expected: Expected::new(self.role, self.side),
             // Growing it would pause the load.
             writes: Vec::with_capacity(floor(self.writes_per_second() * span.end)),
             reads: 0,
@@ -110,9 +109,9 @@ impl Load<'_> {
                 let sent = sent.inspect_err(|_| sender.stream().shut_down());
                 join(receiving).and(sent)
             });
-            let Record { ledger, in_flight, breaks, .. } = &mut *lock(&record);
+            let Record { expected, in_flight, breaks, .. } = &mut *lock(&record);
             for (place, (_, stamp)) in in_flight.drain() {
-                stamp.into_iter().for_each(|stamp| ledger.leave_open(place, stamp));
+                stamp.into_iter().for_each(|stamp| expected.leave_open(place, stamp));
             }
             let Err(error) = ended else { break };
             breaks.push((self.clock.now(), error.to_string()));
@@ -125,7 +124,7 @@ impl Load<'_> {
         let mut client = Client::connect(&self.uri, PATIENCE)?;
         let mut record = lock(record);
         if let Some(&(broke, _)) = record.breaks.last() {
-            let result = match client.read(ledger::offset(0), BLOCK_BYTES) {
+            let result = match client.read(expected::offset(0), BLOCK_BYTES) {
                 Err(nbd::Error::Failed(errno)) => Err(errno),
                 other => Ok(other?),
             };
@@ -163,8 +162,8 @@ impl Load<'_> {
                 to.send(PROBE, Request::Flush)?;
                 thread::sleep(RETRY);
             };
-            let (cookie, offset) = (place as u64, ledger::offset(place));
-            match stamp.map(|stamp| ledger::make(self.content, place, stamp)) {
+            let (cookie, offset) = (place as u64, expected::offset(place));
+            match stamp.map(|stamp| expected::make(self.content, place, stamp)) {
                 Some(data) => {
                     to.queue(cookie, Request::Write { offset, data: &data, fua: false })?
                 }
@@ -227,18 +226,18 @@ impl Load<'_> {
     ) {
         match (result, stamp) {
             (Ok(_), Some(stamp)) => {
-                record.ledger.acknowledge(place, stamp);
+                record.expected.acknowledge(place, stamp);
                 record.writes.push(Write { due, answered: self.clock.now() });
             }
             (Ok(data), None) => {
                 record.reads += 1;
-                let found = ledger::identify(self.content, place, &data);
-                if let Err(wrong) = record.ledger.check(place, found) {
+                let found = expected::identify(self.content, place, &data);
+                if let Err(wrong) = record.expected.check(place, found) {
                     record.breaches.add(Breach::WrongRead, format!("at {due:.2} s, {wrong}"));
                 }
             }
             (Err(errno), _) => {
-                stamp.into_iter().for_each(|stamp| record.ledger.leave_open(place, stamp));
+                stamp.into_iter().for_each(|stamp| record.expected.leave_open(place, stamp));
                 let kind = if stamp.is_some() { "write" } else { "read" };
                 let what = format!("a {kind} due at {due:.2} s: {}", nbd::Error::Failed(errno));
                 record.breaches.add(Breach::FailedRequest, what);

@@ -1,9 +1,9 @@
 //! One room: a node, its client, and whoever watches both. It is the same on one machine as on many.
 
-mod audit;
-mod ledger;
+mod expected;
 mod load;
-mod post;
+mod read_back;
+mod side_channel;
 mod story;
 pub(crate) mod usage;
 mod watch;
@@ -16,13 +16,12 @@ use std::thread;
 use anyhow::{Result, ensure};
 use twinvol_drill::content::Content;
 use twinvol_rig::nbd::Address;
-use twinvol_rig::{Namespace, Node, Settings, Side};
+use twinvol_rig::{Namespace, Node, Settings, Side, join};
 
 use self::load::{Load, Record, Write};
-use self::post::Post;
+use self::side_channel::SideChannel;
 use self::story::{Event, Story, Summary};
 use crate::clock::Clock;
-use crate::join;
 use crate::outcome::{Breach, Figures, Outcome};
 use crate::plan::{Plan, Role, Timeline, VOLUME_BYTES};
 
@@ -40,7 +39,7 @@ pub(crate) struct Site {
     pub namespace: Option<Namespace>,
     pub peer_host: String,
     pub link_port: u16,
-    pub post_port: u16,
+    pub side_channel_port: u16,
     pub config: Vec<String>,
     /// One room on each machine does.
     pub watches_machine: bool,
@@ -54,7 +53,7 @@ pub(crate) struct Room {
     role: Role,
     content: Content,
     node: Node,
-    post: Post,
+    side_channel: SideChannel,
     watches_machine: bool,
 }
 
@@ -72,9 +71,9 @@ impl Room {
         site: Site,
         by: Clock,
     ) -> Result<Room> {
-        let open = || Post::open(side, &site.peer_host, site.post_port, by);
-        let post = site.namespace.as_ref().map_or_else(open, |room| room.enter(open))?;
-        let theirs = post.swap(&(plan.clone(), pair))?;
+        let open = || SideChannel::open(side, &site.peer_host, site.side_channel_port, by);
+        let side_channel = site.namespace.as_ref().map_or_else(open, |room| room.enter(open))?;
+        let theirs = side_channel.swap(&(plan.clone(), pair))?;
         ensure!(theirs == (plan.clone(), pair), "the other room was given another command");
         let node = Node::new(Settings {
             binary: site.binary,
@@ -93,7 +92,7 @@ impl Room {
         let init = node.try_init();
         ensure!(init.succeeded(), "init failed: {}", init.stderr.trim());
         node.settings.config.iter().for_each(|toml| node.configure(toml));
-        node.trust(post.swap(&init.stdout)?.trim());
+        node.trust(side_channel.swap(&init.stdout)?.trim());
         node.spawn();
         let room = Room {
             plan: plan.clone(),
@@ -106,7 +105,7 @@ impl Room {
                     .u64(..1 << 63),
             },
             node,
-            post,
+            side_channel,
             watches_machine: site.watches_machine,
         };
         let state = room.wait_for(&["connected"], by.until(0.0));
@@ -116,11 +115,12 @@ impl Room {
 
     pub(crate) fn run(self, clock: Clock) -> Outcome {
         let mut outcome = Outcome::new(&self.plan, self.pair, self.side);
-        outcome.trouble = self.weather(clock, &mut outcome).err().map(|error| format!("{error:#}"));
+        outcome.trouble =
+            self.run_and_check(clock, &mut outcome).err().map(|error| format!("{error:#}"));
         outcome
     }
 
-    fn weather(&self, clock: Clock, outcome: &mut Outcome) -> Result<()> {
+    fn run_and_check(&self, clock: Clock, outcome: &mut Outcome) -> Result<()> {
         let mut story = Story::open(&self.node.settings.log, clock)?;
         let has_diverged = &AtomicBool::new(false);
         let Room { role, side, timeline, content, .. } = self;
@@ -135,7 +135,7 @@ impl Room {
         self.measure(&record, &summary, &mut outcome.figures);
         outcome.breaches.absorb(std::mem::take(&mut record.breaches));
         self.judge(&record, &story, &summary, outcome);
-        self.audit(&record.ledger, outcome)?;
+        self.check_ending(&record.expected, outcome)?;
         ensure!(!role.is_cut || summary.tally.splits > 0, "the cuts never separated it");
         Ok(())
     }

@@ -50,18 +50,6 @@ fn diverge(pair: &Pair) {
     pair.rejoin("diverged");
 }
 
-/// Returns what each side wrote.
-fn diverge_by_restarts(pair: &Pair) -> [Record; 2] {
-    pair.b.stop();
-    let on_a = Record::written(&pair.a, 0..10);
-    pair.a.stop();
-    pair.b.start();
-    let on_b = Record::written(&pair.b, 0..10);
-    pair.a.start();
-    pair.wait_for("diverged");
-    [on_a, on_b]
-}
-
 fn sudo(node: &Node, user: &str, subcommand: &str, options: &[&str]) {
     run(node.twinvol(subcommand).args(options).arg("--yes").env("SUDO_USER", user)).ok();
 }
@@ -181,7 +169,7 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
         }
     };
     for _ in 0..6 {
-        let [on_a, on_b] = diverge_by_restarts(&pair);
+        let [on_a, on_b] = diverge_by_turns(&pair, 0..10, 0..10);
         interrupt("resolve", &["--winner", "a"]);
         if pair.a.state() == "diverged" {
             resolve(&pair.b, "a", &[]).ok();
@@ -202,7 +190,7 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
 #[test]
 fn a_release_that_reaches_the_peer_only_after_a_crash_still_says_who_asked() {
     let pair = depot().config("peer_search = '50ms'\nlink_timeout = '30s'").start();
-    diverge_by_restarts(&pair);
+    diverge_by_turns(&pair, 0..10, 0..10);
     resolve(&pair.a, "a", &[]).ok();
     pair.wait_for("connected");
     assert!(pair.b.pause());

@@ -304,7 +304,7 @@ fn the_fleet_sees_a_divergence_coming_that_neither_node_can() {
 fn a_key_pasted_into_the_wrong_line_costs_that_line_only() {
     let fleet = Fleet::new();
     let pair = fleet.enlist("york", depot());
-    let [a, b] = [twinvol_rig::Side::A, twinvol_rig::Side::B].map(|side| pair.key(side));
+    let [a, b] = Side::BOTH.map(|side| pair.key(side));
     let inventory = fleet.file("pasted");
     let lines = pair.nodes().map(|node| {
         let dir = text(&node.settings.dir);

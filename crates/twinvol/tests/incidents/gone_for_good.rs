@@ -37,13 +37,13 @@ fn revert_gives_back_a_whole_file_system_and_then_a_new_peer_can_join() {
     assert!(!declined.succeeded && pair.b.count("missing_blocks") > 0);
     assert!(on_a_terminal(&revert, "yes\n").succeeded);
     pair.b.run("resync", RESUME).ok();
-    assert_eq!(audit(&pair.b.uri(), &image), BTreeSet::from_iter(in_the_image.clone()));
+    assert_eq!(sales_on(&pair.b.uri(), &image), BTreeSet::from_iter(in_the_image.clone()));
 
     let since = Office::open(&pair.b.uri()).sell(1000..1050);
     pair.wait_for("connected");
     pair.a.run("verify", &[]).ok();
     pair.b.kill();
-    assert_eq!(audit(&pair.a.uri(), &image), BTreeSet::from_iter(in_the_image.chain(since)));
+    assert_eq!(sales_on(&pair.a.uri(), &image), BTreeSet::from_iter(in_the_image.chain(since)));
 
     // What was set aside has reached the new node too, holes and all.
     let copy = pair.a.copies().remove(0);
@@ -58,21 +58,14 @@ fn revert_gives_back_a_whole_file_system_and_then_a_new_peer_can_join() {
 fn revert_accepts_an_old_disk_that_never_began_to_catch_up() {
     let mut pair = depot().cuttable().start();
     let mut old = Record::written(&pair.a, 0..100);
-    let backup = pair.scratch().join("backup");
-    pair.b.stop();
-    copy_dir(&pair.b.settings.dir, &backup);
-    pair.b.start();
-    pair.wait_for("connected");
+    let backup = back_up(&pair);
 
     // `a` is itself incomplete, so it shows the restored `b` to be old, and cannot help it.
     pair.separate();
     Record::written(&pair.b, 0..100);
     pair.limit_resync(PAUSE);
     pair.rejoin("resyncing");
-    pair.b.kill();
-    pair.b.wipe();
-    copy_dir(&backup, &pair.b.settings.dir);
-    pair.b.start();
+    restore(&pair.b, &backup);
     wait_for_problem(&pair.b, "mirroring is refused");
     pair.replace_disk(Side::A);
     wait_for_problem(&pair.b, "this disk is an old one");

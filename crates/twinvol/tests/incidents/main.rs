@@ -13,6 +13,7 @@ mod damage;
 mod demo;
 mod diff;
 mod divergence;
+mod export;
 mod fleet;
 mod footprint;
 mod full_disk;

@@ -34,23 +34,6 @@ fn an_empty_replacement_never_answers_from_its_own_disk_and_is_filled() {
     }
 }
 
-/// Takes a backup of `b`'s directory, as an administrator would: with the daemon stopped.
-fn back_up(pair: &Pair) -> PathBuf {
-    let backup = pair.scratch().join("backup");
-    pair.b.stop();
-    copy_dir(&pair.b.settings.dir, &backup);
-    pair.b.start();
-    pair.wait_for("connected");
-    backup
-}
-
-fn restore(node: &Node, backup: &std::path::Path) {
-    node.kill();
-    node.wipe();
-    copy_dir(backup, &node.settings.dir);
-    node.start();
-}
-
 /// `age` makes the backup old. Then the restored node must catch up, by comparing contents.
 fn restored_after(take_backup: impl Fn(&Pair) -> PathBuf, age: impl Fn(&Pair, &mut Record)) {
     let pair = depot().start();

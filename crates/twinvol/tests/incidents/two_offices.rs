@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use serde_json::Value;
-use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until};
+use twinvol_rig::{Node, PATIENCE, Pair, RaiseOnDrop, Side, wait_until};
 
 use crate::support::*;
 
@@ -37,19 +37,10 @@ struct Till {
     has_failed: AtomicBool,
 }
 
-/// Sets its flag however the scope ends.
-struct SetOnDrop<'a>(&'a AtomicBool);
-
-impl Drop for SetOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, SeqCst);
-    }
-}
-
 impl Till {
     /// Any error, in any state of the link, fails the test.
     fn run(&self, closing: &AtomicBool) {
-        let _ended = SetOnDrop(&self.has_failed);
+        let _ended = RaiseOnDrop(&self.has_failed);
         while !closing.load(SeqCst) {
             let customer = self.counter.lock().unwrap();
             let sold = self.sold.load(SeqCst);
@@ -162,7 +153,7 @@ fn both_sell_through_forty_flaps_and_end_level_with_every_sale_and_no_operator()
 
     let closing = AtomicBool::new(false);
     let in_mid_merge = thread::scope(|scope| {
-        let _close = SetOnDrop(&closing);
+        let _close = RaiseOnDrop(&closing);
         for till in &tills {
             scope.spawn(|| till.run(&closing));
         }

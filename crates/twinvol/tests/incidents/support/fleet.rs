@@ -9,7 +9,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use twinvol_rig::{Builder, Output, Pair, run, tied_command, unused_address};
 
-use super::{BINARY, Record, text};
+use super::{BINARY, text};
 
 pub(crate) struct Fleet {
     /// Stands for `~/.config`.
@@ -81,20 +81,4 @@ impl Fleet {
         let value = serde_json::from_str(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
         (output.code.unwrap(), value)
     }
-}
-
-/// Each node writes while the other is stopped, which needs no firewall. Returns what each wrote.
-pub(crate) fn diverge_by_turns(
-    pair: &Pair,
-    on_a: impl IntoIterator<Item = u64>,
-    on_b: impl IntoIterator<Item = u64>,
-) -> [Record; 2] {
-    pair.b.stop();
-    let on_a = Record::written(&pair.a, on_a);
-    pair.a.stop();
-    pair.b.start();
-    let on_b = Record::written(&pair.b, on_b);
-    pair.a.start();
-    pair.wait_for("diverged");
-    [on_a, on_b]
 }

@@ -6,6 +6,7 @@ mod fleet;
 mod load;
 mod office;
 mod record;
+mod steps;
 mod terminal;
 mod turns;
 
@@ -13,14 +14,15 @@ use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 use twinvol_rig::nbd::{Client, Uri};
-use twinvol_rig::{Builder, Node, Output, PATIENCE, Pair, run, tied_command};
+use twinvol_rig::{Builder, Node, PATIENCE, Pair, run, tied_command};
 
 pub(crate) use browser::Browser;
 pub(crate) use disks::{FaultyDisk, FuseFile, Mount, copy_part, partition};
-pub(crate) use fleet::{Fleet, diverge_by_turns};
+pub(crate) use fleet::Fleet;
 pub(crate) use load::Load;
-pub(crate) use office::{Office, audit, sales_in, selling};
+pub(crate) use office::{Office, sales_in, sales_on, selling};
 pub(crate) use record::Record;
+pub(crate) use steps::{Incident, PAUSE, RESUME, back_up, diverge_by_turns, resolve, restore};
 pub(crate) use terminal::{on_a_terminal, on_a_terminal_after};
 pub(crate) use turns::wait_for_turn;
 
@@ -93,79 +95,3 @@ pub(crate) fn copy_uri(copy: &Value) -> Uri {
 pub(crate) fn copy_id(copy: &Value) -> &str {
     copy["id"].as_str().expect("a copy has an id")
 }
-
-/// Runs `resolve` without a question.
-pub(crate) fn resolve(on: &Node, winner: &str, options: &[&str]) -> Output {
-    on.run("resolve", &[&["--winner", winner, "--yes"], options].concat())
-}
-
-/// Steps that most incidents have.
-pub(crate) trait Incident {
-    /// Cuts the link, and waits until both nodes have noticed.
-    fn separate(&self);
-
-    /// Heals the link, and waits until both nodes are in `state`.
-    fn rejoin(&self, state: &str);
-
-    /// Waits until the pair is level, and checks both nodes against the record and each other.
-    fn assert_level(&self, record: &Record);
-
-    /// Lets the resync run at this rate, or not at all.
-    fn limit_resync(&self, option: &[&str]);
-
-    /// Lets a paused resync move about a third of its blocks, and pauses it again.
-    fn advance_resync(&self, target: &Node);
-
-    /// The bytes that both nodes have sent for resyncs since they started.
-    fn resync_bytes(&self) -> u64;
-}
-
-impl Incident for Pair {
-    #[track_caller]
-    fn separate(&self) {
-        self.link().cut();
-        self.wait_for("separated");
-    }
-
-    #[track_caller]
-    fn rejoin(&self, state: &str) {
-        self.link().heal();
-        self.wait_for(state);
-    }
-
-    #[track_caller]
-    fn assert_level(&self, record: &Record) {
-        self.wait_for("connected");
-        for node in self.nodes() {
-            assert_eq!((node.count("changed_blocks"), node.count("missing_blocks")), (0, 0));
-            record.assert_on(node);
-        }
-        self.a.run("verify", &[]).ok();
-    }
-
-    #[track_caller]
-    fn limit_resync(&self, option: &[&str]) {
-        for node in self.nodes().into_iter().filter(|node| node.is_running()) {
-            node.run("resync", option).ok();
-        }
-    }
-
-    #[track_caller]
-    fn advance_resync(&self, target: &Node) {
-        let missing = target.wait_for("resyncing")["missing_blocks"].as_u64().unwrap();
-        // Five seconds for all of it leaves a slow machine time to pause before the end.
-        self.limit_resync(&["--limit", &(missing * BLOCK / 5).to_string()]);
-        target.wait_until("a third has moved", PATIENCE, |status| {
-            status["missing_blocks"].as_u64().unwrap() <= missing * 2 / 3
-        });
-        self.limit_resync(PAUSE);
-        assert!(target.count("missing_blocks") > 0, "the resync ignored its limit");
-    }
-
-    fn resync_bytes(&self) -> u64 {
-        self.nodes().iter().map(|node| node.count("resync_bytes_sent_total")).sum()
-    }
-}
-
-pub(crate) const PAUSE: &[&str] = &["--pause"];
-pub(crate) const RESUME: &[&str] = &["--resume"];

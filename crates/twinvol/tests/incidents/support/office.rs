@@ -52,7 +52,7 @@ pub(crate) fn selling(tickets: Range<u32>) -> String {
 }
 
 /// Takes an image, checks the file system and the database, and lists the sales.
-pub(crate) fn audit(uri: &Uri, image: &Path) -> BTreeSet<u32> {
+pub(crate) fn sales_on(uri: &Uri, image: &Path) -> BTreeSet<u32> {
     tool("nbdcopy", &[&uri.to_string(), text(image)]);
     // The file system may have been in use when it was frozen, so its journal is replayed first.
     tool("e2fsck", &["-p", "-E", "journal_only", text(image)]);

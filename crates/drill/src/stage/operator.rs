@@ -8,14 +8,14 @@ use serde::Deserialize;
 use twinvol_rig::nbd::Client;
 use twinvol_rig::{Output, PATIENCE, Side};
 
+use super::{Stage, Stuck};
 use crate::check::aftermath;
 use crate::promise::Promise;
 use crate::record::{CopyReading, Ending, Image, NODES, Node, Round, Sample, State, What, peer};
-use crate::stage::{Stage, Stuck};
 
 /// The copies that must exist, and those that must not.
 #[derive(Default)]
-pub(crate) struct Ledger {
+pub(crate) struct KnownCopies {
     kept: Vec<KeptCopy>,
     released: Vec<String>,
     /// A scenario wants a copy to release.
@@ -28,7 +28,7 @@ struct KeptCopy {
     expected: Image,
 }
 
-impl Ledger {
+impl KnownCopies {
     /// A backup may be from before a release.
     pub(crate) fn forget_releases(&mut self) {
         self.released.clear();
@@ -133,14 +133,14 @@ impl Stage<'_> {
                     scope.spawn(|| twinvol_rig::run(&mut command));
                     fault()
                 })?;
-                self.restore_all()?;
+                self.end_faults()?;
                 self.settle().map(drop)
             },
         )?;
         // Only a decision gives a diverged pair a new generation in common.
         for node in NODES {
             let took_effect = !self.shared_generations(node).is_subset(&before[node]);
-            self.outcome(node, &decision, took_effect);
+            self.expect_logged(node, &decision, took_effect);
         }
         Ok(())
     }
@@ -184,7 +184,7 @@ impl Stage<'_> {
         let verify = self.depot.node(self.below(2)).run("verify", &[]);
         self.recorder
             .inspect(Promise::LevelIsIdentical, verify.succeeded(), || format!("{verify:?}"));
-        let new_copies = self.audit_copies()?;
+        let new_copies = self.check_copies()?;
         Ok(Ending::Level { images, new_copies })
     }
 
@@ -222,7 +222,7 @@ impl Stage<'_> {
         self.recorder.round().opening = aftermath.opening;
         if let Some(copy) = made {
             let expected = aftermath.losers_image;
-            self.depot.memory().ledger.kept.push(KeptCopy { id: copy.id(), loser, expected });
+            self.depot.memory().copies.kept.push(KeptCopy { id: copy.id(), loser, expected });
         }
         Ok(())
     }
@@ -255,29 +255,29 @@ impl Stage<'_> {
     }
 
     /// Reads every copy, and releases all but the newest. Returns those not seen before.
-    fn audit_copies(&self) -> Result<Vec<Image>> {
+    fn check_copies(&self) -> Result<Vec<Image>> {
         let lists =
             self.insist(Promise::CopiesUntilReleased, "both lists of copies to agree", || {
                 let lists = [self.list(0).ok()?, self.list(1).ok()?];
                 lists[0].iter().map(Listed::id).eq(lists[1].iter().map(Listed::id)).then_some(lists)
             })?;
-        let ledger = &mut self.depot.memory().ledger;
+        let copies = &mut self.depot.memory().copies;
         let find = |node: Node, id: &str| lists[node].iter().find(|copy| copy.id() == id);
-        for id in &ledger.released {
+        for id in &copies.released {
             let gone = find(0, id).is_none();
             self.recorder.inspect(Promise::CopiesUntilReleased, gone, || format!("{id} is back"));
         }
         let mut new_copies = Vec::new();
         for loser in NODES {
             for listed in lists[loser].iter().filter(|copy| copy.loser() == loser) {
-                if !ledger.knows(&listed.id()) {
+                if !copies.knows(&listed.id()) {
                     let expected = self.read_copy(listed)?;
                     new_copies.push(expected.clone());
-                    ledger.kept.push(KeptCopy { id: listed.id(), loser, expected });
+                    copies.kept.push(KeptCopy { id: listed.id(), loser, expected });
                 }
             }
         }
-        for KeptCopy { id, loser, expected } in &ledger.kept {
+        for KeptCopy { id, loser, expected } in &copies.kept {
             let lost = || Stuck(Promise::CopiesUntilReleased, format!("copy {id} is gone"));
             for node in NODES {
                 let found = self.read_copy(find(node, id).ok_or_else(lost)?)?;
@@ -287,17 +287,17 @@ impl Stage<'_> {
             }
         }
 
-        self.release_all_but(usize::from(!self.one_in(3) || ledger.keep_one), ledger)?;
+        self.release_all_but(usize::from(!self.one_in(3) || copies.keep_one), copies)?;
         Ok(new_copies)
     }
 
-    pub(crate) fn release_all_but(&self, newest: usize, ledger: &mut Ledger) -> Result<()> {
-        ledger.released.drain(..ledger.released.len().saturating_sub(4));
-        for KeptCopy { id, .. } in ledger.kept.drain(..ledger.kept.len().saturating_sub(newest)) {
+    pub(crate) fn release_all_but(&self, newest: usize, copies: &mut KnownCopies) -> Result<()> {
+        copies.released.drain(..copies.released.len().saturating_sub(4));
+        for KeptCopy { id, .. } in copies.kept.drain(..copies.kept.len().saturating_sub(newest)) {
             let output = self.decide(self.below(2), "release", &[&id, "--yes"]);
             require(Promise::CopiesUntilReleased, &output)?;
             self.reach("copies released");
-            ledger.released.push(id);
+            copies.released.push(id);
         }
         Ok(())
     }

@@ -29,9 +29,9 @@ pub(super) fn identify(content: Content, place: usize, data: &[u8]) -> Value {
     if sectors.iter().all(|value| *value == sectors[0]) { sectors[0] } else { Value::GARBAGE }
 }
 
-/// One room's writes.
+/// What one room's writes allow each place to hold.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Ledger {
+pub(super) struct Expected {
     /// Whether the even and the odd places are this room's. Two writers stay on their own places
     /// until the pair has diverged, so that the order of their writes is never in question.
     owns: [bool; 2],
@@ -40,10 +40,10 @@ pub(super) struct Ledger {
     unanswered: HashMap<usize, Vec<Value>>,
 }
 
-impl Ledger {
-    pub(super) fn new(role: &Role, side: Side) -> Ledger {
+impl Expected {
+    pub(super) fn new(role: &Role, side: Side) -> Expected {
         let owns = |parity| role.writes[side.index()] && (!role.both_write() || parity == side);
-        Ledger {
+        Expected {
             owns: Side::BOTH.map(owns),
             acknowledged: vec![Value::ZERO; role.blocks],
             unanswered: HashMap::new(),
@@ -86,20 +86,20 @@ mod tests {
     #[test]
     fn only_the_last_acknowledged_write_or_a_later_unanswered_one_is_allowed() {
         let (acknowledged, unanswered) = (vec![Value::ZERO; 4], HashMap::new());
-        let mut ledger = Ledger { owns: [true, false], acknowledged, unanswered };
-        let allowed = |ledger: &Ledger, place| {
-            Vec::from_iter((0..5).filter(|&stamp| ledger.check(place, Value(stamp)).is_ok()))
+        let mut expected = Expected { owns: [true, false], acknowledged, unanswered };
+        let allowed = |expected: &Expected, place| {
+            Vec::from_iter((0..5).filter(|&stamp| expected.check(place, Value(stamp)).is_ok()))
         };
-        assert_eq!(allowed(&ledger, 0), [0]);
-        ledger.acknowledge(0, Value(1));
-        ledger.leave_open(0, Value(2));
-        assert_eq!(allowed(&ledger, 0), [1, 2]);
-        ledger.acknowledge(0, Value(3));
-        assert_eq!(allowed(&ledger, 0), [3]);
+        assert_eq!(allowed(&expected, 0), [0]);
+        expected.acknowledge(0, Value(1));
+        expected.leave_open(0, Value(2));
+        assert_eq!(allowed(&expected, 0), [1, 2]);
+        expected.acknowledge(0, Value(3));
+        assert_eq!(allowed(&expected, 0), [3]);
 
-        assert_eq!(allowed(&ledger, 1).len(), 5);
-        assert!(ledger.check(1, Value::GARBAGE).is_err());
-        ledger.acknowledge(1, Value(4));
-        assert_eq!(allowed(&ledger, 1), [4]);
+        assert_eq!(allowed(&expected, 1).len(), 5);
+        assert!(expected.check(1, Value::GARBAGE).is_err());
+        expected.acknowledge(1, Value(4));
+        assert_eq!(allowed(&expected, 1), [4]);
     }
 }

@@ -1,5 +1,5 @@
 //! The line between a pair's two rooms, which no cut touches. It carries only facts, each at a
-//! fixed point of the drill: a public key, a ledger, an image of the volume.
+//! fixed point of the storm: a public key, what was written, an image of the volume.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream, ToSocketAddrs};
@@ -18,14 +18,19 @@ const DIAL_LIMIT: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(600);
 const MAX_MESSAGE_BYTES: u32 = 256 << 20;
 
-pub(super) struct Post {
+pub(super) struct SideChannel {
     stream: TcpStream,
     side: Side,
 }
 
-impl Post {
+impl SideChannel {
     /// Gives up when the clock reaches zero.
-    pub(super) fn open(side: Side, peer_host: &str, port: u16, deadline: Clock) -> Result<Post> {
+    pub(super) fn open(
+        side: Side,
+        peer_host: &str,
+        port: u16,
+        deadline: Clock,
+    ) -> Result<SideChannel> {
         let listener = (side == Side::B).then(|| TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)));
         let listener = listener.transpose().with_context(|| format!("cannot listen on {port}"))?;
         let attempt = || -> io::Result<TcpStream> {
@@ -44,7 +49,7 @@ impl Post {
         };
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
-        Ok(Post { stream, side })
+        Ok(SideChannel { stream, side })
     }
 
     /// Returns the other room's value, so neither room passes this point before the other.

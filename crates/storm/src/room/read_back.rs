@@ -12,7 +12,7 @@ use twinvol_rig::nbd::{self, Client, Request, Uri};
 use twinvol_rig::{PATIENCE, Process};
 
 use super::Room;
-use super::ledger::{self, BLOCK_BYTES, Ledger};
+use super::expected::{self, BLOCK_BYTES, Expected};
 use crate::outcome::{Breach, Outcome};
 
 /// For a pair to become level, with no load, before it counts as stuck.
@@ -24,12 +24,12 @@ type Image = Vec<Value>;
 
 impl Room {
     /// Both rooms take the same path through this, since they swap what they decide by.
-    pub(super) fn audit(&self, ours: &Ledger, outcome: &mut Outcome) -> Result<()> {
-        let theirs = self.post.swap(ours)?;
+    pub(super) fn check_ending(&self, ours: &Expected, outcome: &mut Outcome) -> Result<()> {
+        let theirs = self.side_channel.swap(ours)?;
         let state = self.wait_for(&["connected", "diverged"], SETTLE_LIMIT);
-        let their_state = self.post.swap(&state)?;
+        let their_state = self.side_channel.swap(&state)?;
         let volume = self.read_back(&self.node.uri(), outcome)?;
-        let their_volume = self.post.swap(&volume)?;
+        let their_volume = self.side_channel.swap(&volume)?;
         check(outcome, "the volume", &volume, |place, found| ours.check(place, found));
 
         let must_be_held = self.role.is_cut && self.role.both_write();
@@ -61,7 +61,7 @@ impl Room {
     fn resolve(&self, [winners, losers]: [&Image; 2], outcome: &mut Outcome) -> Result<()> {
         let refusal = (self.side == self.role.winner).then(|| self.decide().err()).flatten();
         let refusal = refusal.map(|error| format!("{error:#}"));
-        if let Some(refusal) = self.post.swap(&refusal)?.or(refusal) {
+        if let Some(refusal) = self.side_channel.swap(&refusal)?.or(refusal) {
             outcome.breaches.add(Breach::NeverLevel, format!("resolve failed: {refusal}"));
             return Ok(());
         }
@@ -81,7 +81,7 @@ impl Room {
             None => outcome.breaches.add(Breach::LostWrite, "resolve left no divergence copy"),
         }
         // This node must stay up until the other has been read.
-        self.post.swap(&())
+        self.side_channel.swap(&())
     }
 
     fn decide(&self) -> Result<()> {
@@ -115,7 +115,7 @@ impl Room {
             let mut image = vec![Value::GARBAGE; self.role.blocks];
             for places in Vec::from_iter(0..image.len()).chunks(DEPTH) {
                 for &place in places {
-                    let (offset, length) = (ledger::offset(place), BLOCK_BYTES);
+                    let (offset, length) = (expected::offset(place), BLOCK_BYTES);
                     sender.queue(place as u64, Request::Read { offset, length })?;
                 }
                 sender.push()?;
@@ -124,7 +124,7 @@ impl Room {
                     let place = places.iter().find(|&&place| place as u64 == cookie);
                     let &place = place.ok_or(nbd::Error::Protocol("a reply to nothing"))?;
                     if let Ok(data) = result {
-                        image[place] = ledger::identify(self.content, place, &data);
+                        image[place] = expected::identify(self.content, place, &data);
                     }
                 }
             }
@@ -152,6 +152,6 @@ fn check(
 fn compare(outcome: &mut Outcome, what: &str, image: &Image, wanted: &Image) {
     check(outcome, what, image, |place, found| match wanted[place] {
         wanted if wanted == found => Ok(()),
-        wanted => Err(ledger::mismatch(place, found, wanted)),
+        wanted => Err(expected::mismatch(place, found, wanted)),
     });
 }

@@ -7,9 +7,9 @@ use anyhow::Result;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::{Stage, Stuck};
 use crate::promise::Promise;
 use crate::record::{NODES, Node};
-use crate::stage::{Stage, Stuck};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Decision {
@@ -23,14 +23,14 @@ pub(crate) struct Decision {
 
 /// What each node's log must say.
 #[derive(Default)]
-pub(crate) struct Logbook {
+pub(crate) struct ExpectedLogs {
     asked: u32,
     took_effect: [Vec<(Decision, bool)>; 2],
     /// The head as it was after the last power loss, and so certainly on the disk.
     pins: [Option<String>; 2],
 }
 
-impl Logbook {
+impl ExpectedLogs {
     /// The log is on the disk, and goes with it.
     pub(crate) fn disk_replaced(&mut self, node: Node) {
         self.took_effect[node].clear();
@@ -73,16 +73,16 @@ impl Log {
 }
 
 impl Stage<'_> {
-    /// A command that the logs can be searched for. Say what came of it with [`Self::outcome`].
+    /// A command that the logs can be searched for. Say what came of it with [`Self::expect_logged`].
     pub(crate) fn ask(
         &self,
         node: Node,
         verb: &'static str,
         arguments: &[&str],
     ) -> (Decision, Command) {
-        let mut logbook = self.depot.logbook();
-        logbook.asked += 1;
-        let claim = format!("drill-{}", logbook.asked);
+        let mut expected_logs = self.depot.expected_logs();
+        expected_logs.asked += 1;
+        let claim = format!("drill-{}", expected_logs.asked);
         let mut command = self.depot.node(node).twinvol(verb);
         command.args(arguments).env("SUDO_USER", &claim);
         let copy = (verb == "release").then(|| arguments[0].to_owned());
@@ -98,17 +98,23 @@ impl Stage<'_> {
     ) -> twinvol_rig::Output {
         let (decision, mut command) = self.ask(node, verb, arguments);
         let output = twinvol_rig::run(&mut command);
-        NODES.into_iter().for_each(|node| self.outcome(node, &decision, output.succeeded()));
+        NODES.into_iter().for_each(|node| self.expect_logged(node, &decision, output.succeeded()));
         output
     }
 
-    pub(crate) fn outcome(&self, node: Node, decision: &Decision, took_effect: bool) {
+    pub(crate) fn expect_logged(&self, node: Node, decision: &Decision, took_effect: bool) {
         let did = if took_effect { "took effect" } else { "did not" };
         self.reach(format!("audited on one node: a {} that {did}", decision.verb));
-        self.depot.logbook().took_effect[node].push((decision.clone(), took_effect));
+        self.depot.expected_logs().took_effect[node].push((decision.clone(), took_effect));
     }
 
-    pub(crate) fn compare(&self, node: Node, log: &Log, decision: &Decision, took_effect: bool) {
+    pub(crate) fn check_logged(
+        &self,
+        node: Node,
+        log: &Log,
+        decision: &Decision,
+        took_effect: bool,
+    ) {
         let times = log.times(decision);
         self.recorder.inspect(Promise::DecisionsLogged, times == usize::from(took_effect), || {
             format!("node {node} lists {decision:?} {times} times; took effect: {took_effect}")
@@ -117,9 +123,9 @@ impl Stage<'_> {
 
     /// Verifies the log, and looks for every decision whose outcome is known.
     pub(crate) fn audit(&self, node: Node) -> Result<Log> {
-        let logbook = self.depot.logbook();
+        let expected_logs = self.depot.expected_logs();
         let mut arguments = vec!["--json"];
-        arguments.extend(logbook.pins[node].iter().flat_map(|pin| ["--pin", pin]));
+        arguments.extend(expected_logs.pins[node].iter().flat_map(|pin| ["--pin", pin]));
         let output = self.depot.node(node).run("audit", &arguments);
         let log = serde_json::from_str::<Log>(&output.stdout).ok();
         let Some(log) = log.filter(|log| output.succeeded() && log.checked_against_store) else {
@@ -128,8 +134,8 @@ impl Stage<'_> {
             return Err(Stuck(Promise::LogVerifies, text).into());
         };
         self.recorder.inspect(Promise::LogVerifies, true, String::new);
-        for (decision, took_effect) in &logbook.took_effect[node] {
-            self.compare(node, &log, decision, *took_effect);
+        for (decision, took_effect) in &expected_logs.took_effect[node] {
+            self.check_logged(node, &log, decision, *took_effect);
         }
         Ok(log)
     }
@@ -141,7 +147,7 @@ impl Stage<'_> {
         if !log.waiting.is_empty() {
             self.reach("audits that found entries only in the store");
         }
-        self.depot.logbook().pins[node] = (!log.entries.is_empty()).then_some(log.head);
+        self.depot.expected_logs().pins[node] = (!log.entries.is_empty()).then_some(log.head);
         Ok(())
     }
 }

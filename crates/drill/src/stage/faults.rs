@@ -1,0 +1,129 @@
+//! Faults of the link, of a process and of a disk. Each goes into the record.
+
+use anyhow::Result;
+use twinvol_rig::Side;
+
+use super::{Condition, Stage};
+use crate::content::{SECTORS_PER_BLOCK, Value};
+use crate::disk::Health;
+use crate::promise::Promise;
+use crate::record::{NODES, Node, What};
+
+/// The link.
+impl Stage<'_> {
+    pub(crate) fn cut(&self) {
+        let link = self.depot.pair.link();
+        let sender = self.one_in(3).then(|| Side::BOTH[self.below(2)]);
+        self.reach(if sender.is_some() { "cuts, one way" } else { "cuts, both ways" });
+        self.recorder.event(What::Cut, || sender.map_or_else(|| link.cut(), |s| link.cut_from(s)));
+        self.link_whole.set(false);
+    }
+
+    pub(crate) fn lose_packets(&self) {
+        let percent = self.rng.borrow_mut().u8(1..40);
+        self.reach("lossy links");
+        self.recorder.event(What::Lossy, || self.depot.pair.link().lose(percent));
+        self.link_whole.set(false);
+    }
+
+    pub(crate) fn heal(&self) {
+        if !self.link_whole.replace(true) {
+            self.recorder.event(What::Heal, || self.depot.pair.link().heal());
+        }
+    }
+}
+
+/// Processes and disks.
+impl Stage<'_> {
+    pub(crate) fn kill(&self, node: Node) -> Result<()> {
+        self.ensure_alive(node)?;
+        self.reach("kills");
+        self.recorder.event(What::Kill(node), || self.depot.node(node).kill());
+        self.conditions[node].set(Condition::Down);
+        Ok(())
+    }
+
+    pub(crate) fn start(&self, node: Node) {
+        self.recorder.event(What::Start(node), || self.depot.node(node).spawn());
+        self.conditions[node].set(Condition::Up);
+    }
+
+    pub(crate) fn start_and_await(&self, node: Node) -> Result<()> {
+        self.start(node);
+        let what = format!("node {node} to start");
+        self.insist(Promise::NeverCrashes, &what, || self.sample(node)).map(drop)
+    }
+
+    pub(crate) fn pause(&self, node: Node) {
+        self.reach("pauses");
+        self.recorder.event(What::Pause(node), || {
+            // A daemon that has ended, or is stuck on a hung disk, does not stop.
+            let _ = self.depot.node(node).pause();
+        });
+        self.conditions[node].set(Condition::Paused);
+    }
+
+    pub(crate) fn resume(&self, node: Node) {
+        self.recorder.event(What::Resume(node), || self.depot.node(node).resume());
+        self.conditions[node].set(Condition::Up);
+    }
+
+    /// Only a power loss ends this.
+    pub(crate) fn break_disk(&self, node: Node, health: Health) {
+        self.reach(format!("disks {health:?}").to_lowercase());
+        self.conditions[node].set(Condition::DiskFaulty);
+        self.recorder.event(What::DiskFault(node), || self.depot.disks[node].set_health(health));
+    }
+
+    /// Damages blocks that the node holds at the opening, and reads them.
+    pub(crate) fn flip_bits(&self, node: Node) -> Result<()> {
+        let image = self.recorder.round().opening.image.clone();
+        let blocks: Vec<Vec<u8>> = (0..40)
+            .map(|_| self.rng.borrow_mut().u32(..self.depot.area.sectors()) & !7)
+            .filter(|&first| image[first as usize] != Value::ZERO)
+            .map(|first| {
+                let make = |sector| self.depot.area.content.make(image[sector as usize], sector, 1);
+                (first..first + SECTORS_PER_BLOCK).flat_map(make).collect()
+            })
+            .collect();
+        let flipped = self.depot.disks[node].flip_bits(&blocks, &mut self.rng.borrow_mut());
+        self.reached.borrow_mut().reach("blocks with a flipped bit", flipped as u64);
+        let found = self.recorder.read_image(node, &mut self.client(node)?);
+        if flipped > 0 {
+            let repaired = found.as_ref().is_ok_and(|found| *found == image);
+            self.recorder
+                .inspect(Promise::RepairsDamage, repaired, || format!("{:?}", found.err()));
+        }
+        Ok(())
+    }
+
+    /// Ends every fault.
+    pub(crate) fn end_faults(&self) -> Result<()> {
+        self.heal();
+        for node in NODES {
+            match self.condition(node) {
+                Condition::Up | Condition::Down => {}
+                Condition::Paused => self.resume(node),
+                Condition::DiskFaulty => self.power_loss(&[node])?,
+            }
+        }
+        NODES
+            .into_iter()
+            .filter(|&n| self.condition(n) == Condition::Down)
+            .for_each(|n| self.start(n));
+        Ok(())
+    }
+
+    /// Frees every client that waits for a node, after noting what the nodes had to say.
+    pub(crate) fn abandon(&self) {
+        for node in NODES {
+            self.depot.disks[node].set_health(Health::Working);
+            if self.condition(node) == Condition::Up {
+                self.sample(node);
+            }
+        }
+        for node in NODES {
+            self.recorder.event(What::Kill(node), || self.depot.node(node).kill());
+        }
+    }
+}

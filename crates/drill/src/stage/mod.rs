@@ -1,0 +1,168 @@
+//! All that a scenario can do to a depot in one round. The methods of [`Stage`] are grouped by who
+//! is acting: here those that look and wait, then `faults` and `power` losses, the `operator`'s
+//! commands, and the `auditor`, who reads the audit logs.
+
+mod auditor;
+mod faults;
+mod operator;
+mod power;
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use fastrand::Rng;
+use twinvol_rig::PATIENCE;
+use twinvol_rig::nbd::{self, Client};
+
+pub(crate) use self::auditor::ExpectedLogs;
+pub(crate) use self::operator::KnownCopies;
+use crate::content::SECTORS_PER_BLOCK;
+use crate::depot::Depot;
+use crate::load::Load;
+use crate::promise::{Promise, Tally};
+use crate::record::{NODES, Node, Sample, State};
+use crate::recorder::{Kind, Order, Recorder};
+
+/// A broken promise that leaves nothing more to try in this round.
+#[derive(Debug)]
+pub(crate) struct Stuck(pub(crate) Promise, pub(crate) String);
+
+impl std::fmt::Display for Stuck {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.1)
+    }
+}
+
+impl std::error::Error for Stuck {}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum Condition {
+    #[default]
+    Up,
+    Paused,
+    DiskFaulty,
+    Down,
+}
+
+pub(crate) struct Stage<'a> {
+    pub(crate) depot: &'a Depot,
+    pub(crate) recorder: &'a Recorder,
+    pub(crate) load: &'a Load,
+    pub(crate) rng: RefCell<Rng>,
+    pub(crate) reached: RefCell<Tally>,
+    conditions: [Cell<Condition>; 2],
+    link_whole: Cell<bool>,
+}
+
+pub(crate) fn connect(depot: &Depot, node: Node) -> nbd::Result<Client> {
+    Client::connect(&depot.node(node).uri(), PATIENCE)
+}
+
+pub(crate) fn sample(depot: &Depot, recorder: &Recorder, node: Node) -> Option<Sample> {
+    // Not through the rig, whose wrappers would triple the cost of polling.
+    let settings = &depot.node(node).settings;
+    let mut status = Command::new(&settings.binary);
+    status.arg("status").arg(&settings.dir).arg("--json");
+    recorder.sample(node, || {
+        let output = status.output().ok().filter(|output| output.status.success())?;
+        serde_json::from_slice(&output.stdout).ok()
+    })
+}
+
+impl<'a> Stage<'a> {
+    pub(crate) fn new(depot: &'a Depot, recorder: &'a Recorder, load: &'a Load, rng: Rng) -> Self {
+        let (rng, link_whole) = (RefCell::new(rng), Cell::new(true));
+        let (reached, conditions) = Default::default();
+        Stage { depot, recorder, load, rng, reached, conditions, link_whole }
+    }
+
+    pub(crate) fn below(&self, bound: usize) -> usize {
+        self.rng.borrow_mut().usize(..bound)
+    }
+
+    pub(crate) fn one_in(&self, chances: usize) -> bool {
+        self.below(chances) == 0
+    }
+
+    pub(crate) fn linger(&self, milliseconds: Range<u64>) {
+        sleep(Duration::from_millis(self.rng.borrow_mut().u64(milliseconds)));
+    }
+
+    pub(crate) fn reach(&self, situation: impl Into<String>) {
+        self.reached.borrow_mut().reach(situation, 1);
+    }
+
+    pub(crate) fn condition(&self, node: Node) -> Condition {
+        self.conditions[node].get()
+    }
+
+    pub(crate) fn sample(&self, node: Node) -> Option<Sample> {
+        sample(self.depot, self.recorder, node)
+    }
+
+    /// Repeats `attempt` until it gives a result, which `promise` says that it soon must.
+    pub(crate) fn insist<T>(
+        &self,
+        promise: Promise,
+        what: &str,
+        mut attempt: impl FnMut() -> Option<T>,
+    ) -> Result<T> {
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE {
+            if let Some(result) = attempt() {
+                self.recorder.inspect(promise, true, String::new);
+                return Ok(result);
+            }
+            NODES.into_iter().try_for_each(|node| self.ensure_alive(node))?;
+            sleep(Duration::from_millis(5));
+        }
+        Err(Stuck(promise, format!("waited {PATIENCE:?} for {what}")).into())
+    }
+
+    pub(crate) fn await_state(&self, node: Node, states: &[State]) -> Result<Sample> {
+        self.insist(Promise::Settles, &format!("node {node} to be one of {states:?}"), || {
+            self.sample(node).filter(|sample| states.contains(&sample.state))
+        })
+    }
+
+    /// Writes one whole block, which a working node must accept whatever has become of its peer.
+    pub(crate) fn probe(&self, node: Node) -> Result<()> {
+        let blocks = self.depot.area.sectors() / SECTORS_PER_BLOCK;
+        let sector = self.rng.borrow_mut().u32(..blocks) * SECTORS_PER_BLOCK;
+        let order = Order { kind: Kind::Write, sector, sectors: SECTORS_PER_BLOCK };
+        self.insist(Promise::StaysWritable, &format!("node {node} to acknowledge a write"), || {
+            let mut client = connect(self.depot, node).ok()?;
+            self.recorder.burst(node, &mut client, &[order])[0].acknowledged().then_some(())
+        })
+    }
+
+    pub(crate) fn client(&self, node: Node) -> Result<Client> {
+        let what = format!("node {node} to accept a client");
+        self.insist(Promise::Settles, &what, || connect(self.depot, node).ok())
+    }
+
+    /// Reads everything, unless the node is entitled to keep a reader waiting for the link.
+    pub(crate) fn read_back(&self, node: Node) -> Result<()> {
+        let sample = self.insist(Promise::Settles, "a status", || self.sample(node))?;
+        if sample.missing_blocks == 0 && sample.state != State::Joining {
+            // The checker judges a failed read, like any other.
+            self.recorder.read_image(node, &mut self.client(node)?).ok();
+        }
+        Ok(())
+    }
+
+    fn ensure_alive(&self, node: Node) -> Result<()> {
+        let process = self.depot.node(node);
+        match process.exit_status() {
+            Some(status) if self.condition(node) != Condition::DiskFaulty => {
+                let text = format!("node {node} ended, {status}:\n{}", process.log_tail(8));
+                Err(Stuck(Promise::NeverCrashes, text).into())
+            }
+            _ => Ok(()),
+        }
+    }
+}

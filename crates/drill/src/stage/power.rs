@@ -1,0 +1,128 @@
+//! Power losses, timed to strike where the most is at stake. `disk` explains their four steps.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self};
+use std::time::Duration;
+
+use anyhow::Result;
+use twinvol_rig::{PATIENCE, RaiseOnDrop};
+
+use super::{Condition, Stage};
+use crate::depot::Depot;
+use crate::disk::{Health, Unflushed};
+use crate::record::{Node, What, peer};
+
+impl Stage<'_> {
+    /// The nodes lose power together, mostly in the middle of a flush. They are left stopped.
+    pub(crate) fn power_loss(&self, nodes: &[Node]) -> Result<()> {
+        for &node in nodes {
+            self.ensure_alive(node)?;
+            let state = (self.condition(node) == Condition::Up).then(|| self.sample(node));
+            let state = state.flatten().map_or("unresponsive".into(), |s| format!("{:?}", s.state));
+            self.reach(format!("power losses while {}", state.to_lowercase()));
+        }
+        let first = nodes[self.below(nodes.len())];
+        if self.condition(first) == Condition::Up && !self.one_in(4) {
+            let flushes = self.rng.borrow_mut().u32(..4);
+            self.depot.disks[first].hang_in_flush(flushes, Duration::from_millis(20));
+        }
+        self.cut_power(nodes)
+    }
+
+    /// Starts a node and takes its power within its first few flushes, or even before them.
+    pub(crate) fn power_loss_in_recovery(&self, node: Node) -> Result<()> {
+        let disk = &self.depot.disks[node];
+        let log_bytes = self.depot.node(node).log().len();
+        disk.set_health(Health::HangsAfterFlushes(self.rng.borrow_mut().u32(..4)));
+        self.start(node);
+        disk.wait_until_hung(Duration::from_millis(self.rng.borrow_mut().u64(5..150)));
+        let served = self.depot.node(node).log()[log_bytes..].contains("opened the store");
+        self.reach(format!(
+            "power losses {} recovery",
+            if served { "just after" } else { "during" }
+        ));
+        self.ensure_alive(node)?;
+        self.cut_power(&[node])
+    }
+
+    /// Makes `writer` write as fast as it can, and takes `victim`'s power as it writes a checkpoint
+    /// file: at the start for a `snapshot`, else anywhere, which is mostly the journal.
+    pub(crate) fn power_loss_in_checkpoint(
+        &self,
+        writer: Node,
+        victim: Node,
+        snapshot: bool,
+    ) -> Result<()> {
+        let (disk, data) =
+            (&self.depot.disks[victim], self.depot.node(victim).settings.dir.join("data"));
+        let files = ["checkpoint-a", "checkpoint-b"].map(|name| data.join(name));
+        let (mut client, offset) = (self.client(writer)?, self.depot.area.spare().start);
+        let flushes = self.rng.borrow_mut().u32(..3);
+        disk.hang_after_write_to(&files, if snapshot { 1 } else { u64::MAX }, flushes)?;
+        let done = &AtomicBool::new(false);
+        thread::scope(|scope| {
+            let _stop = RaiseOnDrop(done);
+            scope.spawn(move || {
+                while !done.load(Relaxed) && client.write(offset, &vec![1; 1 << 20]).is_ok() {}
+            });
+            let hit = disk.wait_until_hung(PATIENCE / 3);
+            done.store(true, Relaxed);
+            self.reach(match (hit, snapshot) {
+                (true, true) => "power losses in a checkpoint's snapshot",
+                (true, false) => "power losses in a checkpoint's journal",
+                (false, _) => "power losses that waited in vain for a checkpoint",
+            });
+            self.ensure_alive(victim)?;
+            self.cut_power(&[victim])
+        })
+    }
+
+    /// Takes the power at once, and mounts what is left on the disks.
+    pub(crate) fn cut_power(&self, nodes: &[Node]) -> Result<()> {
+        let Depot { disks, pair, .. } = self.depot;
+        let start = self.recorder.now();
+        for &node in nodes.iter().filter(|&&node| self.condition(node) != Condition::DiskFaulty) {
+            disks[node].set_health(Health::Hung);
+        }
+        // A server without power does not close its connections. Hiding that takes a while, so it
+        // is not always done.
+        let silent = self.link_whole.get() && self.one_in(3);
+        if silent {
+            pair.link().cut();
+        }
+        // If the survivor still says `connected`, all it has acknowledged must be on the dead disk.
+        if let &[node] = nodes
+            && self.condition(peer(node)) == Condition::Up
+        {
+            self.sample(peer(node));
+        }
+        nodes.iter().for_each(|&node| self.depot.node(node).begin_kill());
+        for &node in nodes {
+            self.recorder.event_since(start, What::PowerLoss(node), || {
+                let rng = &mut self.rng.borrow_mut();
+                let unflushed = match rng.u8(..4) {
+                    0 | 1 => Unflushed::AllLost,
+                    2 => Unflushed::PagesKept(rng.f64().sqrt()),
+                    _ => Unflushed::SectorsKept(1.0 - rng.f64().powi(4)),
+                };
+                if disks[node].lose_power(unflushed, rng) > 0 {
+                    self.reach("power losses with unflushed writes at stake");
+                }
+                self.depot.node(node).kill();
+            });
+            self.conditions[node].set(Condition::Down);
+            self.reach("power losses");
+            if nodes.len() == 2 {
+                self.reach("power losses together with the peer");
+            }
+        }
+        nodes.iter().try_for_each(|&node| disks[node].power_on())?;
+        if silent {
+            pair.link().heal();
+        }
+        if self.depot.brief {
+            return Ok(());
+        }
+        nodes.iter().try_for_each(|&node| self.audit_after_power_loss(node))
+    }
+}

@@ -1,0 +1,108 @@
+//! What befalls a pair in many incidents, and what its operator does.
+
+use std::path::{Path, PathBuf};
+
+use twinvol_rig::{Node, Output, PATIENCE, Pair};
+
+use super::{BLOCK, Record, copy_dir};
+
+pub(crate) const PAUSE: &[&str] = &["--pause"];
+pub(crate) const RESUME: &[&str] = &["--resume"];
+
+/// Steps that most incidents have.
+pub(crate) trait Incident {
+    /// Heals the link, and waits until both nodes are in `state`.
+    fn rejoin(&self, state: &str);
+
+    /// Waits until the pair is level, and checks both nodes against the record and each other.
+    fn assert_level(&self, record: &Record);
+
+    /// Lets the resync run at this rate, or not at all.
+    fn limit_resync(&self, option: &[&str]);
+
+    /// Lets a paused resync move about a third of its blocks, and pauses it again.
+    fn advance_resync(&self, target: &Node);
+
+    /// The bytes that both nodes have sent for resyncs since they started.
+    fn resync_bytes(&self) -> u64;
+}
+
+impl Incident for Pair {
+    #[track_caller]
+    fn rejoin(&self, state: &str) {
+        self.link().heal();
+        self.wait_for(state);
+    }
+
+    #[track_caller]
+    fn assert_level(&self, record: &Record) {
+        self.wait_for("connected");
+        for node in self.nodes() {
+            assert_eq!((node.count("changed_blocks"), node.count("missing_blocks")), (0, 0));
+            record.assert_on(node);
+        }
+        self.a.run("verify", &[]).ok();
+    }
+
+    #[track_caller]
+    fn limit_resync(&self, option: &[&str]) {
+        for node in self.nodes().into_iter().filter(|node| node.is_running()) {
+            node.run("resync", option).ok();
+        }
+    }
+
+    #[track_caller]
+    fn advance_resync(&self, target: &Node) {
+        let missing = target.wait_for("resyncing")["missing_blocks"].as_u64().unwrap();
+        // Five seconds for all of it leaves a slow machine time to pause before the end.
+        self.limit_resync(&["--limit", &(missing * BLOCK / 5).to_string()]);
+        target.wait_until("a third has moved", PATIENCE, |status| {
+            status["missing_blocks"].as_u64().unwrap() <= missing * 2 / 3
+        });
+        self.limit_resync(PAUSE);
+        assert!(target.count("missing_blocks") > 0, "the resync ignored its limit");
+    }
+
+    fn resync_bytes(&self) -> u64 {
+        self.nodes().iter().map(|node| node.count("resync_bytes_sent_total")).sum()
+    }
+}
+
+/// Runs `resolve` without a question.
+pub(crate) fn resolve(on: &Node, winner: &str, options: &[&str]) -> Output {
+    on.run("resolve", &[&["--winner", winner, "--yes"], options].concat())
+}
+
+/// Each node writes while the other is stopped, which needs no firewall. Returns what each wrote.
+pub(crate) fn diverge_by_turns(
+    pair: &Pair,
+    on_a: impl IntoIterator<Item = u64>,
+    on_b: impl IntoIterator<Item = u64>,
+) -> [Record; 2] {
+    pair.b.stop();
+    let on_a = Record::written(&pair.a, on_a);
+    pair.a.stop();
+    pair.b.start();
+    let on_b = Record::written(&pair.b, on_b);
+    pair.a.start();
+    pair.wait_for("diverged");
+    [on_a, on_b]
+}
+
+/// Takes a backup of `b`'s directory, as an administrator would: with the daemon stopped.
+pub(crate) fn back_up(pair: &Pair) -> PathBuf {
+    let backup = pair.scratch().join("backup");
+    pair.b.stop();
+    copy_dir(&pair.b.settings.dir, &backup);
+    pair.b.start();
+    pair.wait_for("connected");
+    backup
+}
+
+/// Kills the node, and starts it on a copy of `backup`.
+pub(crate) fn restore(node: &Node, backup: &Path) {
+    node.kill();
+    node.wipe();
+    copy_dir(backup, &node.settings.dir);
+    node.start();
+}
