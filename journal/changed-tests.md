@@ -93,7 +93,7 @@ I wrote none of the project. Bugs were planted in a scratch copy of 7747470, unl
 | 31a8f2f, the fetch | Likewise | **Not at 7747470.** With fetches on the bulk lane it passes (171 ms against its limit of 200), because a resync now starts with a narrow window, and 50 ms queue too little. With a wait of 200 ms it tells them apart: 41 ms against 621 |
 | 6569264, the wait of 200 ms | Yes. It measured "idle" within the 100 ms in which a new resync yields on purpose | Yes. The assertion is the same, and it fails both for a pacer that never yields and for one that always does |
 | c14fd44, the storm's report | Not a fault check: a target with no figure is now "open" rather than "missed" | Yes. An open target is not counted as met |
-| b115210, fb8f12e, b0a6d56 | Not corrections: a helper moved to `crates/rig`, other addresses for the link, a new incident | Yes |
+| b115210, fb8f12e, b0a6d56 | Not corrections: a function moved to `crates/rig`, other addresses for the link, a new incident | Yes |
 
 Nothing else in the oracle, the drill, the storm or the end-to-end tests changed between 0b0bad4 and 05deb16.
 
@@ -149,7 +149,7 @@ the system.** Bugs were planted in a scratch copy. Counts are failed seeds of 3,
 | 73ad627, kills in decisions | Yes, by its author's account; the first version was never committed | No. It read the whole record only at the end, when later rounds had written over much of it. **Now** after every restart, and each resolve's volume and copy too |
 | 73ad627, `COPY_UNREADABLE` | Yes | Yes. **Added:** the unreadable blocks number exactly those that had not arrived |
 | 3755abf, `hang()` | Yes; see below | Stricter |
-| 9f5adcf, a write in flight | Yes. Over 100 seeds, two incidents lacked their premise 10 and 16 times with the old helper, and the oracle never objected. Now never | Yes. **Added:** 16 crashes make 16 doubt copies, where more than 8 would do |
+| 9f5adcf, a write in flight | Yes. Over 100 seeds, two incidents lacked their premise 10 and 16 times with the old set-up function, and the oracle never objected. Now never | Yes. **Added:** 16 crashes make 16 doubt copies, where more than 8 would do |
 | 9f5adcf, one read at a time | Yes: 42 of 100 seeds failed before, and 1 now, in which a write takes the fault | Yes. It fails if the block is not asked for again |
 | c1e9da5, the pacing incident | The behaviour changed on purpose | No. It now sees only the batches' size, and every incident passed with the pacer never steering. **Added:** `an_idle_resync_soon_opens_its_whole_window` |
 | 3ca8107, the storm's memory | Yes | Yes. It skips a process only while that is still the storm's own program, or is gone |

@@ -65,7 +65,7 @@ first read 12.6 s after a crash, and a peak of 9,002 MiB. Three more runs* were 
 the snapshot began, and one on another machine did not finish in the 230 s allowed. No pair was measured with a full
 map, for lack of disk.
 
-## The brief's case, by `twinvol-bench full`
+## A 20-minute split, by `twinvol-bench full`
 
 Both nodes were on tmpfs, whose first touches stall this machine for up to a second, so latency tails
 mean nothing. Write-zeroes are marked and resynced, but have no data and no map entry.

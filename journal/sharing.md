@@ -51,7 +51,7 @@ is dropped while writes back up.
 | **Attempt 3** | 2.1 | 2 of 27 | 1.06 s | 46 s |
 
 A fixed rate is as good as the pacer, or better, where it was tuned. It is far worse one cluster later, and would take two and a half hours
-over the brief's 74 GB, which the pacer moves at about 300 MiB/s on a large machine. It remains as the operator's cap; the pure form is in
+over a 20-minute split's 74 GB, which the pacer moves at about 300 MiB/s on a large machine. It remains as the operator's cap; the pure form is in
 [experiments/resync-pacing](../experiments/resync-pacing). With the echo and the ceiling both off, a lone pair on a large machine was level
 in 0.17 and 0.19 of the split, against 0.17 to 0.20 with them, which is within the noise: with only one of the two off,
 six runs gave 0.20 to 0.25.

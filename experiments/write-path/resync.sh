@@ -1,5 +1,5 @@
 # resync beside 15k/s, then idle
-T=${BIN:-target/release}; X=$T/${EXE:-twinvol}; D=${D:-/tmp/lead}; rm -rf $D; mkdir -p $D; L="$T/twinvol-bench load nbd://127.0.0.1:23411 --out /tmp/o"
+T=${BIN:-target/release}; X=$T/${EXE:-twinvol}; D=${D:-/tmp/resync}; rm -rf $D; mkdir -p $D; L="$T/twinvol-bench load nbd://127.0.0.1:23411 --out /tmp/o"
 ka=$($X init $D/a --volume v --node a --size 4TiB --listen 127.0.0.1:23401 --peer 127.0.0.1:23402 --nbd 127.0.0.1:23411 2>/dev/null)
 kb=$($X init $D/b --volume v --node b --size 4TiB --listen 127.0.0.1:23402 --peer 127.0.0.1:23401 --nbd 127.0.0.1:23412 2>/dev/null)
 $X trust $D/a $kb 2>/dev/null; $X trust $D/b $ka 2>/dev/null

@@ -183,9 +183,9 @@ impl Local {
             self.ledger.seal.take().expect("sealed");
         self.undo_precautions();
         // If the volume was whole before the adoption, a fork since then went back to that very
-        // volume. It gave up only what the adoption promised, so nothing is forgone.
+        // volume. It gave up only what the adoption promised, our own writes included, so nothing
+        // is forgone.
         if self.set(Set::SealedMissing).is_empty() {
-            // A fork since then gave up only what this adoption promised, our own writes included.
             self.clear(Set::Forgone);
         }
         for (set, sealed) in SEALED {
