@@ -117,7 +117,7 @@ impl Spec {
         Spec { most, ..self }
     }
 
-    /// Keeps each block's last write in the record, for [`check`]. For one-block writes.
+    /// Keeps each block's last write in the record, for [`check()`]. For one-block writes.
     pub(crate) fn remembered(self) -> Spec {
         Spec { remember: true, ..self }
     }
