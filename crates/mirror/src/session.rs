@@ -49,9 +49,7 @@ pub(crate) struct Session {
     /// That commit is durable, and the peer has been told.
     is_complete: bool,
     peer_lacks: u64,
-    /// For the operator's progress bar. It grows if more turns out to be lacking.
-    pub(crate) resync_total: u64,
-    /// `resync_total` as the session began.
+    /// What the two nodes lacked as the session began, as far as they knew.
     planned_blocks: u64,
     was_level: bool,
 }
@@ -82,7 +80,6 @@ impl Session {
             complete_at: (lacks == 0).then(Ticket::default),
             is_complete: false,
             peer_lacks: peer.lacking_blocks,
-            resync_total: lacks.saturating_add(peer.lacking_blocks),
             planned_blocks: lacks.saturating_add(peer.lacking_blocks),
             was_level: false,
         }
@@ -95,6 +92,11 @@ impl Session {
 
     pub(crate) fn remaining(&self, local: &Local) -> u64 {
         self.lacks(local).saturating_add(self.peer_lacks)
+    }
+
+    /// For the operator's progress bar. It changes once for each copy that is surveyed.
+    pub(crate) fn resync_total(&self, local: &Local) -> u64 {
+        self.replicas.corrected(self.planned_blocks).max(self.remaining(local))
     }
 
     pub(crate) fn is_level(&self) -> bool {
@@ -186,6 +188,7 @@ impl Session {
                 self.replicas.surveyed(local, copy, survey)?
             }
             Message::Copies(CopiesMessage::Claim { copy, blocks, last }) => {
+                self.replicas.claimed(copy, blocks.len(), last);
                 self.sender.claim(local, copy, &blocks, last)?
             }
             Message::Verify(VerifyMessage::Check(blocks)) => {
@@ -297,7 +300,6 @@ impl Session {
             return;
         }
         local.drop_whole_image_if_level();
-        self.resync_total = self.resync_total.max(self.remaining(local));
         if !self.is_complete && local.lacking_blocks() == 0 {
             self.is_complete =
                 *self.complete_at.get_or_insert(local.store.ticket()) <= local.store.durable();

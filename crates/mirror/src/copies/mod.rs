@@ -13,6 +13,13 @@ use crate::{Act, Answer, Asker, CommandId, CopyId, Lane, LinkLoss, Notice, Refus
 /// Each copy slows overwrites a little, and lengthens the ledger.
 pub(crate) const MAX_COPIES: usize = 64;
 
+impl Copy {
+    /// What a node with no image of this copy is taken to lack, until it has surveyed it.
+    fn guessed_blocks(&self) -> u64 {
+        self.listing.changed_blocks.max(1)
+    }
+}
+
 impl Local {
     pub(crate) fn list_copy(&mut self, listing: Listing, image: Option<ImageId>) {
         let Listing { id, node, changed_blocks, .. } = listing.clone();
@@ -92,7 +99,7 @@ impl Local {
         let lacking = |copy: &Copy| match copy.image {
             Some(image) => self.set(Set::Missing(View::Image(image))).len(),
             None if copy.lost => 0,
-            None => copy.listing.changed_blocks.max(1),
+            None => copy.guessed_blocks(),
         };
         self.ledger.copies.iter().map(lacking).fold(self.missing().len(), u64::saturating_add)
     }

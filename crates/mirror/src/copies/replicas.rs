@@ -27,6 +27,12 @@ pub(crate) struct Replicas {
     surveying: Option<Surveying>,
     /// Missing blocks of copies that the peer has not yet been asked to send.
     unclaimed: Vec<(CopyId, BlockSet)>,
+    /// Copies that the peer has surveyed and not finished claiming, with what was guessed for each.
+    awaiting_claim: Vec<(CopyId, u64)>,
+    /// Until its survey, what a copy lacks is a guess. These are the guesses that surveys have
+    /// replaced, and what they found instead. Both nodes see every claim, so they count alike.
+    guessed_blocks: u64,
+    found_blocks: u64,
 }
 
 impl Replicas {
@@ -37,7 +43,29 @@ impl Replicas {
         });
         let has_copies = !local.ledger.copies.is_empty();
         let missing_at_start = if has_copies { local.missing().clone() } else { BlockSet::new() };
-        Replicas { missing_at_start, surveying: None, unclaimed: lacking.collect() }
+        Replicas {
+            missing_at_start,
+            surveying: None,
+            unclaimed: lacking.collect(),
+            awaiting_claim: Vec::new(),
+            guessed_blocks: 0,
+            found_blocks: 0,
+        }
+    }
+
+    /// What the resync moves in all, given what the two nodes thought they lacked at its start.
+    pub(crate) fn corrected(&self, planned_blocks: u64) -> u64 {
+        planned_blocks.saturating_add(self.found_blocks).saturating_sub(self.guessed_blocks)
+    }
+
+    /// The peer has asked for this many blocks of `copy`.
+    pub(crate) fn claimed(&mut self, copy: CopyId, blocks: u64, last: bool) {
+        if let Some(at) = self.awaiting_claim.iter().position(|&(id, _)| id == copy) {
+            self.found_blocks += blocks;
+            if last {
+                self.guessed_blocks += self.awaiting_claim.remove(at).1;
+            }
+        }
     }
 
     pub(crate) fn can_go_on(&self) -> bool {
@@ -68,7 +96,11 @@ impl Replicas {
     }
 
     /// Answers one slice of the peer's survey.
-    pub(crate) fn survey(&self, local: &mut Local, copy: CopyId, from_chunk: u32) {
+    pub(crate) fn survey(&mut self, local: &mut Local, copy: CopyId, from_chunk: u32) {
+        if self.awaiting_claim.iter().all(|&(id, _)| id != copy) {
+            self.awaiting_claim
+                .extend(local.ledger.copy(copy).map(|it| (copy, it.guessed_blocks())));
+        }
         let survey = local.ledger.copy(copy).and_then(|copy| copy.image).map(|image| {
             let (mut survey, mut chunks) =
                 (Survey::default(), from_chunk..local.volume_blocks.div_ceil(CHUNK_BLOCKS));
@@ -108,12 +140,14 @@ impl Replicas {
         if surveying.next_chunk.is_none() {
             self.surveying = None;
             if let Some(copy) = local.ledger.copy_mut(id) {
+                self.guessed_blocks += copy.guessed_blocks();
                 (copy.image, copy.lost) = ((!lost).then_some(image), lost);
             }
             if local.ledger.copy(id).is_none_or(|copy| copy.lost) {
                 local.store.log(Record::Drop(image));
             }
             local.save_ledger();
+            self.found_blocks += local.set(missing).len();
             self.unclaimed.push((id, local.set(missing).clone()));
         }
         Ok(())

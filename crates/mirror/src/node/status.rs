@@ -55,7 +55,7 @@ impl Node {
             has_whole_image: ledger.whole_image.is_some(),
             outdated: ledger.outdated,
             doubt_copies: self.doubt_copies(),
-            resync_total_blocks: resync.map_or(0, |session| session.resync_total),
+            resync_total_blocks: resync.map_or(0, |session| session.resync_total(local)),
             resync_remaining_blocks: resync.map_or(0, |session| session.remaining(local)),
             resync_limit_bytes_per_second: local.resync_limit,
             used_bytes: local.store.used_bytes(),

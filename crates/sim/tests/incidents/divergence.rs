@@ -40,6 +40,27 @@ fn both_sales_survive_a_split_and_power_loss() {
 }
 
 #[test]
+fn after_a_resolve_both_nodes_show_the_same_total_and_it_is_what_moves() {
+    for (winner, merge) in [(A, false), (B, false), (A, true), (B, true)] {
+        let mut pair = filled_pair(1);
+        pair.split_writing(A, &Vec::from_iter(0..20), &Vec::from_iter(14..32));
+        pair.heal_until(State::Diverged);
+        pair.limit_resync(Some(64 << 10));
+        let sent = |pair: &Pair| {
+            let counters = Side::BOTH.map(|side| pair.status(side).counters);
+            counters.iter().map(|it| it.resync_bytes_sent_total + it.copy_bytes_sent_total).sum()
+        };
+        let before: u64 = sent(&pair);
+        pair.resolve(winner, merge).unwrap();
+        pair.run_for(millis(500));
+        assert!(pair.both_are(State::Resyncing));
+        let totals = Side::BOTH.map(|side| pair.status(side).resync_total_blocks);
+        pair.heal_until(State::Connected);
+        assert_eq!(totals, [(sent(&pair) - before) / 4096; 2], "{winner} wins; merge: {merge}");
+    }
+}
+
+#[test]
 fn a_copy_outlasts_the_losers_disk_and_later_divergences() {
     let mut pair = diverged_pair(2);
     let losers = volume(&mut pair, B, Export::Volume);
