@@ -3,6 +3,7 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 TWINVOL := $(or $(CARGO_TARGET_DIR),target)/release/twinvol
 TOOLS := $(or $(CARGO_TARGET_DIR),target)/tools
+SCRATCH := $(or $(CARGO_TARGET_DIR),target)/tmp
 
 # Real clients, real firewalls and real file systems, for the end-to-end tests.
 TEST_PACKAGES := bsdutils chromium e2fsprogs fdisk fio fuse3 iproute2 jq libnbd-bin man-db mount \
@@ -11,6 +12,7 @@ TEST_PACKAGES := bsdutils chromium e2fsprogs fdisk fio fuse3 iproute2 jq libnbd-
 # Network namespaces and loop devices need root. Only the test programs get it, not the compiler.
 ifneq ($(shell id -u),0)
 AS_ROOT := --config 'target."cfg(unix)".runner = ["sudo", "--preserve-env"]'
+SUDO := sudo
 endif
 
 .PHONY: build
@@ -38,7 +40,9 @@ test: lint
 	scripts/need-packages $(TEST_PACKAGES) $(DEB_PACKAGES) systemd
 	scripts/need-prometheus $(TOOLS)
 	scripts/planted --check
-	cargo test --workspace --locked --no-fail-fast $(AS_ROOT)
+	@# What the tests leave would belong to root, and `cargo clean` could not remove it.
+	cargo test --workspace --locked --no-fail-fast $(AS_ROOT); status=$$?; \
+		$(SUDO) chown -R --reference=$(dir $(SCRATCH)) $(SCRATCH); exit $$status
 
 # The long simulation. `make test` runs a few thousand of the same seeds.
 SEEDS ?= 1000000

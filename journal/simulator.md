@@ -83,7 +83,7 @@ The search with two faults was not repeated. A bug that takes 400,000 seeds to s
 **From a fresh clone**, in a bare Debian 12 that had only make, git, sudo, certificates and the Rust toolchain: `make demo` took 143 s and then
 `.ci/run` 586 s, downloads and builds included, and all 391 tests passed. A user with sudo took 138 s and 592 s. Both ran at once at 6ca9b05,
 on 18 cores that they shared with the runs above. At c61b9be the package's test had failed for want of `man`, and one
-other test once (`changed-tests.md`). Under sudo the tests leave files that belong to root in `target/tmp`.
+other test once (`changed-tests.md`). Under sudo the tests left files that belonged to root in `target/tmp`; `make test` now hands them back.
 
 ## Can it fail?
 
