@@ -133,9 +133,12 @@ pub(super) enum Command {
     RotateKey {
         #[command(flatten)]
         node: Node,
-        /// Start using the new key. The other node must trust it, or the next cut will not heal
+        /// Start using the new key. Refused unless the other node answers that it trusts it
         #[arg(long)]
         finish: bool,
+        /// Finish without asking the other node. Until it trusts the new key, no cut will heal
+        #[arg(long, requires = "finish")]
+        force: bool,
     },
     /// Write the man pages and the completions for bash, zsh and fish
     Manuals {

@@ -56,8 +56,10 @@ fn run(command: Command) -> Result<()> {
         Command::Trust { node, key } => setup::trust(&node.directory(), key),
         Command::Untrust { node, key } => setup::untrust(&node.directory(), key),
         Command::Key(node) => setup::key(&node.directory()),
-        Command::RotateKey { node, finish: false } => setup::begin_rotation(&node.directory()),
-        Command::RotateKey { node, finish: true } => setup::finish_rotation(&node.directory()),
+        Command::RotateKey { node, finish: false, .. } => setup::begin_rotation(&node.directory()),
+        Command::RotateKey { node, finish: true, force } => {
+            setup::finish_rotation(&node.directory(), force)
+        }
         Command::Serve(node) => daemon::serve(&node.directory()),
         Command::Status { node, json, watch: false } => inspect::status(&node.directory(), json),
         Command::Status { node, json, watch: true } => inspect::watch(&node.directory(), json),

@@ -2,12 +2,13 @@
 
 use std::path::absolute;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::args::Init;
 use crate::control::client::Connection;
 use crate::control::{Query, admin};
 use crate::daemon::clients;
+use crate::daemon::link::key_check;
 use crate::directory::Directory;
 use crate::directory::keys::{PublicKey, SecretKey};
 use crate::directory::settings::{NbdAddress, NbdTls, Settings};
@@ -106,20 +107,25 @@ pub(super) fn begin_rotation(directory: &Directory) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn finish_rotation(directory: &Directory) -> Result<()> {
-    directory.settings()?;
+pub(super) fn finish_rotation(directory: &Directory, force: bool) -> Result<()> {
+    let settings = directory.settings()?;
     let next = directory.next_key()?;
     let next = next.context("there is no new key yet; run this without --finish first")?;
+    if !force && let Err(reason) = key_check::ask_peer(&settings, &next) {
+        bail!(
+            "the new key is not in use yet, because {reason:#}.\nRun this again once that is put right. --force skips \
+             this check, but no cut will heal until the other node trusts the new key"
+        );
+    }
     let old = directory.key();
     directory.switch_to_next_key()?;
     reload(directory)?;
     say!("{}", next.public());
+    if force {
+        eprintln!("Check that the other node trusts this key: until it does, no cut will heal.");
+    }
     if let Ok(old) = old {
-        eprintln!(
-            "Check that the other node trusts this key: if it does not, the link lasts only until \
-             the next cut. Then run `twinvol untrust DIR {}` there.",
-            old.public()
-        );
+        eprintln!("Run `twinvol untrust DIR {}` on the other node.", old.public());
     }
     Ok(())
 }

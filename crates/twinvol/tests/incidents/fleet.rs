@@ -106,7 +106,7 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
     Record::written(&leeds.a, 0..256);
     derby.b.stop();
     derby.b.run("rotate-key", &[]).ok();
-    let new_key = derby.b.run("rotate-key", &["--finish"]).ok();
+    let new_key = derby.b.run("rotate-key", &["--finish", "--force"]).ok();
     derby.a.trust(new_key.trim());
     derby.b.start();
     derby.wait_for("connected");

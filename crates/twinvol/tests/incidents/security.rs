@@ -183,6 +183,26 @@ fn keys_data_and_the_control_socket_are_the_owners_alone() {
 }
 
 #[test]
+fn a_new_key_is_used_only_once_the_peer_says_that_it_trusts_it() {
+    let pair = depot().start();
+    let new_key = pair.a.run("rotate-key", &[]).ok();
+    let assert_refused = |reason: &str| {
+        assert_mentions(&pair.a.run("rotate-key", &["--finish"]).refused(), reason);
+        assert_eq!(pair.a.run("key", &[]).ok().trim(), pair.key(Side::A));
+    };
+    assert_refused(&format!("twinvol trust dir {}", new_key.trim()));
+    pair.b.stop();
+    pair.b.trust(new_key.trim());
+    assert_refused("--force");
+
+    pair.b.start();
+    pair.wait_for("connected");
+    assert_eq!(pair.a.run("rotate-key", &["--finish"]).ok(), new_key);
+    pair.b.run("untrust", &[pair.key(Side::A)]).ok();
+    pair.assert_level(&Record::written(&pair.a, 0..3));
+}
+
+#[test]
 fn keys_are_rotated_under_load_and_the_old_ones_stop_working() {
     let pair = depot().start();
     let old_key_file = fs::read(pair.b.settings.dir.join("key")).unwrap();

@@ -2,11 +2,10 @@
 //! bounded and made harmless to print.
 
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
-use std::net::{SocketAddr, TcpStream};
-use std::time::{Duration, Instant};
+use std::net::SocketAddr;
+use std::time::Instant;
 
 use serde_json::Value;
-use socket2::Socket;
 use twinvol_mirror::Refusal;
 
 use super::PROTOCOL;
@@ -15,7 +14,7 @@ use crate::daemon::link::Credentials;
 use crate::daemon::link::tls::Mismatch;
 use crate::directory::keys::{PublicKey, SecretKey};
 use crate::directory::settings::HostPort;
-use crate::system::net::Impatient;
+use crate::system::net::{Impatient, connect_by};
 
 /// A status with every generation and copy that a node can hold has about 80 KB.
 const MAX_RESPONSE_BYTES: u64 = 1 << 20;
@@ -88,7 +87,7 @@ pub(crate) fn ask(
     query: &Query,
     deadline: Instant,
 ) -> Result<Response, Failure> {
-    let socket = connect(addresses, deadline).map_err(|error| match error.kind() {
+    let socket = connect_by(addresses, deadline).map_err(|error| match error.kind() {
         ErrorKind::ConnectionRefused => Failure::NotListening,
         ErrorKind::TimedOut => Failure::NoConnection,
         _ => Failure::Unreachable(error),
@@ -125,20 +124,6 @@ pub(crate) fn ask(
         Response::Error(reason) => Err(Failure::Refused(reason)),
         response => Ok(response),
     }
-}
-
-/// Each address gets its share of the time, so that a dead first one does not hide the rest.
-fn connect(addresses: &[SocketAddr], deadline: Instant) -> io::Result<Socket> {
-    let mut failure = ErrorKind::TimedOut.into();
-    for (tried, address) in addresses.iter().enumerate() {
-        let left = deadline.saturating_duration_since(Instant::now());
-        let share = left / u32::try_from(addresses.len() - tried).unwrap_or(u32::MAX);
-        match TcpStream::connect_timeout(address, share.max(Duration::from_millis(1))) {
-            Ok(stream) => return stream.set_nodelay(true).map(|()| stream.into()),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
 }
 
 fn parse(line: &[u8]) -> serde_json::Result<Response> {

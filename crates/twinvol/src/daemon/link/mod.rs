@@ -4,6 +4,7 @@
 
 mod dialler;
 pub mod frame;
+pub(crate) mod key_check;
 mod rendezvous;
 #[cfg(test)]
 mod tests;

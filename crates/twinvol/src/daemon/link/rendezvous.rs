@@ -259,7 +259,12 @@ impl Candidate {
             let inbox = &mut self.inbox;
             self.stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other))?;
         }
-        let chosen = match tls::peer_key(self.stream.tls().expect("a candidate has TLS"))? {
+        let connection = self.stream.tls().expect("a candidate has TLS");
+        if tls::has_passed_key_check(connection) {
+            self.say(Signal::Confirm)?;
+            return Err(io::Error::other("it was only a check of a key"));
+        }
+        let chosen = match tls::peer_key(connection)? {
             Some(peer_key) if own_key < peer_key => self.lead(wanted)?.then_some(peer_key),
             Some(peer_key) => self.follow(wanted)?.then_some(peer_key),
             None => None,

@@ -21,6 +21,9 @@ use crate::directory::keys::{PublicKey, SecretKey};
 /// Covers the frames and the messages in them. Change it whenever either changes.
 const PROTOCOL: &str = "twinvol/7";
 
+/// Also answered on the link's port: see [`super::key_check`].
+pub(super) const KEY_CHECK: &str = "twinvol-key-check/1";
+
 /// A reason for a failed handshake that only an operator can remove.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(crate) enum Mismatch {
@@ -61,7 +64,9 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
 
 impl Credentials {
     pub fn new(key: &SecretKey, trusted: &[PublicKey]) -> Result<Credentials, Error> {
-        Credentials::speaking(PROTOCOL, key, trusted)
+        let mut credentials = Credentials::speaking(PROTOCOL, key, trusted)?;
+        Arc::make_mut(&mut credentials.server).alpn_protocols.push(KEY_CHECK.into());
+        Ok(credentials)
     }
 
     /// For something other than the link. A handshake between two protocols fails.
@@ -133,6 +138,11 @@ impl Credentials {
 /// The key that the other side has proved to hold, once the handshake is over.
 pub(super) fn peer_key(tls: &rustls::Connection) -> io::Result<Option<PublicKey>> {
     peer_key_speaking(PROTOCOL, tls)
+}
+
+/// The other side has proved to hold a trusted key, and wants only to be told so.
+pub(super) fn has_passed_key_check(tls: &rustls::Connection) -> bool {
+    matches!(peer_key_speaking(KEY_CHECK, tls), Ok(Some(_)))
 }
 
 pub(crate) fn peer_key_speaking(

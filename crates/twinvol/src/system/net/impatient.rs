@@ -1,12 +1,27 @@
 //! A socket with one deadline for everything, so that a byte now and then cannot keep a thread.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
 use socket2::Socket;
+
+/// Each address gets its share of the time, so that a dead first one does not hide the rest.
+pub(crate) fn connect_by(addresses: &[SocketAddr], deadline: Instant) -> io::Result<Socket> {
+    let mut failure = ErrorKind::TimedOut.into();
+    for (tried, address) in addresses.iter().enumerate() {
+        let left = deadline.saturating_duration_since(Instant::now());
+        let share = left / u32::try_from(addresses.len() - tried).unwrap_or(u32::MAX);
+        match TcpStream::connect_timeout(address, share.max(Duration::from_millis(1))) {
+            Ok(stream) => return stream.set_nodelay(true).map(|()| stream.into()),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
 
 pub(crate) struct Impatient<'a> {
     pub(crate) socket: &'a Socket,

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use socket2::{Domain, SockAddr, Socket, Type};
 
-pub(crate) use self::impatient::Impatient;
+pub(crate) use self::impatient::{Impatient, connect_by};
 pub(crate) use self::listener::Listener;
 pub(crate) use self::stream::Stream;
 
