@@ -15,11 +15,13 @@ use super::survey::Pair;
 use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
 use crate::directory::keys::SecretKey;
-use crate::report::{CopyReport, Plan};
+use crate::report::CopyReport;
 use crate::units::blocks;
 
 /// Comparing or adopting millions of blocks takes seconds.
 const DECISION_LIMIT: Duration = Duration::from_secs(60);
+/// In place of a name, in a step that is about no one pair.
+const NO_PAIR: &str = "-";
 
 /// What `--json` prints, and `--plan` reads. Add fields, and never rename one.
 #[derive(Serialize, Deserialize)]
@@ -166,6 +168,16 @@ pub(crate) fn plan_releases(pairs: &[Pair], is_wanted: impl Fn(&CopyReport) -> b
         }
     }
     steps
+}
+
+/// A failure for each copy that was asked for by name, and that none of these pairs has.
+pub(crate) fn unknown_copies(pairs: &[Pair], ids: &[CopyId]) -> Vec<Step> {
+    let is_held = |id: &String| pairs.iter().flat_map(Pair::copies).any(|copy| copy.id == *id);
+    let failure = |id| {
+        let reason = format!("no node that answered has copy {id}; check the id and the pair");
+        Step::none(NO_PAIR, Outcome::Failed, reason)
+    };
+    ids.iter().map(CopyId::to_string).filter(|id| !is_held(id)).map(failure).collect()
 }
 
 fn release(pair: &Pair, copy: &CopyReport) -> Step {

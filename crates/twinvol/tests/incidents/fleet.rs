@@ -200,6 +200,9 @@ fn many_pairs_are_resolved_and_released_with_a_result_for_each() {
     let copies = york.a.copies();
     assert_eq!(release(&["york", "--copy", copy_id(&copies[1])]), "york done");
     assert_eq!(york.a.copies(), [copies[0].clone(), copies[2].clone()]);
+    let (code, steps) = fleet.json(&["release", "york", "--yes", "--copy", copy_id(&copies[1])]);
+    assert_eq!((code, outcomes(&steps).as_str()), (1, "- failed, york unchanged"));
+    assert_mentions(&steps.to_string(), copy_id(&copies[1]));
     assert_eq!(release(&["y*", "--older-than", "0s"]), "york done, york done");
     assert_eq!([&york.a, &york.b, &hull.a].map(|node| node.copies().len()), [0, 0, 1]);
     for node in york.nodes() {

@@ -41,7 +41,11 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
                     && (ids.is_empty() || ids.iter().any(|id| id.to_string() == copy.id))
             };
             let warning = "Each planned copy will be destroyed on both nodes, for good.";
-            act(&action, warning, |pairs, _| steps::plan_releases(pairs, is_wanted))
+            act(&action, warning, |pairs, _| {
+                let mut steps = steps::plan_releases(pairs, is_wanted);
+                steps.extend(steps::unknown_copies(pairs, &ids));
+                steps
+            })
         }
     }
 }
