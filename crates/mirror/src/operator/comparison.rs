@@ -62,9 +62,11 @@ impl Local {
     }
 }
 
-/// What a resolution would do.
+/// What a resolution would do, if nothing more were written. It crosses the admin API as JSON, between
+/// versions too: add fields, and never rename one.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Preview {
+    pub divergence: DivergenceId,
     pub winner: String,
     pub loser: String,
     pub losers_clients: u32,
@@ -104,6 +106,7 @@ impl Comparison {
         decision.check(&plan, &self.nodes, &self.flags)?;
         let (winner, loser) = (decision.winner, decision.winner.other());
         Ok(Preview {
+            divergence: self.divergence(),
             winner: self.nodes[winner].identity.node.clone(),
             loser: self.nodes[loser].identity.node.clone(),
             losers_clients: self.flags[loser].clients,

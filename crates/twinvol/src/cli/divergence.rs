@@ -1,14 +1,14 @@
 //! The decisions that are an operator's to make, and the copies that they leave.
 
 use anyhow::{Result, ensure};
-use twinvol_mirror::{CopyId, LosersClients, Offline, Refusal, Resolution, State, Status};
+use twinvol_mirror::{CopyId, LosersClients, Offline, Preview, Refusal, Resolution, State, Status};
 
 use super::args::Resolve;
 use super::{confirm, print_json, shell_word};
 use crate::control::client::{self, Connection, unexpected};
 use crate::control::{Query, Response};
 use crate::directory::Directory;
-use crate::report::{CopyReport, Plan, Report};
+use crate::report::{CopyReport, Report};
 use crate::units::blocks;
 
 pub(super) fn resolve(args: &Resolve) -> Result<()> {
@@ -27,8 +27,8 @@ pub(super) fn resolve(args: &Resolve) -> Result<()> {
     print_new_copy(&directory, &response)
 }
 
-fn describe(plan: &Plan, resolution: &Resolution) -> String {
-    let Plan { winner, loser, losers_clients, .. } = plan;
+fn describe(plan: &Preview, resolution: &Resolution) -> String {
+    let Preview { winner, loser, losers_clients, .. } = plan;
     let mut lines = vec![if resolution.merge {
         format!("Both sides' writes are merged. Where they overlap, {winner} wins.")
     } else {

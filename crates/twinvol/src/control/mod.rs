@@ -13,11 +13,11 @@ pub(crate) mod server;
 use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyId, DivergenceId, Resolution, Verification, Witness};
+use twinvol_mirror::{CopyId, DivergenceId, Preview, Resolution, Verification, Witness};
 
 use crate::audit::Event;
 use crate::report::diff::Diff;
-use crate::report::{Plan, Range, Report};
+use crate::report::{Range, Report};
 
 /// The longest real query is a resolution, of a few hundred bytes.
 const MAX_QUERY_BYTES: u64 = 4096;
@@ -66,7 +66,7 @@ pub enum Response {
     Error(String),
     Status(Box<Report>),
     Diff(Box<Diff>),
-    Plan(Plan),
+    Plan(Preview),
     /// A resolve or revert is done, and this copy keeps what it set aside.
     Decided {
         copy: Option<CopyId>,
@@ -94,6 +94,13 @@ pub(crate) fn write_line(output: &mut impl Write, message: &impl Serialize) -> i
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_plan_keeps_the_form_that_other_versions_use() {
+        let line = r#"{"plan":{"divergence":[7,8],"winner":"a","loser":"b","losers_clients":1,"to_loser_blocks":2,"to_winner_blocks":3,"copy_blocks":4}}"#;
+        let response: Response = serde_json::from_str(line).unwrap();
+        assert_eq!(serde_json::to_string(&response).unwrap(), line);
+    }
 
     #[test]
     fn a_query_without_end_is_refused() {

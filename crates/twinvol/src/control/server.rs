@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use socket2::Socket;
-use twinvol_mirror::{Answer, Asker, Command, Comparison, Resolution};
+use twinvol_mirror::{Answer, Asker, Command, Comparison};
 
 use super::admin::Roster;
 use super::{Query, Response, caller, events, export, read_query, write_line};
 use crate::daemon::Handle;
 use crate::daemon::link::Credentials;
 use crate::directory::Directory;
-use crate::report::{Plan, diff};
+use crate::report::diff;
 use crate::system::net;
 
 const MAX_CONNECTIONS: usize = 64;
@@ -72,7 +72,9 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         Query::Diff { max_ranges } => {
             return Ok(Response::Diff(diff::gather(handle, max_ranges)?.into()));
         }
-        Query::Preview(resolution) => return preview(handle, &resolution).map(Response::Plan),
+        Query::Preview(resolution) => {
+            return Ok(Response::Plan(compare(handle)?.preview(&resolution)?));
+        }
         Query::Witness => return handle.witness().map(Response::Witness),
         Query::ResolveExactly(resolution, shown) => Command::ResolveExactly(resolution, shown),
         Query::Resolve(resolution) => Command::Resolve(resolution),
@@ -96,18 +98,4 @@ fn compare(handle: &Handle) -> Result<Comparison> {
         Answer::Compared(comparison) => Ok(*comparison),
         other => unreachable!("{other:?} is no comparison"),
     }
-}
-
-fn preview(handle: &Handle, resolution: &Resolution) -> Result<Plan> {
-    let comparison = compare(handle)?;
-    let preview = comparison.preview(resolution)?;
-    Ok(Plan {
-        divergence: comparison.divergence(),
-        losers_clients: preview.losers_clients,
-        winner: preview.winner,
-        loser: preview.loser,
-        to_loser_blocks: preview.to_loser_blocks,
-        to_winner_blocks: preview.to_winner_blocks,
-        copy_blocks: preview.copy_blocks,
-    })
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyId, LosersClients, Refusal, Resolution, State};
+use twinvol_mirror::{CopyId, LosersClients, Preview, Refusal, Resolution, State};
 use wildmatch::WildMatch;
 
 use super::ask::ask_all;
@@ -129,9 +129,9 @@ fn resolution_for(
     Ok((node.clone(), Resolution { winner, ..wish.clone() }))
 }
 
-fn describe(plan: &Plan, resolution: &Resolution) -> (String, String) {
+fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
     let Resolution { winner, merge, force, clients } = resolution;
-    let Plan { divergence, loser, losers_clients, .. } = plan;
+    let Preview { divergence, loser, losers_clients, .. } = plan;
     let action = format!(
         "{winner} wins divergence {divergence}{}{}{}",
         if *merge { ", merging" } else { "" },

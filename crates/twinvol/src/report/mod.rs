@@ -11,7 +11,7 @@ pub mod partitions;
 pub mod summary;
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyInfo, DivergenceId, Status};
+use twinvol_mirror::{CopyInfo, Status};
 
 use self::health::{COPIES_HELD, Finding, Health, OF_STATES};
 use self::latency::{Histogram, Requests};
@@ -141,16 +141,4 @@ impl Progress {
 pub struct Range {
     pub offset: u64,
     pub length: u64,
-}
-
-/// What a resolution would do, if nothing more were written.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Plan {
-    pub divergence: DivergenceId,
-    pub winner: String,
-    pub loser: String,
-    pub losers_clients: u32,
-    pub to_loser_blocks: u64,
-    pub to_winner_blocks: u64,
-    pub copy_blocks: u64,
 }
