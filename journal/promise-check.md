@@ -339,6 +339,8 @@ Read afterwards, by the author, and **both still open**:
   sync, it is a failed disk (`Store::complete`). Those go to reserved space, but ext4 can still need a block, to split an extent for one. Which
   operation it was is not logged. The cure is to try a refused write again while holding its commit; a refused sync must stay fatal.
   Nothing here involves the pacing change.
+  *Since then:* fixed, and that guess was wrong. A restore by `cp` had left holes in the file. A refused write or sync is now held and
+  tried again, and the node rejoins by itself. See [full-disk.md](full-disk.md).
 - **Seed 110273572.** A was told to resolve in its own favour and disconnect the loser's clients, and lost power before it answered. B then
   adopted, and failed a client's write with `Replaced`. That looks right of B: the oracle's `may_yet_lose` learns of such an order only
   from its answer. Neither the oracle nor the system has been changed, and that reading needs a second person.

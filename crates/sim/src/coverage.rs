@@ -14,8 +14,9 @@ const EXPECTED: [(&str, &str); 9] = [
     ("link lost", "Closed DiskFailed DiskFull DiskHung Forked Paused Silent Stopping Stuck"),
     (
         "notice",
-        "Adopted CopyMade CopyReleased DiskFailed DiskFull DiskHasRoom DoubtCopyMade JudgedAgain \
-         Level Mirroring Outdated SurroundingsGivenUp Used WholeImageGivenUp WritingAlone",
+        "Adopted CopyMade CopyReleased DiskBlocked DiskFailed DiskFull DiskHasRoom DoubtCopyMade \
+         JudgedAgain Level Mirroring Outdated SurroundingsGivenUp Used WholeImageGivenUp \
+         WritingAlone",
     ),
     ("recovery", "clean interrupted refused torn"),
     (

@@ -36,6 +36,8 @@ struct SimFile {
     durable: Pages,
     /// In the order in which they completed.
     unsynced: Vec<(Moment, Change)>,
+    /// A refused sync has dropped pages that are still visible.
+    has_dropped: bool,
 }
 
 /// A point in the order in which operations complete.
@@ -47,6 +49,8 @@ pub(crate) struct SimDisk {
     moment: Moment,
     /// The files together may not grow beyond this many pages.
     capacity_pages: Option<usize>,
+    /// The share of all writes, syncs and reservations that find no room, even in reserved space.
+    pub(crate) refused_percent: u8,
 }
 
 fn pages(bytes: u64) -> usize {
@@ -76,6 +80,7 @@ impl SimDisk {
     /// Leaves room for only so many more pages, or for any number.
     pub(crate) fn limit(&mut self, room_pages: Option<usize>) {
         self.capacity_pages = room_pages.map(|room| self.pages() + room);
+        self.refused_percent = 0;
     }
 
     fn change(&mut self, file: File, change: Change) {
@@ -145,6 +150,31 @@ impl SimDisk {
                 }
             }
             op => drop(self.complete(op, issued)),
+        }
+    }
+
+    pub(crate) fn refuses(&self, op: &Op, rng: &mut Rng) -> bool {
+        self.refused_percent > 0
+            && !matches!(op, Op::Read { .. })
+            && rng.u8(..100) < self.refused_percent
+    }
+
+    /// An operation that found no room. A sync drops pages as Linux does: they can still be read,
+    /// and later syncs succeed without saving them.
+    pub(crate) fn refuse(&mut self, op: Op, issued: Moment, rng: &mut Rng) {
+        let Op::Sync { file } = op else { return self.abandon(op, issued, rng) };
+        let file = &mut self.files[file as usize];
+        file.unsynced.retain(|(_, change)| matches!(change, Change::Grow(_)) || rng.bool());
+        file.has_dropped = true;
+    }
+
+    /// The process has ended. The next one reads the disk itself, as direct I/O does.
+    pub(crate) fn forget_dropped(&mut self) {
+        for file in &mut self.files {
+            if std::mem::take(&mut file.has_dropped) {
+                file.visible.clone_from(&file.durable);
+                file.unsynced.iter().for_each(|(_, change)| change.apply(&mut file.visible));
+            }
         }
     }
 

@@ -5,7 +5,8 @@
 //! - A read sees every write that completed before the read was issued.
 //! - A [`Op::Sync`] makes durable what *completed* on that file before the sync was issued,
 //!   its length included. Until then a power loss may keep or drop any 512-byte sector of it.
-//! - A write inside reserved space does not fail for lack of space.
+//! - Any write, sync or reservation may fail for lack of space. Part of such a write may have been
+//!   made, and such a sync may have dropped any write that no earlier sync covered.
 //!
 //! Every offset and length is a multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES), so direct I/O
 //! works. Aligning memory is the driver's business.

@@ -123,7 +123,14 @@ impl Store {
 
     /// The files cannot grow, and little is left in them.
     pub fn is_short_of_space(&self) -> bool {
-        self.space.is_refused() || self.checkpoints.is_refused()
+        self.space.is_refused() || self.checkpoints.is_refused() || self.blocked_by().is_some()
+    }
+
+    /// The operation that found no room, if commits must wait for it. It is tried again until it
+    /// succeeds. Freeing slots cannot help, since that takes a commit.
+    pub fn blocked_by(&self) -> Option<&'static str> {
+        let log_is_full = self.commits.wants_ring && self.checkpoints.is_refused();
+        self.io.refused().or(log_is_full.then_some("a checkpoint"))
     }
 
     /// Writes one block, for which there is [`Room`].
@@ -247,7 +254,8 @@ impl Store {
     /// Takes the outcome of an operation that [`Self::poll`] returned.
     pub fn complete(&mut self, now: Duration, id: OpId, outcome: Outcome) {
         let (io, tuning) = (&mut self.io, &self.tuning);
-        match (io.complete(id), outcome) {
+        let Some(purpose) = io.complete(now, id, &outcome) else { return };
+        match (purpose, outcome) {
             (Purpose::Read { id, indexes, first_slot }, outcome) => {
                 self.reads_moved = now;
                 self.reads.complete(id, indexes, first_slot, outcome);
@@ -275,12 +283,14 @@ impl Store {
                 // Only a commit syncs the file, and on an idle volume none might ever come.
                 self.commits.open.urgent = true;
             }
+            (Purpose::Rewrite, Ok(_)) => {}
             (Purpose::Growth, Err(DiskError::NoSpace)) => self.space.could_not_grow(now),
             (Purpose::Snapshot, Err(DiskError::NoSpace)) => {
                 self.checkpoints.snapshot_found_no_space(now, &mut self.contents);
             }
-            (Purpose::Journal, Err(DiskError::NoSpace))
-                if self.checkpoints.update_found_no_space(now) => {}
+            (Purpose::Journal, Err(DiskError::NoSpace)) => {
+                self.checkpoints.update_found_no_space(now);
+            }
             (_, Err(error)) => self.failure = Some(error),
         }
         self.slots.reclaim(self.reads.oldest());
@@ -290,6 +300,7 @@ impl Store {
     pub fn poll(&mut self, now: Duration) -> impl Iterator<Item = (OpId, Op)> + '_ {
         if self.failure.is_none() {
             self.commits.sync(&mut self.io);
+            self.io.poll(now);
             self.contents.sweep();
             self.commits.open.freed.append(&mut self.contents.freed);
             self.commit(now);
@@ -349,9 +360,15 @@ impl Store {
             .then(|| self.last_commit + self.tuning.idle_commit_after);
         let at_once =
             (self.contents.can_sweep() || self.has_finished_reads()).then_some(Duration::ZERO);
-        [idle_commit, at_once, self.checkpoints.deadline(), self.space.deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            idle_commit,
+            at_once,
+            self.checkpoints.deadline(),
+            self.space.deadline(),
+            self.io.deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }

@@ -68,6 +68,10 @@ pub enum Notice {
         repaired: bool,
     },
     DiskFull,
+    /// The disk is so full that no commit can be made until this operation succeeds.
+    DiskBlocked {
+        operation: &'static str,
+    },
     DiskHasRoom,
     DiskFailed {
         error: String,

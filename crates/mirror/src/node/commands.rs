@@ -115,8 +115,10 @@ impl Node {
         }
         if self.stopping.is_some() && self.writes.is_idle() && self.reads.is_idle() {
             self.lose_link(LinkLoss::Stopping);
-            if let Some(commands) =
-                self.stopping.as_mut().filter(|_| failed || self.local.store.is_at_rest())
+            if let Some(commands) = self
+                .stopping
+                .as_mut()
+                .filter(|_| failed || self.blocked || self.local.store.is_at_rest())
             {
                 if !commands.is_empty() {
                     self.local.audit(Act::Stop {});

@@ -55,6 +55,8 @@ pub struct Node {
     /// A first lone write waits until then, in case the peer is back at once.
     grace_until: Duration,
     disk_hung: bool,
+    /// A commit waits for room on the disk. Until it is made, the node serves nothing.
+    blocked: bool,
     failed: bool,
     /// The `Stop` commands that have no answer yet.
     stopping: Option<Vec<CommandId>>,
@@ -124,6 +126,7 @@ impl Node {
             looking_until: None,
             grace_until: Duration::ZERO,
             disk_hung: false,
+            blocked: false,
             failed: false,
             stopping: None,
         })
@@ -223,7 +226,8 @@ impl Node {
 
     /// Whether the driver should try to reach the peer.
     pub fn wants_link(&self) -> bool {
-        self.local.link.is_none() && !self.failed && !self.disk_hung && self.stopping.is_none()
+        let disk_works = !self.failed && !self.disk_hung && !self.blocked;
+        self.local.link.is_none() && disk_works && self.stopping.is_none()
     }
 
     /// A node that has just started, or has not run for so long that its peer has given up on it,
@@ -255,24 +259,48 @@ impl Node {
             self.local.notice(Notice::DiskFailed { error: error.to_string() });
             self.failed = true;
             self.lose_link(LinkLoss::DiskFailed);
-            self.writes.fail_applied(&mut self.local, RequestError::DiskFailed);
-            self.writes.fail_unapplied(&mut self.local, RequestError::DiskFailed);
-            self.reads.fail(&mut self.local, RequestError::DiskFailed, |_| true);
+            self.fail_requests(RequestError::DiskFailed);
             self.peeks.give_up(&mut self.local, Whose::Own);
         }
-        self.disk_hung =
-            !self.failed && self.local.store.stalled_for(now) > self.local.config.disk_timeout;
+        self.check_blocked();
+        let is_stalled = self.local.store.stalled_for(now) > self.local.config.disk_timeout;
+        self.disk_hung = is_stalled && !self.failed && !self.blocked;
         if self.disk_hung {
             self.lose_link(LinkLoss::DiskHung);
             self.look_for_peer();
         }
-        if self.local.disk_full && !self.local.store.is_short_of_space() {
+        if self.local.disk_full && !self.blocked && !self.local.store.is_short_of_space() {
             (self.local.disk_full, self.local.too_full_to_mirror) = (false, false);
             self.local.notice(Notice::DiskHasRoom);
         }
         if now >= self.last_heard + self.local.config.link_timeout {
             self.lose_link(LinkLoss::Silent);
         }
+    }
+
+    /// Room may be a long time coming, so neither the peer nor the clients are kept waiting for it.
+    fn check_blocked(&mut self) {
+        let store = &self.local.store;
+        let operation = store.blocked_by();
+        // The writes that were failed are in the store all the same, and none may be read until
+        // it is durable.
+        let is_catching_up = self.blocked && store.durable() < store.ticket();
+        if let Some(operation) = operation.filter(|_| !self.blocked && !self.failed) {
+            self.local.notice(Notice::DiskBlocked { operation });
+        }
+        self.blocked = !self.failed && (operation.is_some() || is_catching_up);
+        if self.blocked {
+            self.local.disk_full = true;
+            self.lose_link(LinkLoss::DiskFull);
+            self.fail_requests(RequestError::NoSpace);
+            self.look_for_peer();
+        }
+    }
+
+    fn fail_requests(&mut self, error: RequestError) {
+        self.writes.fail_applied(&mut self.local, error);
+        self.writes.fail_unapplied(&mut self.local, error);
+        self.reads.fail(&mut self.local, error, |_| true);
     }
 
     /// Hands the blocks that the disk has read to whoever asked for them.

@@ -11,7 +11,9 @@ use crate::{
 impl Node {
     pub fn state(&self) -> State {
         match &self.phase {
-            _ if self.local.store.failure().is_some() || self.disk_hung => State::Failed,
+            _ if self.local.store.failure().is_some() || self.disk_hung || self.blocked => {
+                State::Failed
+            }
             _ if self.local.ledger.is_joining() => State::Joining,
             Phase::Mirroring(session) if session.is_level() => State::Connected,
             Phase::Mirroring(_) => State::Resyncing,
@@ -90,7 +92,11 @@ impl Node {
         report(
             Problem::DiskFull,
             local.disk_full,
-            "the disk is full; make room on it, or release a divergence copy",
+            if self.blocked {
+                "the disk is too full to record anything; make room on it, and the node rejoins"
+            } else {
+                "the disk is full; make room on it, or release a divergence copy"
+            },
         );
         report(
             Problem::OldDisk,

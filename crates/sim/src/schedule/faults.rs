@@ -65,6 +65,9 @@ impl Schedule {
             }
             Act::FillDisk => {
                 world.limit_disk(side, Some(pick(rng, &[0, 0, 3, 20])));
+                if world.setup.seed % 4 == 1 {
+                    world.refuse_on_disk(side, pick(rng, &[3, 10, 30, 100]));
+                }
                 if rng.bool() { &[Mend::Room(side)] } else { &[] }
             }
             Act::DamageBlock => {

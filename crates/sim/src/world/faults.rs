@@ -102,6 +102,7 @@ impl World {
         for (_, op, issued) in outstanding {
             machine.disk.abandon(op, issued, &mut self.rng);
         }
+        machine.disk.forget_dropped();
         machine.inbox.clear();
         (machine.paused, machine.wanted_link, machine.wake) = (false, false, None);
         (machine.hung, machine.fails_after, machine.stopping) = (None, None, false);
@@ -159,6 +160,12 @@ impl World {
         self.machines[side].disk.limit(room_blocks);
     }
 
+    /// Refuses this share of all writes and syncs for lack of room, until the limit next changes.
+    pub fn refuse_on_disk(&mut self, side: Side, percent: u8) {
+        self.trace(format_args!("{side}'s disk has no room for {percent}% of its operations"));
+        self.machines[side].disk.refused_percent = percent;
+    }
+
     /// Flips a bit in one stored version of `block`, or in all of them. Returns whether it did.
     ///
     /// Damage to the last commit cannot be told from a torn write, so a bit flips only while the
@@ -193,6 +200,7 @@ impl World {
         self.trace(format_args!("{side} is backed up"));
         let mut disk = self.machines[side].disk.clone();
         disk.limit(None);
+        disk.forget_dropped();
         Backup {
             side,
             disk,

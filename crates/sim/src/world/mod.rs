@@ -382,6 +382,9 @@ impl World {
             machine.disk.abandon(op, issued, &mut self.rng);
             self.oracle.disk_erred(side);
             Err(DiskError::Io("input/output error".into()))
+        } else if machine.disk.refuses(&op, &mut self.rng) {
+            machine.disk.refuse(op, issued, &mut self.rng);
+            Err(DiskError::NoSpace)
         } else {
             machine.disk.complete(op, issued)
         };

@@ -220,3 +220,67 @@ fn a_failed_write_or_sync_is_never_retried() {
         pair.heal_and_settle();
     }
 }
+
+#[test]
+fn a_disk_with_no_room_for_reserved_space_holds_up_nobody_and_the_node_rejoins() {
+    let mut pair = filled_pair(14);
+    pair.refuse_on_disk(A, 100);
+    let began = pair.now();
+    assert_eq!(pair.try_write(A, 1), Err(RequestError::NoSpace));
+    let sale = pair.write(B, 2);
+    assert!(pair.now() < began + millis(1000));
+    pair.run_for(millis(30_000));
+    assert_eq!(pair.status(A).state, State::Failed);
+    assert_eq!(pair.try_write(A, 3), Err(RequestError::NoSpace));
+
+    pair.limit_disk(A, None);
+    pair.heal_until(State::Connected);
+    assert_eq!(pair.read(A, 2), sale);
+}
+
+#[test]
+fn what_is_acknowledged_between_refused_writes_and_syncs_survives_power_loss() {
+    for seed in 0..40 {
+        let mut pair = filled_pair(seed);
+        pair.separate();
+        pair.refuse_on_disk(A, 10);
+        let mut sales = Vec::new();
+        for block in 0..32 {
+            sales.extend(pair.try_write(A, block).map(|sale| (block, sale)));
+            pair.until(|world| world.node(A).is_some_and(|node| node.state() != State::Failed));
+        }
+        pair.limit_disk(A, None);
+        pair.power_cycle(A);
+        assert!((1..32).contains(&sales.len()), "{} sales", sales.len());
+        sales.into_iter().for_each(|(block, sale)| assert_eq!(pair.read(A, block), sale));
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn a_write_that_failed_for_lack_of_room_is_not_read_before_it_is_durable() {
+    let mut setup = Setup::new(15, Layout::dense(32));
+    setup.config.store.overlap_blocks = 32;
+    let mut pair = Pair::level_with(setup);
+    pair.separate();
+    pair.write(A, 0);
+    pair.run_for(millis(1000));
+    // The second write is in the store, waiting for the commit of the first.
+    pair.hang_disk(A, true);
+    for block in [1, 2] {
+        pair.begin_write(A, block);
+        pair.run_for(millis(1));
+    }
+    pair.refuse_on_disk(A, 100);
+    pair.hang_disk(A, false);
+    pair.run_for(millis(100));
+    pair.limit_disk(A, None);
+    pair.until(|world| world.node(A).unwrap().inspect().blocked_by().is_none());
+    let store = pair.node(A).unwrap().inspect();
+    assert!(store.durable() < store.ticket());
+
+    pair.hang_disk(A, true);
+    pair.run_for(millis(3000));
+    assert_eq!(pair.try_read(A, Export::Volume, 2), Err(RequestError::NoSpace));
+    pair.heal_and_settle();
+}

@@ -204,11 +204,10 @@ impl Checkpoints {
         }
     }
 
-    /// Only the append, the first step, can be given up safely. Returns false for any other.
-    pub(crate) fn update_found_no_space(&mut self, now: Duration) -> bool {
-        const STEPS_AFTER_APPEND: usize = 5;
-        self.refused = Some(now + RETRY_AFTER);
-        self.update.take_if(|update| update.steps.len() == STEPS_AFTER_APPEND).is_some()
+    /// The append or its sync was refused. No superblock names what they covered, so it is given
+    /// up, and the next attempt writes all of it again. [`Io`] sees the later steps through.
+    pub(crate) fn update_found_no_space(&mut self, now: Duration) {
+        (self.update, self.refused) = (None, Some(now + RETRY_AFTER));
     }
 
     pub(crate) fn frame_written(&mut self, now: Duration, tuning: &Tuning) {

@@ -2,6 +2,7 @@
 
 mod bench;
 mod golden;
+mod no_room;
 mod recovery;
 
 use std::time::Duration;

@@ -82,6 +82,10 @@ pub(super) fn describe(notice: &Notice) -> String {
             format!("ERROR: block {block} is damaged, and is not repaired; check this disk")
         }
         Notice::DiskFull => "ERROR: the disk is full; make room, and writes will resume".into(),
+        Notice::DiskBlocked { operation } => format!(
+            "ERROR: the disk is full, and refused {operation}; this node serves nothing until \
+             you make room, and then rejoins by itself"
+        ),
         Notice::DiskHasRoom => "the disk has room again".into(),
         Notice::DiskFailed { error } => {
             format!("ERROR: the disk has failed ({error}); repair or replace it, then restart")

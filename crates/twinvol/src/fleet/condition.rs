@@ -68,7 +68,7 @@ impl Condition {
     fn described(self) -> (&'static str, &'static str) {
         match self {
             Condition::Failed => {
-                ("failed", "A node is out of service. Move its clients, and repair its disk.")
+                ("failed", "A node is out of service. Move its clients, and see to its disk.")
             }
             Condition::Incomplete => {
                 ("incomplete", "Cut during a resync, so one node lacks blocks. Restore the link.")

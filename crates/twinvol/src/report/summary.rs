@@ -142,7 +142,7 @@ pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
         ),
         State::Failed => (
             "This node is out of service.",
-            Some("Move clients to the other node, repair or replace this disk, and restart."),
+            Some("Move clients to the other node, and see to this disk."),
         ),
     }
 }

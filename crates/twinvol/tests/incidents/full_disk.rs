@@ -132,3 +132,25 @@ fn the_first_write_after_room_is_made_succeeds() {
     record.write(&pair.a, 100_000..101_000);
     record.assert_on(&pair.a);
 }
+
+/// Copying a store, as a restore does, leaves holes where it had only reserved space.
+#[test]
+fn a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let pair = depot().dir(Side::A, disk.join("a")).start();
+    let mut record = Record::written(&pair.a, 0..3000);
+    pair.a.stop();
+    tool("fallocate", &["--dig-holes", text(&disk.join("a/data/blocks"))]);
+    pair.a.start();
+    pair.wait_for("connected");
+
+    disk.fill();
+    record.write(&pair.b, 3000..10_000);
+    pair.a.wait_for("failed");
+    let error = record.try_write(&mut pair.a.client(), 20_000..20_001).unwrap_err();
+    disk.make_room();
+    pair.assert_level(&record);
+    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
+    assert_mentions(&pair.a.log(), "the disk is full, and refused a write of");
+}

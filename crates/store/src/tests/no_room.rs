@@ -1,0 +1,92 @@
+//! Each write, sync and reservation in turn finds no room.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::bench::{Bench, MemoryDisk, data};
+use crate::disk::{Disk, DiskError, File, Op};
+use crate::{Mark, Room, View};
+
+/// Enough to wrap the ring, grow the file and make a snapshot.
+const WRITES: u32 = 70;
+const BLOCKS: u32 = 20;
+
+/// A disk that keeps only what was synced, and whose refused syncs drop all that they cover.
+struct Forgetful {
+    durable: MemoryDisk,
+    unsynced: [Vec<Op>; 3],
+}
+
+impl Forgetful {
+    fn run(&mut self, op: Op, is_refused: bool) {
+        match op {
+            Op::Sync { file } => {
+                for op in self.unsynced[file as usize].drain(..).filter(|_| !is_refused) {
+                    self.durable.run(op).unwrap();
+                }
+            }
+            Op::Write { file, .. } | Op::Reserve { file, .. } if !is_refused => {
+                self.unsynced[file as usize].push(op);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Refuses the operations with these numbers, and loses power after every acknowledgement.
+/// Returns how many operations there were, and adds what was refused to `seen`.
+fn write_through(refused: &[u32], seen: &mut BTreeSet<&'static str>) -> u32 {
+    let Bench { disk, mut store, mut now } = Bench::new();
+    let mut disk = Forgetful { durable: disk, unsynced: Default::default() };
+    let (mut operations, mut expected) = (0, vec![0; BLOCKS as usize]);
+    for value in 1..=WRITES {
+        let (give_up, mut is_written) = (now + Duration::from_secs(10), false);
+        while !is_written || store.durable() < store.ticket() {
+            assert!(now < give_up && store.failure().is_none(), "stuck after {refused:?}");
+            if !is_written && store.room(1) == Room::Yes {
+                store.write(value % BLOCKS, data(value), Mark::Alone);
+                is_written = true;
+            }
+            now += Duration::from_millis(3);
+            for (id, op) in store.poll(now).collect::<Vec<_>>() {
+                let is_refused = refused.contains(&operations);
+                operations += 1;
+                seen.extend(match op {
+                    _ if !is_refused => None,
+                    Op::Reserve { .. } => Some("a reservation"),
+                    Op::Write { file, .. } if file != File::Blocks => Some("a checkpoint's write"),
+                    Op::Sync { file } if file != File::Blocks => Some("a checkpoint's sync"),
+                    _ => None,
+                });
+                disk.run(op, is_refused);
+                let outcome = if is_refused { Err(DiskError::NoSpace) } else { Ok([].as_slice()) };
+                store.complete(now, id, outcome.map(Into::into));
+                seen.extend(store.blocked_by());
+            }
+        }
+        expected[(value % BLOCKS) as usize] = value;
+        assert_eq!(disk.durable.values(View::Volume, BLOCKS), expected, "after {refused:?}");
+    }
+    operations
+}
+
+#[test]
+fn whichever_operation_finds_no_room_the_store_goes_on_and_loses_nothing() {
+    let mut seen = BTreeSet::new();
+    for first in 0..write_through(&[], &mut seen) {
+        write_through(&[first], &mut seen);
+        // The second refusal often meets the second attempt.
+        write_through(&[first, first + 1 + first % 4], &mut seen);
+    }
+    for operation in [
+        "a checkpoint's sync",
+        "a checkpoint's write",
+        "a reservation",
+        "a sync",
+        "a write of a commit",
+        "a write of a superblock",
+        "a write of zeros to fresh slots",
+    ] {
+        assert!(seen.contains(operation), "{operation} was never refused");
+    }
+}
