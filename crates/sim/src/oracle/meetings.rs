@@ -210,7 +210,9 @@ impl Oracle {
         match meaning(rule) {
             Meaning::Automatic => methods.push(Method::Automatic),
             Meaning::Diverged => {
-                methods.extend(self.auto_merge.then_some(Method::Merge { winner: None }));
+                methods.extend(
+                    self.auto_merge.then_some(Method::Merge { winner: None, force: false }),
+                );
                 for command in self.nodes.iter().flat_map(|node| node.commands.values()) {
                     if let Command::Resolve(resolution) = command {
                         methods.push(Method::ordered(resolution));

@@ -37,6 +37,7 @@ pub(super) enum Method {
     /// Only an operator's merge has a winner.
     Merge {
         winner: Option<Side>,
+        force: bool,
     },
 }
 
@@ -44,7 +45,7 @@ impl Method {
     pub(super) fn ordered(resolution: &Resolution) -> Method {
         let winner = Side::named(&resolution.winner);
         match resolution.merge {
-            true => Method::Merge { winner: Some(winner) },
+            true => Method::Merge { winner: Some(winner), force: resolution.force },
             false => Method::Replace { winner, force: resolution.force },
         }
     }
@@ -53,7 +54,7 @@ impl Method {
         match self {
             Method::Automatic => None,
             Method::Replace { winner, .. } => Some(winner),
-            Method::Merge { winner } => winner,
+            Method::Merge { winner, .. } => winner,
         }
     }
 
@@ -94,13 +95,17 @@ impl Method {
             Method::Replace { winner, .. } => Some(winner),
             Method::Merge { .. } => None,
         };
-        let forced = matches!(self, Method::Replace { force: true, .. });
+        let forced =
+            matches!(self, Method::Replace { force: true, .. } | Method::Merge { force: true, .. });
         let went_back = parties.iter().any(|party| party.went_back);
         for block in 0..outcome.cells.len() / CELLS {
             for side in Side::BOTH {
                 let (ours, theirs) = (&parties[side], &parties[side.peer()]);
                 // What the other side is still missing comes from this one after all.
-                let fills_in = has(theirs.missing, block) && (forced || !has(ours.ahead, block));
+                // Only force lets that be a newer block, or in a merge undo the other side's write.
+                let undone = if matches!(self, Method::Merge { .. }) { theirs.at_stake } else { 0 };
+                let fills_in =
+                    has(theirs.missing, block) && (forced || !has(ours.ahead | undone, block));
                 // In a merge, only the winner's block can take the place of an acknowledged write.
                 let wins =
                     kept == Some(side.peer()) && (went_back || has(ours.ahead | ours.tried, block));
