@@ -198,7 +198,7 @@ impl Local {
         let generation = proposal.generation.id.to_string();
         let by = match method {
             Method::Resync => Means::Resync,
-            Method::Replace { .. } | Method::Merge => Means::Resolve,
+            Method::Replace { .. } | Method::Merge { .. } => Means::Resolve,
             Method::MergeIfDisjoint => Means::AutoMerge,
         };
         if by == Means::Resolve {
@@ -207,8 +207,8 @@ impl Local {
                 generation: generation.clone(),
                 winner: name(winner),
                 loser: name(winner.other()),
-                merge: method == Method::Merge,
-                force: method == Method::Replace { force: true },
+                merge: matches!(method, Method::Merge { .. }),
+                force: matches!(method, Method::Replace { force } | Method::Merge { force } if force),
                 to_loser_blocks: plan.missing[winner.other()].len(),
                 to_winner_blocks: plan.missing[winner].len(),
                 copy: (!plan.copy.is_empty()).then(|| proposal.copy_id.to_string()),

@@ -74,7 +74,7 @@ pub(crate) enum Method {
     /// The winner's volume replaces the loser's.
     Replace { force: bool },
     /// Each side gets the other's writes, and where both wrote, the winner's stay.
-    Merge,
+    Merge { force: bool },
     /// A merge that holds only if nothing overlaps.
     MergeIfDisjoint,
 }
@@ -109,12 +109,13 @@ impl Decision {
             .into_iter()
             .find(|&seat| nodes[seat].identity.node == *winner);
         let winner = seat.ok_or_else(|| Refusal::NoSuchNode(winner.clone()))?;
-        let method = if *merge { Method::Merge } else { Method::Replace { force: *force } };
+        let force = *force;
+        let method = if *merge { Method::Merge { force } } else { Method::Replace { force } };
         Ok(Decision { winner, method, clients: *clients })
     }
 
     pub(crate) fn merges(self) -> bool {
-        matches!(self.method, Method::Merge | Method::MergeIfDisjoint)
+        matches!(self.method, Method::Merge { .. } | Method::MergeIfDisjoint)
     }
 
     /// The conditions that writes and clients can break up to the last moment.
@@ -130,6 +131,8 @@ impl Decision {
             Err(Refusal::NoSpace)
         } else if self.clients == LosersClients::Refuse && clients > 0 {
             Err(Refusal::LoserHasClients { node: nodes[loser].identity.node.clone(), clients })
+        } else if !plan.obstacles.is_empty() && matches!(self.method, Method::Merge { .. }) {
+            Err(Refusal::MergeIncomplete { blocks: plan.obstacles.len() })
         } else if !plan.obstacles.is_empty() {
             Err(Refusal::WinnerIncomplete { blocks: plan.obstacles.len() })
         } else {
@@ -144,8 +147,7 @@ pub(crate) struct Plan {
     pub(crate) missing: [BlockSet; 2],
     /// The loser's writes that leave the volume, and so go into a divergence copy.
     pub(crate) copy: BlockSet,
-    /// Blocks that forbid the decision: an overlap, or what the winner needs `--force` to do
-    /// without.
+    /// Blocks that forbid the decision: an overlap, or what it needs `--force` to do without.
     pub(crate) obstacles: BlockSet,
 }
 
@@ -188,7 +190,15 @@ impl Plan {
             gain[loser] = any_written.union(&doubt);
         }
         match decision.method {
-            Method::Resync | Method::Merge => {}
+            Method::Resync | Method::Merge { force: true } => {}
+            // One node is waiting for these, and the other has gone back on them. So the writes
+            // that a merge should keep there are in neither volume.
+            Method::Merge { force: false } => {
+                for seat in [winner, loser] {
+                    let gone = marks[seat].missing.intersection(&marks[seat.other()].forgone);
+                    plan.obstacles.union_with(&gone);
+                }
+            }
             Method::MergeIfDisjoint => plan.obstacles = plan.copy.clone(),
             Method::Replace { force } => {
                 plan.copy = written[loser].clone();

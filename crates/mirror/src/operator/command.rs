@@ -144,6 +144,12 @@ pub enum Refusal {
     AnotherDivergence,
     #[error("the audit log cannot be written, and too much awaits it; see `twinvol status`")]
     AuditBacklog,
+    #[error(
+        "one node was still owed {blocks} block(s) when the other went back to its last whole \
+         image, so a merge would lack their latest writes; look for those in `twinvol copies`, \
+         and pass --force to merge without them"
+    )]
+    MergeIncomplete { blocks: u64 },
 }
 
 /// Names a divergence copy on both nodes. Written as eight hexadecimal digits.

@@ -4,7 +4,7 @@ use twinvol_mirror::{
     Command, Export, LosersClients, Notice, Refusal, RequestError, Resolution, State,
 };
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup};
+use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{filled_pair, millis, until_notice};
 
@@ -267,4 +267,53 @@ fn a_peek_never_waits_for_a_block_or_a_lost_link_and_is_no_use_of_the_volume() {
     pair.heal_until(State::Resyncing);
     pair.write(B, 9);
     assert_eq!(peek(&mut pair, Whose::Own, 1), Ok(None));
+}
+
+/// B's sales in blocks 1 to 4 are on their way to A when it loses power, with new writes to blocks 1
+/// and 2 that only A has. So each is owed blocks by the other, until A writes block 1 and forks.
+/// Returns what A then holds in blocks 1 and 2, and B's sale in block 3.
+fn forked_from_a_peer_that_was_owed_blocks() -> (Pair, [WriteId; 3]) {
+    let mut pair = filled_pair(14);
+    let old = pair.read(A, 2);
+    pair.split_writing(B, &[1, 2, 3, 4], &[]);
+    let sale = pair.read(B, 3);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.hang_disk(B, true);
+    (1..=2).for_each(|block| _ = pair.begin_write(B, block));
+    pair.run_for(millis(100));
+    pair.lose_power_and_all_in_flight(B);
+    pair.hang_disk(B, false);
+    pair.start(B);
+    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
+    pair.separate();
+    let newer = pair.write(A, 1);
+    pair.limit_resync(None);
+    pair.heal_until(State::Diverged);
+    assert_eq!(Side::BOTH.map(|side| pair.status(side).missing_blocks), [0, 2]);
+    (pair, [newer, old, sale])
+}
+
+#[test]
+fn a_merge_that_cannot_have_one_sides_blocks_needs_force() {
+    for winner in Side::BOTH {
+        let (mut pair, _) = forked_from_a_peer_that_was_owed_blocks();
+        assert_eq!(pair.resolve(winner, true), Err(Refusal::MergeIncomplete { blocks: 2 }));
+        assert!(pair.both_are(State::Diverged));
+    }
+}
+
+#[test]
+fn a_forced_merge_takes_those_blocks_from_the_node_that_has_them() {
+    for winner in [B, A] {
+        let (mut pair, expected) = forked_from_a_peer_that_was_owed_blocks();
+        let set_aside = pair.node(A).unwrap().copies()[0].id;
+        let order = Resolution { merge: true, force: true, ..wins(winner, LosersClients::Keep) };
+        pair.resolve_with(order).unwrap();
+        pair.heal_and_settle();
+        assert_eq!([1, 2, 3].map(|block| pair.read(B, block)), expected);
+        for block in [1, 2] {
+            assert!(pair.read_copy(B, set_aside, block) > expected[2], "B's last write is kept");
+        }
+    }
 }

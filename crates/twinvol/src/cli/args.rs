@@ -234,7 +234,7 @@ pub(super) struct Terms {
     /// Close the loser's clients first
     #[arg(long)]
     disconnect_clients: bool,
-    /// Take from the loser the blocks that the winner never received and the loser overwrote
+    /// Where one node never received a block that the other has since changed, take the other's
     #[arg(long)]
     force: bool,
 }
