@@ -347,6 +347,11 @@ impl Oracle {
             (RequestError::OutOfRange, _) => false,
             (RequestError::DiskFailed, _) => watched.disk_erred,
             (RequestError::NoSpace, _) => watched.disk_filled,
+            (RequestError::Replaced, Ask::Read(export) | Ask::Extents(export))
+                if export != Export::Volume =>
+            {
+                false
+            }
             (RequestError::Replaced, _) => {
                 pending.overtaken || watched.commands.values().any(|c| matches!(c, Command::Revert))
             }
