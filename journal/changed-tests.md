@@ -239,7 +239,7 @@ The author of the drill's new checks read it, and agrees.
   Here the guarantee was corrected to match the system, which needs one more step from the operator than it had said.
 - The same commit adds an idle moment to the backups and moves their dice, so seed 1401 is no longer the run that failed.
 
-## Seed 110273572: which orders excuse `Replaced`. **Awaiting a second reader**
+## Seed 110273572: which orders excuse `Replaced`
 
 By someone who wrote neither the rule nor the code under it. **The oracle was wrong, and the system is unchanged.**
 
@@ -270,3 +270,38 @@ With no bug, the new rule passes seeds 0 to 19,999, the 280,000 from 110,000,000
 `--restores`. The seed is now in `tests/random.rs`. Since any change to the schedules gives it another run, the incident
 `a_loser_may_send_its_clients_away` plays the same story, and fails under the old rule with the same words. Its first form
 passed under both: its writes overlapped, so the copy showed the oracle that B's own order was not the one obeyed.
+
+**Second reader**, who wrote none of it: **agreed.** Had A kept its power, B would have failed the same write at the same moment, so the
+fault cost nothing, and the new sentence in the guarantees describes the order and excuses no fault. With the old rule put back, the
+incident fails and `kept-clients-sent-away` passes 6,000 seeds; the new rule catches it at seed 121.
+
+I planted eight more, at c1b9ce7. Both rules catch seven, each at the same seed, 210 at the latest: clients sent away by a resync's target, by an
+automatic merge, by a winner that was given the order, at the proposal, at an undo, at a fork, and by a refused `revert`.
+**Both missed the eighth**, which also fails reads of copies and exports, whose clients stay connected. Now nothing excuses that, and
+`copy-readers-sent-away` fails at seed 23. That change only removes an excuse.
+
+## Seed 118890: what a merge may leave in a block that one node lacks. **Awaiting a second reader**
+
+By someone who wrote neither the rule nor the code under it. **Both were wrong**; the system's half is in [bugs-found.md](bugs-found.md).
+The seed failed on a variant of b82a654 that was never committed, so `a_forced_merge_takes_those_blocks` plays its story. At c1b9ce7 that fails too.
+On the variant, the seed passes with both changes.
+
+B was missing a block that only A could supply. A forked, which moved that block into a copy, and then wrote it anew. The order was to merge
+in B's favour, *with force*. The oracle demanded B's version, which neither volume had. The system kept A's acknowledged write, which
+is what `--force` is documented to do. The oracle heeded force only in a replacement. Yet where A had *not* written anew, it let any merge put A's old data in place of B's acknowledged write.
+
+**The new rule.** A block that one side lacks may come from the other, as before. Without force, that may neither be a newer block nor, in a merge, undo the first side's write.
+
+- Wider in one way: a forced merge, in a block that both sides wrote and one lacks.
+- Narrower in one: a merge without force, in a block that one side wrote and lacks.
+
+| Failed seeds of 0 to 19,999, planted in forced merges only | Old rule | New rule |
+|---|---|---|
+| Overlaps go to the loser | 1,050 | 1,050 |
+| The loser's other writes are dropped | 725 | 725 |
+| No copy is made | 1,341 | 1,341 |
+| Blocks that were missing before are forgotten | 137 | 137 |
+
+The narrowing shows in the incident, with A's write moved to another block: on the system before its fix, the old rule passes and the new one fails.
+Random schedules do not show it: `merge-needs-no-force` passes 150,000 seeds under both rules, and only the named test catches it.
+With no bug, the new rule passes seeds 0 to 299,999, 0 to 49,999 with `--restores`, and the search with one fault.
