@@ -345,3 +345,13 @@ Read afterwards, by the author, and **both still open**:
   adopted, and failed a client's write with `Replaced`. That looks right of B: the oracle's `may_yet_lose` learns of such an order only
   from its answer. Neither the oracle nor the system has been changed, and that reading needs a second person.
   *Since then:* a second person agreed, though the order was the default one, and replaced the rule. See [changed-tests.md](changed-tests.md).
+
+## The disk that would not mount (seed 1461)
+
+After a power loss, ext4 refused the drill's disk: "invalid superblock checksum". That superblock is two sectors, with the checksum
+in the second. ext4 rewrites it in place and checks it before it reads its journal, and the drill kept or lost each sector by itself.
+That disk was not kept, so this is inferred: losing power in a remount gave the same kernel message in 3 runs of 3.
+
+A disk with 4 KiB physical sectors cannot tear it. One with 512-byte sectors could, and would need `e2fsck` before twinvol ever ran.
+So page 0, which holds no file's data, is now kept or lost whole. Every other page tears as before. Running `e2fsck` before each
+mount was not chosen, since it might also mend what the drill should see. **This change awaits a second reader.**

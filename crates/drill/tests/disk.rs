@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use twinvol_drill::disk::{Disk, Health, Unflushed};
 
@@ -48,4 +49,21 @@ fn the_disk_keeps_what_was_synced_and_forgets_the_rest() {
 
     disk.set_health(Health::Failing);
     assert!(!write(4, true));
+}
+
+/// Remounting rewrites ext4's superblock in place, outside the journal.
+#[test]
+fn the_disk_mounts_after_a_power_loss_in_a_write_of_its_superblock() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mount_point = scratch.path().join("disk");
+    let disk = Disk::new(&mount_point).unwrap();
+    let mut rng = fastrand::Rng::with_seed(1);
+    for flushes in (0..4).cycle().take(24) {
+        disk.set_health(Health::HangsAfterFlushes(flushes));
+        let remount = Command::new("mount").args(["-o", "remount,ro"]).arg(&mount_point).spawn();
+        disk.wait_until_hung(Duration::from_millis(100));
+        disk.lose_power(Unflushed::SectorsKept(0.5), &mut rng);
+        remount.unwrap().wait().unwrap();
+        disk.power_on().unwrap();
+    }
 }

@@ -18,7 +18,7 @@ pub enum Unflushed {
     AllLost,
     /// Each page of each write is kept with this probability, whatever their order.
     PagesKept(f64),
-    /// The same by sector, which tears pages.
+    /// The same by sector, which tears every page but the one with ext4's superblock.
     SectorsKept(f64),
 }
 
@@ -74,6 +74,9 @@ impl Medium {
         let mut platter = self.platter.clone();
         for (&index, versions) in &self.cache {
             let page = Arc::make_mut(platter.0.entry(index).or_insert(Arc::new([0; PAGE_BYTES])));
+            // ext4 keeps its superblock here, and no file's data. It rewrites those two sectors in
+            // place, and checks them before it reads its journal, so it counts on their not tearing.
+            let unit = if index == 0 { PAGE_BYTES } else { unit };
             for version in versions {
                 for (old, new) in page.chunks_mut(unit).zip(version.chunks(unit)) {
                     if rng.f64() < kept {
