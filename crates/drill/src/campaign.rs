@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use twinvol_rig::RaiseOnDrop;
 
@@ -101,6 +101,11 @@ pub fn run(plan: &Plan) -> Result<Tally> {
             .map(|(pair, rng)| scope.spawn(move || campaign.run_pair(pair, rng)))
             .collect();
         pairs.into_iter().try_for_each(|pair| pair.join().expect("the rig works"))
+    })
+    .with_context(|| {
+        let tally = campaign.tally();
+        let (rounds, broken) = (tally.reached("rounds"), tally.broken().len());
+        format!("{rounds} rounds were checked and broke {broken} promises, but a pair was lost")
     })?;
     Ok(campaign.tally().clone())
 }
