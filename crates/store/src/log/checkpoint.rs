@@ -207,7 +207,12 @@ impl Checkpoints {
     /// The append or its sync was refused. No superblock names what they covered, so it is given
     /// up, and the next attempt writes all of it again. [`Io`] sees the later steps through.
     pub(crate) fn update_found_no_space(&mut self, now: Duration) {
-        (self.update, self.refused) = (None, Some(now + RETRY_AFTER));
+        let update = self.update.take().expect("a step was outstanding");
+        self.refused = Some(now + RETRY_AFTER);
+        // A refusal calls for a snapshot, so a refused snapshot would be made again without pause.
+        if update.superblock.checkpoint.number != self.superblock.checkpoint.number {
+            self.next_snapshot = now + 4 * RETRY_AFTER;
+        }
     }
 
     pub(crate) fn frame_written(&mut self, now: Duration, tuning: &Tuning) {

@@ -90,3 +90,26 @@ fn whichever_operation_finds_no_room_the_store_goes_on_and_loses_nothing() {
         assert!(seen.contains(operation), "{operation} was never refused");
     }
 }
+
+#[test]
+fn a_snapshot_whose_sync_finds_no_room_is_not_made_again_at_once() {
+    let Bench { mut disk, mut store, mut now } = Bench::new();
+    let mut refusals = 0;
+    for value in 1..=3000 {
+        if store.room(1) == Room::Yes {
+            store.write(value % BLOCKS, data(value), Mark::Alone);
+        }
+        now += Duration::from_millis(1);
+        for (id, op) in store.poll(now).collect::<Vec<_>>() {
+            let is_refused = matches!(op, Op::Sync { file } if file != File::Blocks);
+            refusals += u32::from(is_refused);
+            store.complete(
+                now,
+                id,
+                if is_refused { Err(DiskError::NoSpace) } else { disk.run(op) },
+            );
+        }
+    }
+    // In these three seconds: the journal four times a second, and a snapshot once.
+    assert!((3..=15).contains(&refusals), "{refusals} syncs were refused");
+}
