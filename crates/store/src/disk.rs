@@ -7,6 +7,8 @@
 //!   its length included. Until then a power loss may keep or drop any 512-byte sector of it.
 //! - Any write, sync or reservation may fail for lack of space. Part of such a write may have been
 //!   made, and such a sync may have dropped any write that no earlier sync covered.
+//! - Two syncs of `blocks` may run together, never more. Neither succeeds if a write that it covers
+//!   was dropped, unless the store was told of a failed sync first.
 //!
 //! Every offset and length is a multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES), so direct I/O
 //! works. Aligning memory is the driver's business.

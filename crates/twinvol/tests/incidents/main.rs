@@ -25,6 +25,7 @@ mod mirroring;
 mod monitoring;
 mod old_disks;
 mod package;
+mod page_cache;
 mod pages;
 mod prometheus;
 mod resync;

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{Advice, FallocateFlags, OFlags};
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
 
 use super::buffer::Pool;
@@ -15,6 +15,8 @@ use super::job::{Call, Job, Progress, disk_error};
 pub struct Files {
     /// In the order of [`File::ALL`].
     files: Vec<fs::File>,
+    /// `blocks`, opened again. See [`Syncs`](super::syncs::Syncs).
+    spare: fs::File,
     direct: bool,
     pub(super) pool: Pool,
 }
@@ -36,9 +38,13 @@ impl Files {
         for file in File::ALL {
             let file = options.mode(0o600).open(directory.join(file.name()))?;
             direct &= rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+            // After a failed sync the cache may show pages that the disk never got, and that no
+            // sync will write. Recovery must not take them for commits.
+            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
             files.push(file);
         }
-        Ok(Files { files, direct, pool: Pool::default() })
+        let spare = options.open(directory.join(File::Blocks.name()))?;
+        Ok(Files { files, spare, direct, pool: Pool::default() })
     }
 
     /// False where the file system refuses direct I/O, so that the page cache is used.
@@ -58,9 +64,13 @@ impl Files {
         &self.files[file as usize]
     }
 
+    pub(super) fn for_job(&self, job: &Job) -> &fs::File {
+        if job.uses_spare { &self.spare } else { self.get(job.file) }
+    }
+
     pub(super) fn finish(&self, mut job: Job) -> Outcome {
         loop {
-            let file = self.get(job.file);
+            let file = self.for_job(&job);
             let result = match job.next_call() {
                 Call::Read { offset, into } => file.read_at(into, offset),
                 Call::Write { offset, from } => file.write_at(from, offset),

@@ -10,6 +10,8 @@ use super::buffer::{Buffer, Pool};
 
 pub(super) struct Job {
     pub(super) file: File,
+    /// See [`Syncs`](super::syncs::Syncs).
+    pub(super) uses_spare: bool,
     action: Action,
     /// Bytes transferred so far.
     done: usize,
@@ -53,7 +55,7 @@ impl Job {
             Op::Sync { file } => (file, Action::Sync),
             Op::Reserve { file, offset, bytes } => (file, Action::Reserve { offset, bytes }),
         };
-        Job { file, action, done: 0 }
+        Job { file, uses_spare: false, action, done: 0 }
     }
 
     pub(super) fn next_call(&mut self) -> Call<'_> {

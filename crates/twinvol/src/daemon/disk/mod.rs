@@ -7,6 +7,7 @@ mod buffer;
 mod files;
 mod job;
 mod ring;
+mod syncs;
 mod threads;
 
 use std::io;

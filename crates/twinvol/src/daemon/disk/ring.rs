@@ -14,6 +14,7 @@ use mio::{Interest, Registry, Token};
 use twinvol_store::disk::{Op, OpId, Outcome};
 
 use super::job::{Call, Job, Progress};
+use super::syncs::Syncs;
 use super::{Engine, Files};
 
 /// Operations in flight. Never having more keeps both of the ring's queues from overflowing.
@@ -52,6 +53,7 @@ pub(super) struct Ring {
     in_flight: Vec<Option<(OpId, Job)>>,
     free_slots: Vec<usize>,
     congested_until: Instant,
+    syncs: Syncs,
 }
 
 impl Ring {
@@ -59,7 +61,15 @@ impl Ring {
         let in_flight = (0..DEPTH).map(|_| None).collect();
         let free_slots = (0..DEPTH as usize).collect();
         let (queued, congested_until) = (VecDeque::new(), Instant::now());
-        Ring { ring, files, queued, in_flight, free_slots, congested_until }
+        Ring {
+            ring,
+            files,
+            queued,
+            in_flight,
+            free_slots,
+            congested_until,
+            syncs: Syncs::default(),
+        }
     }
 
     /// Fills the submission queue, and says whether there is anything in it.
@@ -87,7 +97,7 @@ impl Ring {
 
 impl Engine for Ring {
     fn queue(&mut self, id: OpId, op: Op) {
-        self.queued.push_back((id, Job::new(op, &self.files.pool)));
+        self.queued.push_back((id, self.syncs.job(id, op, &self.files.pool)));
     }
 
     fn submit(&mut self) -> bool {
@@ -118,7 +128,10 @@ impl Engine for Ring {
             let result = usize::try_from(code).map_err(|_| io::Error::from_raw_os_error(-code));
             match job.advance(result) {
                 Progress::Unfinished(job) => self.queued.push_front((id, job)),
-                Progress::Finished(outcome) => finished(id, outcome),
+                Progress::Finished(outcome) => {
+                    self.syncs.finished(id, &outcome);
+                    finished(id, outcome);
+                }
             }
         }
     }
@@ -136,7 +149,7 @@ impl Drop for Ring {
 }
 
 fn entry(files: &Files, job: &mut Job) -> squeue::Entry {
-    let fd = types::Fd(files.get(job.file).as_raw_fd());
+    let fd = types::Fd(files.for_job(job).as_raw_fd());
     // The job goes on after a short transfer, so a huge one can simply be cut.
     let length = |bytes: &[u8]| u32::try_from(bytes.len().min(1 << 30)).expect("it is under 2^32");
     match job.next_call() {

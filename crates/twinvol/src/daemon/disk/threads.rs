@@ -9,6 +9,7 @@ use mio::Waker;
 use twinvol_store::disk::{Op, OpId, Outcome};
 
 use super::job::Job;
+use super::syncs::Syncs;
 use super::{Engine, Files};
 
 const MAX_THREADS: usize = 16;
@@ -20,6 +21,7 @@ pub(super) struct Threads {
     shared: Arc<Shared>,
     queued: Vec<(OpId, Job)>,
     outstanding: usize,
+    syncs: Syncs,
 }
 
 struct Shared {
@@ -42,13 +44,13 @@ impl Threads {
         let (queue, work_arrived) = Default::default();
         let shared = Arc::new(Shared { files, waker, queue, work_arrived });
         shared.add_thread()?;
-        Ok(Threads { shared, queued: Vec::new(), outstanding: 0 })
+        Ok(Threads { shared, queued: Vec::new(), outstanding: 0, syncs: Syncs::default() })
     }
 }
 
 impl Engine for Threads {
     fn queue(&mut self, id: OpId, op: Op) {
-        self.queued.push((id, Job::new(op, &self.shared.files.pool)));
+        self.queued.push((id, self.syncs.job(id, op, &self.shared.files.pool)));
     }
 
     fn submit(&mut self) -> bool {
@@ -73,7 +75,10 @@ impl Engine for Threads {
         if self.outstanding > 0 {
             let outcomes = std::mem::take(&mut self.shared.lock().finished);
             self.outstanding -= outcomes.len();
-            outcomes.into_iter().for_each(|(id, outcome)| finished(id, outcome));
+            for (id, outcome) in outcomes {
+                self.syncs.finished(id, &outcome);
+                finished(id, outcome);
+            }
         }
     }
 

@@ -156,6 +156,11 @@ impl FaultyDisk {
         File::create(self.control.path().join("fail")).unwrap();
     }
 
+    /// The device's file has a cache of its own, which goes on showing the writes that failed.
+    pub(crate) fn forget_failed_writes(&self) {
+        tool("dd", &[&format!("if={}", text(&self.device.path())), "iflag=nocache", "count=0"]);
+    }
+
     /// Ends the failure and mounts afresh, in the same place, as after a reboot.
     pub(crate) fn repair(&self) {
         fs::remove_file(self.control.path().join("fail")).unwrap();
