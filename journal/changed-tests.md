@@ -305,3 +305,23 @@ is what `--force` is documented to do. The oracle heeded force only in a replace
 The narrowing shows in the incident, with A's write moved to another block: on the system before its fix, the old rule passes and the new one fails.
 Random schedules do not show it: `merge-needs-no-force` passes 150,000 seeds under both rules, and only the named test catches it.
 With no bug, the new rule passes seeds 0 to 299,999, 0 to 49,999 with `--restores`, and the search with one fault.
+
+## 7d2e5ed: a full disk that refuses reserved space
+
+By someone who wrote none of it. No incident, limit or rule of the oracle or the drill was changed; tests were only added.
+But the simulator's workload was changed, though no run of it had failed. **It is harsher in one way, and was weaker in another.**
+
+In every fourth seed the new refusals *take the place of* a plain full disk. A blocked node does nothing, so it seldom gets as far as
+giving up an image. The oracle's excuses for a full disk also begin at the first refusal, and so apply in more of those runs.
+
+| Times reached in seeds 0 to 29,999 | Without the new refusals | With them |
+|---|---|---|
+| `DiskFull` | 704 | 575 |
+| `SurroundingsGivenUp` | 301 | 251 |
+| `WholeImageGivenUp` | 102 | 84 |
+| `DiskBlocked` | 2 | 2,113 |
+
+**Tightened:** `tests/random.rs` runs 4,000 seeds where it ran 3,000, so as many as before have the old workload. A long run needs
+a third more seeds to say as much about a plain full disk. Neither seed that once failed is among the fourth.
+
+Still loose: once a disk has refused anything, the oracle lets any request there fail with ENOSPC. That rule is old, but reads now use it too.

@@ -40,7 +40,7 @@ The first guess, that ext4 needed a block to split an extent, was wrong, or at l
 **Tried and dropped:** one sync of `data/blocks` at a time. Linux reports a lost page only once, so without direct I/O a sync
 could succeed just *before* its neighbour's refusal is seen. But it makes a commit wait behind a superblock on a healthy disk.
 It also changed the simulator's timing: `a_restarted_writer_can_read_everything` no longer reached the resync that it waits for.
-That race remains where there is no direct I/O, as it always has for EIO.
+That race was then closed in the daemon: see the review below.
 
 With that variant, 1 of 200,000 seeds failed (118890), on a schedule with no full disk: after a fork and a forced merge, a node read
 its own acknowledged write where the oracle expected the winner's. Whether the oracle or the node is wrong was not established.
@@ -59,3 +59,25 @@ its own acknowledged write where the oracle expected the winner's. Whether the o
 One pair of seed 1461 ended early, and the run without a tally: the drill could not mount one of its own disks ("invalid superblock
 checksum", from ext4). The cause was not looked into. No real file system was made to refuse a sync. The cost of keeping
 references to writes was not measured.
+
+## A review, by someone who wrote none of it
+
+| Found | Shown by | Fix |
+|---|---|---|
+| Without direct I/O, one of two syncs succeeds over a lost page, whether to ENOSPC or EIO | On ext4 over a failing device, one gave EIO and the other success | Each running sync has its own open file, and Linux tells each. No sync waits, so no test for direct I/O is needed |
+| Without direct I/O, a restart reads pages that a failed sync dropped. Recovery would vouch for them, and a later power loss leave a gap in the log. The simulator assumes this away, in `forget_dropped` | The same device: the reopened file showed a block that the disk never got | Opening the store drops its clean pages from the cache |
+| A snapshot whose sync is refused is made again at once, without end | 332 refused syncs in 3 simulated seconds | It waits a second, as after a refused frame |
+
+Each has a test that fails without its fix: two in `page_cache.rs`, one in `no_room.rs`. The first two use EIO, not ENOSPC. The restart's test
+failed at first even with the fix, and so did a direct read: the FUSE file under the loop device had a cache too. The test now empties that.
+
+By reading, these hold:
+
+- **A repeated write cannot land on something newer.** A slot, a ring block or a superblock is reused only after a good sync
+  that covers the old write, and that sync forgets it. A held write of zeros or repair keeps its slots out of use.
+- **A failed write that lands later is marked**, as alone or in doubt, by the record that carries it. No meeting starts until it is durable.
+- **Memory.** Data is now held until its sync and not only its write: two commits at most, by reference. A blocked node takes no more.
+  Each write costs a list and a reference count per block, and no copy. That was not measured.
+- **Stopping** does not wait for room, and is then a crash.
+
+Left as it is: `revert` on a blocked node is accepted, and answered only once there is room, as on a hung disk.

@@ -3,13 +3,16 @@
 use twinvol_sim::search::Search;
 use twinvol_sim::{runner, schedule};
 
+/// In every fourth, a full disk refuses even reserved space. That leaves 3,000 in which it does not.
+const SEEDS: std::ops::Range<u64> = 0..4000;
+
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
 }
 
 #[test]
 fn random_schedules_keep_every_promise() {
-    let report = runner::run(0..3000, threads(), |seed| schedule::run(seed, false));
+    let report = runner::run(SEEDS, threads(), |seed| schedule::run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace"));
     assert!(failures.is_empty(), "{failures}");
 }
@@ -24,7 +27,7 @@ fn so_do_the_seeds_that_once_failed() {
 
 #[test]
 fn so_do_schedules_full_of_restores() {
-    let report = runner::run(0..3000, threads(), |seed| schedule::run_with_restores(seed, false));
+    let report = runner::run(SEEDS, threads(), |seed| schedule::run_with_restores(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --restores"));
     assert!(failures.is_empty(), "{failures}");
 }
