@@ -325,3 +325,7 @@ giving up an image. The oracle's excuses for a full disk also begin at the first
 a third more seeds to say as much about a plain full disk. Neither seed that once failed is among the fourth.
 
 Still loose: once a disk has refused anything, the oracle lets any request there fail with ENOSPC. That rule is old, but reads now use it too.
+
+**One test from that review was replaced after it failed, and awaits a second reader.** `a_snapshot_whose_sync_finds_no_room` allowed 3 to 15
+refused syncs, for a store that paused after the first refused snapshot. The store now tries once more at once, on purpose
+([full-disk.md](full-disk.md)), which makes 16. The test now demands exactly that. With no pause there are 332.

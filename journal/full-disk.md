@@ -66,10 +66,14 @@ references to writes was not measured.
 |---|---|---|
 | Without direct I/O, one of two syncs succeeds over a lost page, whether to ENOSPC or EIO | On ext4 over a failing device, one gave EIO and the other success | Each running sync has its own open file, and Linux tells each. No sync waits, so no test for direct I/O is needed |
 | Without direct I/O, a restart reads pages that a failed sync dropped. Recovery would vouch for them, and a later power loss leave a gap in the log. The simulator assumes this away, in `forget_dropped` | The same device: the reopened file showed a block that the disk never got | Opening the store drops its clean pages from the cache |
-| A snapshot whose sync is refused is made again at once, without end | 332 refused syncs in 3 simulated seconds | It waits a second, as after a refused frame |
+| A snapshot whose sync is refused is made again at once, without end | 332 refused syncs in 3 simulated seconds | After the second refusal it waits a second, as after a refused frame |
 
 Each has a test that fails without its fix: two in `page_cache.rs`, one in `no_room.rs`. The first two use EIO, not ENOSPC. The restart's test
 failed at first even with the fix, and so did a direct read: the FUSE file under the loop device had a cache too. The test now empties that.
+
+The snapshot at first waited after *one* refusal. `what_is_acknowledged_between_refused_writes_and_syncs` failed on that: writes were
+refused for longer after a single bad sync, and one seed sold nothing. The store was changed, and the test was not. That test is weak in
+one way: while a checkpoint is refused its writes fail in no time, and 5 of its 40 seeds used up their last ones like that.
 
 By reading, these hold:
 

@@ -68,6 +68,8 @@ pub(crate) struct Checkpoints {
     /// The journal ran out of space. Holds the time of the next attempt.
     refused: Option<Duration>,
     next_snapshot: Duration,
+    /// A whole snapshot has been refused at its last step since the last good update.
+    wasted_snapshot: bool,
     pub(crate) snapshots_made: u64,
 }
 
@@ -80,6 +82,7 @@ impl Checkpoints {
             snapshot: None,
             refused: None,
             next_snapshot: Duration::ZERO,
+            wasted_snapshot: false,
             snapshots_made: 0,
         }
     }
@@ -200,7 +203,7 @@ impl Checkpoints {
             self.snapshots_made += new.number - old.number;
             self.unjournaled.drain(..update.covers);
             self.superblock = update.superblock.clone();
-            (self.update, self.refused) = (None, None);
+            (self.update, self.refused, self.wasted_snapshot) = (None, None, false);
         }
     }
 
@@ -210,7 +213,10 @@ impl Checkpoints {
         let update = self.update.take().expect("a step was outstanding");
         self.refused = Some(now + RETRY_AFTER);
         // A refusal calls for a snapshot, so a refused snapshot would be made again without pause.
-        if update.superblock.checkpoint.number != self.superblock.checkpoint.number {
+        // Once is worth it, since writes fail meanwhile.
+        if update.superblock.checkpoint.number != self.superblock.checkpoint.number
+            && std::mem::replace(&mut self.wasted_snapshot, true)
+        {
             self.next_snapshot = now + 4 * RETRY_AFTER;
         }
     }
