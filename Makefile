@@ -45,7 +45,8 @@ test: lint
 		$(SUDO) chown -R --reference=$(dir $(SCRATCH)) $(SCRATCH); exit $$status
 
 # The long simulation. `make test` runs a few thousand of the same seeds.
-SEEDS ?= 1000000
+# In a quarter of them a full disk refuses even reserved space; this leaves a million of the others.
+SEEDS ?= 1333334
 .PHONY: sim
 sim: toolchain
 	cargo run --profile sim --locked -p twinvol-sim -- run --seeds $(SEEDS)

@@ -322,10 +322,40 @@ giving up an image. The oracle's excuses for a full disk also begin at the first
 | `DiskBlocked` | 2 | 2,113 |
 
 **Tightened:** `tests/random.rs` runs 4,000 seeds where it ran 3,000, so as many as before have the old workload. A long run needs
-a third more seeds to say as much about a plain full disk. Neither seed that once failed is among the fourth.
+a third more seeds to say as much about a plain full disk, so `make sim` now runs 1,333,334, and 333,333 with `--restores`. Neither seed that once failed is among the fourth.
 
 Still loose: once a disk has refused anything, the oracle lets any request there fail with ENOSPC. That rule is old, but reads now use it too.
 
-**One test from that review was replaced after it failed, and awaits a second reader.** `a_snapshot_whose_sync_finds_no_room` allowed 3 to 15
+**One test from that review was replaced after it failed; its second reading is below.** `a_snapshot_whose_sync_finds_no_room` allowed 3 to 15
 refused syncs, for a store that paused after the first refused snapshot. The store now tries once more at once, on purpose
 ([full-disk.md](full-disk.md)), which makes 16. The test now demands exactly that. With no pause there are 332.
+
+## e528036, ffa8c54 and c96501e: a second reading
+
+By someone who wrote none of them. **All three replacements stand.**
+
+**e528036, page 0 of the drill's disk. The test was wrong, and is no gentler on twinvol's files.** With the change undone, the new test
+fails with ext4's "invalid superblock checksum", and no twinvol runs in it. The drill formats the whole device with 4 KiB blocks, so page 0
+is ext4's block 0, which no file can own. Every other page tears with the same odds, and page 0 can still be lost. That seed 1461 had
+this cause remains an inference. Not covered, before or now: a start after `e2fsck` has mended a disk.
+
+**ffa8c54, exactly 16 refusals. The old bound described the old store, which was changed because another fault test failed.** That test
+was left alone. The new bound allows one refusal more, the intended one, and nothing else:
+
+| Planted | Refusals | 3 to 15 | Exactly 16 |
+|---|---|---|---|
+| No pause after a snapshot | 332 | caught | caught |
+| Half the pause | 19 | caught | caught |
+| A pause without end | 14 | missed | caught |
+| The journal is tried half as often | 10 | missed | caught |
+| No second try at once | 15 | missed | caught |
+
+Both bounds missed a bug in the store's change, since this test refuses the journal too. It is fixed, with a test of its own: see [full-disk.md](full-disk.md).
+
+**c96501e, the restart's test. The test was wrong:** its device showed a write that it had refused. It empties only the cache of the
+device's file, and not that of the store's file, which is the daemon's job. Without the `fadvise` it fails 5 runs of 5, by reading the
+lost page, and with it passes 5 of 5. So does the test of two syncs, without and with the second descriptor.
+
+By reading, the daemon's change is sound. The second descriptor is opened once, with the others, and is only ever synced, so it needs no
+direct I/O and adds no system call to a sync. The store cannot run a third sync: one belongs to the commits and one to an update, and
+a held one is issued again only when none runs. After a refusal the other descriptor reports the same error, which costs one more try of 250 ms.

@@ -75,6 +75,10 @@ The snapshot at first waited after *one* refusal. `what_is_acknowledged_between_
 refused for longer after a single bad sync, and one seed sold nothing. The store was changed, and the test was not. That test is weak in
 one way: while a checkpoint is refused its writes fail in no time, and 5 of its 40 seeds used up their last ones like that.
 
+A second reader found that a good append to the journal reset the count of refused snapshots. Where appends fit and a snapshot took
+longer than 250 ms, the second refusal never came: in `a_slow_snapshot_that_finds_no_room`, all 19 pauses were 256 ms, and writes fail
+during those. Now only a good snapshot resets it. Writes still fail for 250 ms after each refused snapshot, though the journal has room.
+
 By reading, these hold:
 
 - **A repeated write cannot land on something newer.** A slot, a ring block or a superblock is reused only after a good sync

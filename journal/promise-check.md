@@ -354,4 +354,4 @@ That disk was not kept, so this is inferred: losing power in a remount gave the 
 
 A disk with 4 KiB physical sectors cannot tear it. One with 512-byte sectors could, and would need `e2fsck` before twinvol ever ran.
 So page 0, which holds no file's data, is now kept or lost whole. Every other page tears as before. Running `e2fsck` before each
-mount was not chosen, since it might also mend what the drill should see. **This change awaits a second reader.**
+mount was not chosen, since it might also mend what the drill should see. A second reader agreed: see [changed-tests.md](changed-tests.md).

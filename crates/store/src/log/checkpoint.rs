@@ -68,7 +68,7 @@ pub(crate) struct Checkpoints {
     /// The journal ran out of space. Holds the time of the next attempt.
     refused: Option<Duration>,
     next_snapshot: Duration,
-    /// A whole snapshot has been refused at its last step since the last good update.
+    /// A whole snapshot has been refused at its last step since the last good one.
     wasted_snapshot: bool,
     pub(crate) snapshots_made: u64,
 }
@@ -203,7 +203,9 @@ impl Checkpoints {
             self.snapshots_made += new.number - old.number;
             self.unjournaled.drain(..update.covers);
             self.superblock = update.superblock.clone();
-            (self.update, self.refused, self.wasted_snapshot) = (None, None, false);
+            // A good append says nothing about room for a snapshot.
+            self.wasted_snapshot &= new.number == old.number;
+            (self.update, self.refused) = (None, None);
         }
     }
 

@@ -113,3 +113,32 @@ fn a_snapshot_whose_sync_finds_no_room_is_not_made_again_at_once() {
     // In these three seconds: the journal four times a second, a snapshot once, and one at once.
     assert_eq!(refusals, 3 * (4 + 1) + 1);
 }
+
+/// A small append may fit where a snapshot does not, and a large snapshot outlasts the journal's pause.
+#[test]
+fn a_slow_snapshot_that_finds_no_room_pauses_though_the_journal_finds_some() {
+    let Bench { mut disk, mut store, mut now } = Bench::new();
+    let (mut under_way, mut last_refusal, mut pauses) = (Vec::new(), None, Vec::new());
+    for value in 1..=10_000 {
+        if store.room(1) == Room::Yes {
+            store.write(value % BLOCKS, data(value), Mark::Alone);
+        }
+        now += Duration::from_millis(1);
+        for (id, op) in store.poll(now).collect::<Vec<_>>() {
+            // The journal stays in the first file, since no snapshot succeeds.
+            let is_frame = matches!(op, Op::Write { file: File::CheckpointB, .. });
+            pauses.extend(last_refusal.take_if(|_| is_frame).map(|refused| now - refused));
+            under_way.push((now + Duration::from_millis(if is_frame { 20 } else { 0 }), id, op));
+        }
+        for (_, id, op) in under_way.extract_if(.., |(due, ..)| *due <= now) {
+            if matches!(op, Op::Sync { file: File::CheckpointB }) {
+                last_refusal = Some(now);
+                store.complete(now, id, Err(DiskError::NoSpace));
+            } else {
+                store.complete(now, id, disk.run(op));
+            }
+        }
+    }
+    let is_whole = |pause: &Duration| *pause >= Duration::from_secs(1);
+    assert!(pauses.len() > 2 && pauses[1..].iter().all(is_whole), "{pauses:?}");
+}
