@@ -130,3 +130,13 @@
 - **Cause:** B crashed in the middle of a resync to A, with writes in flight that only A had, so each was owed blocks by the other. A then forked, which moved those writes into a copy. A merge gave B its missing blocks from A's old image, whoever won, and reported no overlap. The copy had each block's last write, but the volume went back past writes that B had acknowledged. A replacement in B's favour was refused in this state; a merge had no such check.
 - **Fix:** the merge is refused unless forced, and the audit log now records that force. The order crosses the link, so the protocol is now `twinvol/8`.
 - **Not done:** B's own last whole image may hold better data than A's. Taking it from there would need a fork of single blocks.
+
+## A volume that merges by itself still did so
+- **Found by:** reviewing the fix above; `a_merge_that_would_need_force_is_left_to_an_operator`. The oracle excuses the loss of what a `revert` set aside, so no schedule finds it.
+- **Cause:** the new check was in an operator's merge only. Such a volume does not fork by itself, but after a `revert` it made the very merge that an operator is refused.
+- **Fix:** both kinds share the check, and the pair stays diverged. Flaps cannot bring that about: it takes a node that has gone back. Both nodes must make the same plan, so the protocol is now `twinvol/9`.
+
+## An old disk that lacked a block won without force, and got zeros there
+- **Found by:** seed 7319 with `--debts`; `an_old_disk_that_lacks_a_block_since_trimmed_wins_only_by_force`.
+- **Cause:** against an old disk, every block with data on either node counts as written by its peer. A block that the backup was still owed, and that the pair had since trimmed, has data on neither. So the backup passed for a winner that could be made whole, and its volume had the later trim mixed in.
+- **Fix:** what the old disk is missing counts too.

@@ -75,7 +75,7 @@ pub(crate) enum Method {
     Replace { force: bool },
     /// Each side gets the other's writes, and where both wrote, the winner's stay.
     Merge { force: bool },
-    /// A merge that holds only if nothing overlaps.
+    /// A merge that holds only if nothing overlaps, and nothing needs force.
     MergeIfDisjoint,
 }
 
@@ -162,6 +162,8 @@ pub(crate) fn written(nodes: &[Standing; 2], marks: &[Marks; 2]) -> [BlockSet; 2
         // `held` is listed once, and the old disk may have filled more blocks since. Its peer's
         // zeros in those may be a trim.
         written[old.other()].union_with(&marks[old].changed);
+        // So may its zeros in a block that the old disk never received.
+        written[old.other()].union_with(&marks[old].missing);
         if is_written_off(nodes, old) {
             // The old disk holds writes that the pair has lost, but it dropped their marks when it
             // adopted. They may be in any block.
@@ -169,6 +171,13 @@ pub(crate) fn written(nodes: &[Standing; 2], marks: &[Marks; 2]) -> [BlockSet; 2
         }
     }
     written
+}
+
+/// One node is waiting for these blocks, and the other has gone back on them. So a merge cannot have
+/// their latest writes.
+fn in_neither_volume([first, second]: &[Marks; 2]) -> BlockSet {
+    let gone = first.missing.intersection(&second.forgone);
+    gone.union(&second.missing.intersection(&first.forgone))
 }
 
 impl Plan {
@@ -191,15 +200,8 @@ impl Plan {
         }
         match decision.method {
             Method::Resync | Method::Merge { force: true } => {}
-            // One node is waiting for these, and the other has gone back on them. So the writes
-            // that a merge should keep there are in neither volume.
-            Method::Merge { force: false } => {
-                for seat in [winner, loser] {
-                    let gone = marks[seat].missing.intersection(&marks[seat.other()].forgone);
-                    plan.obstacles.union_with(&gone);
-                }
-            }
-            Method::MergeIfDisjoint => plan.obstacles = plan.copy.clone(),
+            Method::Merge { force: false } => plan.obstacles = in_neither_volume(marks),
+            Method::MergeIfDisjoint => plan.obstacles = in_neither_volume(marks).union(&plan.copy),
             Method::Replace { force } => {
                 plan.copy = written[loser].clone();
                 if !force {

@@ -67,6 +67,7 @@ impl Round {
         (self.stage, self.logged) = (Stage::Draining, local.store.ticket());
     }
 
+    /// A block that needs force counts as one, since it too takes an operator.
     pub(super) fn finds_overlap(&self) -> bool {
         self.proposal.decision.method == Method::MergeIfDisjoint && !self.plan.obstacles.is_empty()
     }

@@ -1,6 +1,6 @@
 //! Backups that the histories alone would not give away.
 
-use twinvol_mirror::{Answer, Command, CopyId, MAX_DOUBT_COPIES, Notice, State};
+use twinvol_mirror::{Answer, Command, CopyId, MAX_DOUBT_COPIES, Notice, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Backup, Layout, Pair, Setup, WriteId};
 
@@ -304,4 +304,29 @@ fn a_backup_from_before_the_lost_writes_needs_no_operator() {
     pair.heal_and_settle();
     pair.restore(&backup);
     pair.heal_and_settle();
+}
+
+/// The backup was still owed block 1, and the pair has since trimmed it, so neither disk has data there.
+#[test]
+fn an_old_disk_that_lacks_a_block_since_trimmed_wins_only_by_force() {
+    let mut pair = Pair::level(1);
+    pair.split_writing(B, &[1], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.write(A, 5);
+    pair.run_for(millis(500));
+    let backup = pair.back_up(A);
+    pair.limit_resync(None);
+    pair.heal_until(State::Connected);
+    let cells = pair.layout().block(1);
+    let trim = pair.start_zero(B, cells);
+    pair.wait_for(trim).unwrap();
+    pair.run_for(millis(500));
+    pair.separate();
+    pair.restore(&backup);
+    pair.start(A);
+    pair.write(A, 6);
+    pair.heal_until(State::Diverged);
+    assert_eq!(pair.resolve(A, false), Err(Refusal::WinnerIncomplete { blocks: 1 }));
+    pair.settle();
 }

@@ -1,10 +1,10 @@
 //! A volume that merges by itself: `A` keeps to blocks 0 to 15, and `B` to the rest.
 
-use twinvol_mirror::State;
-use twinvol_sim::Side::{self, A};
+use twinvol_mirror::{Command, Export, Notice, Refusal, State};
+use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::millis;
+use crate::{millis, until_notice};
 
 fn two_offices(seed: u64) -> Pair {
     let mut setup = Setup::new(seed, Layout::dense(32));
@@ -91,4 +91,32 @@ fn a_restarted_office_that_has_served_a_client_can_read_its_blocks_after_the_nex
         (1..=3).for_each(|block| _ = pair.read(office, own(office, block)));
         pair.heal_and_settle();
     }
+}
+
+/// B's sales are on their way to A when B loses power, with a newer write to one of them that only A
+/// has. After the next cut an operator reverts A, so that block's sale is in neither volume.
+#[test]
+fn a_merge_that_would_need_force_is_left_to_an_operator() {
+    let (mut pair, block) = (two_offices(1), own(B, 1));
+    let old = pair.write(B, block);
+    pair.run_for(millis(500));
+    pair.split_writing(B, &[block, own(B, 2)], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.hang_disk(B, true);
+    pair.begin_write(B, block);
+    pair.run_for(millis(100));
+    pair.lose_power_and_all_in_flight(B);
+    pair.hang_disk(B, false);
+    pair.start(B);
+    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
+    pair.separate();
+    pair.command(A, Command::Revert).unwrap();
+    pair.limit_resync(None);
+    pair.heal_link();
+    pair.run_for(millis(2000));
+    assert_ne!(pair.try_read(B, Export::Volume, block), Ok(old), "B's sale is undone");
+    assert!(pair.both_are(State::Diverged));
+    assert_eq!(pair.resolve(B, true), Err(Refusal::MergeIncomplete { blocks: 1 }));
+    pair.settle();
 }
