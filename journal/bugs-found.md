@@ -132,7 +132,7 @@
 - **Not done:** B's own last whole image may hold better data than A's. Taking it from there would need a fork of single blocks.
 
 ## A volume that merges by itself still did so
-- **Found by:** reviewing the fix above; `a_merge_that_would_need_force_is_left_to_an_operator`. The oracle excuses the loss of what a `revert` set aside, so no schedule finds it.
+- **Found by:** reviewing the fix above; `a_merge_that_would_need_force_is_left_to_an_operator`. The oracle excuses the loss of what a `revert` set aside, and 10,000 seeds with `--debts` missed it.
 - **Cause:** the new check was in an operator's merge only. Such a volume does not fork by itself, but after a `revert` it made the very merge that an operator is refused.
 - **Fix:** both kinds share the check, and the pair stays diverged. Flaps cannot bring that about: it takes a node that has gone back. Both nodes must make the same plan, so the protocol is now `twinvol/9`.
 

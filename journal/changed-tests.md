@@ -280,7 +280,7 @@ automatic merge, by a winner that was given the order, at the proposal, at an un
 **Both missed the eighth**, which also fails reads of copies and exports, whose clients stay connected. Now nothing excuses that, and
 `copy-readers-sent-away` fails at seed 23. That change only removes an excuse.
 
-## Seed 118890: what a merge may leave in a block that one node lacks. **Awaiting a second reader**
+## Seed 118890: what a merge may leave in a block that one node lacks
 
 By someone who wrote neither the rule nor the code under it. **Both were wrong**; the system's half is in [bugs-found.md](bugs-found.md).
 The seed failed on a variant of b82a654 that was never committed, so `a_forced_merge_takes_those_blocks` plays its story. At c1b9ce7 that fails too.
@@ -305,6 +305,27 @@ is what `--force` is documented to do. The oracle heeded force only in a replace
 The narrowing shows in the incident, with A's write moved to another block: on the system before its fix, the old rule passes and the new one fails.
 Random schedules do not show it: `merge-needs-no-force` passes 150,000 seeds under both rules, and only the named test catches it.
 With no bug, the new rule passes seeds 0 to 299,999, 0 to 49,999 with `--restores`, and the search with one fault.
+
+**Second reader**, who wrote none of it: **agreed**, to this and to the narrower rule for `Replaced` above.
+
+The old rule was wrong. With no bug planted, it fails 16 of seeds 0 to 1,499 with `--debts` ([two-way-debts.md](two-way-debts.md)), against 2 for the new one.
+I read two that only it fails. Both end in a forced merge, and in one the old rule allows *no* value at all in a cell, which no system could satisfy.
+
+| Failed seeds of 0 to 399 with `--debts` | Old rule | New rule |
+|---|---|---|
+| No bug | 2 | 0 |
+| `merge-needs-no-force` | 4 | 10 |
+| Only the winner's missing blocks need force | 3 | 4 |
+| Only the loser's do | 3 | 7 |
+| A forced merge keeps stale data in a missing block that the peer went back on | 66 | 66 |
+| The same, in one that the peer wrote | 51 | 51 |
+| It does not send a node what that node went back on | 200 | 200 |
+| It copies no overlap that the winner is missing | 4 | 3 |
+
+The old rule's figures include up to two false alarms; in the last row, seed 205 is the one that only it fails.
+
+The change for `Replaced` only removes an excuse. Failing the reads of copies alone is caught in 16 of 4,000 seeds, and of exports alone
+in 3 of 40,000, first at 11367. The old rule catches neither in 4,000.
 
 ## 7d2e5ed: a full disk that refuses reserved space
 

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use clap::{Parser, Subcommand};
 use twinvol_sim::runner::{self, Report};
-use twinvol_sim::schedule;
 use twinvol_sim::search::Search;
+use twinvol_sim::{Coverage, schedule};
 
 /// Runs a real pair on a seeded disk, link and clock, and checks every promise.
 #[derive(Parser)]
@@ -19,6 +19,9 @@ struct Arguments {
     /// Fills the schedules of `run` and `replay` with restores from backups.
     #[arg(long, global = true)]
     restores: bool,
+    /// Fills them with forks by nodes that owe each other blocks.
+    #[arg(long, global = true, conflicts_with = "restores")]
+    debts: bool,
 }
 
 #[derive(Subcommand)]
@@ -49,8 +52,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, threads, restores } = Arguments::parse();
-    let run = if restores { schedule::run_with_restores } else { schedule::run };
+    let Arguments { command, threads, restores, debts } = Arguments::parse();
+    let (run, flag): (fn(u64, bool) -> Coverage, _) = match (restores, debts) {
+        (true, _) => (schedule::run_with_restores, " --restores"),
+        (_, true) => (schedule::run_with_debts, " --debts"),
+        _ => (schedule::run, ""),
+    };
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (threads, began) = (threads.unwrap_or_else(cores), Instant::now());
     let conclude = |report: Report, cases: u64, flags: &str| {
@@ -63,7 +70,7 @@ fn main() -> ExitCode {
     match command {
         Command::Run { seeds, first } => {
             let report = runner::run(first..first + seeds, threads, |seed| run(seed, false));
-            conclude(report, seeds, if restores { " --restores" } else { "" })
+            conclude(report, seeds, flag)
         }
         Command::Search { faults } => {
             let search = Search::new(faults);

@@ -1,6 +1,7 @@
 //! Random runs. Each seed first picks which faults and which kinds of client it will have at all,
 //! because a run with everything in it never gets far in any one direction.
 
+mod debts;
 mod faults;
 
 use std::ops::Range;
@@ -54,6 +55,8 @@ enum Act {
     /// A backup, a few more writes, a cut, and a restore of that backup, which then serves alone.
     RollBack,
     EmptyDisk,
+    /// See [`debts`].
+    Entangle,
 }
 
 /// Each act, the percentage of seeds that have it, and its greatest weight.
@@ -145,6 +148,11 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
 /// together to need a doubt copy or a write-off.
 pub fn run_with_restores(seed: u64, trace: bool) -> Coverage {
     run_with(seed, trace, &[(Act::Write, 40), (Act::BackUpOrRestore, 25), (Act::RollBack, 15)])
+}
+
+/// The same with nodes that owe each other blocks, and then go back to their last whole images.
+pub fn run_with_debts(seed: u64, trace: bool) -> Coverage {
+    run_with(seed, trace, &[(Act::Entangle, 20)])
 }
 
 fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
@@ -274,6 +282,7 @@ impl Schedule {
             Act::Write | Act::PartialWrite | Act::Zero => self.write(act),
             Act::Read | Act::ReadImage | Act::Extents => self.read(act),
             Act::Split => self.split(),
+            Act::Entangle => self.entangle(),
             Act::RollBack => self.roll_back(),
             _ => {
                 let side = Side::any(&mut self.rng);
