@@ -2,8 +2,8 @@
 
 `crates/drill` was written from the requirements, `docs/guarantees.md`, `docs/architecture.md` and
 `twinvol --help`, by someone who read none of the store, the mirror, the daemon or the simulator.
-`crates/drill/PROMISES.md` lists 57 promises: 36 are checked, and 21 are not, each with the reason.
-The newest check is [the last section](#repeated-at-6ca9b05). The earlier ones had 30 and 16, and number the 16 from 31.
+`crates/drill/PROMISES.md` lists 61 promises: 36 are checked, and 25 are not, each with the reason.
+The newest check is [the last section](#repeated-at-f7feddf-three-failures). The earlier ones had 30 and 16, and number the 16 from 31.
 
 ## Result
 
@@ -355,3 +355,76 @@ That disk was not kept, so this is inferred: losing power in a remount gave the 
 A disk with 4 KiB physical sectors cannot tear it. One with 512-byte sectors could, and would need `e2fsck` before twinvol ever ran.
 So page 0, which holds no file's data, is now kept or lost whole. Every other page tears as before. Running `e2fsck` before each
 mount was not chosen, since it might also mend what the drill should see. A second reader agreed: see [changed-tests.md](changed-tests.md).
+
+## Repeated at f7feddf: three failures
+
+By a fifth person, who read none of the store, mirror, NBD or daemon code. The promises were listed again, which added 58 to 61.
+Release builds, all side by side on a 32-core virtual machine. Each seed was new, and each run was made once and reached its tally.
+**The drill broke no promise. Two simulated schedules and one scripted check failed, and are open.**
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs | 1501 | Nothing broken, 35 of 36 tested: 373 rounds, 3,193,930 acknowledged writes, 2,641,257 reads, 513 power losses |
+| `--depth 128 --pairs 6 --passes 2 --power-losses 150` | 1502 | Nothing broken, 35 of 36: 124 rounds, 6,554,526 writes, 162 power losses |
+| `--auto-merge --pairs 3 --passes 24` | 1503 | Nothing broken, 36 among them: 27 rounds, 520,400 tickets, 118 power losses |
+| `--only full-disk,copied-backup --pairs 4 --passes 32` | 1504 | Nothing broken: 32 full disks, 32 restores, 644,901 writes, 63 power losses |
+| The simulator | From 200,000,000 | 0 of 1,333,334 failed |
+| `--restores` | From 210,000,000 | **2 of 333,333 failed** |
+| The search with one fault | | 0 of 46,845 failed |
+| `--debts`, which is [known to fail](two-way-debts.md) | From 220,000,000 | **15 of 25,000 failed.** Their traces were not read |
+| The planted bugs, without the drill | | All 30 caught: 20 by random schedules, 27 by named tests. With no bug, both pass |
+| Scripted checks of 39 to 61 | 1505 | **1 of 32 failed** |
+
+In 1502, 75 power losses and 115 cuts, kills and pauses came at 15,000 writes a second or more. In 1501, 14 and 13 did.
+
+### The failures
+
+Neither the system nor a test was changed. What follows each is one reader's opinion, from the trace and the documents.
+
+- **Seed 210270429, `--restores`: "B keeps no copy of what it sets aside".** B is restored from a backup that lacks two acknowledged
+  writes, and passes for a node that crashed. It fetches two of their three blocks, is cut off, and is reverted. That makes no copy,
+  though `docs/guarantees.md` says that what a revert sets aside becomes one. A still has those writes, but `revert` is meant for
+  when A is gone for good. This may well be the system's fault.
+- **Seed 210132211, `--restores`: "B reads w16 in cell 51, which must hold one of [12]".** A is restored from an unrecognisable backup, and
+  writes alone. B then reads w16, which is the newest acknowledged write there, and the oracle wants the one before. This looks like the oracle's fault.
+- **44: changing a key separates the pair for a moment.** The guide says "The pair stays connected", and `--help` "without separating the pair".
+  The last step, `untrust` of the old key, closes the link that was made with it. The nodes log `separated` and a `cut`, and were level
+  3 ms later. No client saw an error. It had failed the same way at ffa8c54, while the checks were being written.
+
+### The scripted checks
+
+Real daemons in a network namespace, with nftables, ext4 on loop devices, libnbd, the command line and HTTP. Each is one story, with at most one
+client writing in the background, and no power loss. They are not in the repository.
+
+| Promise | What was done, and seen |
+|---|---|
+| 39 | Writes during a paused resync were on the target after both nodes were killed, and it started alone |
+| 40, 48 | A cut target served its image, forked, and kept what it had received. A used one read what it had, gave EIO after 10 s for the rest, and reverted. A full one gave up its image, and became level |
+| 41 | One overlapping block, or only one node's consent, left the pair diverged |
+| 42 | On a full disk a copy kept the loser's blocks, and gave EIO or the right data elsewhere |
+| 43 | Either superblock was enough. A flipped bit in both, the checkpoints or the log stopped the start. The scrub and `verify` repaired a block; damage on both nodes was EIO |
+| 44 | An untrusted key, another volume, a clone, and NBD clients without TLS or a certificate were refused. A tap saw no clear text on the link. Exports were exact and sparse, running or stopped |
+| 45 | 2,400 unaligned writes and zeroes through both nodes, with three cuts, matched a model |
+| 46 | An old backup with a lone write was diverged |
+| 47 | A frozen, a shut-down and a full file system each gave the documented state, and the peer went on |
+| 49 | Of ten cuts timed around a `resolve`, three left the decision on neither node and seven on both |
+| 50 | `--dry-run` changed nothing. `--force` took only the block that the winner lacked |
+| 51, 54 | A pause moved only the block that was read. A limit of 1 MiB/s moved 6.3 MiB in 6.0 s. Three pairs capped at 4 MiB/s read and wrote 40.7 MiB in 10.1 s, and two finished after the third was killed |
+| 52, 53 | The log's counts matched the clients'. Every entry but the last was changed, removed and doubled, the end cut off, and the chain forged: all were found. A resolve outlasted an unwritable log and a kill |
+| 55, 61 | A stranger's, a node's, a read-only and a revoked key changed nothing. A saved plan did only what it showed. A frozen node failed alone. An unknown copy was `failed` |
+| 56 | `events`, `health` and the metrics agreed with `status` in four states |
+| 57 | A pair made by b82a654 was upgraded one node at a time, across a change of protocol, with every write and its copy |
+| 58 | `--finish` was refused before `trust`, and with the peer down; `--force` was not |
+| 59 | With holes punched in its files and its disk full, a node said `failed`, gave ENOSPC, and rejoined by itself, four times out of four |
+| 60 | After a revert in the middle of a merge, the next merge was refused on both nodes and for both winners. Forced, it lost nothing |
+
+The checks of 58 to 61 fail on b82a654, which is before those fixes. Apart from the one that failed, the others were not shown to be able to.
+One had a mistake in its set-up, an `init` without `--nbd-tls-client-ca`, which was mended before this run.
+
+### Not covered
+
+- 37 and 38, and the sizes and times of 57: nothing here measures speed. The heavy load is still seconds on 32 MiB, on one machine.
+- On real nodes: a refused sync, a superblock that cannot be rewritten, `auto_merge` after a revert, the eight doubt copies, both disks replaced, the audit log's
+  limits and its `undone`, `fleet`'s `unknown`, a revocation on an open connection, a slow reader of `events`, the alerts, and what the pages say.
+- Thin in 1501: promises 15 and 29 (13 and 8 observations), and one power loss on a joining node.
+- Ten planted bugs escape 30,000 random schedules, so for rules like theirs the long simulation says little.
