@@ -70,15 +70,12 @@ began later held the resync at its slowest for good. To reproduce it, bursts of 
 | Learning the usual whenever it trickles | 0.68 to 0.92, three runs |
 | **Learning it only while it stands aside** | 0.50 to 1.11, three runs |
 
-The last two are alike here. I chose the last because a one-core machine trickles all the time, and would learn its own effect. The storms
-and the full benchmark have not been repeated with it, and it is not proven that this was what stopped that cycle.
+The last two are alike here. I chose the last because a one-core machine trickles all the time, and would learn its own effect. It is
+not proven that this was what stopped that cycle.
 
 ## What is left
 
-- **The ceiling can stick at one batch at a time.** It halves the pace *after* that epoch's speed-up, so by itself it goes no lower; and once
-  the debt is at its cap it stops halving. The resync then never stands aside, and learns only during probes. My first unit test of the fix
-  above showed this: slow writes alone, with prompt echoes, leave it there. It costs time, not data. Curing it also slows one-core machines,
-  so it needs a storm to judge.
+- The ceiling by itself goes no lower than one batch at a time. Curing that did not help: see [ceiling.md](ceiling.md).
 - The bottleneck in that test gives each machine its own queue. One shared queue, as in a real switch, was not available.
 - A target whose machine has no budget left still takes in what is under way, up to 4 MiB a pair, before the sender hears of it.
 - One busy pair on 20 machines stalled three times for 0.5 to 0.9 s with no cut and an idle core. It looks like TCP's retransmission

@@ -2,6 +2,9 @@
 //! warns: all is well until everything stalls for 30 ms. So each time that too many writes are slow,
 //! a ceiling is put at half the pace, and it lifts only as fast writes make up for them.
 //!
+//! A pace that is halved after each speed-up stays at one batch at a time, so noise alone does not
+//! make a resync trickle. Letting it go lower was no better: see `journal/ceiling.md`.
+//!
 //! It outlives a link, so that forty flaps do not find the same limit forty times.
 
 use std::time::Duration;
