@@ -140,3 +140,13 @@
 - **Found by:** seed 7319 with `--debts`; `an_old_disk_that_lacks_a_block_since_trimmed_wins_only_by_force`.
 - **Cause:** against an old disk, every block with data on either node counts as written by its peer. A block that the backup was still owed, and that the pair had since trimmed, has data on neither. So the backup passed for a winner that could be made whole, and its volume had the later trim mixed in.
 - **Fix:** what the old disk is missing counts too.
+
+## After a rollback, `revert` dropped acknowledged writes and kept no copy
+- **Found by:** seed 210270429 with `--restores`; `a_revert_keeps_a_copy_even_of_blocks_that_seemed_to_be_in_flight`. It fails in the same way at c1b9ce7, so 7d2e5ed, 10ef9fa and 13e26db did not cause it.
+- **Cause:** B was rolled back in place, and passed for a node that had crashed. It had received two of the three blocks that seemed to be in flight, and were in fact acknowledged, when an operator reverted it. Going back kept no copy of such blocks, since the peer has them. But `revert` is for a peer that is gone for good, and it promises a copy.
+- **Fix:** a `revert` always keeps what it sets aside. A fork to take a write is unchanged.
+
+## ... and then took them out of the peer's volume, though nobody had written
+- **Found by:** the same incident, once the fix above let it get as far as the next meeting; then seed 220061167 with `--restores`, which also fails at f7feddf.
+- **Cause:** the blocks that the `revert` gave up were only in doubt, so the verdict was that neither side wrote. The reverted node could then be the source, and the peer's acknowledged writes went into a doubt copy. That is allowed only if the restored node writes alone.
+- **Fix:** after a `revert` of a node that has not written alone they are forgone, so the pair is diverged. That costs a `resolve` where the blocks really were in flight and the peer does come back. Making the peer the source would avoid it, but needs a change to the protocol, and would change blocks under the clients of a volume that an operator was told is whole.

@@ -29,9 +29,12 @@ impl Local {
         let aside = self.store.go_back(whole.image);
         let replaced = Set::Own(aside);
         self.unconfirmed = None;
+        // Blocks that seemed to be in flight may be acknowledged writes that a rollback lost. As mere
+        // doubt they could be overwritten on the peer, which only a lone write here justifies.
+        let behind = whole.behind || (by_operator && !self.has_written_alone());
         // The volume now differs from the peer's wherever it went back, or was still to be sent a
         // block. If those were acknowledged writes, the next verdict must be a divergence.
-        let may_differ = if whole.behind { Set::Forgone } else { Set::Doubt };
+        let may_differ = if behind { Set::Forgone } else { Set::Doubt };
         self.combine(may_differ, SetOp::Union, replaced);
         self.combine(may_differ, SetOp::Union, MISSING);
         // A trim of a missing block that was blank here replaced nothing, and yet is undone too.
@@ -53,8 +56,10 @@ impl Local {
         self.notice(Notice::Forked { behind: whole.behind, by_operator });
 
         // What was set aside needs no copy if it was only in flight, and no client has seen it.
+        // After a rollback such blocks may have been acknowledged, and the peer then keeps them.
+        // But an operator reverts when the peer is gone for good.
         let changed_blocks = self.set(replaced).len();
-        if changed_blocks == 0 || !(whole.behind || whole.used) {
+        if changed_blocks == 0 || !(by_operator || whole.behind || whole.used) {
             self.store.log(Record::Drop(aside));
             return None;
         }

@@ -1,8 +1,8 @@
 //! Backups that the histories alone would not give away.
 
-use twinvol_mirror::{Answer, Command, CopyId, MAX_DOUBT_COPIES, Notice, Refusal, State};
+use twinvol_mirror::{Answer, Command, CopyId, Export, MAX_DOUBT_COPIES, Notice, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Backup, Layout, Pair, Setup, WriteId};
+use twinvol_sim::{Backup, Layout, Pair, Setup, World, WriteId};
 
 use crate::{filled_pair, millis, until_notice};
 
@@ -167,6 +167,38 @@ fn and_one_that_forks_when_only_some_of_the_last_sales_have_arrived() {
     pair.heal_and_settle();
     let [copy] = doubt_copies(&pair, B)[..] else { panic!("no doubt copy") };
     sales.into_iter().for_each(|(block, sale)| assert_eq!(pair.read_copy(B, copy, block), sale));
+}
+
+/// `revert` is for a peer that is gone for good, so what had arrived may be nowhere else.
+#[test]
+fn a_revert_keeps_a_copy_even_of_blocks_that_seemed_to_be_in_flight() {
+    let mut pair = filled_pair(15);
+    let backup = pair.back_up(A);
+    let requests = [1, 5, 9].map(|block| (block, pair.begin_write(B, block)));
+    let sales = requests.map(|(block, request)| (block, pair.wait_for(request).unwrap()[0]));
+    pair.lose_power_and_all_in_flight(B);
+    pair.restore(&backup);
+    Side::BOTH.into_iter().for_each(|side| pair.start(side));
+    pair.limit_resync(Some(8 << 10));
+    pair.heal_until(State::Resyncing);
+    let missing = |world: &World| world.node(A).unwrap().status().missing_blocks;
+    let owed = missing(&pair);
+    pair.until(|world| missing(world) < owed);
+    pair.separate();
+    let arrived = owed - missing(&pair);
+    let Ok(Answer::Reverted { copy: Some(copy) }) = pair.command(A, Command::Revert) else {
+        panic!("no copy")
+    };
+    let kept = sales.into_iter().filter(|&(block, sale)| {
+        pair.try_read(A, Export::Copy(copy), block) == Ok(sale) && pair.read(A, block) != sale
+    });
+    assert_eq!((owed, kept.count() as u64), (3, arrived));
+
+    // The peer comes back after all. Nobody wrote alone, so the sales must not leave its volume.
+    pair.heal_until(State::Diverged);
+    pair.resolve(B, false).unwrap();
+    pair.heal_and_settle();
+    sales.into_iter().for_each(|(block, sale)| assert_eq!(pair.read(A, block), sale));
 }
 
 #[test]
