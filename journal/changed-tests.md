@@ -380,3 +380,31 @@ lost page, and with it passes 5 of 5. So does the test of two syncs, without and
 By reading, the daemon's change is sound. The second descriptor is opened once, with the others, and is only ever synced, so it needs no
 direct I/O and adds no system call to a sync. The store cannot run a third sync: one belongs to the commits and one to an update, and
 a held one is issued again only when none runs. After a refusal the other descriptor reports the same error, which costs one more try of 250 ms.
+
+## Seed 210132211 with `--restores`: a block that a rolled-back node was still owed
+
+**The oracle was wrong, and its rule is replaced. This awaits a second reader.** The seed fails in the same way at c1b9ce7, so
+7d2e5ed, 10ef9fa and 13e26db did not cause it.
+
+A is backed up during a resync, while it is still owed w12 in block 17. B acknowledges w15 in block 13 and w16 in block 17, and
+loses power before it has logged A's confirmation. A is rolled back in place and writes alone. That is the one backup which cannot be
+recognised, so A is the source. w15 leaves the volume for a doubt copy. A still lacks block 17, and gets it from B: w16.
+
+The oracle demanded w12. But w12 was by then on no disk, and no client had read it since w16, which is the block's last acknowledged
+write. Nor can the pair refuse: a crash with w15 and w16 in flight leaves the same bytes, and promise 3 then allows no divergence.
+guarantees.md said that such writes leave the volume, without this exception. It now has it.
+
+- **Old rule:** a block that the source is missing may come from the other node only if that node has no later acknowledged write there.
+- **New rule:** the same, except where all those later writes are ones that seem to be in flight, by the test that already decides
+  what a doubt copy must hold. There the block *must* be the other node's, and the version that was owed is no longer accepted.
+
+`a_last_sale_stays_in_the_volume_if_the_rollback_was_still_owed_its_block` tells the story by hand, and fails under the old rule.
+
+| Planted in a scratch copy | Failures in seeds 0 to 9,999 with `--restores`: old rule | New rule | The incident, new rule |
+|---|---|---|---|
+| Nothing | 0 | 0 | passes |
+| The source sends its stale version of a block that it lacks and its peer doubts | 13 | 13 | fails |
+| Each node keeps its own version of that block | 16 | 16 | fails |
+| Blocks in doubt stay in the volume even where the source has them | 28 | 28 | fails |
+| No doubt copy | 30 | 30 | fails |
+| Nothing needs force, or stops an automatic merge | 195 | 195 | passes |

@@ -108,6 +108,7 @@ impl Oracle {
                     0 => 0,
                     blocks => blocks & ours.blocks_with(|cell| !zeros_on_both(cell)),
                 },
+                only_seemingly_ahead: beyond(true) & !surely_ahead,
                 tried: now.tried_alone,
                 went_back: now.went_back,
             }

@@ -17,6 +17,8 @@ pub(super) struct Party<'a> {
     /// Those that it does not have either, but only because it is a backup that passes for a node
     /// which crashed. If they are overwritten, a doubt copy must keep them.
     pub(super) seemingly_in_flight: Blocks,
+    /// Those in which it is ahead by such writes alone, zeros included.
+    pub(super) only_seemingly_ahead: Blocks,
     /// Those whose contents would be lost if they were overwritten. That is all of them, unless a
     /// node went back to writes that the other has moved on from, or that an operator set
     /// aside. Zeros that the other side also had then hold nothing to lose.
@@ -111,7 +113,11 @@ impl Method {
                     kept == Some(side.peer()) && (went_back || has(ours.ahead | ours.tried, block));
                 let prevails =
                     source.map_or(wins || !has(theirs.at_stake, block), |source| source == side);
-                if prevails || fills_in {
+                // A backup that passes for a crashed node gets what it was still missing from its
+                // peer, last writes and all: the version that it was owed is on no disk any more.
+                let supplies = has(theirs.missing & ours.only_seemingly_ahead, block);
+                let is_supplied = has(ours.missing & theirs.only_seemingly_ahead, block);
+                if supplies || (!is_supplied && (prevails || fills_in)) {
                     outcome.admit_block(block, ours.lineage);
                 }
             }

@@ -362,3 +362,29 @@ fn an_old_disk_that_lacks_a_block_since_trimmed_wins_only_by_force() {
     assert_eq!(pair.resolve(A, false), Err(Refusal::WinnerIncomplete { blocks: 1 }));
     pair.settle();
 }
+
+/// The sale that the backup was still owed is on no disk any more, so only the later one can fill the block.
+#[test]
+fn a_last_sale_stays_in_the_volume_if_the_rollback_was_still_owed_its_block() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(16);
+        pair.split_writing(side.peer(), &[1, 3], &[]);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        // So that it stays on the new data.
+        pair.write(side, 5);
+        pair.run_for(millis(500));
+        let (backup, older) = (pair.back_up(side), pair.read(side, 7));
+        let requests = [1, 7].map(|block| pair.begin_write(side.peer(), block));
+        let [owed, other] = requests.map(|request| pair.wait_for(request).unwrap()[0]);
+        pair.lose_power_and_all_in_flight(side.peer());
+        pair.separate();
+        pair.restore(&backup);
+        pair.start(side);
+        pair.write(side, 2);
+        pair.heal_and_settle();
+        assert_eq!((pair.read(side, 1), pair.read(side, 7)), (owed, older));
+        let [copy] = doubt_copies(&pair, side.peer())[..] else { panic!("no doubt copy") };
+        assert_eq!(pair.read_copy(side.peer(), copy, 7), other);
+    }
+}
