@@ -321,8 +321,7 @@ impl EventLoop {
             }
             Call::SetCredentials(credentials, answer) => {
                 log!("reloaded the keys");
-                self.link.set_credentials(credentials);
-                let _ = answer.send(());
+                self.link.set_credentials(credentials, answer);
             }
         }
     }

@@ -220,9 +220,37 @@ fn keys_are_rotated_under_load_and_the_old_ones_stop_working() {
     loads.into_iter().for_each(|load| load.finish(&mut record));
     // Both nodes were writing all along, so any separation could have been a divergence.
     pair.assert_level(&record);
+    assert_eq!(pair.nodes().map(|node| node.count("separations_total")), [0, 0]);
 
     pair.b.stop();
     fs::write(pair.b.settings.dir.join("key"), old_key_file).unwrap();
     pair.b.start();
     assert_eq!(wait_for_problem(&pair.b, "does not trust")["state"], "separated");
+}
+
+#[test]
+fn a_link_made_with_a_stolen_key_is_closed_by_untrust_though_its_owner_has_rotated() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..3);
+    pair.a.stop();
+    let thief = Node::new(Settings {
+        dir: pair.scratch().join("thief"),
+        log: pair.scratch().join("thief.log"),
+        nbd: Address::Unix(pair.scratch().join("thief.nbd")),
+        listen: twinvol_rig::unused_address(),
+        ..pair.a.settings.clone()
+    });
+    thief.init();
+    fs::copy(pair.a.settings.dir.join("key"), thief.settings.dir.join("key")).unwrap();
+    thief.trust(pair.key(Side::B));
+    thief.start();
+    thief.wait_for("connected");
+
+    pair.a.start();
+    pair.b.trust(pair.a.run("rotate-key", &[]).ok().trim());
+    pair.a.run("rotate-key", &["--finish"]).ok();
+    assert_eq!(thief.state(), "connected");
+    pair.b.run("untrust", &[pair.key(Side::A)]).ok();
+    assert_eq!(wait_for_problem(&thief, "does not trust")["state"], "separated");
+    pair.assert_level(&record);
 }

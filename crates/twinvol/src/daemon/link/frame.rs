@@ -3,6 +3,7 @@
 //! ```text
 //! byte 0      0..=2: a piece of a message in that lane; plus 0x80 on its last piece
 //!             0x10: ready, 0x11: confirm (see `rendezvous`); these are empty
+//!             0x12: the proof of a new key (see `key_proof`); 0x13, empty: it has been noted
 //! bytes 1..4  the length of what follows, big-endian; at most 64 KiB
 //! ```
 //!
@@ -18,11 +19,14 @@ pub const MAX_FRAME_BYTES: usize = 64 << 10;
 const HEADER_BYTES: usize = 4;
 const LANES: usize = Lane::Bulk as usize + 1;
 const LAST: u8 = 0x80;
+const KEY_PROOF: [u8; HEADER_BYTES] = [0x12, 0, 0, 96];
+pub const KEY_PROOF_BYTES: usize = KEY_PROOF[3] as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Signal {
     Ready = 0x10,
     Confirm = 0x11,
+    KeyNoted = 0x13,
 }
 
 impl Signal {
@@ -34,6 +38,7 @@ impl Signal {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Received {
     Signal(Signal),
+    KeyProof(Bytes),
     Message(Bytes),
 }
 
@@ -47,6 +52,8 @@ pub enum FrameError {
 
 #[derive(Default)]
 pub struct Outbox {
+    /// Whole frames that are the link's own business. They go before any lane.
+    own: VecDeque<Vec<u8>>,
     lanes: [Queue; LANES],
 }
 
@@ -64,13 +71,22 @@ impl Outbox {
         queue.parts.extend(parts.into_iter().filter(|part| !part.is_empty()));
     }
 
+    pub fn push_signal(&mut self, signal: Signal) {
+        self.own.push_back(signal.frame().into());
+    }
+
+    pub fn push_key_proof(&mut self, proof: [u8; KEY_PROOF_BYTES]) {
+        self.own.push_back([&KEY_PROOF[..], &proof].concat());
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.lanes.iter().all(|queue| queue.unsent.is_empty())
+        self.own.is_empty() && self.lanes.iter().all(|queue| queue.unsent.is_empty())
     }
 
     /// Adds frames of the clients' lanes to `out` until it has `enough` bytes, which the last frame
     /// may overshoot.
     pub fn take(&mut self, out: &mut Vec<u8>, enough: usize) {
+        out.extend(self.own.pop_front().unwrap_or_default());
         for lane in [Lane::Control, Lane::Writes] {
             while out.len() < enough && self.lanes[lane as usize].take_frame(lane as u8, out) {}
         }
@@ -118,6 +134,7 @@ pub struct Inbox {
     /// Of the frame in `header`, once that is whole.
     payload_left: usize,
     unfinished: [Vec<u8>; LANES],
+    unfinished_proof: Vec<u8>,
     received: VecDeque<Received>,
 }
 
@@ -134,12 +151,17 @@ impl Inbox {
             }
             let (payload, rest) = input.split_at(self.payload_left.min(input.len()));
             input = rest;
-            let message = &mut self.unfinished[usize::from(self.header[0] & !LAST)];
+            let message = match self.header {
+                KEY_PROOF => &mut self.unfinished_proof,
+                [kind, ..] => &mut self.unfinished[usize::from(kind & !LAST)],
+            };
             message.extend_from_slice(payload);
             self.payload_left -= payload.len();
             if self.payload_left == 0 {
                 self.header_filled = 0;
-                if self.header[0] & LAST != 0 {
+                if self.header == KEY_PROOF {
+                    self.received.push_back(Received::KeyProof(std::mem::take(message).into()));
+                } else if self.header[0] & LAST != 0 {
                     self.received.push_back(Received::Message(std::mem::take(message).into()));
                 }
             }
@@ -155,13 +177,17 @@ impl Inbox {
         self.received.is_empty()
     }
 
-    /// Returns whether the frame is part of a message.
+    /// Returns whether the frame is more than a signal.
     fn begin_frame(&mut self) -> Result<bool, FrameError> {
-        let signals = [Signal::Ready, Signal::Confirm];
+        let signals = [Signal::Ready, Signal::Confirm, Signal::KeyNoted];
         if let Some(signal) = signals.into_iter().find(|signal| signal.frame() == self.header) {
             self.received.push_back(Received::Signal(signal));
             self.header_filled = 0;
             return Ok(false);
+        }
+        if self.header == KEY_PROOF {
+            self.payload_left = KEY_PROOF_BYTES;
+            return Ok(true);
         }
         let length = (u32::from_be_bytes(self.header) & 0xff_ffff) as usize;
         let message = self.unfinished.get_mut(usize::from(self.header[0] & !LAST));
@@ -204,6 +230,19 @@ mod tests {
     }
 
     #[test]
+    fn a_key_proof_passes_between_the_frames_of_a_message() {
+        let write = Bytes::from(vec![1; MAX_FRAME_BYTES + 1]);
+        let (mut outbox, mut inbox, mut wire) = (Outbox::default(), Inbox::default(), Vec::new());
+        outbox.push(Lane::Writes, vec![write.clone()]);
+        outbox.take(&mut wire, 1);
+        outbox.push_key_proof([2; _]);
+        outbox.take(&mut wire, usize::MAX);
+        wire.chunks(7).for_each(|piece| inbox.feed(piece).unwrap());
+        assert_eq!(inbox.pop(), Some(Received::KeyProof(vec![2; KEY_PROOF_BYTES].into())));
+        assert_eq!(inbox.pop(), Some(Received::Message(write)));
+    }
+
+    #[test]
     fn a_message_that_never_ends_is_refused() {
         let frame = [&[1, 1, 0, 0][..], &[0; MAX_FRAME_BYTES]].concat();
         let mut inbox = Inbox::default();
@@ -213,7 +252,7 @@ mod tests {
 
     #[test]
     fn unknown_lanes_and_long_frames_are_refused() {
-        for header in [[3, 0, 0, 0], [0, 1, 0, 1], [0x10, 0, 0, 1]] {
+        for header in [[3, 0, 0, 0], [0, 1, 0, 1], [0x10, 0, 0, 1], [0x12, 0, 0, 95]] {
             assert_eq!(Inbox::default().feed(&header), Err(FrameError::Malformed(header)));
         }
     }

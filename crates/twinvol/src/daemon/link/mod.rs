@@ -5,13 +5,16 @@
 mod dialler;
 pub mod frame;
 pub(crate) mod key_check;
+mod key_proof;
 mod rendezvous;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tls;
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +23,7 @@ use socket2::Socket;
 use twinvol_mirror::{Event, Lane, LinkId};
 
 use self::dialler::Dialler;
-use self::frame::{MAX_FRAME_BYTES, Outbox, Received};
+use self::frame::{MAX_FRAME_BYTES, Outbox, Received, Signal};
 use self::rendezvous::{Chosen, Rendezvous};
 pub use self::tls::Credentials;
 use crate::daemon::token;
@@ -62,6 +65,19 @@ struct Live {
     last_heard: Duration,
     /// Found while sending; reported after what had already arrived.
     failure: Option<io::Error>,
+    /// A new key that the peer has proved on this connection, until it is trusted here.
+    next_peer_key: Option<PublicKey>,
+    /// One for each proof of ours that the peer has yet to note.
+    unnoted_proofs: VecDeque<Waiter>,
+}
+
+/// Someone who waits for new credentials to take effect, and is let go when this is dropped.
+struct Waiter(Sender<()>);
+
+impl Drop for Waiter {
+    fn drop(&mut self) {
+        let _they_may_have_left = self.0.send(());
+    }
 }
 
 impl Link {
@@ -119,8 +135,17 @@ impl Link {
         self.last_id += 1;
         let (id, outbox) = (self.last_id, Outbox::default());
         let [since, last_read, last_heard] = [now; 3];
-        self.live =
-            Some(Live { id, connection, outbox, since, last_read, last_heard, failure: None });
+        self.live = Some(Live {
+            id,
+            connection,
+            outbox,
+            since,
+            last_read,
+            last_heard,
+            failure: None,
+            next_peer_key: None,
+            unnoted_proofs: VecDeque::new(),
+        });
         Some(Event::LinkUp(id))
     }
 
@@ -132,7 +157,8 @@ impl Link {
     ) {
         let Some(live) = &mut self.live else { return };
         let id = live.id;
-        if let Err(error) = live.receive(now, scratch, &mut deliver) {
+        let trusted = self.rendezvous.credentials.trusted();
+        if let Err(error) = live.receive(now, trusted, scratch, &mut deliver) {
             use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
             if !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) {
                 log!("closing the link: {error}");
@@ -185,11 +211,17 @@ impl Link {
     }
 
     /// The link stays up, unless the key at its other end is no longer trusted.
-    pub(crate) fn set_credentials(&mut self, credentials: Credentials) {
-        if let Some(live) = &mut self.live
-            && !credentials.trusted().contains(&live.connection.peer_key)
-        {
-            live.failure = Some(io::Error::other("its key is no longer trusted"));
+    ///
+    /// If our own key is new, `done` is told only once the peer has noted that, or the link has
+    /// gone. So the operator's `untrust` of the old key cannot get there first.
+    pub(crate) fn set_credentials(&mut self, credentials: Credentials, done: Sender<()>) {
+        let (waiter, key_is_new) = (Waiter(done), credentials.own_key() != self.own_key());
+        if let Some(live) = &mut self.live {
+            live.review_peer_key(credentials.trusted());
+            if key_is_new {
+                live.outbox.push_key_proof(key_proof::make(live.tls(), &credentials.key));
+                live.unnoted_proofs.push_back(waiter);
+            }
         }
         self.rendezvous.set_credentials(credentials);
     }
@@ -219,6 +251,21 @@ impl Link {
 }
 
 impl Live {
+    fn tls(&self) -> &rustls::Connection {
+        self.connection.stream.tls().expect("a link has TLS")
+    }
+
+    /// A link counts as one key's: the last that was both proved on it and trusted here.
+    fn review_peer_key(&mut self, trusted: &[PublicKey]) {
+        if let Some(key) = self.next_peer_key.take_if(|key| trusted.contains(key)) {
+            log!("the other node now uses the key {key}");
+            self.connection.peer_key = key;
+        }
+        if !trusted.contains(&self.connection.peer_key) {
+            self.failure = Some(io::Error::other("its key is no longer trusted"));
+        }
+    }
+
     fn has_work(&self) -> bool {
         let Chosen { stream, inbox, .. } = &self.connection;
         let unsent = !self.outbox.is_empty() || stream.has_backlog();
@@ -231,6 +278,7 @@ impl Live {
     fn receive(
         &mut self,
         now: Duration,
+        trusted: &[PublicKey],
         scratch: &mut [u8],
         deliver: &mut impl FnMut(Event),
     ) -> io::Result<()> {
@@ -245,9 +293,19 @@ impl Live {
             self.last_heard = now;
             deliver(Event::Heard(self.id));
         }
-        while let Some(received) = inbox.pop() {
-            let Received::Message(bytes) = received else { return Err(rendezvous::out_of_turn()) };
-            deliver(Event::Message { link: self.id, bytes });
+        while let Some(received) = self.connection.inbox.pop() {
+            match received {
+                Received::Message(bytes) => deliver(Event::Message { link: self.id, bytes }),
+                Received::KeyProof(proof) => {
+                    self.next_peer_key = Some(key_proof::check(self.tls(), &proof)?);
+                    self.review_peer_key(trusted);
+                    self.outbox.push_signal(Signal::KeyNoted);
+                }
+                Received::Signal(Signal::KeyNoted) => {
+                    self.unnoted_proofs.pop_front().ok_or_else(rendezvous::out_of_turn)?;
+                }
+                Received::Signal(_) => return Err(rendezvous::out_of_turn()),
+            }
         }
         self.failure.take().map_or(outcome.map(drop), Err)
     }

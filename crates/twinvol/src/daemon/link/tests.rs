@@ -1,6 +1,7 @@
 //! Two real links over loopback, turned by hand. The clock is simulated, so load cannot fail them.
 
 use std::net::{SocketAddr, TcpStream};
+use std::sync::mpsc;
 
 use mio::{Events, Poll};
 
@@ -36,6 +37,17 @@ impl End {
         let link =
             Link::new(listener, &peer, credentials, timeout, poll.registry(), waker).unwrap();
         End { poll, link, now: Duration::ZERO, up: None, links_made: 0, messages: Vec::new() }
+    }
+
+    fn reload(&mut self, key: &SecretKey, trusted: &[&SecretKey]) -> mpsc::Receiver<()> {
+        let trusted = Vec::from_iter(trusted.iter().map(|key| key.public()));
+        let (done, waiting) = mpsc::channel();
+        self.link.set_credentials(Credentials::new(key, &trusted).unwrap(), done);
+        waiting
+    }
+
+    fn live(&mut self) -> &mut Live {
+        self.link.live.as_mut().unwrap()
     }
 
     fn turn(&mut self) {
@@ -129,4 +141,64 @@ fn a_wrong_key_gets_no_link_and_both_operators_are_told() {
         assert_eq!(end.links_made, 0);
         assert!(end.link.problem(end.now).unwrap().contains(&key_a.public().to_string()));
     }
+}
+
+fn linked(key_a: &SecretKey, key_b: &SecretKey) -> (End, End) {
+    let ((socket_a, at_a), (socket_b, at_b)) = (listener(), listener());
+    let mut a = End::new(socket_a, at_b, key_a, key_b);
+    let mut b = End::new(socket_b, at_a, key_b, key_a);
+    link_and_talk(&mut a, &mut b);
+    (a, b)
+}
+
+#[test]
+fn a_link_moves_to_a_new_key_even_if_that_is_trusted_only_later() {
+    let ([old, new], [key_b, _]) = (keys(), keys());
+    let (mut a, mut b) = linked(&old, &key_b);
+    let done = a.reload(&new, &[&key_b]);
+    a.turn();
+    assert!(done.try_recv().is_err(), "the peer has not noted the key yet");
+    run_until([&mut a, &mut b], |_| done.try_recv().is_ok());
+    b.reload(&key_b, &[&old, &new]);
+    b.reload(&key_b, &[&new]);
+    link_and_talk(&mut a, &mut b);
+    assert_eq!((a.links_made, b.links_made), (1, 1));
+
+    b.reload(&key_b, &[&old]);
+    b.turn();
+    assert_eq!(b.up, None);
+}
+
+#[test]
+fn a_thief_gains_nothing_by_proving_a_key_of_its_own() {
+    let ([old, new], [key_b, thiefs]) = (keys(), keys());
+    let (mut thief, mut b) = linked(&old, &key_b);
+    let done = thief.reload(&thiefs, &[&key_b]);
+    run_until([&mut thief, &mut b], |_| done.try_recv().is_ok());
+    b.reload(&key_b, &[&new]);
+    b.turn();
+    assert_eq!(b.up, None);
+}
+
+#[test]
+fn a_proof_from_another_connection_or_from_the_other_end_is_false() {
+    let ([old, new], [key_b, _]) = (keys(), keys());
+    let ((mut a, mut b), (mut thief, mut other_b)) = (linked(&old, &key_b), linked(&old, &key_b));
+    let proof = key_proof::make(a.live().tls(), &new);
+    assert_eq!(key_proof::check(b.live().tls(), &proof).unwrap(), new.public());
+    for end in [&mut a, &mut thief, &mut other_b] {
+        assert!(key_proof::check(end.live().tls(), &proof).is_err());
+    }
+    other_b.reload(&key_b, &[&old, &new]);
+    thief.live().outbox.push_key_proof(proof);
+    run_until([&mut thief, &mut other_b], |[_, other_b]| other_b.up != Some(1));
+}
+
+#[test]
+fn nobody_waits_for_a_proof_on_a_link_that_has_gone() {
+    let ([old, new], [key_b, _]) = (keys(), keys());
+    let (mut a, _silent) = linked(&old, &key_b);
+    let done = a.reload(&new, &[&key_b]);
+    a.link.reset(a.now, a.up.unwrap());
+    done.try_recv().unwrap();
 }

@@ -19,7 +19,7 @@ use rustls::{
 use crate::directory::keys::{PublicKey, SecretKey};
 
 /// Covers the frames and the messages in them. Change it whenever either changes.
-const PROTOCOL: &str = "twinvol/9";
+const PROTOCOL: &str = "twinvol/10";
 
 /// Also answered on the link's port: see [`super::key_check`].
 pub(super) const KEY_CHECK: &str = "twinvol-key-check/1";
@@ -49,6 +49,7 @@ pub(crate) enum Mismatch {
 
 /// This node's key, and the keys that it accepts.
 pub struct Credentials {
+    pub(super) key: SecretKey,
     pins: Arc<Pins>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
@@ -98,7 +99,12 @@ impl Credentials {
         // A resumed session would skip the check of the key, which may have lost our trust.
         client.resumption = Resumption::disabled();
         server.send_tls13_tickets = 0;
-        Ok(Credentials { pins, client: Arc::new(client), server: Arc::new(server) })
+        Ok(Credentials {
+            key: key.clone(),
+            pins,
+            client: Arc::new(client),
+            server: Arc::new(server),
+        })
     }
 
     pub(super) fn own_key(&self) -> PublicKey {
