@@ -408,3 +408,9 @@ guarantees.md said that such writes leave the volume, without this exception. It
 | Blocks in doubt stay in the volume even where the source has them | 28 | 28 | fails |
 | No doubt copy | 30 | 30 | fails |
 | Nothing needs force, or stops an automatic merge | 195 | 195 | passes |
+
+**Widened once; this too awaits a second reader.** Of seeds 220,000,000 to 220,999,999 with `--restores`, one failed under the new rule, as
+it does at f7feddf: 220434379. The rolled-back B was still owed block 1. A had acknowledged w4 there, which was under way at the backup, and
+then applied w10, which it never answered. B got w10, as promise 2 allows. The oracle wanted w3 or w4, which were on no disk, because the new
+rule left out writes that were under way at the backup. They now count, if they pass the same test of seeming to be in flight. The five planted
+mistakes fail as many seeds as in the table, and the first three fail this seed too. It has no incident of its own.

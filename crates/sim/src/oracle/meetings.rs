@@ -80,6 +80,11 @@ impl Oracle {
                 })
             };
             let surely_ahead = beyond(false);
+            // With those that were under way at the backup: it has none in a block that it is missing.
+            let in_flight = beyond(true)
+                | ours.knows.blocks_beyond(&theirs.knows, &self.writes, |write| {
+                    theirs.may_know.contains(write) && self.looks_in_flight(side, write)
+                });
             let is_only_here = |&write: &WriteId| {
                 ours.knows.contains(write)
                     && !theirs.knows.contains(write)
@@ -108,7 +113,7 @@ impl Oracle {
                     0 => 0,
                     blocks => blocks & ours.blocks_with(|cell| !zeros_on_both(cell)),
                 },
-                only_seemingly_ahead: beyond(true) & !surely_ahead,
+                only_seemingly_ahead: in_flight & !surely_ahead,
                 tried: now.tried_alone,
                 went_back: now.went_back,
             }
