@@ -4,7 +4,7 @@
 //! target that loses its peer serves the image instead, unless a client has already *used* the
 //! newer data. To take a write there it *forks*: the image becomes its volume again.
 
-use twinvol_store::{ImageId, Record, Set, SetOp, View};
+use twinvol_store::{BlockSet, ImageId, Record, Set, SetOp, View};
 
 use super::{Ledger, Listing};
 use crate::local::Local;
@@ -23,9 +23,21 @@ impl Local {
         }
     }
 
+    /// Part of an adoption, before that changes the sets. If the peer has gone back on blocks that
+    /// it owed us, what it sends for them need not descend from what our image has. They become the
+    /// image's own, and so count as written here if we go back to it too.
+    pub(crate) fn note_debts_unpaid(&mut self, peers_forgone: &BlockSet) {
+        let Some(whole) = self.ledger.whole_image else { return };
+        if !self.missing().intersection(peers_forgone).is_empty() {
+            // All that is missing, so that the adoption's commit stays small.
+            self.combine(Set::Own(whole.image), SetOp::Union, MISSING);
+        }
+    }
+
     /// Makes the last whole image the volume again. Returns the copy of what that sets aside.
     pub(crate) fn fork(&mut self, by_operator: bool) -> Option<CopyId> {
         let whole = self.ledger.whole_image.expect("the caller saw an image");
+        self.combine(Set::Changed, SetOp::Union, Set::Own(whole.image));
         let aside = self.store.go_back(whole.image);
         let replaced = Set::Own(aside);
         self.unconfirmed = None;

@@ -148,6 +148,7 @@ impl Meeting {
         let (seat, nodes) = (exchange.seat, &exchange.nodes);
         let (adoption, replaced) = (round.proposal.generation.id, &round.plan.missing[seat]);
         local.keep_doubt(adoption, nodes, seat, exchange.peers_marks(), replaced);
+        local.note_debts_unpaid(&exchange.peers_marks().forgone);
         round.copy = local.adopt(
             &round.proposal,
             &round.plan,

@@ -317,3 +317,28 @@ fn a_forced_merge_takes_those_blocks_from_the_node_that_has_them() {
         }
     }
 }
+
+/// Force gave up B's sale in block 2, but B goes back to it before A's older version arrives.
+#[test]
+fn a_block_that_force_gave_up_is_an_overlap_once_its_node_goes_back_to_it() {
+    for (winner, both_go_back) in [(A, false), (A, true), (B, false), (B, true)] {
+        let (mut pair, [_, old, _]) = forked_from_a_peer_that_was_owed_blocks();
+        pair.limit_resync(Some(0));
+        pair.resolve_with(Resolution { force: true, ..wins(B, LosersClients::Keep) }).unwrap();
+        pair.separate();
+        pair.command(B, Command::Revert).unwrap();
+        if both_go_back {
+            pair.command(A, Command::Revert).unwrap();
+        }
+        let sale = pair.read(B, 2);
+        assert!(sale > old);
+        pair.limit_resync(None);
+        pair.heal_until(State::Diverged);
+        let force = !both_go_back;
+        let order = Resolution { merge: true, force, ..wins(winner, LosersClients::Keep) };
+        let copy = pair.resolve_with(order).unwrap().expect("a copy");
+        pair.heal_and_settle();
+        let kept = [pair.read(A, 2), pair.read_copy(A, copy, 2)];
+        assert_eq!(kept, if winner == B { [sale, old] } else { [old, sale] });
+    }
+}
