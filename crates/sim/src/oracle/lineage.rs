@@ -114,6 +114,26 @@ impl WriteSet {
     }
 }
 
+/// Acknowledged writes that have given way in some of their blocks, so are not at stake there.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Superseded(Vec<(Blocks, WriteSet)>);
+
+impl Superseded {
+    pub(super) fn insert(&mut self, blocks: Blocks, writes: &WriteSet) {
+        if blocks != 0 && !self.0.iter().any(|(those, by)| *those == blocks && by.0 == writes.0) {
+            self.0.push((blocks, writes.clone()));
+        }
+    }
+
+    pub(super) fn add(&mut self, other: &Superseded) {
+        other.0.iter().for_each(|(blocks, writes)| self.insert(*blocks, writes));
+    }
+
+    pub(super) fn contains(&self, cell: usize, write: WriteId) -> bool {
+        self.0.iter().any(|(blocks, writes)| has(*blocks, cell / CELLS) && writes.contains(write))
+    }
+}
+
 /// The writes that one cell may hold: more than one while they overlap in time, or when nobody was
 /// told how one ended.
 pub(super) type Candidates = Vec<WriteId>;
@@ -134,6 +154,9 @@ pub(super) struct Lineage {
     pub(super) knows: WriteSet,
     /// In a backup: the writes that were in flight when it was taken.
     pub(super) may_know: WriteSet,
+    /// What forced orders have given up since both nodes were last whole. An image from before
+    /// such an order still has those writes at stake.
+    pub(super) given_up: Superseded,
 }
 
 impl Lineage {
@@ -170,6 +193,18 @@ impl Lineage {
 
     pub(super) fn zeros(&self, writes: &Writes) -> Blocks {
         self.blocks_with(|cell| self.admits(cell, 0, writes))
+    }
+
+    /// The blocks that may be blank in `image`, and blank again here because of a later trim.
+    pub(super) fn trimmed_back_to(&self, image: &Lineage, writes: &Writes) -> Blocks {
+        let has_data = |cell| !(self.admits(cell, 0, writes) && image.admits(cell, 0, writes));
+        let is_trimmed = |cell: usize| {
+            let is_later = |&write: &WriteId| {
+                write != 0 && !image.knows.contains(write) && !image.cells[cell].contains(&write)
+            };
+            self.cells[cell].iter().any(|write| writes[*write].zero && is_later(write))
+        };
+        self.blocks_with(is_trimmed) & !self.blocks_with(has_data)
     }
 
     /// The blocks that certainly read differently in `other`.

@@ -3,7 +3,7 @@
 use twinvol_mirror::{Command, CopyId, LosersClients, Node, Resolution, Rule};
 
 use super::copies::Kept;
-use super::lineage::{Blocks, Lineage, Write, WriteSet, has};
+use super::lineage::{Blocks, Lineage, Superseded, Write, WriteSet, has};
 use super::plan::{Method, Party};
 use super::sight::{self, Generation, Sight};
 use super::{Contents, Oracle};
@@ -96,8 +96,12 @@ impl Oracle {
                 ours.admits(cell, 0, &self.writes)
                     && (theirs.admits(cell, 0, &self.writes) || has(peers_old_zeros, cell / CELLS))
             };
-            let has_data_only_here =
-                |cell: usize| ours.cells[cell].iter().any(is_only_here) && !zeros_on_both(cell);
+            let trimmed = &self.nodes[side.peer()].disk.now.still_trimmed;
+            let has_data_only_here = |cell: usize| {
+                let stands = |w| !trimmed.contains(cell, w) && !ours.given_up.contains(cell, w);
+                ours.cells[cell].iter().any(|w| is_only_here(w) && stands(*w))
+                    && !zeros_on_both(cell)
+            };
             let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
             Party {
                 at_stake: if went_back {
@@ -306,6 +310,7 @@ impl Oracle {
             assert!(self.replaced.is_some(), "{side} undoes an adoption that both nodes made");
             now.before_session.take().into_iter().for_each(|before| now.volume = before);
             (now.tried_alone, watched.session) = (Blocks::MAX, None);
+            now.went_back |= now.went_back_before_session;
             // Back before its first adoption, it has yet to join.
             now.emptied = watched.base.is_none();
             assert!(
@@ -330,8 +335,10 @@ impl Oracle {
         let adopted = now.adopted.drain(..).find(|(generation, _)| Some(*generation) == base);
         let (_, adopted) = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict"));
         now.before_session = Some(std::mem::replace(&mut now.volume, adopted));
+        now.went_back_before_session = now.went_back;
         (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
         now.went_back_to_zeros = 0;
+        now.still_trimmed = Superseded::default();
         for (copy, needs) in std::mem::take(&mut now.new_copies) {
             if needs.is_none() || needs == base {
                 let kept = self.copies.get_mut(&copy).or(watched.doubt_copy(copy));
@@ -368,10 +375,15 @@ impl Oracle {
         assert!(by_operator || !now.used, "{side} drops data that a client has relied on");
         watched.disk.before.push((Turn::Fork, now.clone()));
         let mut image = now.whole_image.take().unwrap_or_else(|| panic!("{side} invents an image"));
+        let (holes, mut left) = (watched.last_sight.missing, now.lineage(watched.base).clone());
+        // The write that makes it fork, and any beside it, are not among those that it leaves.
+        for write in watched.requests.values().filter(|r| r.began_alone).filter_map(|r| r.write) {
+            left.cells.iter_mut().for_each(|cell| cell.retain(|&other| other != write));
+        }
+        now.still_trimmed.insert(left.trimmed_back_to(&image, &self.writes) & !holes, &left.knows);
         let open = watched.requests.values().filter_map(|pending| pending.write);
         open.for_each(|write| image.offer(write, &self.writes));
 
-        let holes = watched.last_sight.missing;
         let is_owed = |write| copy.is_some() || by_operator || !left_to_peer.contains(write);
         let set_aside = now.volume.knows.blocks_beyond(&image.knows, &self.writes, is_owed)
             & !holes

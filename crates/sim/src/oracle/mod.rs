@@ -34,7 +34,7 @@ use std::collections::BTreeMap;
 use twinvol_mirror::{Answer, Command, CommandId, CopyId, Node, Notice, Refusal, RequestId, State};
 
 use self::copies::Kept;
-use self::lineage::{Blocks, Lineage, NEVER, Tick, WriteSet, Writes};
+use self::lineage::{Blocks, Lineage, NEVER, Superseded, Tick, WriteSet, Writes};
 use self::meetings::{Plan, Turn};
 pub(crate) use self::requests::Ask;
 use self::requests::Pending;
@@ -68,6 +68,11 @@ struct Contents {
     went_back: bool,
     /// Blocks in which what it went back to may have held zeros.
     went_back_to_zeros: Blocks,
+    /// The writes that a trim had replaced when it forked, where its image was blank. The fork undid
+    /// nothing there, so the trim may stand.
+    still_trimmed: Superseded,
+    /// What `went_back` was in `before_session`.
+    went_back_before_session: bool,
     emptied: bool,
     /// The peer has shown it to be an old disk, so it may refuse to serve.
     known_old: bool,

@@ -111,8 +111,9 @@ impl Method {
                 // In a merge, only the winner's block can take the place of an acknowledged write.
                 let wins =
                     kept == Some(side.peer()) && (went_back || has(ours.ahead | ours.tried, block));
-                let prevails =
-                    source.map_or(wins || !has(theirs.at_stake, block), |source| source == side);
+                // Force gives up the version that a side was still owed, whoever wins.
+                let prevails = !(forced && has(ours.missing, block))
+                    && source.map_or(wins || !has(theirs.at_stake, block), |source| source == side);
                 // A backup that passes for a crashed node gets what it was still missing from its
                 // peer, last writes and all: the version that it was owed is on no disk any more.
                 let supplies = has(theirs.missing & ours.only_seemingly_ahead, block);
@@ -122,6 +123,14 @@ impl Method {
                 }
             }
         }
-        parties.iter().for_each(|party| outcome.knows.add(&party.lineage.knows));
+        for party in parties {
+            outcome.knows.add(&party.lineage.knows);
+            if parties.iter().any(|party| party.missing != 0) {
+                outcome.given_up.add(&party.lineage.given_up);
+            }
+            if forced {
+                outcome.given_up.insert(party.missing, &party.lineage.knows);
+            }
+        }
     }
 }

@@ -33,6 +33,7 @@ pub(super) struct Pending {
     pub(super) overtaken: bool,
     /// Blocks that were missing at some time, with no image to stand in for them.
     pub(super) lacking: Blocks,
+    pub(super) began_alone: bool,
     always_mirroring: bool,
     pub(super) always_connected: bool,
     /// Blocks that had been acknowledged alone before it began.
@@ -112,6 +113,7 @@ impl Oracle {
             spans_a_turn: false,
             overtaken: false,
             lacking: watched.lacking(),
+            began_alone: !watched.mirroring,
             always_mirroring: watched.mirroring,
             always_connected: watched.sight.connected,
             written_alone: watched.disk.now.written_alone,
@@ -241,8 +243,9 @@ impl Oracle {
             // The confirmation may come from a disk that has since been replaced by a backup.
             if self.replaced != Some(side.peer()) || self.session_when_replaced != session {
                 peer.halves_of(session).for_each(|half| half.acknowledge(id, side.peer(), writes));
+                peer.disk.now.before_session = None;
             }
-            self.nodes.iter_mut().for_each(|node| node.disk.now.before_session = None);
+            self.nodes[side].disk.now.before_session = None;
             self.age_writes(id);
         }
     }
