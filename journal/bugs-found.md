@@ -150,3 +150,8 @@
 - **Found by:** the same incident, once the fix above let it get as far as the next meeting; then seed 220061167 with `--restores`, which also fails at f7feddf.
 - **Cause:** the blocks that the `revert` gave up were only in doubt, so the verdict was that neither side wrote. The reverted node could then be the source, and the peer's acknowledged writes went into a doubt copy. That is allowed only if the restored node writes alone.
 - **Fix:** after a `revert` of a node that has not written alone they are forgone, so the pair is diverged. That costs a `resolve` where the blocks really were in flight and the peer does come back. Making the peer the source would avoid it, but needs a change to the protocol, and would change blocks under the clients of a volume that an operator was told is whole.
+
+## A block that force gave up came back, and a plain merge replaced it without a copy
+- **Found by:** seeds 1487, 13119, 19454, 21246 and others with `--debts`; `a_block_that_force_gave_up_is_an_overlap_once_its_node_goes_back_to_it`.
+- **Cause:** a node that goes back takes whatever it was missing for newer than its image. That is false of a block that its peer had itself gone back on. So the merge took the peer's older version over an acknowledged write that clients could read again.
+- **Fix:** such blocks count as written by both sides. See [two-way-debts.md](two-way-debts.md).

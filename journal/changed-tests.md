@@ -414,3 +414,32 @@ it does at f7feddf: 220434379. The rolled-back B was still owed block 1. A had a
 then applied w10, which it never answered. B got w10, as promise 2 allows. The oracle wanted w3 or w4, which were on no disk, because the new
 rule left out writes that were under way at the backup. They now count, if they pass the same test of seeming to be in flight. The five planted
 mistakes fail as many seeds as in the table, and the first three fail this seed too. It has no incident of its own.
+
+## `--debts`: four rules of the oracle
+
+**The oracle was wrong in these, and they are replaced. This awaits a second reader.** The failures are in [two-way-debts.md](two-way-debts.md).
+Their largest class was the system's fault, and was fixed there. No schedule was changed.
+
+| | Old rule | New rule |
+|---|---|---|
+| A block that a node is missing at a forced order | It may hold either side's version, and that node's writes stay at stake | It *must* hold the peer's. Those writes are no longer at stake there (`given_up`), unless the node goes back to them |
+| A fork where the image is blank | It undoes all that the node had received | Unless a trim that the image lacks may have left the block blank already. What that trim replaced is not at stake (`still_trimmed`) |
+| An adoption that is undone after its session began | The node's earlier fork is forgotten | It counts again |
+| A mirrored write is acknowledged | Neither disk can undo that session's adoption | A backup that was restored meanwhile still can |
+
+| Planted in a scratch copy | Failures in seeds 0 to 599 with `--debts`: old rules | New rules |
+|---|---|---|
+| Nothing | 0 | 0 |
+| A forced merge makes no copy | 288 | 288 |
+| Forgone blocks never overlap | 185 | 185 |
+| A fork only doubts what it had received | 55 | 55 |
+| A fork only doubts what it was missing* | 409 | 409 |
+| A merge needs no force* | 17 | 17 |
+| Every old disk diverges* | 2 | 2 |
+| A fork forgets its own undone trims* | 0 | 0 |
+
+\* Measured before the second narrowing below. With the system's fix taken out, both fail the same four of the first class's seeds: 1487, 13119, 19454
+and 21246. The others have had other runs since 13a5e9b. Nothing was planted against the fourth rule.
+
+**The rule for trims was twice too wide, and the planted mistakes showed it.** At first any block that might be blank before and after the fork counted,
+which hid seeds 1038, 13119 and 21246. Then the very trim that made the node fork counted, which hid seed 135 in three rows.

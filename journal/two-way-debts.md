@@ -6,16 +6,34 @@ that only the target has, another cut and a fork, in that order. So whatever lay
 **The choice.** `twinvol-sim run --debts` adds one act that plays those steps, each with variations, among the usual faults. It is a mode of its own, so
 other seeds are what they were. It catches that planted bug at seed 31. It runs about 200 seeds a second on 18 shared cores.
 
-**What it found.** One bug, at seed 7319: see [bugs-found.md](bugs-found.md).
+**What it found.** One bug at seed 7319, and then 16 failures in seeds 0 to 24,999, and 15 in as many from 220,000,000. The first reader
+took all 16 for the oracle's fault. A second found that the largest class was the system's. Seeds are as of f7feddf.
 
-**Open: 16 of seeds 0 to 24,999 still fail**, so neither `make test` nor `make sim` runs this mode. Seeds below 10,000 ran before that fix, and all before f076de4, which may have given some another run.
-From their traces, I believe that the oracle is at fault. That is one reader's opinion, and no rule has been changed.
-
-| Seeds | What happens | Why it looks harmless |
+| Seeds | What happens | At fault |
 |---|---|---|
-| 1038, 1487, 5012, 12229, 13119, 19454, 21246, 22808, 23987 | A forced order gives up a node's block. Before the other's version arrives, both go back. A merge then takes that version again, without a copy, and even without force | It is what was ordered. The oracle does not remember what force gave up |
-| 10228, 13252 | After such an order, the loser goes back and writes that block. A forced merge keeps that write, and makes no copy | The loser's write stays in the volume, so a copy would hold nothing |
-| 4810, 16737, 18965, 21804 | A trim reaches a node whose image is blank there. Both go back, and a merge leaves zeros | The trim is the block's latest write. The oracle takes those zeros for the old image's |
-| 2224 | A node that forked undoes an adoption, because its peer is restored, and finds a divergence | It costs a `resolve`. The oracle has forgotten the fork |
+| 1038, 19454, 21246, 220018438 and others | A forced order gives up a node's block. Before the other's version arrives, both go back. A merge then takes that version again, without a copy, and even without force | **The system**: see below, and [bugs-found.md](bugs-found.md) |
+| 10228, 220010257, 220018590, 220022227 | After such an order, the loser goes back and writes that block. A merge keeps that write, and makes no copy | The oracle. The winner never went back, so its volume no longer has what was given up |
+| 4810, 18965, 21804 | A trim in flight reaches a node whose image is blank there. Both go back, and a merge leaves zeros | The oracle. The trim is the block's latest write, and may take effect |
+| 2224 | A node that forked undoes an adoption, because its peer is restored, and finds a divergence | The oracle, which had forgotten the fork |
+| 113214 | A backup undoes its last adoption, which its peer no longer remembers | The oracle, which let a write acknowledged after the restore settle that adoption |
 
-The first row is the one to think about. A client may have read the winner's old block again after it went back, and nothing tells the operator that a plain merge will replace it.
+The oracle's changes are in [changed-tests.md](changed-tests.md).
+
+## A block that force gave up, and that came back
+
+After going back, the node's clients read that acknowledged write again, and it is in no copy. So nothing may replace it silently. The oracle
+saw this only when both nodes went back, but it is the same when only that one does.
+
+| Option | |
+|---|---|
+| Refuse every merge after both have gone back | Misses the case of one, and force would still drop the block |
+| Count all forgone blocks as overlaps | Every merge after a fork would put older data in the volume, or need a copy |
+| **Note those blocks on the last whole image, and count them as written if the node goes back** | Chosen. They overlap, so the loser's are kept, and a volume that merges by itself waits for an operator |
+
+Only the last was built. It uses the image's set of own blocks, so no format changes. It notes all that the node is missing, not just what
+the peer went back on, because that takes one small record however many blocks there are. The price is some needless overlaps in a rare case.
+
+## Where it stands
+
+The long run is still to be recorded.
+`make test` runs 600 of these seeds, and `make sim` 83,333.

@@ -35,6 +35,14 @@ fn so_do_schedules_full_of_restores() {
     assert!(failures.is_empty(), "{failures}");
 }
 
+/// These are long, so there are fewer.
+#[test]
+fn so_do_schedules_full_of_debts() {
+    let report = runner::run(0..600, threads(), |seed| schedule::run_with_debts(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --debts"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
 #[test]
 fn no_fault_at_any_step_of_a_meeting_breaks_a_promise() {
     let search = Search::new(1);
