@@ -30,8 +30,10 @@ saw this only when both nodes went back, but it is the same when only that one d
 | Count all forgone blocks as overlaps | Every merge after a fork would put older data in the volume, or need a copy |
 | **Note those blocks on the last whole image, and count them as written if the node goes back** | Chosen. They overlap, so the loser's are kept, and a volume that merges by itself waits for an operator |
 
-Only the last was built. It uses the image's set of own blocks, so no format changes. It notes all that the node is missing, not just what
-the peer went back on, because that takes one small record however many blocks there are. The price is some needless overlaps in a rare case.
+Only the last was built. It uses the image's set of own blocks, so no format changes. At first it noted all that the node was missing, because
+that takes one small record however many blocks there are. A review showed the price: a merge won by that node put its stale version of a
+block that only the peer had written in the volume, and the peer's write in a copy (`but_the_other_blocks_that_it_was_owed_are_no_overlap`).
+It now notes just what the peer went back on, up to the 65,536 blocks that also bound a doubt copy's record. No test has more.
 
 ## Where it stands
 

@@ -20,7 +20,7 @@ use crate::{Act, CopyId, DoubtCopyInfo, Notice};
 /// Ordinary crashes make them too, so the oldest gives way instead of waiting for an operator.
 pub const MAX_DOUBT_COPIES: usize = 8;
 /// 256 MiB. Only large trims put more than this in flight.
-const MAX_IN_FLIGHT_BLOCKS: u64 = 1 << 16;
+pub(super) const MAX_IN_FLIGHT_BLOCKS: u64 = 1 << 16;
 /// One for each name that a node of the pair has had.
 const MAX_WRITE_OFFS: usize = 8;
 

@@ -6,6 +6,7 @@
 
 use twinvol_store::{BlockSet, ImageId, Record, Set, SetOp, View};
 
+use super::backups::MAX_IN_FLIGHT_BLOCKS;
 use super::{Ledger, Listing};
 use crate::local::Local;
 use crate::{CopyId, Notice};
@@ -28,8 +29,12 @@ impl Local {
     /// image's own, and so count as written here if we go back to it too.
     pub(crate) fn note_debts_unpaid(&mut self, peers_forgone: &BlockSet) {
         let Some(whole) = self.ledger.whole_image else { return };
-        if !self.missing().intersection(peers_forgone).is_empty() {
-            // All that is missing, so that the adoption's commit stays small.
+        let unpaid = self.missing().intersection(peers_forgone);
+        if unpaid.len() <= MAX_IN_FLIGHT_BLOCKS {
+            self.edit(Set::Own(whole.image), SetOp::Union, unpaid);
+        } else {
+            // All that is missing, so that the adoption's commit stays small. A merge then finds
+            // overlaps that are none, and keeps a copy of them.
             self.combine(Set::Own(whole.image), SetOp::Union, MISSING);
         }
     }

@@ -342,3 +342,33 @@ fn a_block_that_force_gave_up_is_an_overlap_once_its_node_goes_back_to_it() {
         assert_eq!(kept, if winner == B { [sale, old] } else { [old, sale] });
     }
 }
+
+/// B is also owed A's sale in block 6, on which A never went back. B has no claim to that block.
+#[test]
+fn but_the_other_blocks_that_it_was_owed_are_no_overlap() {
+    let mut pair = filled_pair(17);
+    pair.split_writing(B, &[1, 2], &[6]);
+    let sale = pair.read(A, 6);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Diverged);
+    pair.resolve(A, true).unwrap();
+    pair.hang_disk(B, true);
+    pair.begin_write(B, 2);
+    pair.run_for(millis(100));
+    pair.lose_power_and_all_in_flight(B);
+    pair.hang_disk(B, false);
+    pair.start(B);
+    pair.limit_resync(Some(0));
+    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
+    let force = Resolution { force: true, ..wins(B, LosersClients::Keep) };
+    for (side, merge) in [(A, false), (B, true)] {
+        pair.separate();
+        assert!(pair.status(B).missing_blocks >= 2);
+        pair.command(side, Command::Revert).unwrap();
+        pair.heal_until(State::Diverged);
+        pair.resolve_with(Resolution { merge, ..force.clone() }).unwrap();
+    }
+    pair.limit_resync(None);
+    pair.heal_and_settle();
+    assert_eq!(pair.read(B, 6), sale);
+}
