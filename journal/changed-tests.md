@@ -443,3 +443,11 @@ and 21246. The others have had other runs since 13a5e9b. Nothing was planted aga
 
 **The rule for trims was twice too wide, and the planted mistakes showed it.** At first any block that might be blank before and after the fork counted,
 which hid seeds 1038, 13119 and 21246. Then the very trim that made the node fork counted, which hid seed 135 in three rows.
+
+## Seed 221078374 with `--restores`: an undone adoption, after one that had no session
+
+**The oracle was wrong. No rule changed, only what it remembers. This awaits a second reader.** The seed also fails at f7feddf.
+Both nodes adopted B's lone w1, and were cut before a session. A then wrote w2 alone, both adopted again, and A began to mirror. B was
+rolled back to just before that adoption, so A undid it, and the pair rightly repeated its verdict: A still fetches w1, and B w2.
+The oracle had dropped the first adoption's outcome when A began to mirror, and so took w1 for a write that A knew nothing of. It now keeps it.
+The five planted mistakes of the section on seed 210132211 fail as many seeds as there, and one that overwrites when both sides wrote fails 1,243.

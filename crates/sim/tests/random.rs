@@ -23,7 +23,7 @@ fn so_do_the_seeds_that_once_failed() {
     for seed in [14695, 110273572] {
         schedule::run(seed, false);
     }
-    for seed in [210132211, 210270429, 220061167, 220434379] {
+    for seed in [210132211, 210270429, 220061167, 220434379, 221078374] {
         schedule::run_with_restores(seed, false);
     }
 }

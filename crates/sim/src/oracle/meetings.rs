@@ -200,6 +200,7 @@ impl Oracle {
         if (is_ordered_out || may_lose) && meaning(rule) == Meaning::Diverged {
             watched.requests.values_mut().for_each(|pending| pending.overtaken = true);
         }
+        now.adopted.retain(|(earlier, _)| Some(*earlier) == watched.base);
         now.adopted.push((generation, outcome));
         now.new_copies.extend(held.into_iter().chain(doubt_copy).map(|id| (id, Some(generation))));
         now.written_alone = 0;
@@ -332,7 +333,9 @@ impl Oracle {
     pub(super) fn joined_session(&mut self, side: Side, node: &Node) {
         let (base, watched) = (sight::base(node), &mut self.nodes[side]);
         let now = &mut watched.disk.now;
-        let adopted = now.adopted.drain(..).find(|(generation, _)| Some(*generation) == base);
+        // An earlier adoption that never had a session stays: undoing this one goes back to it.
+        let adopted = now.adopted.iter().position(|(generation, _)| Some(*generation) == base);
+        let adopted = adopted.map(|index| now.adopted.remove(index));
         let (_, adopted) = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict"));
         now.before_session = Some(std::mem::replace(&mut now.volume, adopted));
         now.went_back_before_session = now.went_back;
