@@ -383,7 +383,7 @@ a held one is issued again only when none runs. After a refusal the other descri
 
 ## Seed 210132211 with `--restores`: a block that a rolled-back node was still owed
 
-**The oracle was wrong, and its rule is replaced. This awaits a second reader.** The seed fails in the same way at c1b9ce7, so
+**The oracle was wrong, and its rule is replaced.** The seed fails in the same way at c1b9ce7, so
 7d2e5ed, 10ef9fa and 13e26db did not cause it.
 
 A is backed up during a resync, while it is still owed w12 in block 17. B acknowledges w15 in block 13 and w16 in block 17, and
@@ -409,7 +409,7 @@ guarantees.md said that such writes leave the volume, without this exception. It
 | No doubt copy | 30 | 30 | fails |
 | Nothing needs force, or stops an automatic merge | 195 | 195 | passes |
 
-**Widened once; this too awaits a second reader.** Of seeds 220,000,000 to 220,999,999 with `--restores`, one failed under the new rule, as
+**Widened once.** Of seeds 220,000,000 to 220,999,999 with `--restores`, one failed under the new rule, as
 it does at f7feddf: 220434379. The rolled-back B was still owed block 1. A had acknowledged w4 there, which was under way at the backup, and
 then applied w10, which it never answered. B got w10, as promise 2 allows. The oracle wanted w3 or w4, which were on no disk, because the new
 rule left out writes that were under way at the backup. They now count, if they pass the same test of seeming to be in flight. The five planted
@@ -417,7 +417,7 @@ mistakes fail as many seeds as in the table, and the first three fail this seed 
 
 ## `--debts`: four rules of the oracle
 
-**The oracle was wrong in these, and they are replaced. This awaits a second reader.** The failures are in [two-way-debts.md](two-way-debts.md).
+**The oracle was wrong in these, and they are replaced.** The failures are in [two-way-debts.md](two-way-debts.md).
 Their largest class was the system's fault, and was fixed there. No schedule was changed.
 
 | | Old rule | New rule |
@@ -446,8 +446,44 @@ which hid seeds 1038, 13119 and 21246. Then the very trim that made the node for
 
 ## Seed 221078374 with `--restores`: an undone adoption, after one that had no session
 
-**The oracle was wrong. No rule changed, only what it remembers. This awaits a second reader.** The seed also fails at f7feddf.
+**The oracle was wrong. No rule changed, only what it remembers.** The seed also fails at f7feddf.
 Both nodes adopted B's lone w1, and were cut before a session. A then wrote w2 alone, both adopted again, and A began to mirror. B was
 rolled back to just before that adoption, so A undid it, and the pair rightly repeated its verdict: A still fetches w1, and B w2.
 The oracle had dropped the first adoption's outcome when A began to mirror, and so took w1 for a write that A knew nothing of. It now keeps it.
 The five planted mistakes of the section on seed 210132211 fail as many seeds as there, and one that overwrites when both sides wrote fails 1,243.
+
+## A second reading of the last three sections
+
+**Second reader**, who wrote none of them: **agreed** to all, as of 9dda2cd.
+
+- **A block still owed** (15c09a3, 7124215). In both seeds the old rule wanted a version that was on no disk. The new one names one source and
+  refuses the other, and applies only where a doubt copy is already owed or the write was under way at the backup.
+- **The four rules for `--debts`** (0988129). A draft of the rule for trims hid seeds 135 and 827 with the second mistake below, since the trim that
+  caused the fork excused the peer's write. Its author had found that too, and the rule as committed catches both. `given_up` excuses more than it needs to on
+  paper: all that the node knew in those blocks. Without it, and with only trims from before the cut, the second and third mistakes fail no more seeds.
+- **An adoption with no session** (9dda2cd). Only one side had written since the last adoption, so the verdict was right. The outcome that
+  is now kept is used only if the node's base goes back to it.
+
+The mistakes were planted in a scratch copy, and judged by the oracle of ac287dc and by the new one. I compared the seeds, not just their number.
+Rows marked * were repeated with 9dda2cd (the two with `--debts` on 600 seeds); the others ran just before it.
+
+| Planted | Seeds | Failures, old | New |
+|---|---|---|---|
+| A fork forgets what it was missing | 1,000 with `--debts` | 908 | 908 |
+| Only lone writes overlap in a merge* | | 319 | 319 |
+| A block that both nodes went back on is no overlap | 4,000 | 52 | 52 |
+| The loser's copy leaves out what the winner went back on | 1,000 | 481 | 481 |
+| A merge's winner does not fetch what it went back on* | | 530 | 530 |
+| A fork only doubts what it had received | | 89 | 89 |
+| A merge needs no force; an incomplete winner needs none | | 23; 97 | 23; 97 |
+| Unpaid debts are forgotten at a fork | | 1 | 1 |
+| A source keeps its stale version of a block that its peer doubts* | 10,000 with `--restores` | 8 | 8 |
+| A writer that restarted incomplete is the target* | | 42 | 42 |
+| An undone adoption always clears what was forgone* | | 3 | 3 |
+| No doubt copy if the peer is incomplete | | 0 | 0 |
+
+The seeds are the same in every row but the third. There the old oracle alone fails 2224, as it does with nothing planted, and the new one alone
+fails another. Only the new incident for seed 210132211 was seen to catch the last mistake. Two more were aimed at the fourth rule for `--debts`: a moved node, or one whose peer
+has gone on, undoes an adoption that both made. Neither oracle failed a seed for them, so that rule is agreed by reading alone.
+
+The test of rotating keys (fab2a6f) only gained an assertion.
