@@ -487,3 +487,34 @@ fails another. Only the new incident for seed 210132211 was seen to catch the la
 has gone on, undoes an adoption that both made. Neither oracle failed a seed for them, so that rule is agreed by reading alone.
 
 The test of rotating keys (fab2a6f) only gained an assertion.
+
+## Seed 84723 with `--debts`: a trim that outlasts two rounds of reverts
+
+**The oracle was wrong, and its rule is replaced. This awaits a second reader.** No schedule was changed.
+
+A's own client trims block 1 (w51), over A's acknowledged w45. The trim reaches only B, whose image is blank there, and is never answered.
+B reverts, which leaves those zeros, and writes w53. A merge is to give A that write, and the oracle agrees. Before it arrives both revert,
+to the very volumes that they had before that merge. A second merge again gives A w53, with no copy, and now the oracle wanted w45.
+The order w45, w51, w53 explains all that clients saw, and promise 2 lets w51 take effect. Only the trim that A's client asked for removed w45.
+What remains odd is that A serves w45 again between its `revert` and the merge. guarantees.md already said so, for one round.
+The system could avoid it by counting a trim of a blank, missing block as replacing that block. That was not tried.
+
+**Old rule:** `still_trimmed` ends when the node next mirrors. **New rule:** it still does, but an image keeps the one that it was taken with,
+and a node that goes back to the image has it again. It covers the same blocks and the same writes as before, so never a later write.
+The incident `a_trim_that_outlasts_two_rounds` holds both halves of that.
+
+Mistakes were planted in a scratch copy, and run on the 421 of seeds 0 to 3,999 in which, with nothing planted, a fork reaches the new rule.
+
+| Planted | Failures, old | New |
+|---|---|---|
+| Nothing | 0 | 0 |
+| A fork forgets the image's own blocks | 1 | 1 |
+| Only lone writes overlap in a merge | 221 | 221 |
+| A merge makes no copy | 315 | 315 |
+| A merge gives an overlap to the loser | 305 | 305 |
+| A fork only doubts what it had received | 86 | 86 |
+| A fork only doubts what it was missing | 358 | 358 |
+| A merge needs no force | 20 | 20 |
+
+The seeds are the same in every row. Seed 84723 ran too: the old rule raises the same false alarm in the first, second and last rows, where it is
+not counted. Elsewhere the two rules agree on it, and it is counted if it fails.

@@ -189,6 +189,7 @@ impl Oracle {
         if was_missing == 0 {
             let knows = now.lineage(watched.base).knows.clone();
             now.whole_image = (!now.emptied).then(|| Lineage { knows, ..now.volume.clone() });
+            now.still_trimmed_in_image = now.still_trimmed.clone();
             (now.used, now.may_be_used) = (false, now.emptied);
         }
         // On a volume that merges by itself, only an operator may make a node go back.
@@ -383,6 +384,7 @@ impl Oracle {
         for write in watched.requests.values().filter(|r| r.began_alone).filter_map(|r| r.write) {
             left.cells.iter_mut().for_each(|cell| cell.retain(|&other| other != write));
         }
+        now.still_trimmed.add(&std::mem::take(&mut now.still_trimmed_in_image));
         now.still_trimmed.insert(left.trimmed_back_to(&image, &self.writes) & !holes, &left.knows);
         let open = watched.requests.values().filter_map(|pending| pending.write);
         open.for_each(|write| image.offer(write, &self.writes));

@@ -71,6 +71,8 @@ struct Contents {
     /// The writes that a trim had replaced when it forked, where its image was blank. The fork undid
     /// nothing there, so the trim may stand.
     still_trimmed: Superseded,
+    /// What `still_trimmed` was in `whole_image`, and is again if the node goes back to that.
+    still_trimmed_in_image: Superseded,
     /// What `went_back` was in `before_session`.
     went_back_before_session: bool,
     emptied: bool,

@@ -260,6 +260,45 @@ fn a_meeting_that_crawls_is_given_up_and_the_write_that_it_held_goes_ahead() {
     assert!(stuck > 0);
 }
 
+/// B's image is blank where A's unanswered trim reached it, so B's write follows that trim.
+#[test]
+fn a_trim_that_outlasts_two_rounds_of_reverts_stands_but_a_later_write_is_kept() {
+    for writes_again in [false, true] {
+        let mut pair = Pair::level(31);
+        pair.split_writing(A, &[1, 2], &[]);
+        let trimmed = pair.read(A, 2);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        pair.hang_disk(A, true);
+        let cells = pair.layout().block(2);
+        pair.start_zero(A, cells);
+        pair.run_for(millis(100));
+        pair.lose_power_and_all_in_flight(A);
+        pair.hang_disk(A, false);
+        pair.start(A);
+        pair.limit_resync(Some(0));
+        until_notice(&mut pair, B, |notice| matches!(notice, Notice::Adopted { .. }));
+        pair.separate();
+        pair.command(B, Command::Revert).unwrap();
+        let newer = pair.write(B, 2);
+        pair.heal_until(State::Diverged);
+        pair.resolve(A, true).unwrap();
+        pair.separate();
+        for side in [B, A] {
+            pair.command(side, Command::Revert).unwrap();
+        }
+        assert_eq!(pair.read(A, 2), trimmed);
+        let sale = writes_again.then(|| pair.write(A, 2));
+
+        pair.limit_resync(None);
+        pair.heal_until(State::Diverged);
+        let copy = pair.resolve(B, true).unwrap();
+        pair.heal_and_settle();
+        assert_eq!(pair.read(A, 2), newer);
+        assert_eq!(copy.map(|copy| pair.read_copy(A, copy, 2)), sale);
+    }
+}
+
 #[test]
 fn a_trim_that_revert_undid_does_not_take_the_peers_write_in_a_merge() {
     let mut pair = Pair::level(30);
