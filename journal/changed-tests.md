@@ -490,7 +490,7 @@ The test of rotating keys (fab2a6f) only gained an assertion.
 
 ## Seed 84723 with `--debts`: a trim that outlasts two rounds of reverts
 
-**The oracle was wrong, and its rule is replaced. This awaits a second reader.** No schedule was changed.
+**The oracle was wrong, and its rule is replaced.** No schedule was changed.
 
 A's own client trims block 1 (w51), over A's acknowledged w45. The trim reaches only B, whose image is blank there, and is never answered.
 B reverts, which leaves those zeros, and writes w53. A merge is to give A that write, and the oracle agrees. Before it arrives both revert,
@@ -518,3 +518,8 @@ Mistakes were planted in a scratch copy, and run on the 421 of seeds 0 to 3,999 
 
 The seeds are the same in every row. Seed 84723 ran too: the old rule raises the same false alarm in the first, second and last rows, where it is
 not counted. Elsewhere the two rules agree on it, and it is counted if it fails.
+
+**Second reader**, who wrote none of it: **agreed** (8b1f91a). The second merge starts from the same two volumes as the first, so the oracle could not
+accept one and refuse the other. Each new image replaces what the last one kept. Four mistakes from the second reading above (its second, third, fifth and sixth)
+fail the same seeds under both rules: 622, 52, 1,023 and 164, of 2,000 with `--debts` (the third of 4,000). With unpaid debts forgotten, 1487, 13119, 19454 and 21246
+still fail. With nothing planted, 10,000 seeds with `--debts` and 50,000 with `--restores`, from 230,000,000, pass at eb65297.
