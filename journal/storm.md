@@ -28,8 +28,8 @@ the fix for the EIO, so its passing shows only that the failure is rare; a simul
 With the machine's budget ([sharing.md](sharing.md)), at 6ca9b05 on an idle machine, the disk run gave a p99 of 134 ms before and
 216 in resyncs, a slowest write of 1.22 s, and level in 20 s. Part of that gain is the idle machine. Memory is in [cheap-nodes.md](cheap-nodes.md).
 
-On separate machines the drill has run three times on 20 and three times on 100, with 5 to 14 flaps, and lost nothing. What broke
-there was the pacing. The full 40 flaps have not run there, and requests for 1,000 and then 620 machines were refused.
+On separate machines the drill ran three times on 20 and three times on 100 with 5 to 14 flaps, where what broke was the pacing.
+Then it ran with all 40 flaps on 20, 100, 120 ([ceiling.md](ceiling.md)) and 400. None lost anything.
 
 ## What broke at scale
 
@@ -48,6 +48,25 @@ there was the pacing. The full 40 flaps have not run there, and requests for 1,0
   over 32. Of the 48 pairs that passed 32 MiB at any time, 32 had been killed. Single samples showed 146 and
   258 MiB, the latter just after a restart. On a small storm, `MIMALLOC_PURGE_DELAY=0` took the median idle
   node from 22.6 to 18.0 MiB; its cost at peak was not measured. Fixed later: see [cheap-nodes.md](cheap-nodes.md).
+
+## On 400 machines
+
+Requests for 1,000 machines (twice) and 620 were refused. The figures are in [../docs/storm.md](../docs/storm.md).
+
+- **Eight of the 80 pairs that were never cut split, nine times in all.** No smaller run had shown this. Two of the eight had two
+  writers, and so diverged and needed a `resolve`. The splits came at unrelated times, one of them before the first flap, and mostly on machines
+  that were a third busy. Some pair or other stalled for 0.2 to 0.9 s throughout the run (the plot's grey line). Six of the eight waited over 0.88 s,
+  about the link's timeout plus the 200 ms for a redial, so a new connection seems not to have got through either. That points to the network or to a
+  paused machine rather than to twinvol, but **it is not proven: the drill kept logs only for a broken promise.** It now keeps them for this too.
+  A site with such stalls needs a longer link timeout, and pays for it at each real cut ([link-timeout.md](link-timeout.md)).
+- **p99 in resyncs was 7.3 times that before, and 84 of 112 pairs missed.** I had expected the busy pairs to miss, and the others to pass as in the rehearsals.
+  But these machines were quiet, with a p99 of 2.8 ms where the rehearsals had 16 and 38, and that noise had been hiding the start of each resync.
+  A resync lasts 2 s, so a 20 ms stall at its meeting is 1% of its writes. Without the plot's slots that hold a heal or follow a blip, the median pair has 1.3 times, not 3.6.
+  So the thing to shorten is the meeting and the first moments on a new connection, not the pace. The worst pairs, at 100 times, look like those stray stalls.
+  The figure for the whole is also weighted to the busy pairs, which resync for far longer, on machines that are nearly full.
+- **Idle memory after the storm was up to 58 MiB** on 40 nodes, which is the number that had taken 5,000 writes/s over 300,000 scattered blocks.
+  Their map, at about a block for each leaf, and a heap that has held a backlog are the likely causes. Under load it stopped growing halfway through the storm.
+- **An idle resync can be slow there.** In a run on 120 machines, one `resolve` moved 1.8 GiB in 79 s with no clients, where others took under half of that.
 
 ## Can it fail?
 

@@ -118,7 +118,8 @@ pub(crate) fn run(args: &Args) -> Result<ExitCode> {
     let outcome = take_part(&plan, pair, side, site, Clock::starting_at(args.start.into()))
         .unwrap_or_else(|error| unfinished(format!("{error:#}")));
     outcome.save(&args.out)?;
-    if !outcome.is_clean() {
+    let split_uncut = !plan.role(pair).is_cut && outcome.figures.tally.splits > 0;
+    if !outcome.is_clean() || split_uncut {
         let log = fs::read_to_string(log).unwrap_or_default();
         let lines = Vec::from_iter(log.lines());
         let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
