@@ -41,7 +41,9 @@ test: lint
 	scripts/need-prometheus $(TOOLS)
 	scripts/planted --check
 	@# What the tests leave would belong to root, and `cargo clean` could not remove it.
-	cargo test --workspace --locked --no-fail-fast $(AS_ROOT); status=$$?; \
+	@# Chromium would also leave root's files in ~/.config, whatever profile it is given.
+	XDG_CONFIG_HOME=$(abspath $(SCRATCH))/config \
+		cargo test --workspace --locked --no-fail-fast $(AS_ROOT); status=$$?; \
 		$(SUDO) chown -R --reference=$(dir $(SCRATCH)) $(SCRATCH); exit $$status
 
 # The long simulation. `make test` runs a few thousand of the same seeds.

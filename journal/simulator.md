@@ -84,6 +84,8 @@ The search with two faults was not repeated. A bug that takes 400,000 seeds to s
 `.ci/run` 586 s, downloads and builds included, and all 391 tests passed. A user with sudo took 138 s and 592 s. Both ran at once at 6ca9b05,
 on 18 cores that they shared with the runs above. At c61b9be the package's test had failed for want of `man`, and one
 other test once (`changed-tests.md`). Under sudo the tests left files that belonged to root in `target/tmp`; `make test` now hands them back.
+At 50ff22f, the same way, as a user with sudo, once, on 32 cores with a load of about 70: `make demo` took 88 s and `make test` 480 s, and all
+425 tests passed. Chromium left a `~/.config` that belonged to root; `make test` now points it into `target/tmp`, checked with the two browser tests alone.
 
 ## Can it fail?
 
