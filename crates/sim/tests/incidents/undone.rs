@@ -57,6 +57,16 @@ fn an_old_disk_whose_adoption_is_undone_still_knows_that_it_is_old() {
 
 #[test]
 fn a_revert_past_the_nodes_own_sale_does_not_take_it_from_the_peer() {
+    revert_past_a_sale(&[]);
+}
+
+/// With a lone write, only the image's own record says that the sale is more than doubt.
+#[test]
+fn a_revert_past_the_nodes_own_sale_after_a_lone_write_does_not_take_it_either() {
+    revert_past_a_sale(&[10]);
+}
+
+fn revert_past_a_sale(written_alone: &[u32]) {
     // Some writes reach only B's disk, so A becomes a target though neither side wrote alone.
     let mut pair = filled_pair(3);
     pair.limit_resync(Some(0));
@@ -77,6 +87,9 @@ fn a_revert_past_the_nodes_own_sale_does_not_take_it_from_the_peer() {
     pair.heal_until(State::Resyncing);
     assert_eq!(pair.read(B, 9), sale);
     pair.separate();
+    for &block in written_alone {
+        pair.write(A, block);
+    }
     pair.command(A, Command::Revert).unwrap();
     pair.heal_link();
     pair.run_for(millis(2000));
