@@ -2,8 +2,8 @@
 
 `crates/drill` was written from the requirements, `docs/guarantees.md`, `docs/architecture.md` and
 `twinvol --help`, by someone who read none of the store, the mirror, the daemon or the simulator.
-`crates/drill/PROMISES.md` lists 61 promises: 36 are checked, and 25 are not, each with the reason.
-The newest check is [the last section](#repeated-at-f7feddf-three-failures). The earlier ones had 30 and 16, and number the 16 from 31.
+`crates/drill/PROMISES.md` lists 67 promises: 36 are checked, and 31 are not, each with the reason.
+The newest check is [the last section](#repeated-at-50ff22f-three-failures). The earlier ones had 30 and 16, and number the 16 from 31.
 
 ## Result
 
@@ -428,3 +428,58 @@ One had a mistake in its set-up, an `init` without `--nbd-tls-client-ca`, which 
   limits and its `undone`, `fleet`'s `unknown`, a revocation on an open connection, a slow reader of `events`, the alerts, and what the pages say.
 - Thin in 1501: promises 15 and 29 (13 and 8 observations), and one power loss on a joining node.
 - Ten planted bugs escape 30,000 random schedules, so for rules like theirs the long simulation says little.
+
+## Repeated at 50ff22f: three failures
+
+After the fixes for the above, by a sixth person, who read none of the store, mirror, NBD or daemon code. The promises were listed
+again, which added 62 to 67. Release builds, side by side on a 32-core virtual machine that also ran `make test`. Each seed was new,
+and each run was made once and reached its tally. **The drill and the scripted checks broke no promise. Two simulated schedules
+failed, and are open. One planted bug was missed.**
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs | 1601 | Nothing broken, 35 of 36 tested: 363 rounds, 2,638,283 acknowledged writes, 2,019,700 reads, 513 power losses |
+| `--depth 128 --pairs 6 --passes 2 --power-losses 150` | 1602 | Nothing broken, 35 of 36: 102 rounds, 4,685,041 writes, 163 power losses |
+| `--auto-merge --pairs 3 --passes 24` | 1603 | Nothing broken, 36 among them: 27 rounds, 496,794 tickets found, 99 power losses |
+| `--only full-disk,copied-backup --pairs 4 --passes 32` | 1604 | Nothing broken: 32 full disks, 32 restores, 332,185 writes, 58 power losses |
+| The simulator | From 300,000,000 | **1 of 1,333,334 failed** |
+| `--restores` | From 310,000,000 | 0 of 333,333 failed |
+| `--debts` | From 320,000,000 | **1 of 333,333 failed.** `make sim` runs 100,000, and the first 100,000 of these passed |
+| The search with one fault | | 0 of 46,845 failed |
+| The planted bugs, without the drill | | **32 of 33 caught:** 20 by random schedules, 29 by named tests. With no bug, both pass |
+| The 32 scripted checks of 39 to 61, unchanged | 1605 | All passed, the change of keys among them |
+| Six new ones, of 62 to 67 | 1606, 1607 | All passed |
+
+The drills had the same settings as at f7feddf, and made fewer writes: the machine was busier. In 1602, 63 power losses and 116 cuts,
+kills and pauses came at 15,000 writes a second or more. In 1601, 10 and 2 did.
+
+### The failures
+
+- **Seed 300646388: "B does not serve its last whole image". Open.** Bits flip in B's data, and it is killed. At its start it drops its last
+  commit as torn, and is judged an old disk. It adopts, with two blocks missing, and A is killed at that moment. B then does not serve an image, and the oracle
+  wants it to. The run ends there, with no wrong read or lost write seen. The documents say both that an unused target serves its image and that an
+  old disk serves nothing until it has caught up, so the fault may be the oracle's. That is one reader's guess, from the trace. Nothing was changed.
+- **Seed 320299716, `--debts`: "A has failed, but its disk has not". Open.** A says `failed` as a sync completes, just after it has begun a new
+  checkpoint. The oracle knows of no error, hang or lack of room that explains it. The cause is not known, and it may well be the system's fault. Nothing was changed.
+- **`image-forgets-own-writes` was missed** by the random schedules and by the named tests. At f7feddf one incident caught it; the fix to `revert`
+  made that story safe even with the bug. cbfff38 adds a second story and leaves the first as it was. I read it, and with it the bug is caught again. It changes only a test.
+
+### The new scripted checks
+
+Made like the others. Those of 62 to 66 were first tried at fab2a6f, and passed. On b82a654 only that of 63 fails, so the rest are not shown to be able to.
+
+| Promise | What was done, and seen |
+|---|---|
+| 62 | A used target reverted, with and without a lone write. When its peer returned they were diverged, and every write was in the volume or a copy |
+| 63 | Three keys were changed while both nodes sold, with no separation or error. `untrust` of the key in use closed the link, and a stolen old key was refused |
+| 64 | A new node stayed `joining` beside an incomplete one until `revert`. `export` refused, and with `--zero-unreadable` gave new data or zeros |
+| 65 | `release` was refused without `--yes`, and on both nodes without the link |
+| 66 | With its log's pipe full, a node sold through five cuts |
+| 67 | Both nodes reverted in the middle of a merge. For either winner, merged or not, every write was in the volume or a copy, on both |
+
+### Not covered
+
+- All that the check at f7feddf does not cover.
+- On real nodes: the revert of a backup that passes for a crash (62), and the trim and the 256 MiB limit of 67.
+- Thin in 1601: promises 15 and 29 (8 observations each). No power loss hit a joining node, and no ticket needed a doubt copy.
+- Thirteen planted bugs escape 30,000 random schedules, which are run without `--restores` or `--debts`.
