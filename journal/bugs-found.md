@@ -155,3 +155,9 @@
 - **Found by:** seeds 1487, 13119, 19454, 21246 and others with `--debts`; `a_block_that_force_gave_up_is_an_overlap_once_its_node_goes_back_to_it`.
 - **Cause:** a node that goes back takes whatever it was missing for newer than its image. That is false of a block that its peer had itself gone back on. So the merge took the peer's older version over an acknowledged write that clients could read again.
 - **Fix:** such blocks count as written by both sides. See [two-way-debts.md](two-way-debts.md).
+
+## A survey's answer could make a commit larger than the ring
+- **Found by:** seed 320299716 with `--debts`, in the promise check. The node said `failed`, with a healthy disk. Nothing was lost.
+- **Cause:** a node asked for room in the log when it sent a survey, but logged the answer without asking again. A resync batch had meanwhile
+  logged three large sets. The simulator's ring is 96 KiB; a real one is 8 MiB, which slices of this size should not fill.
+- **Fix:** the answer waits for room, as it might have waited on the link.

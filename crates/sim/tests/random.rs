@@ -26,7 +26,9 @@ fn so_do_the_seeds_that_once_failed() {
     for seed in [210132211, 210270429, 220061167, 220434379, 221078374] {
         schedule::run_with_restores(seed, false);
     }
-    schedule::run_with_debts(84723, false);
+    for seed in [84723, 320299716] {
+        schedule::run_with_debts(seed, false);
+    }
 }
 
 #[test]

@@ -18,6 +18,9 @@ struct Surveying {
     image: ImageId,
     /// The chunk to ask about next; `None` while an answer is awaited.
     next_chunk: Option<u32>,
+    /// Has arrived, and waits for room in the log. `Some(None)`: the peer has lost the copy too.
+    #[expect(clippy::option_option, reason = "the inner one is the message's")]
+    answer: Option<Option<Survey>>,
 }
 
 pub(crate) struct Replicas {
@@ -73,6 +76,7 @@ impl Replicas {
     }
 
     pub(crate) fn poll(&mut self, local: &mut Local) {
+        self.take_answer(local);
         if let Some((copy, blocks)) = self.unclaimed.last_mut() {
             let (slice, last) = (blocks.take_front(SLICE_BLOCKS), blocks.is_empty());
             local.send(Lane::Bulk, CopiesMessage::Claim { copy: *copy, blocks: slice, last });
@@ -85,7 +89,7 @@ impl Replicas {
             let (copy, image) = (copy.listing.id, local.store.freeze());
             // What the volume was missing is not lost to this image: the peer will send it.
             local.transfer(Set::Lost(image), Set::Missing(View::Image(image)));
-            self.surveying = Some(Surveying { copy, image, next_chunk: Some(0) });
+            self.surveying = Some(Surveying { copy, image, next_chunk: Some(0), answer: None });
         }
         if let Some(Surveying { copy, next_chunk, .. }) = &mut self.surveying
             && local.store.room(0) == Room::Yes
@@ -128,11 +132,25 @@ impl Replicas {
         survey: Option<Survey>,
     ) -> Result<(), LinkLoss> {
         let awaited = self.surveying.as_mut().filter(|s| s.copy == id && s.next_chunk.is_none());
-        let surveying = awaited.ok_or(LinkLoss::BadMessage)?;
-        let (image, missing) = (surveying.image, Set::Missing(View::Image(surveying.image)));
+        let surveying = awaited.filter(|s| s.answer.is_none()).ok_or(LinkLoss::BadMessage)?;
+        if let Some(Survey { differing, own, .. }) = &survey {
+            require(local.is_in_volume(differing) && local.is_in_volume(own))?;
+        }
+        surveying.answer = Some(survey);
+        self.take_answer(local);
+        Ok(())
+    }
+
+    /// There was room when we asked, but a resync may have filled the open commit since, and no
+    /// commit may outgrow the ring.
+    fn take_answer(&mut self, local: &mut Local) {
+        let Some(surveying) = &mut self.surveying else { return };
+        let has_room = |_: &mut _| local.store.room(0) == Room::Yes;
+        let Some(survey) = surveying.answer.take_if(has_room) else { return };
+        let (id, image) = (surveying.copy, surveying.image);
+        let missing = Set::Missing(View::Image(image));
         let lost = survey.is_none();
         if let Some(Survey { differing, own, next_chunk }) = survey {
-            require(local.is_in_volume(&differing) && local.is_in_volume(&own))?;
             local.edit(missing, SetOp::Union, differing);
             local.edit(Set::Own(image), SetOp::Union, own);
             surveying.next_chunk = next_chunk;
@@ -150,7 +168,6 @@ impl Replicas {
             self.found_blocks += local.set(missing).len();
             self.unclaimed.push((id, local.set(missing).clone()));
         }
-        Ok(())
     }
 
     /// The pair is level, so there will be no more questions.
