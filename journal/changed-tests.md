@@ -523,3 +523,12 @@ not counted. Elsewhere the two rules agree on it, and it is counted if it fails.
 accept one and refuse the other. Each new image replaces what the last one kept. Four mistakes from the second reading above (its second, third, fifth and sixth)
 fail the same seeds under both rules: 622, 52, 1,023 and 164, of 2,000 with `--debts` (the third of 4,000). With unpaid debts forgotten, 1487, 13119, 19454 and 21246
 still fail. With nothing planted, 10,000 seeds with `--debts` and 50,000 with `--restores`, from 230,000,000, pass at eb65297.
+
+## Seed 300646388: a disk made old by flipped bits
+
+Bits flipped in B's last commit and in every version of one block, so that recovery took an earlier commit for torn. A rightly found B's disk old.
+B adopted, lost the link, and did not serve its last whole image. That is right too: a node with an old disk catches up before it answers.
+The oracle demanded the image, because it knew of no way for a disk to be old but a restore.
+
+**Old rule:** an unused target serves its image, unless some disk was replaced. **New rule:** nor need it after a verdict of `OldDisk`, if its own records were damaged.
+Awaiting a second reader.

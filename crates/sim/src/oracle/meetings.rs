@@ -196,6 +196,8 @@ impl Oracle {
         now.used |= self.auto_merge;
         now.may_be_used |= self.replaced.is_some()
             || self.auto_merge
+            // Flipped bits can cost a disk its last commits, and an old disk's image is not served.
+            || (rule == Rule::OldDisk && watched.metadata_damaged)
             || (meaning(rule) == Meaning::Diverged && self.merge_ordered);
         let may_lose = std::mem::take(&mut watched.may_yet_lose);
         if (is_ordered_out || may_lose) && meaning(rule) == Meaning::Diverged {
