@@ -194,10 +194,12 @@ impl Oracle {
         }
         // On a volume that merges by itself, only an operator may make a node go back.
         now.used |= self.auto_merge;
+        // Flipped bits can cost a disk its last commits, and an old disk's image must not be served.
+        let made_old = rule == Rule::OldDisk && watched.metadata_damaged && self.replaced.is_none();
+        now.used |= made_old;
         now.may_be_used |= self.replaced.is_some()
             || self.auto_merge
-            // Flipped bits can cost a disk its last commits, and an old disk's image is not served.
-            || (rule == Rule::OldDisk && watched.metadata_damaged)
+            || made_old
             || (meaning(rule) == Meaning::Diverged && self.merge_ordered);
         let may_lose = std::mem::take(&mut watched.may_yet_lose);
         if (is_ordered_out || may_lose) && meaning(rule) == Meaning::Diverged {
