@@ -161,3 +161,8 @@
 - **Cause:** a node asked for room in the log when it sent a survey, but logged the answer without asking again. A resync batch had meanwhile
   logged three large sets. The simulator's ring is 96 KiB; a real one is 8 MiB, which slices of this size should not fill.
 - **Fix:** the answer waits for room, as it might have waited on the link.
+- **Second reader:** the fix holds. With it the seed takes another course before the fatal answer, so its passing proves little. With the wait applied
+  on A alone, the run reaches that same answer, which waits: the largest commit is 15 blocks of the ring's 24, where it was 27.
+  With answers also held back in seven polls of eight, 3,000 seeds with `--debts` pass. By reading, not by measurement: a copy counts as lacking until its
+  answer is taken, so the pair cannot be level early; a release meanwhile drops the image; the commit that makes room wakes the node; and
+  the 512 KiB that leave room, the worst batch and the worst answer come to under 5 MiB of a real ring.

@@ -531,4 +531,9 @@ B adopted, lost the link, and did not serve its last whole image. That is right 
 The oracle demanded the image, because it knew of no way for a disk to be old but a restore.
 
 **Old rule:** an unused target serves its image, unless some disk was replaced. **New rule:** nor need it after a verdict of `OldDisk`, if its own records were damaged.
-Awaiting a second reader.
+
+**Second reader: the test was wrong, but its replacement was not strict enough, and is now.** B lacked writes that it had confirmed, so serving its image
+would have been the wrong answer. The replacement allowed either, though: with a node planted to serve an old disk's image, the seed still passed.
+Now such a disk *must not* serve it, nor go back to it by itself, and the planted node fails the seed. With nothing planted, seeds 0 to 29,999 pass,
+but none of them reaches this case: only seed 300646388 holds it, and it has no incident yet.
+The seed also shows a limit that `guarantees.md` did not state, since the damaged commit was over 3 s old. It does now.
