@@ -537,3 +537,4 @@ would have been the wrong answer. The replacement allowed either, though: with a
 Now such a disk *must not* serve it, nor go back to it by itself, and the planted node fails the seed. With nothing planted, seeds 0 to 29,999 pass,
 but none of them reaches this case: only seed 300646388 holds it, and it has no incident yet.
 The seed also shows a limit that `guarantees.md` did not state, since the damaged commit was over 3 s old. It does now.
+The first author, who did not write that tightening, has read it and agrees: it only adds a demand.
