@@ -2,8 +2,8 @@
 
 `crates/drill` was written from the requirements, `docs/guarantees.md`, `docs/architecture.md` and
 `twinvol --help`, by someone who read none of the store, the mirror, the daemon or the simulator.
-`crates/drill/PROMISES.md` lists 67 promises: 36 are checked, and 31 are not, each with the reason.
-The newest check is [the last section](#repeated-at-50ff22f-three-failures). The earlier ones had 30 and 16, and number the 16 from 31.
+`crates/drill/PROMISES.md` lists 68 promises: 36 are checked, and 32 are not, each with the reason.
+The newest check is [the last section](#repeated-at-d760932-two-failures). The earlier ones had 30 and 16, and number the 16 from 31.
 
 ## Result
 
@@ -483,3 +483,44 @@ Made like the others. Those of 62 to 66 were first tried at fab2a6f, and passed.
 - On real nodes: the revert of a backup that passes for a crash (62), and the trim and the 256 MiB limit of 67.
 - Thin in 1601: promises 15 and 29 (8 observations each). No power loss hit a joining node, and no ticket needed a doubt copy.
 - Thirteen planted bugs escape 30,000 random schedules, which are run without `--restores` or `--debts`.
+
+## Repeated at d760932: two failures
+
+After the fixes for the above, by a seventh person, who read none of the store, mirror, NBD or daemon code. The list was compared with
+`docs/guarantees.md`, the README and the runbook, which added 68. Release builds, side by side on a busy 32-core virtual machine. Each seed was new, and each
+run was made once and reached its tally. **The drill and the scripted checks broke no promise. Two simulated schedules failed, and are open.**
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs | 1701 | Nothing broken, 35 of 36 tested: 378 rounds, 2,791,899 acknowledged writes, 2,539,774 reads, 521 power losses |
+| `--depth 128 --pairs 6 --passes 2 --power-losses 150` | 1702 | Nothing broken, 35 of 36: 114 rounds, 5,087,018 writes, 157 power losses |
+| `--auto-merge --pairs 3 --passes 24` | 1703 | Nothing broken, 36 among them: 27 rounds, 472,186 tickets found, 96 power losses |
+| `--only full-disk,copied-backup --pairs 4 --passes 32` | 1704 | Nothing broken: 32 full disks, 32 restores, 621,631 writes, 67 power losses |
+| The simulator | From 400,000,000 | **1 of 1,333,334 failed** |
+| `--restores` | From 410,000,000 | **1 of 333,333 failed** |
+| `--debts` | From 420,000,000 | 0 of 30,000 failed |
+| The search with one fault | | 0 of 46,845 failed |
+| The planted bugs, without the drill | | All 33 caught: 20 by random schedules, 30 by named tests. With no bug, both pass |
+| The 38 scripted checks of 39 to 67, unchanged | 1705 to 1707 | All passed |
+
+In 1702, 57 power losses and 99 cuts, kills and pauses came at 15,000 writes a second or more. In 1701, 11 and 8 did.
+
+### The failures
+
+Nothing was changed. Both fail the same way at 50ff22f, so the last fixes did not cause them. Each run ends at the oracle's objection, before the nodes
+are level, so **neither shows whether the acknowledged writes survive**. The readings are one person's, from the trace and the oracle.
+
+- **Seed 400287915: "block 5 differs, unmarked".** Bits flip in A's newest commit, and in the data of the one before, an acknowledged write.
+  A starts without both. B still has the write, and neither has a mark for it. This looks like the limit of 68, which the oracle's `check_marks`
+  excuses only after a real restore. If A then passes for a node that crashed, it is not clear what would make the two level.
+- **Seed 410175955, `--restores`: "B keeps no copy of what it sets aside".** B is rolled back to a backup that passes for a crash, and lacks four
+  acknowledged writes. It fetches two of their six blocks, is cut off, meets A again, and is cut off once it has adopted. A client's write then makes it
+  fork, with no copy. A still has those writes. The documents allow that, if A keeps a doubt copy, so the oracle may have lost sight of them at the second meeting.
+
+### Not covered
+
+- All that the checks at f7feddf and 50ff22f do not cover, and 68 on real nodes.
+- `--debts` had 30,000 seeds. Its last failure took 333,333 to find, so this says little about that fix.
+- Thin in 1701: promises 15 and 29 (11 and 8 observations). No power loss hit a joining node.
+- Thirteen planted bugs escape 30,000 random schedules.
+- Each of the last three checks found two failing schedules among 1.7 to 2 million new seeds, apart from those known to fail. More seeds would probably find more.
