@@ -524,3 +524,8 @@ are level, so **neither shows whether the acknowledged writes survive**. The rea
 - Thin in 1701: promises 15 and 29 (11 and 8 observations). No power loss hit a joining node.
 - Thirteen planted bugs escape 30,000 random schedules.
 - Each of the last three checks found two failing schedules among 1.7 to 2 million new seeds, apart from those known to fail. More seeds would probably find more.
+
+**Played on afterwards, by the author,** in a scratch copy with only the two objecting checks switched off. That is a diagnosis, and not a pass.
+In 400287915 the meeting finds A's disk old, and A fetches the block from B. In 410175955 the pair meets again with B as the source. In both, every
+other check then holds to the end, so neither shows a lost write. I suspect the oracle in both, but did not find why it excuses no such fork in the second.
+Neither the system nor the oracle has been changed, and **both seeds still fail**.
