@@ -6,7 +6,7 @@ use twinvol_mirror::{
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
-use crate::{filled_pair, millis, until_notice};
+use crate::{filled_pair, millis, restart_without_its_last_writes, until_notice};
 
 /// A has written blocks 1 and 2, and B blocks 2 and 3.
 fn diverged_pair(seed: u64) -> Pair {
@@ -279,12 +279,9 @@ fn forked_from_a_peer_that_was_owed_blocks() -> (Pair, [WriteId; 3]) {
     let sale = pair.read(B, 3);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Resyncing);
-    pair.hang_disk(B, true);
-    (1..=2).for_each(|block| _ = pair.begin_write(B, block));
-    pair.run_for(millis(100));
-    pair.lose_power_and_all_in_flight(B);
-    pair.hang_disk(B, false);
-    pair.start(B);
+    restart_without_its_last_writes(&mut pair, B, |pair| {
+        (1..=2).for_each(|block| _ = pair.begin_write(B, block));
+    });
     until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
     pair.separate();
     let newer = pair.write(A, 1);
@@ -352,12 +349,9 @@ fn but_the_other_blocks_that_it_was_owed_are_no_overlap() {
     pair.limit_resync(Some(0));
     pair.heal_until(State::Diverged);
     pair.resolve(A, true).unwrap();
-    pair.hang_disk(B, true);
-    pair.begin_write(B, 2);
-    pair.run_for(millis(100));
-    pair.lose_power_and_all_in_flight(B);
-    pair.hang_disk(B, false);
-    pair.start(B);
+    restart_without_its_last_writes(&mut pair, B, |pair| {
+        pair.begin_write(B, 2);
+    });
     pair.limit_resync(Some(0));
     until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
     let force = Resolution { force: true, ..wins(B, LosersClients::Keep) };

@@ -33,6 +33,16 @@ fn filled_pair(seed: u64) -> Pair {
     pair
 }
 
+/// What `begin` starts on `side` reaches only its peer's disk, since `side` then loses power.
+fn restart_without_its_last_writes(pair: &mut Pair, side: Side, begin: impl FnOnce(&mut Pair)) {
+    pair.hang_disk(side, true);
+    begin(pair);
+    pair.run_for(millis(100));
+    pair.lose_power_and_all_in_flight(side);
+    pair.hang_disk(side, false);
+    pair.start(side);
+}
+
 /// Runs until `side` gives a notice that `wanted` accepts.
 #[track_caller]
 fn until_notice(pair: &mut Pair, side: Side, wanted: impl Fn(&Notice) -> bool) {

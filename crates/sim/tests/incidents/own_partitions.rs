@@ -4,7 +4,7 @@ use twinvol_mirror::{Command, Export, Notice, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{millis, until_notice};
+use crate::{millis, restart_without_its_last_writes, until_notice};
 
 fn two_offices(seed: u64) -> Pair {
     let mut setup = Setup::new(seed, Layout::dense(32));
@@ -103,12 +103,9 @@ fn a_merge_that_would_need_force_is_left_to_an_operator() {
     pair.split_writing(B, &[block, own(B, 2)], &[]);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Resyncing);
-    pair.hang_disk(B, true);
-    pair.begin_write(B, block);
-    pair.run_for(millis(100));
-    pair.lose_power_and_all_in_flight(B);
-    pair.hang_disk(B, false);
-    pair.start(B);
+    restart_without_its_last_writes(&mut pair, B, |pair| {
+        pair.begin_write(B, block);
+    });
     until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
     pair.separate();
     pair.command(A, Command::Revert).unwrap();

@@ -4,7 +4,9 @@ use twinvol_mirror::{Answer, Command, Export, LinkLoss, Notice, Refusal, Request
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{blocks_copied, filled_pair, millis, noticed, until_notice};
+use crate::{
+    blocks_copied, filled_pair, millis, noticed, restart_without_its_last_writes, until_notice,
+};
 
 /// B is being sent blocks 1 to 3, and the resync is paused before it has any.
 fn paused_resync(seed: u64) -> Pair {
@@ -269,13 +271,10 @@ fn a_trim_that_outlasts_two_rounds_of_reverts_stands_but_a_later_write_is_kept()
         let trimmed = pair.read(A, 2);
         pair.limit_resync(Some(0));
         pair.heal_until(State::Resyncing);
-        pair.hang_disk(A, true);
-        let cells = pair.layout().block(2);
-        pair.start_zero(A, cells);
-        pair.run_for(millis(100));
-        pair.lose_power_and_all_in_flight(A);
-        pair.hang_disk(A, false);
-        pair.start(A);
+        restart_without_its_last_writes(&mut pair, A, |pair| {
+            let cells = pair.layout().block(2);
+            pair.start_zero(A, cells);
+        });
         pair.limit_resync(Some(0));
         until_notice(&mut pair, B, |notice| matches!(notice, Notice::Adopted { .. }));
         pair.separate();
