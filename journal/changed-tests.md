@@ -538,3 +538,8 @@ Now such a disk *must not* serve it, nor go back to it by itself, and the plante
 but none of them reaches this case: only seed 300646388 holds it, and it has no incident yet.
 The seed also shows a limit that `guarantees.md` did not state, since the damaged commit was over 3 s old. It does now.
 The first author, who did not write that tightening, has read it and agrees: it only adds a demand.
+
+## e59014b: a fleet test rotates a key with `--force`
+
+`the_endangered_come_first_and_each_bad_node_fails_alone` changes a stopped node's key before its peer trusts it, which `--finish` now refuses.
+It passes `--force`, and so reaches the same state as before. **Second reader:** agreed. Its assertions, timing and workload are unchanged.
