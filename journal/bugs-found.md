@@ -166,3 +166,13 @@
   With answers also held back in seven polls of eight, 3,000 seeds with `--debts` pass. By reading, not by measurement: a copy counts as lacking until its
   answer is taken, so the pair cannot be level early; a release meanwhile drops the image; the commit that makes room wakes the node; and
   the 512 KiB that leave room, the worst batch and the worst answer come to under 5 MiB of a real ring.
+
+## Two flipped bits could drop an old, acknowledged commit in silence
+- **Found by:** seed 400287915, in the promise check; `damage_to_the_commit_that_vouched_for_damaged_data_does_not_pass_for_a_torn_write`.
+- **Cause and fix:** see [vouching.md](vouching.md).
+
+## An unanswered trim outlasted `revert`, and a merge then kept no copy of what it had replaced
+- **Found by:** seeds 4810 and 84723 with `--debts`; `an_unanswered_trim_does_not_outlast_a_revert`. We first blamed the oracle, and made this a documented limit.
+- **Cause:** a target was still owed a block, and had nothing stored there. A trim of it changed no entry, so going back to the image undid nothing
+  there, and the node did not note that it had forgone the peer's version. A sale that the peer could still read was then replaced without a copy.
+- **Fix:** a client's zeros in a missing block count as replacing it. The limit, and the oracle's rule for it, are gone.

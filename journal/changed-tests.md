@@ -543,3 +543,18 @@ The first author, who did not write that tightening, has read it and agrees: it 
 
 `the_endangered_come_first_and_each_bad_node_fails_alone` changes a stopped node's key before its peer trusts it, which `--finish` now refuses.
 It passes `--force`, and so reaches the same state as before. **Second reader:** agreed. Its assertions, timing and workload are unchanged.
+
+## After the check at d760932: two excuses fewer, one rule, three incidents
+
+The system was fixed for seed 400287915, and for the trim that outlasted a `revert` ([bugs-found.md](bugs-found.md)).
+The oracle's excuses for both (`made_old`, `still_trimmed`) are deleted. No schedule changed. But a store now does four more
+operations in each lull, so most seeds take another course than before.
+
+- **Seeds 410175955 and 510972630 with `--restores`: the oracle was wrong.** In the first, B, rolled back in place, was receiving blocks that seemed to be in flight. The resync was cut, the two
+  judged again, and B then forked. It rightly left those blocks to A, which owes a doubt copy of them. The oracle allows that for blocks that A doubts, or that B
+  was given in doubt and still doubts. But it knew each node's doubt only from its last verdict, when A had passed it on and B had not yet taken it up.
+  **New rule:** it also looks at B's doubt at the fork.
+- **`a_trim_that_outlasts_two_rounds`** demanded the old behaviour. Two incidents replace it, and both fail without the fix.
+- **`a_restarted_writer_can_read_everything`** needs a kill that none of three writes survives, and left that to the seed. It now asks for such a kill.
+- **`a_last_sale_stays_in_the_volume`** needs the peer to save two writes before it hears either confirmed, and left that to the seed too. In the new course the peer
+  did hear, recognised the backup, and rightly diverged. The other disk now waits 20 ms. In both, seed and assertions are unchanged.

@@ -42,3 +42,5 @@ It is the trim again, over two rounds, and the oracle's fault: it accepted the f
 See [changed-tests.md](changed-tests.md).
 
 `make test` runs 600 of these seeds and that one, and `make sim` 100,000.
+
+**Later:** the trims were the system's fault after all, and ten lines in the store cured them ([bugs-found.md](bugs-found.md)).

@@ -20,10 +20,10 @@ fn random_schedules_keep_every_promise() {
 /// Seeds that once failed. A change to the schedules gives them other runs, so each has an incident too.
 #[test]
 fn so_do_the_seeds_that_once_failed() {
-    for seed in [14695, 110273572, 300646388] {
+    for seed in [14695, 110273572, 300646388, 400287915] {
         schedule::run(seed, false);
     }
-    for seed in [210132211, 210270429, 220061167, 220434379, 221078374] {
+    for seed in [210132211, 210270429, 220061167, 220434379, 221078374, 410175955, 510972630] {
         schedule::run_with_restores(seed, false);
     }
     for seed in [84723, 320299716] {

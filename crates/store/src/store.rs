@@ -239,7 +239,7 @@ impl Store {
 
     /// Everything is durable and vouched for.
     pub fn is_at_rest(&self) -> bool {
-        self.ticket() == self.durable() && !self.commits.has_loose_ends() && self.io.is_idle()
+        self.commits.is_at_rest() && self.checkpoints.vouch_for(&self.commits) && self.io.is_idle()
     }
 
     pub fn used_bytes(&self) -> u64 {

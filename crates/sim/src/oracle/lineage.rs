@@ -195,18 +195,6 @@ impl Lineage {
         self.blocks_with(|cell| self.admits(cell, 0, writes))
     }
 
-    /// The blocks that may be blank in `image`, and blank again here because of a later trim.
-    pub(super) fn trimmed_back_to(&self, image: &Lineage, writes: &Writes) -> Blocks {
-        let has_data = |cell| !(self.admits(cell, 0, writes) && image.admits(cell, 0, writes));
-        let is_trimmed = |cell: usize| {
-            let is_later = |&write: &WriteId| {
-                write != 0 && !image.knows.contains(write) && !image.cells[cell].contains(&write)
-            };
-            self.cells[cell].iter().any(|write| writes[*write].zero && is_later(write))
-        };
-        self.blocks_with(is_trimmed) & !self.blocks_with(has_data)
-    }
-
     /// The blocks that certainly read differently in `other`.
     pub(super) fn differences(&self, other: &Lineage, writes: &Writes) -> Blocks {
         let value = |write: WriteId| if writes[write].zero { 0 } else { write };

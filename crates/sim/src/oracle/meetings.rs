@@ -3,7 +3,7 @@
 use twinvol_mirror::{Command, CopyId, LosersClients, Node, Resolution, Rule};
 
 use super::copies::Kept;
-use super::lineage::{Blocks, Lineage, Superseded, Write, WriteSet, has};
+use super::lineage::{Blocks, Lineage, Write, WriteSet, has};
 use super::plan::{Method, Party};
 use super::sight::{self, Generation, Sight};
 use super::{Contents, Oracle};
@@ -96,10 +96,10 @@ impl Oracle {
                 ours.admits(cell, 0, &self.writes)
                     && (theirs.admits(cell, 0, &self.writes) || has(peers_old_zeros, cell / CELLS))
             };
-            let trimmed = &self.nodes[side.peer()].disk.now.still_trimmed;
             let has_data_only_here = |cell: usize| {
-                let stands = |w| !trimmed.contains(cell, w) && !ours.given_up.contains(cell, w);
-                ours.cells[cell].iter().any(|w| is_only_here(w) && stands(*w))
+                ours.cells[cell]
+                    .iter()
+                    .any(|w| is_only_here(w) && !ours.given_up.contains(cell, *w))
                     && !zeros_on_both(cell)
             };
             let went_back = self.nodes.iter().any(|node| node.disk.now.went_back);
@@ -189,17 +189,12 @@ impl Oracle {
         if was_missing == 0 {
             let knows = now.lineage(watched.base).knows.clone();
             now.whole_image = (!now.emptied).then(|| Lineage { knows, ..now.volume.clone() });
-            now.still_trimmed_in_image = now.still_trimmed.clone();
             (now.used, now.may_be_used) = (false, now.emptied);
         }
         // On a volume that merges by itself, only an operator may make a node go back.
         now.used |= self.auto_merge;
-        // Flipped bits can cost a disk its last commits, and an old disk's image must not be served.
-        let made_old = rule == Rule::OldDisk && watched.metadata_damaged && self.replaced.is_none();
-        now.used |= made_old;
         now.may_be_used |= self.replaced.is_some()
             || self.auto_merge
-            || made_old
             || (meaning(rule) == Meaning::Diverged && self.merge_ordered);
         let may_lose = std::mem::take(&mut watched.may_yet_lose);
         if (is_ordered_out || may_lose) && meaning(rule) == Meaning::Diverged {
@@ -346,7 +341,6 @@ impl Oracle {
         now.went_back_before_session = now.went_back;
         (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
         now.went_back_to_zeros = 0;
-        now.still_trimmed = Superseded::default();
         for (copy, needs) in std::mem::take(&mut now.new_copies) {
             if needs.is_none() || needs == base {
                 let kept = self.copies.get_mut(&copy).or(watched.doubt_copy(copy));
@@ -371,6 +365,8 @@ impl Oracle {
         let copy = self.new_copy(node);
         if self.replaced == Some(side) {
             self.doubt_kept_by_fork = self.doubt_passed_on;
+            // It has this doubt from now on, and not only from its next verdict.
+            self.nodes[side].doubt |= sight::doubt(node, &self.layout);
         }
         // What it has received of those writes is still on the peer, which must keep it.
         let (peer, mut left_to_peer) = (&self.nodes[side.peer()], WriteSet::default());
@@ -383,13 +379,7 @@ impl Oracle {
         assert!(by_operator || !now.used, "{side} drops data that a client has relied on");
         watched.disk.before.push((Turn::Fork, now.clone()));
         let mut image = now.whole_image.take().unwrap_or_else(|| panic!("{side} invents an image"));
-        let (holes, mut left) = (watched.last_sight.missing, now.lineage(watched.base).clone());
-        // The write that makes it fork, and any beside it, are not among those that it leaves.
-        for write in watched.requests.values().filter(|r| r.began_alone).filter_map(|r| r.write) {
-            left.cells.iter_mut().for_each(|cell| cell.retain(|&other| other != write));
-        }
-        now.still_trimmed.add(&std::mem::take(&mut now.still_trimmed_in_image));
-        now.still_trimmed.insert(left.trimmed_back_to(&image, &self.writes) & !holes, &left.knows);
+        let holes = watched.last_sight.missing;
         let open = watched.requests.values().filter_map(|pending| pending.write);
         open.for_each(|write| image.offer(write, &self.writes));
 

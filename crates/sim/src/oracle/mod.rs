@@ -34,7 +34,7 @@ use std::collections::BTreeMap;
 use twinvol_mirror::{Answer, Command, CommandId, CopyId, Node, Notice, Refusal, RequestId, State};
 
 use self::copies::Kept;
-use self::lineage::{Blocks, Lineage, NEVER, Superseded, Tick, WriteSet, Writes};
+use self::lineage::{Blocks, Lineage, NEVER, Tick, WriteSet, Writes};
 use self::meetings::{Plan, Turn};
 pub(crate) use self::requests::Ask;
 use self::requests::Pending;
@@ -68,11 +68,6 @@ struct Contents {
     went_back: bool,
     /// Blocks in which what it went back to may have held zeros.
     went_back_to_zeros: Blocks,
-    /// The writes that a trim had replaced when it forked, where its image was blank. The fork undid
-    /// nothing there, so the trim may stand.
-    still_trimmed: Superseded,
-    /// What `still_trimmed` was in `whole_image`, and is again if the node goes back to that.
-    still_trimmed_in_image: Superseded,
     /// What `went_back` was in `before_session`.
     went_back_before_session: bool,
     emptied: bool,

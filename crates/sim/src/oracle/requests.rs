@@ -33,7 +33,6 @@ pub(super) struct Pending {
     pub(super) overtaken: bool,
     /// Blocks that were missing at some time, with no image to stand in for them.
     pub(super) lacking: Blocks,
-    pub(super) began_alone: bool,
     always_mirroring: bool,
     pub(super) always_connected: bool,
     /// Blocks that had been acknowledged alone before it began.
@@ -113,7 +112,6 @@ impl Oracle {
             spans_a_turn: false,
             overtaken: false,
             lacking: watched.lacking(),
-            began_alone: !watched.mirroring,
             always_mirroring: watched.mirroring,
             always_connected: watched.sight.connected,
             written_alone: watched.disk.now.written_alone,

@@ -77,6 +77,12 @@ impl World {
         self.stop(side);
     }
 
+    /// A SIGKILL that no operation in flight survives. An ordinary one leaves that to chance.
+    pub fn kill_with_all_in_flight(&mut self, side: Side) {
+        self.machines[side].outstanding.clear();
+        self.kill(side);
+    }
+
     pub fn lose_power(&mut self, side: Side) {
         self.trace(format_args!("{side} loses power"));
         self.hang_up(side, None, false);

@@ -375,7 +375,11 @@ fn a_last_sale_stays_in_the_volume_if_the_rollback_was_still_owed_its_block() {
         pair.write(side, 5);
         pair.run_for(millis(500));
         let (backup, older) = (pair.back_up(side), pair.read(side, 7));
+        // The peer saves both before it hears either confirmed, or it would recognise the backup.
+        pair.hang_disk(side, true);
         let requests = [1, 7].map(|block| pair.begin_write(side.peer(), block));
+        pair.run_for(millis(20));
+        pair.hang_disk(side, false);
         let [owed, other] = requests.map(|request| pair.wait_for(request).unwrap()[0]);
         pair.lose_power_and_all_in_flight(side.peer());
         pair.separate();

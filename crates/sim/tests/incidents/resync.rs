@@ -2,7 +2,7 @@
 
 use twinvol_mirror::{Answer, Command, Export, LinkLoss, Notice, Refusal, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup};
+use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{
     blocks_copied, filled_pair, millis, noticed, restart_without_its_last_writes, until_notice,
@@ -218,7 +218,7 @@ fn writer_restarted(seed: u64, writer: Side) -> Pair {
     pair.hang_disk(writer, true);
     (1..=3).for_each(|block| _ = pair.begin_write(writer, block));
     pair.run_for(millis(100));
-    pair.kill(writer);
+    pair.kill_with_all_in_flight(writer);
     pair.start(writer);
     pair.heal_until(State::Resyncing);
     assert_eq!(pair.status(writer).missing_blocks, 3);
@@ -262,39 +262,57 @@ fn a_meeting_that_crawls_is_given_up_and_the_write_that_it_held_goes_ahead() {
     assert!(stuck > 0);
 }
 
-/// B's image is blank where A's unanswered trim reached it, so B's write follows that trim.
+/// A's sale in block 2 is trimmed. The trim is never answered and reaches only B, whose image is
+/// blank there. B then reverts.
+fn reverted_past_a_trim() -> (Pair, WriteId) {
+    let mut pair = Pair::level(31);
+    pair.split_writing(A, &[1, 2], &[]);
+    let sale = pair.read(A, 2);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    restart_without_its_last_writes(&mut pair, A, |pair| {
+        let cells = pair.layout().block(2);
+        pair.start_zero(A, cells);
+    });
+    pair.limit_resync(Some(0));
+    until_notice(&mut pair, B, |notice| matches!(notice, Notice::Adopted { .. }));
+    pair.separate();
+    pair.command(B, Command::Revert).unwrap();
+    (pair, sale)
+}
+
 #[test]
-fn a_trim_that_outlasts_two_rounds_of_reverts_stands_but_a_later_write_is_kept() {
+fn an_unanswered_trim_does_not_outlast_a_revert() {
+    for winner in Side::BOTH {
+        let (mut pair, sale) = reverted_past_a_trim();
+        pair.heal_until(State::Diverged);
+        pair.resolve(winner, true).unwrap();
+        pair.heal_and_settle();
+        assert_eq!(pair.read(B, 2), sale);
+    }
+}
+
+#[test]
+fn a_sale_that_such_a_trim_overtook_is_kept_through_two_rounds_of_reverts() {
     for writes_again in [false, true] {
-        let mut pair = Pair::level(31);
-        pair.split_writing(A, &[1, 2], &[]);
-        let trimmed = pair.read(A, 2);
-        pair.limit_resync(Some(0));
-        pair.heal_until(State::Resyncing);
-        restart_without_its_last_writes(&mut pair, A, |pair| {
-            let cells = pair.layout().block(2);
-            pair.start_zero(A, cells);
-        });
-        pair.limit_resync(Some(0));
-        until_notice(&mut pair, B, |notice| matches!(notice, Notice::Adopted { .. }));
-        pair.separate();
-        pair.command(B, Command::Revert).unwrap();
+        let (mut pair, sale) = reverted_past_a_trim();
         let newer = pair.write(B, 2);
         pair.heal_until(State::Diverged);
-        pair.resolve(A, true).unwrap();
+        let first = pair.resolve(B, true).unwrap().expect("the sale is displaced");
         pair.separate();
         for side in [B, A] {
             pair.command(side, Command::Revert).unwrap();
         }
-        assert_eq!(pair.read(A, 2), trimmed);
-        let sale = writes_again.then(|| pair.write(A, 2));
+        assert_eq!(pair.read(A, 2), sale);
+        let later = writes_again.then(|| pair.write(A, 2));
 
         pair.limit_resync(None);
         pair.heal_until(State::Diverged);
         let copy = pair.resolve(B, true).unwrap();
         pair.heal_and_settle();
         assert_eq!(pair.read(A, 2), newer);
-        assert_eq!(copy.map(|copy| pair.read_copy(A, copy, 2)), sale);
+        assert_eq!(pair.read_copy(A, first, 2), sale);
+        assert_eq!(copy.map(|copy| pair.read_copy(A, copy, 2)), later);
     }
 }
 

@@ -80,6 +80,7 @@ impl Contents {
     }
 
     fn zero(&mut self, blocks: Range<u32>, mark: Mark) {
+        let owed = self.set(Set::Missing(View::Volume)).within(blocks.clone());
         let view = self.mark(blocks.clone(), mark);
         let mut mapped = Vec::new();
         let map = self.kept(view).unwrap_or(&self.volume);
@@ -87,6 +88,13 @@ impl Contents {
         mapped.into_iter().for_each(|block| self.replace(view, block, None));
         if let View::Image(id) = view {
             self.set_mut(Set::Blank(id)).insert_range(blocks);
+        } else if !owed.is_empty() && !matches!(mark, Mark::Resync(_)) {
+            // These zeros replace what the peer owed, even where nothing was stored. Going back to
+            // an image must count that as undone, or the trim would outlast it.
+            for id in Vec::from_iter(self.images_that_follow()) {
+                let blank = self.shared_with_volume(id, &owed, blocks.clone());
+                self.set_mut(Set::Blank(id)).union_with(&blank);
+            }
         }
     }
 

@@ -3,6 +3,9 @@
 //! The *journal* is the ring's records without their padding: cheap, and appended often. A
 //! *snapshot* is the whole contents, written to the other file, in slices, once the journal has
 //! grown long enough to slow recovery. Neither counts until both superblocks name it.
+//!
+//! In a lull, the superblocks also vouch for the whole ring. If only its last commit did, damage to
+//! that commit would make any damage just before it look like a torn write, however old both were.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -50,7 +53,7 @@ struct Snapshot {
     is_abandoned: bool,
 }
 
-/// A journal append, or the switch to a new snapshot, with the superblocks that follow it.
+/// A rewrite of the superblocks, and the journal append or new snapshot that they are to name.
 struct Update {
     steps: VecDeque<Op>,
     superblock: Superblock,
@@ -152,7 +155,22 @@ impl Checkpoints {
             self.start_update(checkpoint, Some(&Vec::from(records).concat()), commits, io);
         } else if self.wants_journal(now, commits) {
             self.start_update(self.superblock.checkpoint, None, commits, io);
+        } else if commits.is_at_rest() && !self.vouch_for(commits) {
+            self.start_vouching(commits, io);
         }
+    }
+
+    /// Whether the superblocks say that every durable commit was synced.
+    pub(crate) fn vouch_for(&self, commits: &Commits) -> bool {
+        self.superblock.synced >= commits.durable_end.block
+    }
+
+    fn start_vouching(&mut self, commits: &Commits, io: &mut Io) {
+        let synced = commits.durable_end.block;
+        let mut superblock = Superblock { synced, ..self.superblock.clone() };
+        let mut steps = VecDeque::from(superblock.rewrite());
+        io.step(Purpose::Journal, &mut steps);
+        self.update = Some(Update { steps, superblock, covers: 0 });
     }
 
     fn wants_snapshot(&self, now: Duration, tuning: &Tuning) -> bool {
@@ -205,7 +223,9 @@ impl Checkpoints {
             self.superblock = update.superblock.clone();
             // A good append says nothing about room for a snapshot.
             self.wasted_snapshot &= new.number == old.number;
-            (self.update, self.refused) = (None, None);
+            // Nor does mere vouching say anything about room for an append.
+            self.refused.take_if(|_| (new.number, new.bytes) != (old.number, old.bytes));
+            self.update = None;
         }
     }
 

@@ -124,6 +124,11 @@ impl Commits {
         !(self.unvouched.is_empty() && self.open.records.is_empty() && self.open.freed.is_empty())
     }
 
+    /// No commit is under way, and none is called for.
+    pub(crate) fn is_at_rest(&self) -> bool {
+        self.ticket() == self.durable && !self.has_loose_ends()
+    }
+
     /// Whether more commits would make slots free.
     pub(crate) fn holds_freed_slots(&self) -> bool {
         !self.open.freed.is_empty()

@@ -91,6 +91,15 @@ fn damage_to_data_that_is_vouched_for_costs_only_that_block() {
 }
 
 #[test]
+fn damage_to_the_commit_that_vouched_for_damaged_data_does_not_pass_for_a_torn_write() {
+    let mut bench = three_commits();
+    bench.rest();
+    spoil_data(&mut bench, 2);
+    spoil(&mut bench.disk, File::Blocks, RING_START + 3);
+    assert_damaged(&mut bench.disk, "commit log");
+}
+
+#[test]
 fn damage_to_any_frame_of_the_checkpoint_is_refused() {
     let mut bench = Bench::new();
     (1..=60).for_each(|value| bench.write(value % 8, value));
