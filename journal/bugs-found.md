@@ -176,3 +176,13 @@
 - **Cause:** a target was still owed a block, and had nothing stored there. A trim of it changed no entry, so going back to the image undid nothing
   there, and the node did not note that it had forgone the peer's version. A sale that the peer could still read was then replaced without a copy.
 - **Fix:** a client's zeros in a missing block count as replacing it. The limit, and the oracle's rule for it, are gone.
+
+## That fix missed a resync's zeros, and made going back slow after a large trim
+- **Found by:** a second reading; `a_sale_is_kept_if_both_nodes_revert_past_a_trim_that_a_resync_brought`. The oracle lets this pass, so only that incident's assertion holds it.
+- **Cause:** a trim can also reach the target in a resync. If both nodes then went back, a merge replaced the winner's sale with zeros, and kept no copy.
+  And going back takes time for each block that counts as replaced: 8.4 s after a trim of 256 GiB of missing blocks, against 10 µs before.
+  Counting a resync's zeros in the same way would have brought that stall to any fork that follows a lone `fstrim`.
+- **Fix:** both kinds of zeros go into a set of their own, `Zeroed`, which a fork adds to what it has forgone. Going back takes 10 µs again.
+  A client's zero in a missing block costs 2.0 µs (0.6 before either fix, 2.6 with the first), and a resync's 93 ns (88, 548).
+  These are single runs of `Contents::apply` alone, in the test profile on a busy machine, with half of 16 million blocks missing at random.
+- **Format:** old logs replay as they always did. A snapshot made during a resync can now name that set, and older programs cannot read such a snapshot.

@@ -558,3 +558,13 @@ operations in each lull, so most seeds take another course than before.
 - **`a_restarted_writer_can_read_everything`** needs a kill that none of three writes survives, and left that to the seed. It now asks for such a kill.
 - **`a_last_sale_stays_in_the_volume`** needs the peer to save two writes before it hears either confirmed, and left that to the seed too. In the new course the peer
   did hear, recognised the backup, and rightly diverged. The other disk now waits 20 ms. In both, seed and assertions are unchanged.
+
+**Second reader:**
+- **The rule: agreed.** With that change alone on 97396ec, both seeds pass to their end. Six mistakes were then planted there, each for 30,000 seeds with `--restores`. The very same seeds
+  fail under both rules: no doubt copy after such a fork (12), no copy of the acknowledged writes that a fork drops (33), those writes as mere doubt (159), no doubt of what
+  had arrived (1), and a target that does not know it is behind lone writes (238) or an old disk (213). `and_one_that_meets_its_peer_once_more` now tells the story, and fails under the old rule.
+- **The excuses: agreed,** but `made_old` was also a check, that such a disk never serves its image. The oracle now demands more: no disk is found old unless one was put in.
+- **The trim's incidents: agreed.** Both fail without the fix, and they demand the sale where the old one allowed its loss. The fix itself was incomplete and slow, and is replaced ([bugs-found.md](bugs-found.md)).
+- **The other two: agreed.** As they were, one fails in its set-up (2 blocks missing, not 3) and the other stops at a divergence, with nothing lost. Both now reach their story by design.
+- **Vouching:** no fault found, by reading. The rewrite takes the journal's own steps, one copy at a time, and waits out a full disk as they do. A stop waits for it, up to the stop's usual limit.
+  A copy of the file reads the superblocks before the ring, so they never vouch for more than it gets. Offline readers hold the lock. The guarantee was true but could be misread, and is reworded.

@@ -43,4 +43,4 @@ See [changed-tests.md](changed-tests.md).
 
 `make test` runs 600 of these seeds and that one, and `make sim` 100,000.
 
-**Later:** the trims were the system's fault after all, and ten lines in the store cured them ([bugs-found.md](bugs-found.md)).
+**Later:** the trims were the system's fault after all, and a small change in the store cured them ([bugs-found.md](bugs-found.md)).

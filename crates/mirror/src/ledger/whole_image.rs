@@ -54,7 +54,8 @@ impl Local {
         let may_differ = if behind { Set::Forgone } else { Set::Doubt };
         self.combine(may_differ, SetOp::Union, replaced);
         self.combine(may_differ, SetOp::Union, MISSING);
-        // A trim of a missing block that was blank here replaced nothing, and yet is undone too.
+        // A trim of a block that was blank here replaced nothing, and yet is undone too.
+        self.combine(may_differ, SetOp::Union, Set::Zeroed(whole.image));
         self.combine(may_differ, SetOp::Union, Set::Changed);
         // The image is older than the sealed adoption, so it lacks the lone writes sealed there
         // too.

@@ -129,6 +129,12 @@ impl Oracle {
             self.replaced == Some(side) && matches!(rule, Rule::OldDisk | Rule::NoWholeSource);
         self.nodes[side].disk.now.known_old |= is_old;
         self.nodes[side].may_yet_lose = false;
+        // Flipped bits may keep a node from starting, but never cost it a commit unseen.
+        let may_be_old = self.replaced.is_some();
+        assert!(
+            rule != Rule::OldDisk || may_be_old,
+            "{side} finds an old disk, but none was put in"
+        );
         match meaning(rule) {
             Meaning::Automatic => {}
             Meaning::Diverged => {

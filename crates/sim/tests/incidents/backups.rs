@@ -145,9 +145,9 @@ fn so_does_one_that_meets_its_peer_and_forks_before_the_sale_arrives() {
     }
 }
 
-#[test]
-fn and_one_that_forks_when_only_some_of_the_last_sales_have_arrived() {
-    let mut pair = filled_pair(14);
+/// A is rolled back to before three sales, and is cut off when only some have come back to it.
+fn rolled_back_and_cut_off(seed: u64) -> (Pair, [(u32, WriteId); 3]) {
+    let mut pair = filled_pair(seed);
     let backup = pair.back_up(A);
     pair.hang_disk(A, true);
     let requests = [1, 5, 9].map(|block| (block, pair.begin_write(A, block)));
@@ -162,11 +162,32 @@ fn and_one_that_forks_when_only_some_of_the_last_sales_have_arrived() {
     pair.heal_until(State::Resyncing);
     pair.until(|world| world.node(A).unwrap().status().missing_blocks < 3);
     pair.separate();
+    (pair, sales)
+}
+
+fn fork_and_find_in_a_doubt_copy(mut pair: Pair, sales: [(u32, WriteId); 3]) {
     assert!(pair.status(A).serving_whole_image);
     pair.write(A, 2);
     pair.heal_and_settle();
     let [copy] = doubt_copies(&pair, B)[..] else { panic!("no doubt copy") };
     sales.into_iter().for_each(|(block, sale)| assert_eq!(pair.read_copy(B, copy, block), sale));
+}
+
+#[test]
+fn and_one_that_forks_when_only_some_of_the_last_sales_have_arrived() {
+    let (pair, sales) = rolled_back_and_cut_off(14);
+    fork_and_find_in_a_doubt_copy(pair, sales);
+}
+
+/// At that second verdict neither node doubts the sales: B has passed its doubt on, and A takes it
+/// up only when it forks.
+#[test]
+fn and_one_that_meets_its_peer_once_more_before_it_forks() {
+    let (mut pair, sales) = rolled_back_and_cut_off(14);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.separate();
+    fork_and_find_in_a_doubt_copy(pair, sales);
 }
 
 /// `revert` is for a peer that is gone for good, so what had arrived may be nowhere else.

@@ -292,6 +292,38 @@ fn an_unanswered_trim_does_not_outlast_a_revert() {
     }
 }
 
+/// The trim reaches B as a resync's zeros, and B's image is blank there.
+#[test]
+fn a_sale_is_kept_if_both_nodes_revert_past_a_trim_that_a_resync_brought() {
+    for winner in Side::BOTH {
+        let mut pair = Pair::level(31);
+        pair.split_writing(A, &[1, 2], &[5]);
+        let sale = pair.read(A, 2);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Diverged);
+        pair.resolve(A, true).unwrap();
+        pair.heal_until(State::Resyncing);
+        pair.separate();
+        let cells = pair.layout().block(2);
+        let trim = pair.start_zero(A, cells);
+        pair.wait_for(trim).unwrap();
+        pair.heal_until(State::Resyncing);
+        assert_eq!(pair.read(B, 2), 0);
+        pair.separate();
+        for side in Side::BOTH {
+            pair.command(side, Command::Revert).unwrap();
+        }
+        assert_eq!(pair.read(A, 2), sale);
+
+        pair.limit_resync(None);
+        pair.heal_until(State::Diverged);
+        let copy = pair.resolve(winner, true).unwrap();
+        pair.heal_and_settle();
+        let kept = if winner == A { pair.read(B, 2) } else { pair.read_copy(B, copy.unwrap(), 2) };
+        assert_eq!(kept, sale);
+    }
+}
+
 #[test]
 fn a_sale_that_such_a_trim_overtook_is_kept_through_two_rounds_of_reverts() {
     for writes_again in [false, true] {

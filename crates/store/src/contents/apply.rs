@@ -13,7 +13,10 @@ impl Contents {
                 let view = self.mark(block..block + 1, mark);
                 self.replace(view, block, Some(entry));
             }
-            Record::Zero { blocks, mark } => blocks.ranges().for_each(|run| self.zero(run, *mark)),
+            Record::Zero { blocks, mark } => {
+                self.note_zeroed(blocks, *mark);
+                blocks.ranges().for_each(|run| self.zero(run, *mark));
+            }
             Record::NextWrite => self.scalars.last_write += 1,
             &Record::Confirm(number) => {
                 let scalars = &mut self.scalars;
@@ -45,7 +48,7 @@ impl Contents {
             &Record::Drop(id) => {
                 self.images.entry(id).and_modify(|image| image.keeps = Keeps::Nothing(0));
                 self.sets.remove(&Set::Missing(View::Image(id)));
-                for set in [Set::Own, Set::Lost, Set::Blank, Set::Unread] {
+                for set in [Set::Own, Set::Lost, Set::Blank, Set::Unread, Set::Zeroed] {
                     self.sets.remove(&set(id));
                 }
             }
@@ -79,8 +82,21 @@ impl Contents {
         view
     }
 
+    /// Not in [`Set::Blank`], since going back takes time for each block of that, and one trim of
+    /// free space can cover most of the volume.
+    fn note_zeroed(&mut self, blocks: &BlockSet, mark: Mark) {
+        if matches!(mark, Mark::Resync(View::Image(_))) {
+            return;
+        }
+        let owed = self.set(Set::Missing(View::Volume)).intersection(blocks);
+        if !owed.is_empty() {
+            for id in Vec::from_iter(self.images_that_follow()) {
+                self.set_mut(Set::Zeroed(id)).union_with(&owed);
+            }
+        }
+    }
+
     fn zero(&mut self, blocks: Range<u32>, mark: Mark) {
-        let owed = self.set(Set::Missing(View::Volume)).within(blocks.clone());
         let view = self.mark(blocks.clone(), mark);
         let mut mapped = Vec::new();
         let map = self.kept(view).unwrap_or(&self.volume);
@@ -88,13 +104,6 @@ impl Contents {
         mapped.into_iter().for_each(|block| self.replace(view, block, None));
         if let View::Image(id) = view {
             self.set_mut(Set::Blank(id)).insert_range(blocks);
-        } else if !owed.is_empty() && !matches!(mark, Mark::Resync(_)) {
-            // These zeros replace what the peer owed, even where nothing was stored. Going back to
-            // an image must count that as undone, or the trim would outlast it.
-            for id in Vec::from_iter(self.images_that_follow()) {
-                let blank = self.shared_with_volume(id, &owed, blocks.clone());
-                self.set_mut(Set::Blank(id)).union_with(&blank);
-            }
         }
     }
 

@@ -217,13 +217,6 @@ impl Contents {
         self.images().filter(|&id| !self.is_excerpt(View::Image(id)))
     }
 
-    /// Those of `blocks`, which lie in `range`, for which the image has nothing of its own yet.
-    fn shared_with_volume(&self, image: ImageId, blocks: &BlockSet, range: Range<u32>) -> BlockSet {
-        let shared = blocks.clone().without(self.set(Set::Missing(View::Image(image))));
-        let shared = shared.without(self.set(Set::Lost(image)));
-        shared.without(&self.replaced(image, range))
-    }
-
     /// Any version of `block` that this store has with that checksum.
     pub fn find(&self, block: u32, checksum: u32) -> Option<Entry> {
         self.maps().filter_map(|map| map.get(block)).find(|entry| entry.checksum == checksum)

@@ -57,6 +57,9 @@ pub enum Set {
     Blank(ImageId),
     /// Lost blocks that the peer has, but failed to read. They are worth asking for again.
     Unread(ImageId),
+    /// Missing blocks that zeros have filled since an image was made. Where nothing was stored,
+    /// they replaced no entry, and yet going back to the image undoes them.
+    Zeroed(ImageId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

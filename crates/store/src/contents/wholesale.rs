@@ -3,7 +3,7 @@
 
 use super::{ALL_BLOCKS, Contents, Keeps};
 use crate::block_map::BlockMap;
-use crate::{ImageId, Set, SetOp, View};
+use crate::{BlockSet, ImageId, Set, SetOp, View};
 
 impl Contents {
     /// What the volume had and what the image kept trade places, so it needs no new memory.
@@ -13,7 +13,7 @@ impl Contents {
         }
         let replaced = self.replaced(image, ALL_BLOCKS);
         for other in Vec::from_iter(self.images_that_follow().filter(|&id| id != image)) {
-            for block in self.shared_with_volume(other, &replaced, ALL_BLOCKS).iter() {
+            for block in self.shared_with_volume(other, &replaced).iter() {
                 self.keep_for_images(block, self.volume.get(block));
             }
         }
@@ -31,6 +31,14 @@ impl Contents {
         self.images.get_mut(&aside).expect("it was just made").kept = set_aside;
         *self.set_mut(Set::Blank(aside)) = blank.without(&lost);
         *self.set_mut(Set::Own(aside)) = replaced;
+    }
+
+    /// Those of `blocks` for which the image has nothing of its own yet. They are usually few: an
+    /// image that is older than a change has already kept what that replaced.
+    fn shared_with_volume(&self, image: ImageId, blocks: &BlockSet) -> BlockSet {
+        let shared = blocks.clone().without(self.set(Set::Missing(View::Image(image))));
+        let shared = shared.without(self.set(Set::Lost(image)));
+        shared.without(&self.replaced(image, ALL_BLOCKS))
     }
 
     pub(super) fn give_up_surroundings(&mut self, id: ImageId) {
@@ -59,7 +67,7 @@ mod tests {
 
     use super::*;
     use crate::block_map::Tables;
-    use crate::{BlockSet, Entry, Mark, Record};
+    use crate::{Entry, Mark, Record};
 
     /// Leaves that are dense, sparse, and close to the edge between the two, and another chunk.
     const BLOCKS: [std::ops::Range<u32>; 2] = [0..9000, (1 << 20) - 100..(1 << 20) + 100];
