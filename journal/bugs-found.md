@@ -186,3 +186,9 @@
   A client's zero in a missing block costs 2.0 µs (0.6 before either fix, 2.6 with the first), and a resync's 93 ns (88, 548).
   These are single runs of `Contents::apply` alone, in the test profile on a busy machine, with half of 16 million blocks missing at random.
 - **Format:** old logs replay as they always did. A snapshot made during a resync can now name that set, and older programs cannot read such a snapshot.
+
+## A start could garble the only good superblock
+- **Found by:** review; `a_power_loss_at_a_start_spares_the_only_good_superblock`.
+- **Cause:** a start always rewrote the first copy first. If a power loss had garbled the second, another at that moment left neither, and the node would not start.
+  It needs a disk that garbles a sector as it loses power, but superblocks are now written in every lull.
+- **Fix:** the copy that was read is rewritten last.

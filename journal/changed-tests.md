@@ -568,3 +568,5 @@ operations in each lull, so most seeds take another course than before.
 - **The other two: agreed.** As they were, one fails in its set-up (2 blocks missing, not 3) and the other stops at a divergence, with nothing lost. Both now reach their story by design.
 - **Vouching:** no fault found, by reading. The rewrite takes the journal's own steps, one copy at a time, and waits out a full disk as they do. A stop waits for it, up to the stop's usual limit.
   A copy of the file reads the superblocks before the ring, so they never vouch for more than it gets. Offline readers hold the lock. The guarantee was true but could be misread, and is reworded.
+
+The first author has read the second reader's fix and new rule (39f334a), and agrees: the rule only adds a demand.

@@ -135,11 +135,17 @@ impl Superblock {
 
     /// The steps, to be run strictly in turn, that make this the superblock.
     pub(crate) fn rewrite(&mut self) -> [Op; 4] {
+        self.rewrite_sparing(1)
+    }
+
+    /// The same, if only the copy `good` is known to be intact. A power loss may garble the one
+    /// that is being written, so that one goes last.
+    pub(crate) fn rewrite_sparing(&mut self, good: u32) -> [Op; 4] {
         self.revision += 1;
         let (frame, _) = frame(SUPERBLOCK_SEED, self, &[]);
         let file = File::Blocks;
         let write = |copy| Op::Write { file, offset: offset_of(copy), parts: vec![frame.clone()] };
-        [write(0), Op::Sync { file }, write(1), Op::Sync { file }]
+        [write(1 - good), Op::Sync { file }, write(good), Op::Sync { file }]
     }
 }
 

@@ -84,12 +84,14 @@ pub struct Recovered {
     pub commits: u64,
     pub torn_commits: u64,
     pub(crate) superblock: Superblock,
+    /// The copy that it was read from.
+    good_copy: u32,
     pub(crate) end: Position,
     unjournaled: Vec<u8>,
 }
 
 pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
-    let superblock = read_superblock(disk)?;
+    let (superblock, good_copy) = read_superblock(disk)?;
     let contents = read_checkpoint(disk, &superblock)?;
     let end = superblock.checkpoint.through;
     let mut recovered = Recovered {
@@ -97,6 +99,7 @@ pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
         commits: 0,
         torn_commits: 0,
         superblock,
+        good_copy,
         end,
         unjournaled: Vec::new(),
     };
@@ -119,7 +122,7 @@ impl Recovered {
         // must be vouched for before any slot that they freed is reused.
         disk.run(Op::Sync { file: File::Blocks })?;
         self.superblock.synced = self.end.block;
-        run_all(disk, self.superblock.rewrite())?;
+        run_all(disk, self.superblock.rewrite_sparing(self.good_copy))?;
         Ok(Store::new(tuning, self.contents, slots, self.superblock, self.end, self.unjournaled))
     }
 
@@ -174,9 +177,10 @@ pub(crate) fn run_all(disk: &mut dyn Disk, steps: [Op; 4]) -> Result<(), OpenErr
     Ok(steps.into_iter().try_for_each(|op| disk.run(op).map(drop))?)
 }
 
-fn read_superblock(disk: &mut dyn Disk) -> Result<Superblock, OpenError> {
+/// The newest intact one, and which copy that is.
+fn read_superblock(disk: &mut dyn Disk) -> Result<(Superblock, u32), OpenError> {
     const MAX_RING_BLOCKS: u32 = 1 << 14;
-    let mut newest: Option<Superblock> = None;
+    let mut newest: Option<(Superblock, u32)> = None;
     let mut error = OpenError::Damaged("superblock");
     for copy in 0..RING_START {
         let read =
@@ -195,9 +199,9 @@ fn read_superblock(disk: &mut dyn Disk) -> Result<Superblock, OpenError> {
             && found.checkpoint.snapshot_bytes <= found.checkpoint.bytes
             && (found.revision | found.checkpoint.number | found.checkpoint.through.block)
                 < MAX_COUNT
-            && newest.as_ref().is_none_or(|other| found.revision > other.revision)
+            && newest.as_ref().is_none_or(|(other, _)| found.revision > other.revision)
         {
-            newest = Some(found);
+            newest = Some((found, copy));
         }
     }
     newest.ok_or(error)

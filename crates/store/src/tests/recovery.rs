@@ -2,8 +2,8 @@
 
 use std::num::NonZeroU32;
 
-use super::bench::{Bench, MemoryDisk, VOLUME_BLOCKS};
-use crate::disk::File;
+use super::bench::{Bench, MemoryDisk, VOLUME_BLOCKS, data};
+use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::format::{self, RING_START, SUPERBLOCK_SEED, VERSION};
 use crate::{Entry, Mark, OpenError, Record, Set, SetOp, Tuning, View, recover};
 
@@ -54,6 +54,31 @@ fn either_superblock_is_enough_and_a_start_mends_the_other() {
         assert_eq!(mended.values(View::Volume, 1), [100]);
         spoil(&mut disk, File::Blocks, 1 - copy);
         assert_damaged(&mut disk, "superblock");
+    }
+}
+
+/// Loses power in its first write, and garbles that block.
+struct Tearing(MemoryDisk);
+
+impl Disk for Tearing {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        self.0.length(file)
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        let Op::Write { file, offset, .. } = op else { return self.0.run(op) };
+        self.0.run(Op::Write { file, offset, parts: vec![data(1)] })?;
+        Err(DiskError::Io("the power is gone".into()))
+    }
+}
+
+#[test]
+fn a_power_loss_at_a_start_spares_the_only_good_superblock() {
+    for copy in 0..RING_START {
+        let mut disk = Tearing(three_commits().disk);
+        spoil(&mut disk.0, File::Blocks, copy);
+        assert!(recover(&mut disk).unwrap().start(&mut disk, Tuning::tiny()).is_err());
+        assert_eq!(disk.0.values(View::Volume, 3), [1, 2, 3]);
     }
 }
 
