@@ -34,6 +34,9 @@ Edges include those of the libraries. Line coverage was not measured: `llvm-tool
 **Can it fail?** With `wire::require` made to accept everything, replaying the `peer` corpus broke
 9 of its 13 conditions at least once, and ended in panics and in a store that would not reopen.
 
+**Again at b3a1a08**, after the link gained its frames for key proofs: 25 minutes each from no corpus, on a busy machine, and nothing found.
+In the table's order, 14.2 million, 3.1 million, 400,000, 161 million, 22 million and 396,000 executions.
+
 ## What earlier runs found
 
 All but the last are in [bugs-found.md](bugs-found.md) under fuzzing.
