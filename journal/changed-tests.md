@@ -570,3 +570,10 @@ operations in each lull, so most seeds take another course than before.
   A copy of the file reads the superblocks before the ring, so they never vouch for more than it gets. Offline readers hold the lock. The guarantee was true but could be misread, and is reworded.
 
 The first author has read the second reader's fix and new rule (39f334a), and agrees: the rule only adds a demand.
+
+## Seed 550807889 with `--restores`: a fork that never reached the disk
+
+**The oracle was wrong. No rule changed, only what it remembers.** One of 3,000,000 seeds at 647f07c. B's disk hung, and completed nothing more.
+B adopted, was told to `revert`, and was killed before it could answer. It came back with neither, and so without the revert's copy, as it should.
+The oracle knew a lost fork only by blocks that are missing again, and with the adoption lost too there were none. It now also takes a fork
+for lost if the adoption before it is gone, unless the node had said that it undid one.

@@ -23,7 +23,9 @@ fn so_do_the_seeds_that_once_failed() {
     for seed in [14695, 110273572, 300646388, 400287915] {
         schedule::run(seed, false);
     }
-    for seed in [210132211, 210270429, 220061167, 220434379, 221078374, 410175955, 510972630] {
+    for seed in
+        [210132211, 210270429, 220061167, 220434379, 221078374, 410175955, 510972630, 550807889]
+    {
         schedule::run_with_restores(seed, false);
     }
     for seed in [84723, 320299716] {

@@ -15,7 +15,8 @@ use crate::rules::{Meaning, meaning};
 #[derive(Clone, Copy)]
 pub(super) enum Turn {
     Adoption(Generation),
-    Fork,
+    /// With the adoption before it, until the node undoes one. A log that lacks that lacks this too.
+    Fork(Option<Generation>),
 }
 
 pub(super) struct Plan {
@@ -310,6 +311,11 @@ impl Oracle {
         }
         let watched = &mut self.nodes[side];
         watched.whole_on_disk &= !(undone && self.replaced.is_some());
+        for (turn, _) in &mut watched.disk.before {
+            if let Turn::Fork(after) = turn {
+                after.take_if(|_| undone);
+            }
+        }
         let now = &mut watched.disk.now;
         let had_begun =
             now.before_session.is_some() && now.adopted.iter().all(|(g, _)| Some(*g) != sealed);
@@ -383,7 +389,7 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         let now = &mut watched.disk.now;
         assert!(by_operator || !now.used, "{side} drops data that a client has relied on");
-        watched.disk.before.push((Turn::Fork, now.clone()));
+        watched.disk.before.push((Turn::Fork(watched.base), now.clone()));
         let mut image = now.whole_image.take().unwrap_or_else(|| panic!("{side} invents an image"));
         let holes = watched.last_sight.missing;
         let open = watched.requests.values().filter_map(|pending| pending.write);
@@ -421,7 +427,7 @@ impl Oracle {
         let disk = &mut self.nodes[side].disk;
         let lost = |(turn, _): &mut (Turn, Contents)| match *turn {
             Turn::Adoption(generation) => base != Some(generation),
-            Turn::Fork => sight.missing != 0,
+            Turn::Fork(after) => sight.missing != 0 || (after.is_some() && base != after),
         };
         while let Some((_, before)) = disk.before.pop_if(lost) {
             disk.now = Contents {

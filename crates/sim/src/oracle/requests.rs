@@ -75,7 +75,7 @@ impl Watched {
     /// will be once it hears that the session has begun. A fork's is not among them.
     fn halves_of(&mut self, session: Option<Generation>) -> impl Iterator<Item = &mut Lineage> {
         let (Expectation { now, before }, joined) = (&mut self.disk, self.session == session);
-        let unforked = before.iter().position(|(turn, _)| matches!(turn, Turn::Fork));
+        let unforked = before.iter().position(|(turn, _)| matches!(turn, Turn::Fork(_)));
         let all = before.iter_mut().map(|(_, contents)| contents).chain([now]);
         all.take(unforked.map_or(usize::MAX, |last| last + 1)).flat_map(move |contents| {
             let adopted = contents.adopted.iter_mut().filter(move |(g, _)| Some(*g) == session);
