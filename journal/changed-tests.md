@@ -577,3 +577,19 @@ The first author has read the second reader's fix and new rule (39f334a), and ag
 B adopted, was told to `revert`, and was killed before it could answer. It came back with neither, and so without the revert's copy, as it should.
 The oracle knew a lost fork only by blocks that are missing again, and with the adoption lost too there were none. It now also takes a fork
 for lost if the adoption before it is gone, unless the node had said that it undid one.
+
+**Second reader:** agreed that the oracle was wrong: in the trace B's disk completes nothing after the adoption, and neither the `revert` nor any write in its copy was answered.
+But both oracles, old and new, let a node lose a fork that it *had* answered for, and the new one had a second way to excuse that. Now a fork must outlast every restart
+once the node has answered the `revert` or acknowledged a write. Failing seeds of the first 20,000 with `--restores`, with a mistake planted in a scratch copy:
+
+| Mistake | Old oracle | 9730fa7 | Now |
+|---|---|---|---|
+| `revert` is answered before it is durable (*) | 0 | 0 | 4 |
+| A start drops the last copy after a fork | 25 | 25 | 25 |
+| A start undoes a sealed adoption after a fork | 1 | 5 | 25 |
+| The same, and drops the last copy | 3 | 5 | 25 |
+
+Every seed that the old oracle fails, the other two fail too. (*) With `Replaced` always excused. Otherwise all three catch it by the way, in 60 of 10,000. It is now the planted bug `revert-answered-early`.
+With nothing planted, none fails of 240,000 seeds with `--restores`, 60,000 plain, 8,000 with `--debts`, and the search with one fault.
+`a_revert_on_a_hung_disk_is_lost_with_the_adoption_before_it` tells the story, and fails under the old oracle as the seed does.
+647f07c, on the order of the superblocks at a start: no fault found, by reading.

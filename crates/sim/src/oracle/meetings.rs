@@ -15,8 +15,12 @@ use crate::rules::{Meaning, meaning};
 #[derive(Clone, Copy)]
 pub(super) enum Turn {
     Adoption(Generation),
-    /// With the adoption before it, until the node undoes one. A log that lacks that lacks this too.
-    Fork(Option<Generation>),
+    Fork {
+        /// The adoption before it, until the node undoes one. A log that lacks that lacks this too.
+        after: Option<Generation>,
+        /// The node has since answered the `revert` or acknowledged a write, so it is durable.
+        confirmed: bool,
+    },
 }
 
 pub(super) struct Plan {
@@ -312,7 +316,7 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         watched.whole_on_disk &= !(undone && self.replaced.is_some());
         for (turn, _) in &mut watched.disk.before {
-            if let Turn::Fork(after) = turn {
+            if let Turn::Fork { after, .. } = turn {
                 after.take_if(|_| undone);
             }
         }
@@ -389,7 +393,8 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         let now = &mut watched.disk.now;
         assert!(by_operator || !now.used, "{side} drops data that a client has relied on");
-        watched.disk.before.push((Turn::Fork(watched.base), now.clone()));
+        let turn = Turn::Fork { after: watched.base, confirmed: false };
+        watched.disk.before.push((turn, now.clone()));
         let mut image = now.whole_image.take().unwrap_or_else(|| panic!("{side} invents an image"));
         let holes = watched.last_sight.missing;
         let open = watched.requests.values().filter_map(|pending| pending.write);
@@ -417,6 +422,15 @@ impl Oracle {
         self.circumstances_changed(side, true);
     }
 
+    /// `side` has told an operator or a client something that rests on its forks so far.
+    pub(super) fn confirm_forks(&mut self, side: Side) {
+        for (turn, _) in &mut self.nodes[side].disk.before {
+            if let Turn::Fork { confirmed, .. } = turn {
+                *confirmed = true;
+            }
+        }
+    }
+
     /// After a restart, forgets the turns that the disk turns out not to have.
     pub(super) fn take_back_lost_turns(
         &mut self,
@@ -427,9 +441,11 @@ impl Oracle {
         let disk = &mut self.nodes[side].disk;
         let lost = |(turn, _): &mut (Turn, Contents)| match *turn {
             Turn::Adoption(generation) => base != Some(generation),
-            Turn::Fork(after) => sight.missing != 0 || (after.is_some() && base != after),
+            Turn::Fork { after, .. } => sight.missing != 0 || (after.is_some() && base != after),
         };
-        while let Some((_, before)) = disk.before.pop_if(lost) {
+        while let Some((turn, before)) = disk.before.pop_if(lost) {
+            let confirmed = matches!(turn, Turn::Fork { confirmed: true, .. });
+            assert!(!confirmed, "{side} comes back without a fork that it had confirmed");
             disk.now = Contents {
                 tried_alone: disk.now.tried_alone,
                 known_old: disk.now.known_old,

@@ -412,6 +412,7 @@ impl Oracle {
         match (command, result) {
             (Command::Resolve(resolution), Ok(_)) => self.resolved(&resolution),
             (Command::Resolve(order), Err(Refusal::Interrupted)) => self.cut_short(side, &order),
+            (Command::Revert, Ok(_)) => self.confirm_forks(side),
             (Command::Freeze, result) => self.frozen(side, id, result),
             (Command::Verify, Ok(Answer::Verified(found))) => assert!(
                 found.differing_blocks <= self.damaged.count_ones().into() || self.erred_in_verify,

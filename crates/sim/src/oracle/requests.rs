@@ -75,7 +75,7 @@ impl Watched {
     /// will be once it hears that the session has begun. A fork's is not among them.
     fn halves_of(&mut self, session: Option<Generation>) -> impl Iterator<Item = &mut Lineage> {
         let (Expectation { now, before }, joined) = (&mut self.disk, self.session == session);
-        let unforked = before.iter().position(|(turn, _)| matches!(turn, Turn::Fork(_)));
+        let unforked = before.iter().position(|(turn, _)| matches!(turn, Turn::Fork { .. }));
         let all = before.iter_mut().map(|(_, contents)| contents).chain([now]);
         all.take(unforked.map_or(usize::MAX, |last| last + 1)).flat_map(move |contents| {
             let adopted = contents.adopted.iter_mut().filter(move |(g, _)| Some(*g) == session);
@@ -228,6 +228,7 @@ impl Oracle {
         } else {
             self.ended(id);
         }
+        self.confirm_forks(side);
         let (writes, blocks) = (&self.writes, self.writes[id].blocks);
         self.nodes[side].disk.lineages().for_each(|lineage| lineage.acknowledge(id, side, writes));
         self.nodes[side].disk.now.used = true;

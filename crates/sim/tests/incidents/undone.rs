@@ -55,6 +55,51 @@ fn an_old_disk_whose_adoption_is_undone_still_knows_that_it_is_old() {
     assert_eq!(pair.read(B, 1), newer);
 }
 
+/// Seed 550807889 with `--restores`. The node owes nothing for a `revert` that it never answered.
+#[test]
+fn a_revert_on_a_hung_disk_is_lost_with_the_adoption_before_it() {
+    let mut setup = twinvol_sim::Setup::new(4, twinvol_sim::Layout::dense(32));
+    // So that B's write goes on top of the adoption, and the revert has something to set aside.
+    setup.config.auto_merge = true;
+    let mut pair = Pair::level_with(setup);
+    pair.separate();
+    let sale = pair.write(A, 1);
+    pair.heal_link();
+    until_notice(&mut pair, B, |notice| matches!(notice, Notice::Adopted { .. }));
+    pair.hang_disk(B, true);
+    pair.run_for(millis(100));
+    pair.separate();
+    pair.begin_write(B, 9);
+    pair.run_for(millis(100));
+    let revert = pair.start_command(B, Command::Revert);
+    pair.run_for(millis(100));
+    assert_eq!(pair.node(B).unwrap().copies().len(), 1);
+    assert!(pair.take_answer(revert).is_none());
+
+    pair.kill_with_all_in_flight(B);
+    pair.start(B);
+    assert_eq!((pair.status(B).missing_blocks, pair.node(B).unwrap().copies().len()), (0, 0));
+    pair.heal_and_settle();
+    assert_eq!(pair.read(B, 1), sale);
+}
+
+/// The other half: from its answer on, a `revert` and its copy outlast a power loss.
+#[test]
+fn a_revert_that_was_answered_outlasts_a_power_loss() {
+    let mut pair = filled_pair(5);
+    pair.split_writing(A, &[1], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    let sale = pair.write(B, 9);
+    pair.separate();
+    let Ok(Answer::Reverted { copy: Some(copy) }) = pair.command(B, Command::Revert) else {
+        panic!()
+    };
+    pair.lose_power_and_all_in_flight(B);
+    pair.start(B);
+    assert_eq!(pair.read_copy(B, copy, 9), sale);
+}
+
 #[test]
 fn a_revert_past_the_nodes_own_sale_does_not_take_it_from_the_peer() {
     revert_past_a_sale(&[]);
