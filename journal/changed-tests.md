@@ -593,3 +593,5 @@ Every seed that the old oracle fails, the other two fail too. (*) With `Replaced
 With nothing planted, none fails of 240,000 seeds with `--restores`, 60,000 plain, 8,000 with `--debts`, and the search with one fault.
 `a_revert_on_a_hung_disk_is_lost_with_the_adoption_before_it` tells the story, and fails under the old oracle as the seed does.
 647f07c, on the order of the superblocks at a start: no fault found, by reading.
+
+The first author has read that tightening, and agrees: it only adds a demand. Seed 571008062, one of 3,000,000 plain ones at 647f07c, was the same story with a power loss.
