@@ -315,6 +315,15 @@ impl Store {
         self.io.ready.drain(..)
     }
 
+    /// The part of [`Self::poll`] that a commit under way may be waiting for: its sync, once it is
+    /// written. This closes no batch, so it may come between records that must survive together.
+    pub fn start_sync(&mut self) -> impl Iterator<Item = (OpId, Op)> + '_ {
+        if self.failure.is_none() {
+            self.commits.sync(&mut self.io);
+        }
+        self.io.ready.drain(..)
+    }
+
     /// Closes the open batch if it is due and the ring has room. One that somebody waits for is due
     /// as soon as the disk can take it. Any other only vouches or frees slots, and waits for a
     /// lull.

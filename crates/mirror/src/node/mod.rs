@@ -178,6 +178,12 @@ impl Node {
         effects.extend(self.local.store.poll(now).map(|(id, op)| Effect::Disk { id, op }));
     }
 
+    /// Cheap, and never needed: the next [`Self::poll`] would do the same. A driver that calls it
+    /// after each [`Event::Disk`] does not leave a written commit waiting for the rest of its turn.
+    pub fn start_sync(&mut self, effects: &mut Vec<Effect>) {
+        effects.extend(self.local.store.start_sync().map(|(id, op)| Effect::Disk { id, op }));
+    }
+
     /// When [`Self::poll`] must next be called, if no event comes first.
     pub fn next_deadline(&self) -> Duration {
         let (local, now) = (&self.local, self.local.now);

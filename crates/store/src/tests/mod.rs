@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use self::bench::{Bench, data};
 use crate::block_map::BlockMap;
-use crate::disk::File;
+use crate::disk::{File, Op};
 use crate::{Mark, Record, View, offset_of};
 
 #[test]
@@ -100,6 +100,24 @@ fn a_slot_is_not_reused_under_a_read() {
     }
     bench.complete(slow);
     assert_eq!(bench.store.finished_reads()[0].1[0].data, Some(data(1)));
+}
+
+#[test]
+fn an_early_sync_waits_for_its_writes_and_leaves_the_open_batch_alone() {
+    let mut bench = Bench::new();
+    bench.write(0, 1);
+    bench.store.write(1, data(1), Mark::Alone);
+    let (first, mut writes) = (bench.store.ticket(), Vec::from_iter(bench.store.poll(bench.now)));
+    let last = writes.split_off(1);
+    bench.complete(writes);
+    assert_eq!(bench.store.start_sync().count(), 0);
+    bench.complete(last);
+    bench.store.write(2, data(1), Mark::Alone);
+    let sync = Vec::from_iter(bench.store.start_sync());
+    assert!(matches!(sync[..], [(_, Op::Sync { file: File::Blocks })]), "{sync:?}");
+    bench.complete(sync);
+    assert_eq!(bench.store.durable(), first);
+    assert_eq!(bench.disk.values(View::Volume, 3), [1, 1, 0]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! A turn waits for events, gives the node all that has arrived, polls it once, and carries out
 //! what it decided. A busier node has longer turns, and so larger batches, with no timer involved.
+//! Only the disk is looked at between a turn's steps too, since every write waits for its sync.
 
 use std::collections::HashMap;
 use std::io;
@@ -173,8 +174,8 @@ impl EventLoop {
             self.note_readiness(&events);
             let now = self.gather();
             self.node.poll(now, &mut self.effects);
-            let resubmit = self.carry_out(now);
-            deadline = self.do_chores(now).min(resubmit).min(self.supervisor.beat(now));
+            let disk_due = self.carry_out(now);
+            deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));
             match self.phase {
                 Phase::Running => {}
                 Phase::Stopping { until } if now >= until => {
@@ -223,10 +224,7 @@ impl EventLoop {
         let now = self.now();
         let scratch = &mut self.scratch[..CLIENT_READ_BYTES];
         self.clients.receive(now, &mut self.node, self.poll.registry(), scratch);
-        self.disk.reap(&mut |id, outcome| {
-            self.syncs.ended(now, id);
-            self.node.handle(now, Event::Disk { id, outcome });
-        });
+        self.tend_disk(now);
         self.observers.hear_from_log(now, &mut self.node, matches!(self.phase, Phase::Running));
         while let Ok(call) = self.calls.try_recv() {
             self.take_call(now, call);
@@ -234,23 +232,43 @@ impl EventLoop {
         // The link comes last, so that the node's timers never run ahead of what has been heard.
         let now = self.now();
         self.link.receive(now, &mut self.scratch, |event| self.node.handle(now, event));
+        self.tend_disk(now);
         now
     }
 
-    /// Starts all that the node has decided: messages, disk operations and replies.
-    /// Returns when the disk must next be looked at.
-    fn carry_out(&mut self, now: Duration) -> Duration {
-        let mut effects = std::mem::take(&mut self.effects);
-        effects.drain(..).for_each(|effect| self.route(now, effect));
-        self.effects = effects;
+    /// Tells the node what the disk has finished, and starts the sync of a commit that is written.
+    /// Returns when the node must be polled on that account, or the disk looked at again.
+    fn tend_disk(&mut self, now: Duration) -> Duration {
+        // The node keeps the turn's time, which must not run ahead of the link. Syncs are too
+        // short to be measured by that.
+        let (exact, mut due) = (self.now(), Duration::MAX);
+        self.disk.reap(&mut |id, outcome| {
+            self.syncs.ended(exact, id);
+            self.node.handle(now, Event::Disk { id, outcome });
+            due = now;
+        });
+        self.node.start_sync(&mut self.effects);
+        self.route_effects(exact);
+        due.min(self.submit(now))
+    }
 
+    /// Starts all that the node has decided: messages, disk operations and replies.
+    /// Returns when the disk calls for another turn.
+    fn carry_out(&mut self, now: Duration) -> Duration {
+        self.route_effects(now);
         // The peer has further to go with a write than our own disk has, so it gets it first.
         self.link.send();
-        self.disk_ops.drain(..).for_each(|(id, op)| self.disk.queue(id, op));
-        let resubmit = if self.disk.submit() { now + RESUBMIT_DELAY } else { Duration::MAX };
+        self.submit(now);
         self.clients.send(now);
+        let due = self.tend_disk(now);
         self.link.send_bulk();
-        resubmit
+        due.min(self.tend_disk(now))
+    }
+
+    /// Returns when it must be called again, because the kernel could not take everything.
+    fn submit(&mut self, now: Duration) -> Duration {
+        self.disk_ops.drain(..).for_each(|(id, op)| self.disk.queue(id, op));
+        if self.disk.submit() { now + RESUBMIT_DELAY } else { Duration::MAX }
     }
 
     /// What no client is waiting for: observers, tidying, the machine's budget and finding a link.
@@ -274,6 +292,12 @@ impl EventLoop {
             .into_iter()
             .chain(budget.map(|wait| now + wait))
             .fold(self.next_tidy, Duration::min)
+    }
+
+    fn route_effects(&mut self, now: Duration) {
+        let mut effects = std::mem::take(&mut self.effects);
+        effects.drain(..).for_each(|effect| self.route(now, effect));
+        self.effects = effects;
     }
 
     fn route(&mut self, now: Duration, effect: Effect) {
