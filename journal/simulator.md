@@ -86,6 +86,8 @@ on 18 cores that they shared with the runs above. At c61b9be the package's test 
 other test once (`changed-tests.md`). Under sudo the tests left files that belonged to root in `target/tmp`; `make test` now hands them back.
 At 50ff22f, the same way, as a user with sudo, once, on 32 cores with a load of about 70: `make demo` took 88 s and `make test` 480 s, and all
 425 tests passed. Chromium left a `~/.config` that belonged to root; `make test` now points it into `target/tmp`, checked with the two browser tests alone.
+At 691386b, the same way, once, with a load of about 100: `make demo` took 92 s and `make test` 497 s; 433 tests passed and **one failed**, `a_stall_on_the_operators_machine_is_not_blamed_on_the_nodes`.
+Repeated by hand, 3 of 420 stalled `fleet status` commands aborted after a right answer. A core showed a late thread seeding AWS-LC's random generator after `exit` had freed it.
 
 ## Can it fail?
 
