@@ -595,3 +595,14 @@ With nothing planted, none fails of 240,000 seeds with `--restores`, 60,000 plai
 647f07c, on the order of the superblocks at a start: no fault found, by reading.
 
 The first author has read that tightening, and agrees: it only adds a demand. Seed 571008062, one of 3,000,000 plain ones at 647f07c, was the same story with a power loss.
+
+## Seeds 600841305, and 620022636 with `--debts`: two things that the oracle remembered wrongly
+
+Both failed in the promise check at 691386b. **The oracle was wrong.** No schedule changed, and each seed takes the same course as before.
+
+- **600841305.** B was restored at 1 s, and the pair was never level again. Thirteen seconds and many sessions later, the oracle wanted a doubt copy of
+  writes that began long after the restore, and that an operator's merge had already put in a copy. **New rule:** only a write that began before
+  the restore can seem to have been in flight. A later one is at stake like any other, so this also excuses less.
+- **620022636.** B trimmed a blank block while connected. A went back to an image from before that, just as blank, and wrote the block. A merge kept that write, and
+  the oracle agreed, since zeros take nothing from zeros. Both then reverted to those very volumes, and for a second merge the oracle wanted B's zeros.
+  It had forgotten which zeros A had gone back to. **New rule:** an image keeps that, and a node that goes back to the image has it again.

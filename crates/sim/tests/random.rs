@@ -20,7 +20,7 @@ fn random_schedules_keep_every_promise() {
 /// Seeds that once failed. A change to the schedules gives them other runs, so each has an incident too.
 #[test]
 fn so_do_the_seeds_that_once_failed() {
-    for seed in [14695, 110273572, 300646388, 400287915, 571008062] {
+    for seed in [14695, 110273572, 300646388, 400287915, 571008062, 600841305] {
         schedule::run(seed, false);
     }
     for seed in
@@ -28,7 +28,7 @@ fn so_do_the_seeds_that_once_failed() {
     {
         schedule::run_with_restores(seed, false);
     }
-    for seed in [84723, 320299716] {
+    for seed in [84723, 320299716, 620006910, 620022636] {
         schedule::run_with_debts(seed, false);
     }
 }

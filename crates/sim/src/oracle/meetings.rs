@@ -63,6 +63,7 @@ impl Oracle {
         let may_pass_for_a_crash = !self.copied || self.incomplete_since_replaced;
         restored_peer_wrote
             && may_pass_for_a_crash
+            && write < self.first_write_since_replaced
             && !self.unreconciled[side].contains(write)
             && self.writes[write].blocks & !in_flight == 0
     }
@@ -200,6 +201,7 @@ impl Oracle {
         if was_missing == 0 {
             let knows = now.lineage(watched.base).knows.clone();
             now.whole_image = (!now.emptied).then(|| Lineage { knows, ..now.volume.clone() });
+            now.went_back_to_zeros_in_image = now.went_back_to_zeros;
             (now.used, now.may_be_used) = (false, now.emptied);
         }
         // On a volume that merges by itself, only an operator may make a node go back.
@@ -416,7 +418,7 @@ impl Oracle {
         }
         now.adopted.clear();
         now.before_session = None;
-        now.went_back_to_zeros |= image.zeros(&self.writes);
+        now.went_back_to_zeros |= image.zeros(&self.writes) | now.went_back_to_zeros_in_image;
         (now.volume, now.went_back, now.written_alone) = (image, true, 0);
         self.reverted |= by_operator;
         self.circumstances_changed(side, true);

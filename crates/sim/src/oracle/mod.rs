@@ -68,6 +68,8 @@ struct Contents {
     went_back: bool,
     /// Blocks in which what it went back to may have held zeros.
     went_back_to_zeros: Blocks,
+    /// What that was in `whole_image`, and is again if the node goes back to that.
+    went_back_to_zeros_in_image: Blocks,
     /// What `went_back` was in `before_session`.
     went_back_before_session: bool,
     emptied: bool,
@@ -171,6 +173,8 @@ pub(crate) struct Oracle {
     erred_in_verify: bool,
     /// The blocks written just before the last replacement of a disk.
     recent_when_replaced: Blocks,
+    /// The first write that began after it. That disk cannot have lost this one, or a later one.
+    first_write_since_replaced: WriteId,
     /// What the other node doubted whenever that disk has adopted since.
     doubt_passed_on: Blocks,
     /// As much of that as there was when that disk last forked.
@@ -208,6 +212,7 @@ impl Oracle {
             zeroed_elsewhere: false,
             erred_in_verify: false,
             recent_when_replaced: 0,
+            first_write_since_replaced: 0,
             doubt_passed_on: 0,
             doubt_kept_by_fork: 0,
         }
@@ -295,6 +300,7 @@ impl Oracle {
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Expectation>) {
         let tried_alone = self.nodes[side].disk.now.tried_alone;
         self.recent_when_replaced = self.recent.iter().fold(0, |all, blocks| all | blocks);
+        self.first_write_since_replaced = self.next_write();
         (self.doubt_passed_on, self.doubt_kept_by_fork, self.copied) = (0, 0, false);
         self.incomplete_since_replaced = !self.nodes[side.peer()].whole_on_disk;
         self.session_when_replaced = self.nodes[side.peer()].session;
