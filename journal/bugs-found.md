@@ -192,3 +192,18 @@
 - **Cause:** a start always rewrote the first copy first. If a power loss had garbled the second, another at that moment left neither, and the node would not start.
   It needs a disk that garbles a sector as it loses power, but superblocks are now written in every lull.
 - **Fix:** the copy that was read is rewritten last.
+
+## A released copy kept its space until a snapshot had ended
+- **Found by:** seed 620006910 with `--debts`, in the promise check; `an_image_that_is_dropped_in_a_long_snapshot`. Nothing was lost, or leaked for good.
+- **Cause:** a snapshot must still save an image that is dropped after it began, and images came last. With 4 TiB mapped that is a wait of over a minute,
+  for an operator who may be releasing the copy because the disk is full.
+- **Fix:** a dropped image is saved next. Starting the snapshot again would have been simpler, but flaps drop images often enough that it might never end.
+
+## `fleet status` could print the right answer and then abort
+- **Found by:** `a_stall_on_the_operators_machine_is_not_blamed_on_the_nodes`, in a fresh clone at a load of 120; then in 3 of 420 stalled commands.
+- **Cause:** threads that miss the deadline are left running. The C library's `exit` took down the TLS library's random generator under one of them.
+- **Fix:** the program ends without those destructors.
+
+## An idle node wrote to its disk once
+- **Found by:** the promise check, which counted two writes in 300 s.
+- **Cause:** the file's access time had changed, so presumably the scrub's first read. **Fix:** the store is opened with `O_NOATIME`.

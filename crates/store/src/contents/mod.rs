@@ -124,6 +124,11 @@ impl Contents {
         self.images.iter().filter(move |(_, image)| held(image)).map(|(&id, _)| id)
     }
 
+    pub(crate) fn is_dropped(&self, view: View) -> bool {
+        let View::Image(id) = view else { return false };
+        self.images.get(&id).is_some_and(|image| matches!(image.keeps, Keeps::Nothing(_)))
+    }
+
     pub fn has_given_up_surroundings(&self, image: ImageId) -> bool {
         self.images.get(&image).is_some_and(|image| image.keeps == Keeps::OwnBlocks)
     }

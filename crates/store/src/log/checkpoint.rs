@@ -40,6 +40,8 @@ struct Snapshot {
     as_of: Ticket,
     maps_left: Vec<View>,
     sets_left: Vec<(Set, BlockSet)>,
+    /// The next frame is a dropped image's.
+    sets_wait: bool,
     /// Durable records since `as_of`, which start its journal, in pieces of about `frame_bytes`.
     records: VecDeque<Vec<u8>>,
     /// The pieces that had piled up when the maps were done. They too go a frame at a time.
@@ -137,6 +139,7 @@ impl Checkpoints {
                     as_of: commits.ticket(),
                     maps_left,
                     sets_left,
+                    sets_wait: false,
                     records: VecDeque::new(),
                     backlog: 0,
                     frame_bytes: tuning.snapshot_frame_bytes,
@@ -280,8 +283,17 @@ impl Snapshot {
     }
 
     /// The sets go first: until a chunk is saved, a write to it makes a second copy in memory.
+    /// Only an image that has been dropped goes before them, since it holds its slots until then.
     fn advance(&mut self, now: Duration, store_id: u64, contents: &mut Contents, io: &mut Io) {
-        let (part, is_last) = if let Some((set, left)) = self.sets_left.last_mut() {
+        let is_dropped = |view: &View| contents.is_dropped(*view);
+        // A frame holds one part, so the order changes only between frames.
+        if self.body.is_empty() {
+            let dropped = self.maps_left.iter().rposition(is_dropped);
+            dropped.inspect(|&at| self.maps_left[at..].rotate_left(1));
+            self.sets_wait = dropped.is_some();
+        }
+        let next_set = self.sets_left.last_mut().filter(|_| !self.sets_wait);
+        let (part, is_last) = if let Some((set, left)) = next_set {
             let blocks = left.take_front(SLICE_BLOCKS);
             format::encode(&Record::Edit { set: *set, op: SetOp::Union, blocks }, &mut self.body);
             self.sets_left.pop_if(|(_, left)| left.is_empty());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use self::bench::{Bench, data};
 use crate::block_map::BlockMap;
 use crate::disk::{File, Op};
-use crate::{Mark, Record, View, offset_of};
+use crate::{Mark, Record, Set, SetOp, View, offset_of};
 
 #[test]
 fn overwriting_reuses_slots_and_leaves_the_files_bounded() {
@@ -39,6 +39,36 @@ fn an_image_holds_its_slots_until_it_is_dropped() {
     bench.store.log(Record::Drop(image));
     bench.rest();
     assert_eq!(bench.store.used_bytes(), offset_of(3));
+}
+
+#[test]
+fn an_image_that_is_dropped_in_a_long_snapshot_frees_its_slots_before_the_end_of_that() {
+    for steps in 0..40 {
+        let mut bench = Bench::new();
+        (0..256).for_each(|block| bench.write(block << 12, 1));
+        let image = bench.store.freeze();
+        bench.write(0, 2);
+        // So that some of the steps fall in the sets, and the rest in the volume's map.
+        let blocks = (0..30 * 256).into();
+        bench.store.log(Record::Edit { set: Set::Doubt, op: SetOp::Union, blocks });
+        let is_scanning = |bench: &Bench| bench.store.contents().maps().all(BlockMap::is_scanning);
+        while !is_scanning(&bench) {
+            bench.write(0, 2);
+        }
+        let snapshots = bench.store.totals().snapshots + 1;
+        (0..steps).for_each(|_| bench.run());
+        bench.store.log(Record::Drop(image));
+        (0..5).for_each(|_| bench.write(0, 2));
+        assert_eq!(bench.store.contents().maps().count(), 1, "after {steps} steps");
+        assert!(is_scanning(&bench), "the snapshot was too short for {steps} steps");
+
+        while bench.store.totals().snapshots < snapshots {
+            bench.run();
+        }
+        let bench = Bench::open(bench.disk);
+        assert_eq!(bench.store.used_bytes(), offset_of(256));
+        assert_eq!(bench.store.contents().set(Set::Doubt).len(), 30 * 256);
+    }
 }
 
 #[test]

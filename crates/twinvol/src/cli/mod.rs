@@ -20,7 +20,7 @@ mod manual;
 mod operators;
 mod setup;
 
-use std::io::{self, ErrorKind, IsTerminal};
+use std::io::{self, ErrorKind, IsTerminal, Write};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
@@ -40,14 +40,21 @@ pub fn main() -> ExitCode {
     };
     let outcome = run(command);
     crate::log::flush();
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let Err(error) = outcome else { exit(0) };
     // Output that is piped into `head` ends this way, and there is nothing to explain.
     let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
     if outermost.is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {
         eprintln!("twinvol: {}", format!("{error:#}").trim_end());
         service::advice(&error).inspect(|advice| eprintln!("{advice}"));
     }
-    ExitCode::FAILURE
+    exit(1)
+}
+
+/// Skips the C libraries' destructors. A thread that was given up on may still be in a TLS
+/// handshake, and the TLS library aborts if its random generator has been taken down under it.
+fn exit(status: i32) -> ! {
+    let _ = io::stdout().flush();
+    signal_hook::low_level::exit(status)
 }
 
 fn run(command: Command) -> Result<()> {

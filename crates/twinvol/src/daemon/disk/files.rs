@@ -21,6 +21,10 @@ pub struct Files {
     pub(super) pool: Pool,
 }
 
+fn add_flag(file: &fs::File, flag: OFlags) -> rustix::io::Result<()> {
+    rustix::fs::fcntl_setfl(file, rustix::fs::fcntl_getfl(file)? | flag)
+}
+
 impl Files {
     /// Makes all the files empty.
     pub fn create(directory: &Path) -> io::Result<Files> {
@@ -37,7 +41,9 @@ impl Files {
         let mut direct = true;
         for file in File::ALL {
             let file = options.mode(0o600).open(directory.join(file.name()))?;
-            direct &= rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+            direct &= add_flag(&file, OFlags::DIRECT).is_ok();
+            // Or the scrub's reads would make an idle node write. Only the owner may ask for this.
+            let _ = add_flag(&file, OFlags::NOATIME);
             // After a failed sync the cache may show pages that the disk never got, and that no
             // sync will write. Recovery must not take them for commits.
             rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
