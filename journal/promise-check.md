@@ -2,8 +2,8 @@
 
 `crates/drill` was written from the requirements, `docs/guarantees.md`, `docs/architecture.md` and
 `twinvol --help`, by someone who read none of the store, the mirror, the daemon or the simulator.
-`crates/drill/PROMISES.md` lists 68 promises: 36 are checked, and 32 are not, each with the reason.
-The newest check is [the last section](#repeated-at-d760932-two-failures). The earlier ones had 30 and 16, and number the 16 from 31.
+`crates/drill/PROMISES.md` lists 72 promises: 36 are checked, and 36 are not, each with the reason.
+The newest check is [the last section](#repeated-at-691386b-four-failures). The earlier ones had 30 and 16, and number the 16 from 31.
 
 ## Result
 
@@ -529,3 +529,59 @@ are level, so **neither shows whether the acknowledged writes survive**. The rea
 In 400287915 the meeting finds A's disk old, and A fetches the block from B. In 410175955 the pair meets again with B as the source. In both, every
 other check then holds to the end, so neither shows a lost write. I suspect the oracle in both, but did not find why it excuses no such fork in the second.
 Neither the system nor the oracle has been changed, and **both seeds still fail**.
+
+## Repeated at 691386b: four failures
+
+After the fixes for the above, by an eighth person, who read none of the store, mirror, NBD or daemon code. The promises were listed again from the
+requirements, the README, the guarantees, the guide and the runbook, which added 69 to 72. Release builds, side by side on a busy 32-core virtual machine.
+Each seed was new, and each run was made once and reached its tally. **No promise was broken on real nodes, through 3,091 power losses under traffic.
+Three simulated schedules failed, and so did a new check that an idle node writes nothing.** Nothing here checks a later commit.
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs | 1801 | Nothing broken, 35 of 36 tested: 342 rounds, 3,062,053 acknowledged writes, 2,575,444 reads, 513 power losses |
+| `--depth 128 --pairs 6 --passes 2 --power-losses 150` | 1802 | Nothing broken, 35 of 36: 98 rounds, 4,668,420 writes, 161 power losses |
+| The same with 500, for the sync that now starts earlier | 1812 | Nothing broken, 35 of 36: 279 rounds, 10,577,096 writes, 511 power losses |
+| `--auto-merge --pairs 3 --passes 24` | 1803 | Nothing broken, 36 among them: 27 rounds, 481,586 tickets found, 91 power losses |
+| `--only full-disk,copied-backup --pairs 4 --passes 32` | 1804 | Nothing broken: 32 full disks, 32 restores, 391,117 writes, 57 power losses |
+| The simulator | From 600,000,000 | **1 of 1,333,334 failed** |
+| `--restores` | From 610,000,000 | 0 of 333,333 failed |
+| `--debts` | From 620,000,000 | **2 of 100,000 failed** |
+| The search with one fault | | 0 of 53,055 failed |
+| The planted bugs, without the drill | | All 36 caught: 21 by random schedules, 33 by named tests. With no bug, both pass |
+| The 38 scripted checks of 39 to 67, unchanged | 1805 to 1807 | All passed |
+| 50 new ones | 1808 to 1811, 1813, 1814 | **2 failed, both of the idle node** |
+
+In 1802 and 1812 together, 182 power losses and 183 cuts, kills and pauses came at 15,000 writes a second or more.
+
+### The failures
+
+I changed nothing, and only replayed the seeds for their traces. The readings are one person's.
+
+- **Seed 620022636, `--debts`: "a power loss on A leaves Some(45) in cell 0, not one of [5, 11]".** A forks with write 45, and merges by force. The link is cut,
+  both revert, and they merge by force again with B as the winner. Once level, A holds write 45, which it had acknowledged, where the oracle wants older contents.
+- **Seed 620006910, `--debts`: "B has leaked 8 slots".** Two seconds after the last copy was released they are not free. B is in the middle of writing a checkpoint.
+- **Seed 600841305: "A keeps no doubt copy of the writes in 0b1".** B is restored from a backup early on. Much later it reverts with writes in flight, writes alone,
+  and meets A. The run ends at that adoption, so it does not show whether those writes survive.
+- **An idle node's disk was written to**, in 2 of 6 states: connected, with and without a copy. In 300 s each disk took two writes, 12 KiB in all, and two flushes.
+  No data file was modified, but the access time of `data/blocks` did, 60 s after the start. So it may be ext4 recording the scrub's first read.
+
+### The new scripted checks
+
+They run on the drill's disk, but for those of 69. Some were first tried on d760932, to debug them.
+
+| Of | What was done, and seen | Can it fail? |
+|---|---|---|
+| Sparse traffic, 12 pairs, 4 with the `threads` engine | Bursts with lulls of 50 to 150 ms: 287,311 acknowledged writes and trims, 442 kills and 1,758 power losses. 462 were timed by a superblock write in service, and 519 by one at a start. Nodes were read alone 1,101 times, and both once level. Nothing was lost | With `fdatasync` doing nothing, 4 of 4 pairs fail |
+| An idle node, in 6 states | Its disk's counters for 300 s. They stood still when separated, diverged, in a paused resync, and restarted after a power loss | It did |
+| 68, in 12 ways | A node was quiet for 1.5 s or more and then killed or lost power, or was stopped cleanly. Bits were flipped in its newest commits, also with their data or one superblock. It refused to start 108 times of 108. With only a superblock or data damaged it started, and lost nothing else | 9 fail on d760932, which starts without a write |
+| 67, in 18 ways | A trim of missing blocks: unanswered, acknowledged, or brought by a resync. Then one or both nodes revert, and they merge. Every write was in the volume or a copy, on both | 9 fail on d760932, which loses a sale |
+| 69, in 2 ways | An old disk gave EIO and not its image, after a cut and after a restart. Beside an incomplete peer it was refused until `revert`, and its lone write was kept | Not shown |
+
+### Not covered
+
+- All that the checks at f7feddf and 50ff22f do not cover, but for the trim of 67. On real nodes, 70, 71 and most of 72.
+- The 0.1 s of 68 as a bound, and a disk that garbles a sector as it loses power. The search with two faults was not run.
+- Thin in 1801: promises 15 and 29 (10 and 8 observations), and one power loss on a joining node. No ticket needed a doubt copy, in 1801 or 1802.
+- Fifteen planted bugs escape 30,000 random schedules.
+- This is the fourth check running in which new seeds found failing schedules. More seeds would probably find more.
