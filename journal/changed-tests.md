@@ -606,3 +606,23 @@ Both failed in the promise check at 691386b. **The oracle was wrong.** No schedu
 - **620022636.** B trimmed a blank block while connected. A went back to an image from before that, just as blank, and wrote the block. A merge kept that write, and
   the oracle agreed, since zeros take nothing from zeros. Both then reverted to those very volumes, and for a second merge the oracle wanted B's zeros.
   It had forgotten which zeros A had gone back to. **New rule:** an image keeps that, and a node that goes back to the image has it again.
+
+**Second reader:** the oracle was wrong both times, and I found nothing that the new rules let through.
+In 600841305, A's block held B's own w148, or an unacknowledged write, and B had written over both since. What seemed in flight was nine writes
+that were already set aside, and the oracle's stand-in for a decision. In 620022636, the trim changed nothing, and A's write began after it and covered the block.
+The second rule does excuse more, but only for an image taken between a node's going back and its next session, and only what was excused when that was taken.
+
+Under the old rules and the new, each planted mistake failed on exactly the same seeds:
+
+| Schedules | Failures |
+|---|---|
+| 10,000 with `--restores` | `no-copy` 871, `dropped-doubt-copy` 338, `no-fork-flag` 45, `no-doubt-copy` 29, a lone trim that leaves no mark after a fork 11 |
+| 600 with `--debts` | `no-copy` 535, that trim 265, `merge-needs-no-force` 14 |
+
+Nine others about forks and merges failed on no seed under either, so they show nothing. I ran the incidents with four of them (`trim-outlasts-a-revert`,
+`unpaid-debts-forgotten`, `revert-without-a-copy`, `revert-overwrites-the-peer`), and the same ones failed under both. With nothing planted, neither fails those 10,000.
+
+10cc781: no fault found, by reading. The volume's map still follows every set, so a snapshot cannot end early, and loading does not depend on the order.
+Against a real pair, none of 6,100 stalled `fleet status` commands aborted; but the old program (a debug build) did so only once in 3,440 there. With a preloaded destructor
+that sleeps for 0.3 s, it aborted in 43 of 1,432, and the new one (a release build) in none of 1,452. Two of the 6,100 reported that a node had closed the connection,
+presumably at its limit of connections, since about 170 commands were stalled at once. A first run, in the background, lost 168 commands to SIGHUP, presumably as its shell ended.
