@@ -207,3 +207,9 @@
 ## An idle node wrote to its disk once
 - **Found by:** the promise check, which counted two writes in 300 s.
 - **Cause:** the file's access time had changed, so presumably the scrub's first read. **Fix:** the store is opened with `O_NOATIME`.
+
+## `verify` on a slow disk stopped the event loop, and lost the link
+- **Found by:** the drill, seeds 1901 and 1904, four times in the promise check at 10cc781, at a load of 125; `a_disk_that_hangs_under_hundreds_of_reads`. Nothing was lost.
+- **Cause:** the same sleep in io_uring as in "A busy disk looked like a paused process". That fix reacts only after a first sleep. `verify` puts 256 reads in flight, which fills the
+  device's queue by itself, and then the first sleep is as long as the disk stalls. This was shown on a hung disk; for the drill's four, the logs only say that the process was paused.
+- **Fix:** with 32 operations under way, the kernel's workers get the next. Another program can still fill the queue, and cost one such sleep.

@@ -17,7 +17,8 @@ fn random_schedules_keep_every_promise() {
     assert!(failures.is_empty(), "{failures}");
 }
 
-/// Seeds that once failed. A change to the schedules gives them other runs, so each has an incident too.
+/// Seeds that once failed. A change to the schedules or the disk operations gives them other runs,
+/// so each that showed a bug in the system has a named test too.
 #[test]
 fn so_do_the_seeds_that_once_failed() {
     for seed in [14695, 110273572, 300646388, 400287915, 571008062, 600841305] {

@@ -176,3 +176,20 @@ fn a_disk_that_hangs_takes_its_node_out_until_it_moves_again() {
     load.finish(&mut record);
     pair.assert_level(&record);
 }
+
+/// A node that slept in the kernel could not say so, and a disk that was only slow would cost it the link.
+#[test]
+fn a_disk_that_hangs_under_hundreds_of_reads_does_not_stop_its_nodes_loop() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let pair = depot().dir(Side::A, disk.join("a")).start();
+    // Neighbours end up far apart, so that `verify` needs a read for each.
+    let record = Record::written(&pair.a, (0..4096).map(|n| n * 67 % 4096));
+    disk.drop_cache();
+    let hang = disk.hang();
+    pair.b.run("verify", &[]).refused();
+    pair.a.wait_for("failed");
+    drop(hang);
+    pair.wait_for("connected");
+    pair.assert_level(&record);
+}

@@ -56,7 +56,7 @@ fn a_restart_after_a_failed_sync_reads_the_disk_and_not_the_lost_page() {
     wait_for_turn();
     let disk = FaultyDisk::new();
     with_a_doomed_page(&disk).run(SYNC).unwrap_err();
-    disk.forget_failed_writes();
+    disk.drop_cache();
     let mut files = cached(Files::open(&disk.join(""), false).unwrap());
     let block = files.run(Op::Read { file: File::Blocks, offset: 0, bytes: 4096 }).unwrap();
     assert_eq!(block[0], 1);

@@ -28,6 +28,9 @@ const MAX_WORKERS: u32 = 8;
 const INLINE_BATCH: usize = 16;
 const SLEPT: Duration = Duration::from_millis(5);
 const CONGESTION: Duration = Duration::from_secs(1);
+/// That reacts only after one sleep, which a stalled disk makes as long as it likes. So we never fill
+/// the queue ourselves: with this many under way, the workers get the next. It is a SATA disk's depth.
+const MAX_UNDER_WAY_INLINE: usize = 32;
 
 pub(super) fn open(registry: &Registry, token: Token) -> io::Result<IoUring> {
     // Cooperative completion spares the loop an interrupt each time; it needs Linux 5.19.
@@ -74,16 +77,16 @@ impl Ring {
 
     /// Fills the submission queue, and says whether there is anything in it.
     fn prepare(&mut self, is_inline: bool) -> bool {
-        let (most, flags) = match is_inline {
-            true => (INLINE_BATCH, squeue::Flags::empty()),
-            false => (usize::MAX, squeue::Flags::ASYNC),
-        };
+        let most = if is_inline { INLINE_BATCH } else { usize::MAX };
         let mut submission = self.ring.submission();
         while submission.len() < most
             && !self.queued.is_empty()
             && let Some(slot) = self.free_slots.pop()
         {
             self.in_flight[slot] = self.queued.pop_front();
+            let under_way = self.in_flight.len() - self.free_slots.len();
+            let mut flags = squeue::Flags::empty();
+            flags.set(squeue::Flags::ASYNC, !is_inline || under_way > MAX_UNDER_WAY_INLINE);
             let (_, job) = self.in_flight[slot].as_mut().expect("the queue was not empty");
             let entry = entry(&self.files, job).flags(flags).user_data(slot as u64);
             // SAFETY: the entry points into the job's buffer, which is on the heap and is neither

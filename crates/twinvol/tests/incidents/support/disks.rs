@@ -156,8 +156,8 @@ impl FaultyDisk {
         File::create(self.control.path().join("fail")).unwrap();
     }
 
-    /// The device's file has a cache of its own, which goes on showing the writes that failed.
-    pub(crate) fn forget_failed_writes(&self) {
+    /// The device's file has a cache of its own, which would hide a failed write or a hung read.
+    pub(crate) fn drop_cache(&self) {
         tool("dd", &[&format!("if={}", text(&self.device.path())), "iflag=nocache", "count=0"]);
     }
 
