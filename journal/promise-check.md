@@ -585,3 +585,48 @@ They run on the drill's disk, but for those of 69. Some were first tried on d760
 - Thin in 1801: promises 15 and 29 (10 and 8 observations), and one power loss on a joining node. No ticket needed a doubt copy, in 1801 or 1802.
 - Fifteen planted bugs escape 30,000 random schedules.
 - This is the fourth check running in which new seeds found failing schedules. More seeds would probably find more.
+
+## Repeated at 10cc781: two kinds of failure
+
+After the fixes for the above, by a ninth person, who read none of the store, mirror, NBD or daemon code. Listing the promises again added 73 and 74.
+The same runs at the same sizes, once each, in release builds, on a 32-core virtual machine with a load of up to 145. **No write was lost and no read was wrong,
+through 2,990 power losses under traffic, and no simulated schedule failed. But `verify` lost the link in 4 of 828 rounds, and the idle check failed again.**
+Both are open. Nothing here checks a later commit.
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs | 1901 | **13 broken in 3 of 362 rounds**; 35 of 36 tested: 3,065,468 acknowledged writes, 2,624,237 reads, 519 power losses |
+| `--depth 128 --pairs 6 --passes 2 --power-losses 150` | 1902 | Nothing broken, 35 of 36: 104 rounds, 4,255,192 writes, 160 power losses |
+| The same with 500 | 1912 | Nothing broken, 35 of 36: 266 rounds, 9,914,363 writes, 511 power losses |
+| `--auto-merge --pairs 3 --passes 24` | 1903 | Nothing broken: 27 rounds, 454,072 tickets found, 68 power losses |
+| `--only full-disk,copied-backup --pairs 4 --passes 32` | 1904 | **13 broken in 1 of 69 rounds**: 350,361 writes, 54 power losses |
+| The simulator; `--restores`; `--debts` | From 700, 710 and 720 million | 0 of 1,333,334; 0 of 333,333; 0 of 100,000 failed |
+| The three schedules that failed at 691386b | 600841305, 620006910, 620022636 | All pass; two of them because [the oracle changed](changed-tests.md) |
+| The search with one fault | | 0 of 53,055 failed |
+| The planted bugs, without the drill | | All 36 caught: 21 by random schedules, 33 by named tests. With no bug, both pass |
+| The 70 scripted checks of 39 to 69, unchanged | 1905 to 1907, 1910, 1911, 1914 | All passed. As before, 18 of them fail on d760932 |
+| Sparse traffic, 12 pairs | 1908, 1913 | Nothing lost: 285,175 writes and trims, 436 kills, 1,678 power losses. With `fdatasync` doing nothing, 4 of 4 pairs fail |
+| An idle node, in 6 states, unchanged | 1809, 1909 | **All 12 failed** |
+| New: every command's output and exit status | 1915 | 150 command lines, each to a terminal, a pipe, a slow 4 KiB pipe and a file: complete, with the documented status, and as at 691386b but for numbers, rates and temporary names |
+| New: `release` in the middle of a slowed snapshot | 1916 | 18 rounds under load. Both nodes were killed, 6 times still in the snapshot, and each read alone: the copy stayed released, another was unchanged, and 256 later writes were there |
+
+In 1902 and 1912 together, 175 power losses and 175 cuts, kills and pauses came at 15,000 writes a second or more. The two new checks were debugged on 691386b.
+
+### The failures
+
+I changed nothing, and repeated neither. The readings are one person's.
+
+- **`verify` exited 1, "the link was lost before both nodes confirmed"**, on a level pair with no fault applied. One node fell silent, 2 to 6 s into the comparison.
+  The pair was level again within 5 s, and the checker found nothing else in those rounds.
+  - **A full disk queue stops the event loop**, which is the likely cause. During `verify` the main thread sleeps in `io_uring_enter`, in `blk_mq_get_tag`.
+    To see it, write 64 MiB at random, hang a's disk, and run `verify` on b: `status` on a hangs, b separates, and `verify` exits 1.
+    That happened 6 times of 6, and 4 of 6 at 691386b, so it is not new. One client's read of the hung disk does not do it.
+- **Each idle node's disk took one empty flush in 300 s**, all 24 alike. No sector was written, so the two writes seen at 691386b are gone.
+  Syncing a clean disk with no node on it counts exactly the same, so I suspect a `sync` of the whole machine, which was shared. I found none in those 300 s.
+  The check cannot tell whose flush it is: it lacks a disk without a node beside the others.
+
+### Not covered
+
+- All that the check at 691386b does not cover; 73 and 74.
+- The release in a snapshot ran on a tmpfs with the `threads` engine, without power losses. It does not see when the space comes back, and passed its one round on 691386b too.
+- The abort at exit was not provoked here; [simulator.md](simulator.md) has the fresh clone that passed its test.
