@@ -626,3 +626,12 @@ Nine others about forks and merges failed on no seed under either, so they show 
 Against a real pair, none of 6,100 stalled `fleet status` commands aborted; but the old program (a debug build) did so only once in 3,440 there. With a preloaded destructor
 that sleeps for 0.3 s, it aborted in 43 of 1,432, and the new one (a release build) in none of 1,452. Two of the 6,100 reported that a node had closed the connection,
 presumably at its limit of connections, since about 170 commands were stalled at once. A first run, in the background, lost 168 commands to SIGHUP, presumably as its shell ended.
+
+## Seed 800390146: an old disk that goes back to being one
+
+It failed in the promise check at 58ba66c. **The oracle was wrong. No rule changed, only what it remembers,** and the seed takes the same course.
+A was restored, found to be old, and adopted. Both lost power as their session began, and B was then restored from a backup in which it lacked a block.
+A undid its adoption, as it must, and so was an old disk again, with no whole source. It failed a write, which is what the guarantees say of that case.
+The oracle had forgotten that A was known to be old as soon as the session began. It now takes that back with the rest of an adoption that is undone.
+The simulated operator then did nothing, since it never reverts the disk that was replaced last. It now does if the other is the older, as the node's message says to.
+Only a blank volume gets here: with any data the old disk needs a resync, and its adoption is settled on disk before it is level.

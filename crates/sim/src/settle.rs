@@ -126,7 +126,7 @@ impl World {
             } else if status.linked
                 && status.rule.is_some_and(|rule| meaning(rule) == Meaning::Refused)
                 && status.missing_blocks > 0
-                && !self.oracle.is_being_refilled(side)
+                && (!self.oracle.is_being_refilled(side) || self.oracle.is_known_old(side.peer()))
             {
                 return !matches!(self.command(side, Command::Revert), Err(Refusal::NoWholeImage));
             }

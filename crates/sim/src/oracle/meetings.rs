@@ -330,6 +330,7 @@ impl Oracle {
             now.before_session.take().into_iter().for_each(|before| now.volume = before);
             (now.tried_alone, watched.session) = (Blocks::MAX, None);
             now.went_back |= now.went_back_before_session;
+            now.known_old |= now.known_old_before_session;
             // Back before its first adoption, it has yet to join.
             now.emptied = watched.base.is_none();
             assert!(
@@ -357,6 +358,7 @@ impl Oracle {
         let (_, adopted) = adopted.unwrap_or_else(|| panic!("{side} mirrors without a verdict"));
         now.before_session = Some(std::mem::replace(&mut now.volume, adopted));
         now.went_back_before_session = now.went_back;
+        now.known_old_before_session = now.known_old;
         (now.tried_alone, now.went_back, now.emptied, now.known_old) = (0, false, false, false);
         now.went_back_to_zeros = 0;
         for (copy, needs) in std::mem::take(&mut now.new_copies) {

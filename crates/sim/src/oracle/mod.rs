@@ -75,6 +75,8 @@ struct Contents {
     emptied: bool,
     /// The peer has shown it to be an old disk, so it may refuse to serve.
     known_old: bool,
+    /// What that was in `before_session`.
+    known_old_before_session: bool,
     /// Copies that must exist once the two nodes next mirror, and with which base if it matters.
     new_copies: Vec<(CopyId, Option<Generation>)>,
 }
@@ -230,6 +232,10 @@ impl Oracle {
 
     pub(crate) fn is_being_refilled(&self, side: Side) -> bool {
         self.replaced == Some(side)
+    }
+
+    pub(crate) fn is_known_old(&self, side: Side) -> bool {
+        self.nodes[side].disk.now.known_old
     }
 
     pub(crate) fn may_be_a_stranger(&self, side: Side) -> bool {
