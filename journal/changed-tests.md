@@ -635,3 +635,9 @@ A undid its adoption, as it must, and so was an old disk again, with no whole so
 The oracle had forgotten that A was known to be old as soon as the session began. It now takes that back with the rest of an adoption that is undone.
 The simulated operator then did nothing, since it never reverts the disk that was replaced last. It now does if the other is the older, as the node's message says to.
 Only a blank volume gets here: with any data the old disk needs a resync, and its adoption is settled on disk before it is level.
+
+**Second reader:** the simulator was wrong, and the account is true. A's disk was the older of the two backups and B's lacked a block, so "the restored node serves nothing" applies.
+The trace is the same up to the failed write; after it, `revert` on B and a `resolve` bring the pair level. The excuse returns only to a node that had it when the undone session began.
+With `--restores`, the old and the new simulator fail exactly the same seeds for each planted mistake: a node is outdated after any undone adoption (41 of 20,000);
+the same, and a verdict does not clear it (291 of 20,000); it stays outdated after adopting (814 of 2,000). The operator's new `revert` was not reached in any of these, so it rests on this seed and on reading.
+One mistake escapes both in 20,000 seeds: an undone adoption that does not make the node outdated again. The next verdict does that anyway, so it could show only after a cut between the two.
