@@ -630,3 +630,55 @@ I changed nothing, and repeated neither. The readings are one person's.
 - All that the check at 691386b does not cover; 73 and 74.
 - The release in a snapshot ran on a tmpfs with the `threads` engine, without power losses. It does not see when the space comes back, and passed its one round on 691386b too.
 - The abort at exit was not provoked here; [simulator.md](simulator.md) has the fresh clone that passed its test.
+
+## Repeated at 58ba66c: one simulated schedule fails
+
+After the fix for `verify`, by a tenth person, who read none of the store, mirror, NBD or daemon code. Listing the promises again added 75 to 77.
+The same runs at the same sizes, once each and side by side, in release builds, on a 32-core virtual machine with a load of 50 to 173.
+**No promise was broken on real nodes, through 3,695 power losses under traffic. One of 1,766,667 simulated schedules failed, and is open.**
+Nothing here checks a later commit, of the system or of the oracle.
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs | 2001 | Nothing broken, 35 of 36 tested: 370 rounds, 2,124,093 acknowledged writes, 1,903,310 reads, 509 power losses |
+| `--depth 128 --pairs 6 --passes 2 --power-losses 150` | 2002 | Nothing broken, 35 of 36: 110 rounds, 4,264,633 writes, 157 power losses |
+| The same with 500 | 2012 | Nothing broken, 35 of 36: 273 rounds, 11,377,806 writes, 515 power losses |
+| `--auto-merge --pairs 3 --passes 24` | 2003 | Nothing broken, 36 among them: 27 rounds, 429,920 tickets found, 91 power losses |
+| `--only full-disk,copied-backup --pairs 4 --passes 32` | 2004 | Nothing broken: 68 rounds, 241,406 writes, 63 power losses |
+| The two drills that failed at 10cc781, unchanged, beside the rest | 1901; 1904 | Nothing broken: 346 rounds and 512 power losses; 68 and 66 |
+| `verify` while the peer's disk hangs | 2021 to 2026 | After 3 s the link was up, `status` answered and `verify` was waiting, 6 times of 6. At 10cc781, 0 of 6 |
+| The simulator | From 800 million | **1 of 1,333,334 failed** |
+| `--restores`; `--debts` | From 810 and 820 million | 0 of 333,333; 0 of 100,000 failed. The three schedules that failed at 691386b pass |
+| The search with one fault | | 0 of 53,055 failed |
+| The planted bugs, without the drill | | All 36 caught: 21 by random schedules, 33 by named tests. With no bug, both pass |
+| The 70 scripted checks of 39 to 69, unchanged | 2005 to 2007, 2010, 2011, 2014 | All passed. As before, 18 of them fail on d760932 |
+| Sparse traffic, 12 pairs | 2008, 2013 | Nothing lost: 269,031 writes and trims, 368 kills, 1,782 power losses |
+| An idle node, in 6 states | 2009, 2019 | All 12 passed |
+| Every command's output and exit status | 2015 | 150 command lines, in 4 ways: all passed, and as at 10cc781 but for numbers, rates and temporary names |
+| `release` in the middle of a slowed snapshot | 2016 | 19 rounds passed, 6 of them killed in the snapshot |
+
+In 2002 and 2012 together, 201 power losses and 189 cuts, kills and pauses came at 15,000 writes a second or more.
+
+### The failure
+
+**Seed 800390146: "A fails request 1140: Unavailable".** I changed nothing, and only replayed it for its trace. A is restored from a backup, found old and brought level,
+and both nodes lose power in that instant. B is then restored from an older backup. When they meet, A undoes its adoption, both judge `NoWholeSource`,
+and A fails a client's write, which the oracle does not excuse. The run ends there, so it shows neither a lost write nor that none is lost.
+I did not find out whether the system or the oracle is wrong.
+
+### Two remarks
+
+- **The idle check's failure at 10cc781 was never proved to come from outside the system.** Nothing was changed for it, in the system or in the check's assertion and timing.
+  This time two disks with no node were watched beside each pair, over the same 300 s, and none of the 48 disks took a write or a flush.
+  That fits a `sync` of the whole machine then, but the flush did not come again, so its cause is still unknown.
+- **The control for sparse traffic was weaker than it read.** With `fdatasync` doing nothing, 4 of 4 pairs fail, but only at the last check of the audit log:
+  the default engine's syncs evidently do not pass through that call. The four failures at 10cc781 also came only at the end. So I added the same control with the
+  `threads` engine (seed 2027), and there 4 of 4 fail within 11 s: one loses an acknowledged write, and three do not start.
+
+### Not covered
+
+- All that the check at 10cc781 does not cover; 75 to 77.
+- `verify` had failed in only 4 of 828 rounds, and a seed does not fix a drill's timing. That it failed in none of 1,262 is fair evidence; the hung disk is the direct test.
+  That test ends after 3 s, and does not see `verify` finish.
+- Thin in 2001: promises 15 and 29 (8 observations each), and two power losses on a joining node. Fifteen planted bugs escape 30,000 random schedules.
+- New seeds have found failing schedules in five of the last six checks. More would probably find more.
