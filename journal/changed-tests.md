@@ -640,4 +640,4 @@ Only a blank volume gets here: with any data the old disk needs a resync, and it
 The trace is the same up to the failed write; after it, `revert` on B and a `resolve` bring the pair level. The excuse returns only to a node that had it when the undone session began.
 With `--restores`, the old and the new simulator fail exactly the same seeds for each planted mistake: a node is outdated after any undone adoption (41 of 20,000);
 the same, and a verdict does not clear it (291 of 20,000); it stays outdated after adopting (814 of 2,000). The operator's new `revert` was not reached in any of these, so it rests on this seed and on reading.
-One mistake escapes both in 20,000 seeds: an undone adoption that does not make the node outdated again. The next verdict does that anyway, so it could show only after a cut between the two.
+One mistake escapes both in 20,000 seeds: an undone adoption that does not make the node outdated again. `an_old_disk_whose_adoption_is_undone_still_knows_that_it_is_old` catches it.

@@ -682,3 +682,15 @@ I did not find out whether the system or the oracle is wrong. [The oracle has si
   That test ends after 3 s, and does not see `verify` finish.
 - Thin in 2001: promises 15 and 29 (8 observations each), and two power losses on a joining node. Fifteen planted bugs escape 30,000 random schedules.
 - New seeds have found failing schedules in five of the last six checks. More would probably find more.
+
+## The simulator's part, repeated at 4b25bd7: nothing fails
+
+After the simulator's change for seed 800390146, by its [second reader](changed-tests.md). The product is still that of 58ba66c, so the runs on real nodes were not repeated.
+New seeds, once each, in the `sim` profile, on a 32-core virtual machine.
+
+| Run | Seed | Result |
+|---|---|---|
+| The simulator | From 900 million | 0 of 1,333,334 failed |
+| `--restores`; `--debts` | From 910 and 920 million | 0 of 333,333; 0 of 100,000 failed |
+| The search with one fault | | 0 of 53,055 failed |
+| The schedule that failed at 58ba66c | 800390146 | Passes, because the simulator changed |
