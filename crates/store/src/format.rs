@@ -139,7 +139,7 @@ impl Superblock {
     }
 
     /// The same, if only the copy `good` is known to be intact. A power loss may garble the one
-    /// that is being written, so that one goes last.
+    /// that is being written, so `good` goes last.
     pub(crate) fn rewrite_sparing(&mut self, good: u32) -> [Op; 4] {
         self.revision += 1;
         let (frame, _) = frame(SUPERBLOCK_SEED, self, &[]);

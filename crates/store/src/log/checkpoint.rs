@@ -159,21 +159,13 @@ impl Checkpoints {
         } else if self.wants_journal(now, commits) {
             self.start_update(self.superblock.checkpoint, None, commits, io);
         } else if commits.is_at_rest() && !self.vouch_for(commits) {
-            self.start_vouching(commits, io);
+            self.start_steps(VecDeque::new(), self.superblock.checkpoint, 0, commits, io);
         }
     }
 
     /// Whether the superblocks say that every durable commit was synced.
     pub(crate) fn vouch_for(&self, commits: &Commits) -> bool {
         self.superblock.synced >= commits.durable_end.block
-    }
-
-    fn start_vouching(&mut self, commits: &Commits, io: &mut Io) {
-        let synced = commits.durable_end.block;
-        let mut superblock = Superblock { synced, ..self.superblock.clone() };
-        let mut steps = VecDeque::from(superblock.rewrite());
-        io.step(Purpose::Journal, &mut steps);
-        self.update = Some(Update { steps, superblock, covers: 0 });
     }
 
     fn wants_snapshot(&self, now: Duration, tuning: &Tuning) -> bool {
@@ -209,12 +201,24 @@ impl Checkpoints {
         let records = records.unwrap_or(&self.unjournaled);
         let append = checkpoint.append(self.superblock.store_id, &Part::Records, records);
         checkpoint.through = commits.durable_end;
+        let steps = VecDeque::from([append, Op::Sync { file: checkpoint.file() }]);
+        self.start_steps(steps, checkpoint, self.unjournaled.len(), commits, io);
+    }
+
+    /// Runs `steps`, and then has both superblocks name `checkpoint` and vouch for the ring.
+    fn start_steps(
+        &mut self,
+        mut steps: VecDeque<Op>,
+        checkpoint: Checkpoint,
+        covers: usize,
+        commits: &Commits,
+        io: &mut Io,
+    ) {
         let synced = commits.durable_end.block;
         let mut superblock = Superblock { checkpoint, synced, ..self.superblock.clone() };
-        let mut steps = VecDeque::from([append, Op::Sync { file: checkpoint.file() }]);
         steps.extend(superblock.rewrite());
         io.step(Purpose::Journal, &mut steps);
-        self.update = Some(Update { steps, superblock, covers: self.unjournaled.len() });
+        self.update = Some(Update { steps, superblock, covers });
     }
 
     pub(crate) fn update_stepped(&mut self, io: &mut Io) {
@@ -289,7 +293,9 @@ impl Snapshot {
         // A frame holds one part, so the order changes only between frames.
         if self.body.is_empty() {
             let dropped = self.maps_left.iter().rposition(is_dropped);
-            dropped.inspect(|&at| self.maps_left[at..].rotate_left(1));
+            if let Some(at) = dropped {
+                self.maps_left[at..].rotate_left(1);
+            }
             self.sets_wait = dropped.is_some();
         }
         let next_set = self.sets_left.last_mut().filter(|_| !self.sets_wait);

@@ -28,8 +28,8 @@ const MAX_WORKERS: u32 = 8;
 const INLINE_BATCH: usize = 16;
 const SLEPT: Duration = Duration::from_millis(5);
 const CONGESTION: Duration = Duration::from_secs(1);
-/// That reacts only after one sleep, which a stalled disk makes as long as it likes. So we never fill
-/// the queue ourselves: with this many under way, the workers get the next. It is a SATA disk's depth.
+/// That reacts only after one sleep, which a stalled disk makes as long as it likes. So with this
+/// many of our own under way, a SATA disk's depth, the workers get the next.
 const MAX_UNDER_WAY_INLINE: usize = 32;
 
 pub(super) fn open(registry: &Registry, token: Token) -> io::Result<IoUring> {
