@@ -213,5 +213,4 @@
 - **Cause:** the same sleep in io_uring as in "A busy disk looked like a paused process". That fix reacts only after a first sleep. `verify` puts 256 reads in flight, which fills the
   device's queue by itself, and then the first sleep is as long as the disk stalls. This was shown on a hung disk; for the drill's four, the logs only say that the process was paused.
 - **Fix:** with 32 operations under way, the kernel's workers get the next. Another program can still fill the queue, and cost one such sleep.
-- **Its price** ([docs/benchmark.md](../docs/benchmark.md)): aged writes fell 17% and the p99 after `resolve` rose 31%, while the saturated rate rose 11%. Most ranges overlap.
-  I had expected no change, from the early comparison of workers with inline submission. No other limit was tried, nor one for background reads alone.
+- **Its price:** see [device-queue.md](device-queue.md).
