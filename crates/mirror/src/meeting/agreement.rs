@@ -31,10 +31,11 @@ impl Meeting {
         if round.stage < Stage::Draining {
             self.work.ours += u64::from(round.save_slice(local, exchange));
         }
+        // A node that has said that it is full keeps the link, and `conclude` refuses for that reason.
         let is_ready = round.stage == Stage::Saving
             && round.is_saved(local)
             && exchange.has_little_unsent()
-            && round.can_receive(local, exchange.seat)?;
+            && (exchange.flags[exchange.seat].full || round.can_receive(local, exchange.seat)?);
         if is_ready && round.peer_prepared {
             round.drain(local);
         }

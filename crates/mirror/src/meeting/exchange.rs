@@ -48,17 +48,6 @@ pub(super) struct Exchange {
     question_unsent: bool,
 }
 
-fn current_flags(local: &Local) -> Flags {
-    Flags {
-        wrote: local.has_written_alone(),
-        forked: !local.set(Set::Forgone).is_empty(),
-        incomplete: !local.missing().is_empty(),
-        full: local.too_full_to_mirror,
-        clients: local.clients,
-        tip: local.ledger.history.tip(),
-    }
-}
-
 impl Exchange {
     pub(super) fn new(local: &Local, ours: Standing, theirs: Standing) -> Exchange {
         let seat =
@@ -92,6 +81,21 @@ impl Exchange {
     pub(super) fn verdict(&self) -> Option<Verdict> {
         (self.our_questions.answered > 0 && self.their_questions.answered > 0)
             .then(|| judge(&self.nodes, &self.flags))
+    }
+
+    fn current_flags(&self, local: &Local) -> Flags {
+        // A full node can still be a resync's source. But to end a divergence, each node needs room:
+        // the loser for the winner's blocks, and the winner for the copy.
+        let cannot_resolve =
+            local.disk_full && matches!(self.verdict(), Some(Verdict::Diverged(_)));
+        Flags {
+            wrote: local.has_written_alone(),
+            forked: !local.set(Set::Forgone).is_empty(),
+            incomplete: !local.missing().is_empty(),
+            full: local.too_full_to_mirror || cannot_resolve,
+            clients: local.clients,
+            tip: local.ledger.history.tip(),
+        }
     }
 
     /// Both nodes' marks, with each set cut down by `part`.
@@ -163,7 +167,7 @@ impl Exchange {
         let is_urgent = !self.has_little_unsent()
             || self.question_unsent
             || self.their_questions.asked > self.their_questions.answered
-            || self.flags[self.seat] != current_flags(local);
+            || self.flags[self.seat] != self.current_flags(local);
         match self.last_sent {
             _ if self.unacknowledged >= MAX_UNACKNOWLEDGED => None,
             Some(last) if !is_urgent => (self.unsent.len() > 0).then(|| last + TRICKLE),
@@ -201,7 +205,7 @@ impl Exchange {
         if self.unlisted.is_empty() && self.unsent.len() == 0 {
             self.their_questions.answered = self.their_questions.asked;
         }
-        let flags = current_flags(local);
+        let flags = self.current_flags(local);
         let update = MarksUpdate {
             marks,
             flags,

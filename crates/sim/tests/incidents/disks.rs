@@ -1,6 +1,6 @@
 //! Disks that are empty, old, wrong, damaged or full.
 
-use twinvol_mirror::{Answer, Command, Export, Identity, Notice, RequestError, State};
+use twinvol_mirror::{Answer, Command, Export, Identity, Notice, Refusal, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -144,6 +144,24 @@ fn a_full_disk_refuses_writes_while_its_peer_goes_on_and_recovers_once_there_is_
     assert_eq!(pair.try_write(B, 99), Err(RequestError::NoSpace));
     pair.heal_and_settle();
     assert!(blocks_copied(&pair) > 0);
+}
+
+#[test]
+fn resolve_refuses_while_either_disk_is_full_and_works_once_there_is_room() {
+    for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
+        let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
+        pair.split_writing(A, &[1], &[2]);
+        pair.heal_until(State::Diverged);
+        pair.limit_disk(full, Some(0));
+        assert!((3..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
+        assert_eq!(pair.resolve(winner, false), Err(Refusal::NoSpace), "{full:?} is full");
+        assert!(pair.both_are(State::Diverged));
+
+        pair.limit_disk(full, None);
+        pair.run_for(millis(2000));
+        assert!(pair.resolve(winner, false).unwrap().is_some());
+        pair.heal_and_settle();
+    }
 }
 
 #[test]
