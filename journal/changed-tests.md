@@ -641,3 +641,19 @@ The trace is the same up to the failed write; after it, `revert` on B and a `res
 With `--restores`, the old and the new simulator fail exactly the same seeds for each planted mistake: a node is outdated after any undone adoption (41 of 20,000);
 the same, and a verdict does not clear it (291 of 20,000); it stays outdated after adopting (814 of 2,000). The operator's new `revert` was not reached in any of these, so it rests on this seed and on reading.
 One mistake escapes both in 20,000 seeds: an undone adoption that does not make the node outdated again. `an_old_disk_whose_adoption_is_undone_still_knows_that_it_is_old` catches it.
+
+## Three checks of 75 to 77
+
+Their author replaced these scripted checks after they failed at fc1a021. **Second reader:** each check was wrong. I compared the three versions and read the failed runs' logs.
+
+- **76, the count of a doubt copy's blocks: as strict.** It read `changed_blocks`, a field that `doubt_copies` does not have, and now makes the same comparison with `blocks`.
+- **77, `status` on a hung disk: as strict.** It wanted "disk" in the line that gives the meaning, but the runbook promises only that `status` says which fault it is.
+  It now wants "out of service", an action that moves the clients and names the disk, and `DISK_HUNG`. That last it takes from `--json`, so I also checked that the printed `problem` line names the disk. It does.
+- **75, a client that attaches too late to be counted: as strict for those that attach before the loser adopts, but narrower.** In the failed run both nodes had adopted
+  the decision, in the same millisecond, before the clients attached, so nothing should have failed them. The nodes are now paused in turns, and the clients attach after each exchange of messages.
+  The second version missed the window with seeds 2103 and 2104, and rightly failed for it; the third takes each node as the loser. Its time to find the window grew from 45 to 70 s. What it demands of a failed write is unchanged, and it gained a control.
+  - **It no longer attaches clients once the loser has adopted and the winner has not.** The first version would have wanted those failed too. I ran that case (seed 2252, five undone decisions, at 53a7da8), with every check of the data but not that demand.
+    They are not failed: their writes wait, are answered once the winner is gone, and are then in the loser's volume and in the next copy. I judge that right, since they had nothing in flight at the decision.
+    But "attaches to the loser too late to be counted", in the guarantees, can be read to include them.
+
+A fourth change, to 73 on a full disk, only puts off the same failure until the data has been checked.

@@ -694,3 +694,60 @@ New seeds, once each, in the `sim` profile, on a 32-core virtual machine.
 | `--restores`; `--debts` | From 910 and 920 million | 0 of 333,333; 0 of 100,000 failed |
 | The search with one fault | | 0 of 53,055 failed |
 | The schedule that failed at 58ba66c | 800390146 | Passes, because the simulator changed |
+
+## 73 to 77, first tried at fc1a021: 73 is broken
+
+By their checks' author, with scripts on the drill's disks, seeds 2101 to 2105: 2.1 million acknowledged writes, 436 power losses, 205 kills and 345 cuts.
+Each time 18 of 20 checks passed, and the 19 controls failed as they should. **`resolve` did not refuse with a full disk:** a full winner accepted, and a full loser
+dropped the link without saying why. No data was lost. `verify` turned out not to repair a divergence copy, which the guarantees now say.
+Three of the checks were [replaced after they failed](changed-tests.md#three-checks-of-75-to-77).
+
+## Repeated at 53a7da8: the idle check fails, disturbed by another check
+
+After the fix for 73, by someone who read none of the store, mirror, NBD or daemon code. Listing the promises again added 78 and 79.
+The same runs at the same sizes, once each and side by side, in release builds, on a 32-core virtual machine with a load of up to 188.
+**Nothing was lost or answered wrongly, through 3,969 power losses under traffic and 1,766,667 simulated schedules. The idle check failed, on all 12 pairs.**
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs, twice | 2201; 2231 | Nothing broken, 35 of 36 tested: 373 and 361 rounds, 2,264,525 and 2,052,238 acknowledged writes, 516 and 511 power losses |
+| `--depth 128 --pairs 6 --passes 2 --power-losses 150` | 2202 | Nothing broken, 35 of 36: 110 rounds, 5,051,639 writes, 157 power losses |
+| The same with 500 | 2212 | Nothing broken, 35 of 36: 285 rounds, 12,670,458 writes, 507 power losses |
+| `--auto-merge --pairs 3 --passes 24` | 2203 | Nothing broken, 36 among them: 27 rounds, 440,312 tickets found, 101 power losses |
+| `--only full-disk,copied-backup --pairs 4 --passes 32`, twice | 2204; 2234 | Nothing broken: 68 rounds each, 64 and 68 power losses |
+| The simulator; `--restores`; `--debts` | From 1,000, 1,010 and 1,020 million | 0 of 1,333,334; 0 of 333,333; 0 of 100,000 failed. Four schedules that once failed pass |
+| The search with one fault | | 0 of 53,055 failed |
+| The planted bugs, without the drill | | All 36 caught: 21 by random schedules, 33 by named tests. With no bug, both pass |
+| The 70 scripted checks of 39 to 69, unchanged | 2205 to 2207, 2210, 2211, 2214 | All passed. As before, 18 of them fail on d760932 |
+| The 20 checks of 73 to 77, unchanged | 2101, which had failed; 2241 to 2243 | All passed, and the 19 controls failed, each time: 1,924,498 writes, 357 power losses, 148 kills, 276 cuts |
+| 17 new checks of what the fix could have broken | 2251 | All passed, and their two controls failed |
+| Sparse traffic, 12 pairs | 2208, 2213 | Nothing lost: 275,464 writes and trims, 429 kills, 1,688 power losses. Both controls fail, on 4 of 4 pairs |
+| An idle node, in 6 states | 2209, 2219 | **All 12 failed** |
+| `verify` while the peer's disk hangs | 2221 to 2226 | 6 of 6 passed |
+| Every command's output and exit status | 2215 | 150 command lines, in 4 ways: all passed |
+| `release` in the middle of a slowed snapshot | 2216 | 17 rounds passed, 5 of them killed in the snapshot |
+
+In 2202 and 2212 together, 218 power losses and 175 cuts, kills and pauses came at 15,000 writes a second or more.
+
+### The failure
+
+**Each idle node's disk took 12 flushes in 300 s, and no data.** So did each of the 24 disks beside them that had no node, at the same moments.
+The check of 74 makes its partition tables with `sfdisk`, which syncs the whole machine (`strace` shows it), and I ran it alongside without knowing that.
+It ran 12 times in those 300 s, each within a second of a flush. No node's disk took a sector, or one flush more than the disks with no node.
+So the cause is my running the two together. I neither changed the check nor ran it again, and **it has not passed at this commit**.
+Those syncs, 16 in all, also reached the disks of the other runs, and may have made a few power losses milder.
+
+### Around the fix
+
+- With the winner, the loser or both full, `resolve` and `--dry-run` refuse on both nodes, say why and change nothing, also after a cut.
+  Once there is room, or an older copy is released, `resolve` works within 0.2 s, with no restart and no further write.
+- With `auto_merge` and one full disk, the pair stays `diverged`, and is level within 2.4 s of there being room.
+- A full node that alone wrote brings its peer level while it is still full, also after a power loss.
+- **Only a node that says that it is full stops a decision.** A winner with too little room for the copy, whose writes have not failed yet, accepted 4 times of 4, and the pair
+  then separated. With `auto_merge`, a full node that had restarted was `separated` too, and no longer `diverged`. Nothing was lost, and both became level once there was room.
+
+### Not covered
+
+- All that the check at 58ba66c does not cover, but for 73 to 77; 79. The new checks ran with one seed, and try neither `resolve --merge` nor `fleet resolve` on a full disk.
+- The checks of 73 to 77 are scripts outside the repository, like those of 39 to 69. `make test` does not run them.
+- Thin in 2201: promises 15 and 29 (13 and 8 observations), and one power loss on a joining node. Fifteen planted bugs escape 30,000 random schedules.
