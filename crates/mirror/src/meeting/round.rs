@@ -5,6 +5,7 @@ use twinvol_store::{BlockSet, CHUNK_BLOCKS, Room, Set, SetOp, Ticket};
 
 use super::exchange::{Exchange, SLICE_BLOCKS};
 use super::plan::{Marks, Method, Plan};
+use super::verdict::Verdict;
 use crate::local::Local;
 use crate::seat::Seat;
 use crate::wire::{Adopted, Proposal};
@@ -85,15 +86,19 @@ impl Round {
     }
 
     /// A full node must not adopt missing blocks: it would trade a whole volume for one that it
-    /// cannot complete. One batch is enough to start with, as a batch may free what it replaces.
+    /// cannot complete. Nor may a full winner: it would leave the loser incomplete at the copy's
+    /// first block. One batch is enough to start with, as a batch may free what it replaces.
     pub(super) fn can_receive(&self, local: &mut Local, seat: Seat) -> Result<bool, LinkLoss> {
-        let missing = usize::try_from(self.plan.missing[seat].len()).unwrap_or(usize::MAX);
+        let copy = if seat == self.proposal.decision.winner { self.plan.copy.len() } else { 0 };
+        let missing = usize::try_from(self.plan.missing[seat].len() + copy).unwrap_or(usize::MAX);
         if missing == 0 {
             return Ok(true);
         }
         match local.room(missing.min(local.config.resync_batch_blocks), false) {
             Room::Yes => Ok(true),
             Room::Later => Ok(false),
+            // The next flags say that this node is full, and then both refuse for that reason.
+            Room::No if matches!(self.proposal.verdict, Verdict::Diverged(_)) => Ok(false),
             Room::No => Err(LinkLoss::DiskFull),
         }
     }

@@ -165,6 +165,26 @@ fn resolve_refuses_while_either_disk_is_full_and_works_once_there_is_room() {
 }
 
 #[test]
+fn resolve_finds_out_that_a_disk_is_full_though_no_write_has_failed_since_the_node_started() {
+    for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
+        let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
+        pair.split_writing(A, &[1, 3], &[2, 4]);
+        pair.limit_disk(full, Some(0));
+        assert!((5..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
+        pair.kill(full);
+        pair.start(full);
+        pair.heal_until(State::Diverged);
+        assert_eq!(pair.resolve(winner, false), Err(Refusal::NoSpace), "{full:?} is full");
+        assert!(pair.both_are(State::Diverged));
+
+        pair.limit_disk(full, None);
+        pair.run_for(millis(2000));
+        assert!(pair.resolve(winner, false).unwrap().is_some());
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
 fn a_full_disk_gives_up_a_copys_surroundings_but_never_the_losers_blocks() {
     let mut pair = filled_pair(11);
     pair.split_writing(A, &[1], &[2]);
