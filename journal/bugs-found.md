@@ -213,4 +213,14 @@
 - **Cause:** the same sleep in io_uring as in "A busy disk looked like a paused process". That fix reacts only after a first sleep. `verify` puts 256 reads in flight, which fills the
   device's queue by itself, and then the first sleep is as long as the disk stalls. This was shown on a hung disk; for the drill's four, the logs only say that the process was paused.
 - **Fix:** with 32 operations under way, the kernel's workers get the next. Another program can still fill the queue, and cost one such sleep.
-- **Its price:** see [device-queue.md](device-queue.md).
+- **The other options,** and a price that proved to be noise: [device-queue.md](device-queue.md).
+
+## `resolve` went ahead on a full disk
+- **Found by:** the first check of promise 73; `resolve_refuses_while_either_disk_is_full`. Nothing was lost.
+- **Cause:** a node told its peer that it was full only once that had made it leave the pair. So a full winner accepted and then left, with the loser incomplete.
+  A full loser dropped the link, and the operator heard only of that.
+- **Fix:** a diverged node says so whenever `status` would. Not at other times, because a full node must still be able to bring its peer level.
+- **That was not enough.** The new test failed while the news was still on its way, and a review found that a restarted node does not know that it is full
+  (`resolve_finds_out_that_a_disk_is_full`). Each node now asks for room before it adopts, the winner too, and keeps the link if there is none.
+  In 400 simulated races between a filling disk and `resolve`, the link was lost in 142 at first, in 67 after the first fix, and now in none.
+- **Not cured:** it asks for one batch, not the whole copy. A node that fills up later still leaves the pair until it has room.
