@@ -9,7 +9,7 @@ It lost the link in 4 of 828 drill rounds, and on a hung disk the node answered 
 | Always use the workers | Slower for one write in flight: 453 us against 407 ([write-path.md](write-path.md)) |
 | **With 32 operations under way, the workers get the next** | Chosen. It covers every source of reads and writes. The hung disk stopped the node in 0 of 6 |
 | The same from 128 | No faster, and too many for a SATA disk's queue or a loop device's |
-| With 32 under way, the next waits in our own queue | Needs no workers, but reads of an aged store are 27 to 31% slower |
+| With 32 under way, the next waits in our own queue | Needs no workers, but reads of an aged store are 27 to 32% slower |
 
 **Not cured.** Another program can still fill the queue, and cost one such sleep.
 
