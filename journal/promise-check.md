@@ -751,3 +751,58 @@ Those syncs, 16 in all, also reached the disks of the other runs, and may have m
 - All that the check at 58ba66c does not cover, but for 73 to 77; 79. The new checks ran with one seed, and try neither `resolve --merge` nor `fleet resolve` on a full disk.
 - The checks of 73 to 77 are scripts outside the repository, like those of 39 to 69. `make test` does not run them.
 - Thin in 2201: promises 15 and 29 (13 and 8 observations), and one power loss on a joining node. Fifteen planted bugs escape 30,000 random schedules.
+
+## Repeated at eb9341a: one schedule fails, and a dry run misleads
+
+After the second fix for a full disk, by someone who read none of the store, mirror, NBD or daemon code. Listing the promises again added 80 to 82.
+The same runs at the same sizes, once each and side by side, in release builds, on a 32-core virtual machine with a load of up to 160.
+**On real nodes no write was lost and no read returned wrong data, through 3,880 power losses under traffic. One of 1,766,667 simulated schedules failed, and so did 13 new checks.**
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs, twice | 2301; 2331 | Nothing broken, 35 of 36 tested: 359 and 373 rounds, 2,429,385 and 2,295,384 acknowledged writes, 512 and 515 power losses |
+| `--depth 128`, with 150 and 500 power losses | 2302; 2312 | Nothing broken, 35 and 34 of 36: 108 and 268 rounds, 5,207,294 and 12,398,129 writes, 163 and 520 power losses |
+| `--auto-merge` | 2303 | Nothing broken, 36 among them: 27 rounds, 494,216 tickets found, 109 power losses |
+| `--only full-disk,copied-backup`, twice | 2304; 2334 | Nothing broken: 68 rounds each, 67 and 66 power losses |
+| The simulator | From 1,100 million | **1 of 1,333,334 failed.** Four schedules that once failed pass |
+| `--restores`; `--debts`; the search with one fault | From 1,110 and 1,120 million | 0 of 333,333; 0 of 100,000; 0 of 53,055 failed |
+| The planted bugs, without the drill | | All 36 caught: 21 by random schedules, 33 by named tests. With no bug, both pass |
+| The 70 scripted checks of 39 to 69 | 2305 to 2307, 2310, 2311, 2314 | All passed. As before, 18 of them fail on d760932 |
+| The 20 checks of 73 to 77 | 2340 to 2343 | All passed, and the 19 controls failed, each time: 1,904,304 writes, 354 power losses |
+| The last check's 17 around full disks | 2351 | All passed, and their two controls failed |
+| Sparse traffic, 12 pairs | 2308, 2313 | Nothing lost: 262,693 writes and trims, 464 kills, 1,574 power losses. Both controls fail, on 4 of 4 pairs |
+| An idle node, in 6 states, unchanged | 2209, 2219, which had failed | All 12 passed. The checks that run `sfdisk` waited until these and the drills had ended |
+| `verify` while the peer's disk hangs | 2321 to 2326 | 6 of 6 passed |
+| Every command's output and exit status | 2315 | 150 command lines, in 4 ways: all passed |
+| `release` in the middle of a slowed snapshot | 2316 | 13 rounds passed, 4 of them killed in the snapshot |
+| New: a full node that has restarted; `resolve` and `--dry-run` in random order | 2361 | **12 of 24 failed:** each one that began with `--dry-run` |
+| New, added after that: the same, with the real `resolve` first | 2363 | 24 of 24 passed, and two controls failed |
+| New: the same with `auto_merge` | 2361 | 6 of 6 passed |
+| New: room to begin, and for all; not for all | 2361; 2363 | 8 of 8 passed; **1 of 4 failed** |
+| New: the scrub repairs a copy (79) | 2361 | 6 of 6 passed: 808 damaged blocks, on the winner, the loser or both. With the scrub off, 3 of 3 read EIO |
+
+### The failures
+
+None of these checks was changed or run again.
+
+- **`twinvol-sim replay 1101173448`: "A fails request 993: Unavailable".** A is asked to freeze an image and to `revert` just as it adopts a decision. Both succeed,
+  and a later read of that frozen image fails. It fails the same way at 53a7da8. I did not judge whether the product or the oracle is wrong.
+- **`resolve --dry-run` exits 0 where `resolve` would refuse** (81), if the full node has restarted and nothing has failed there since. That node does not yet
+  say that it is full, so 78 holds. After one real refusal it does say so, and dry runs refuse too. The same fault spoiled this check's two controls.
+- **After a `--merge` that a nearly full winner accepted, 11,000 of the 12,000 blocks that the loser wrote were EIO in the winner's copy.** They did not overlap, and both
+  volumes had them. The 1,000 that `resolve` said it would keep were right, and `status` and the audit log said that the copy had given up the rest.
+  My check is probably too strict, but the guarantees do not say that in a merge "the loser's own blocks" are only those that overlap.
+
+### The fix
+
+With the winner, the loser or both full, after a stop, a kill or a power loss, `resolve` refuses, with or without `--merge`, and says that a disk is full.
+The link keeps its TCP connection, nothing changes, and it works within 0.3 s of there being room. At 53a7da8 the real `resolve` failed that check 4 times of 4.
+With `auto_merge` the pair stays `diverged`, and is level within 5.2 s of there being room. That check passes at 53a7da8 too, since it starts to look 5 s late;
+but there the audit logs show a cut for the full disk, 2 times of 2, and here none in 6. With room only to begin, `resolve` accepted 4 times of 4, and the pair separated until there was room.
+
+### Not covered
+
+- All that the check at 58ba66c does not cover, but for 73 to 80; 82; `fleet resolve` on a full disk. Each new check ran with one seed.
+- The scrub was tried only after a restart, at 16 MiB/s, and with no fault while it ran.
+- The checks from 39 on are scripts outside the repository. `make test` does not run them.
+- Thin in 2301: promises 15 and 29 (13 and 8 observations); 2312 never tested 15. Fifteen planted bugs escape 30,000 random schedules.
