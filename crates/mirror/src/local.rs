@@ -47,7 +47,7 @@ pub(crate) struct Local {
     pub(crate) share: Share,
     /// A lone generation has been started since the last cut or restart.
     pub(crate) in_lone_generation: bool,
-    /// A write found no room, and the store is still short of it.
+    /// A write found no room, or a `resolve` would, and the store is still short of it.
     pub(crate) disk_full: bool,
     /// This node left the pair because its disk is full, and does not rejoin until there is room.
     pub(crate) too_full_to_mirror: bool,
@@ -152,12 +152,17 @@ impl Local {
     pub(crate) fn room(&mut self, blocks: usize, mirroring: bool) -> Room {
         match self.store.room(blocks) {
             Room::No if self.give_up_an_image(mirroring) => Room::Later,
-            Room::No if !self.disk_full => {
-                self.disk_full = true;
-                self.notice(Notice::DiskFull);
+            Room::No => {
+                self.note_disk_full();
                 Room::No
             }
             room => room,
+        }
+    }
+
+    pub(crate) fn note_disk_full(&mut self) {
+        if !std::mem::replace(&mut self.disk_full, true) {
+            self.notice(Notice::DiskFull);
         }
     }
 

@@ -126,6 +126,12 @@ impl Store {
         self.space.is_refused() || self.checkpoints.is_refused() || self.blocked_by().is_some()
     }
 
+    /// There is no room for this many blocks, and the files cannot grow. Unlike [`Self::room`], this
+    /// only looks.
+    pub fn lacks_room_for(&self, blocks: usize) -> bool {
+        self.space.is_refused() && (self.slots.available() as usize) < blocks
+    }
+
     /// The operation that found no room, if commits must wait for it. It is tried again until it
     /// succeeds. Freeing slots cannot help, since that takes a commit.
     pub fn blocked_by(&self) -> Option<&'static str> {

@@ -275,6 +275,12 @@ impl Node {
             self.lose_link(LinkLoss::DiskHung);
             self.look_for_peer();
         }
+        // An operator who is about to decide should not have to wait for a write to fail.
+        if matches!(&self.phase, Phase::Meeting(meeting) if meeting.is_diverged())
+            && self.local.store.lacks_room_for(self.local.config.resync_batch_blocks)
+        {
+            self.local.note_disk_full();
+        }
         if self.local.disk_full && !self.blocked && !self.local.store.is_short_of_space() {
             (self.local.disk_full, self.local.too_full_to_mirror) = (false, false);
             self.local.notice(Notice::DiskHasRoom);

@@ -1,6 +1,9 @@
 //! Disks that are empty, old, wrong, damaged or full.
 
-use twinvol_mirror::{Answer, Command, Export, Identity, Notice, Refusal, RequestError, State};
+use twinvol_mirror::{
+    Answer, Command, Export, Identity, LosersClients, Notice, Refusal, RequestError, Resolution,
+    State,
+};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -164,16 +167,21 @@ fn resolve_refuses_while_either_disk_is_full_and_works_once_there_is_room() {
     }
 }
 
+fn diverged_after_restart_on_full_disk(full: Side) -> Pair {
+    let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
+    pair.split_writing(A, &[1, 3], &[2, 4]);
+    pair.limit_disk(full, Some(0));
+    assert!((5..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
+    pair.kill(full);
+    pair.start(full);
+    pair.heal_until(State::Diverged);
+    pair
+}
+
 #[test]
 fn resolve_finds_out_that_a_disk_is_full_though_no_write_has_failed_since_the_node_started() {
     for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
-        let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
-        pair.split_writing(A, &[1, 3], &[2, 4]);
-        pair.limit_disk(full, Some(0));
-        assert!((5..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
-        pair.kill(full);
-        pair.start(full);
-        pair.heal_until(State::Diverged);
+        let mut pair = diverged_after_restart_on_full_disk(full);
         assert_eq!(pair.resolve(winner, false), Err(Refusal::NoSpace), "{full:?} is full");
         assert!(pair.both_are(State::Diverged));
 
@@ -181,6 +189,19 @@ fn resolve_finds_out_that_a_disk_is_full_though_no_write_has_failed_since_the_no
         pair.run_for(millis(2000));
         assert!(pair.resolve(winner, false).unwrap().is_some());
         pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_cannot_resolve() {
+    for (full, asked) in [(A, A), (A, B), (B, A), (B, B)] {
+        let mut pair = diverged_after_restart_on_full_disk(full);
+        // The node has just started, and its disk has yet to refuse to grow.
+        pair.run_for(millis(50));
+        let Ok(Answer::Compared(diff)) = pair.command(asked, Command::Compare) else { panic!() };
+        let (winner, clients) = ("a".into(), LosersClients::Keep);
+        let resolution = Resolution { winner, merge: false, force: false, clients };
+        assert_eq!(diff.preview(&resolution).err(), Some(Refusal::NoSpace), "{full:?} is full");
     }
 }
 
