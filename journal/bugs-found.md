@@ -224,3 +224,5 @@
   (`resolve_finds_out_that_a_disk_is_full`). Each node now asks for room before it adopts, the winner too, and keeps the link if there is none.
   In 400 simulated races between a filling disk and `resolve`, the link was lost in 142 at first, in 67 after the first fix, and now in none.
 - **Not cured:** it asks for one batch, not the whole copy. A node that fills up later still leaves the pair until it has room.
+- **Nor was that.** The next check found that `--dry-run` still said yes after such a restart (`a_dry_run_foresees`). A diverged node now says that it is full
+  as soon as its files cannot grow and a batch would not fit. So it refuses, where it used to give up an older copy's surroundings to go on.

@@ -21,7 +21,9 @@ fn random_schedules_keep_every_promise() {
 /// so each that showed a bug in the system has a named test too.
 #[test]
 fn so_do_the_seeds_that_once_failed() {
-    for seed in [14695, 110273572, 300646388, 400287915, 571008062, 600841305, 800390146] {
+    for seed in
+        [14695, 110273572, 300646388, 400287915, 571008062, 600841305, 800390146, 1101173448]
+    {
         schedule::run(seed, false);
     }
     for seed in

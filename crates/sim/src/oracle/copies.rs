@@ -4,7 +4,7 @@ use twinvol_mirror::{Answer, CommandId, CopyId, Export, Node, Refusal, RequestEr
 
 use super::lineage::{Blocks, Lineage, NEVER, has};
 use super::requests::Pending;
-use super::sight::{self, Generation};
+use super::sight::{self, Generation, Sight};
 use super::{Oracle, Watched};
 use crate::Side;
 use crate::content::{CELLS, WriteId};
@@ -130,6 +130,12 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         let image = Kept::new(watched.served().clone(), side, watched.sight.missing);
         watched.freezing.insert(id, image);
+    }
+
+    /// One turn can adopt, freeze and go back, and [`Self::look`] sees only how it ends.
+    pub(crate) fn about_to_freeze(&mut self, side: Side, id: CommandId, node: &Node) {
+        let image = self.nodes[side].freezing.get_mut(&id).expect("it was asked for");
+        image.holes |= Sight::of(node, &self.layout).lacking();
     }
 
     pub(super) fn frozen(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {

@@ -82,10 +82,6 @@ impl Watched {
             joined.then_some(&mut contents.volume).into_iter().chain(adopted.map(|(_, l)| l))
         })
     }
-
-    fn lacking(&self) -> Blocks {
-        if self.sight.serving_image { 0 } else { self.sight.missing }
-    }
 }
 
 impl Oracle {
@@ -111,7 +107,7 @@ impl Oracle {
             cells: cells.clone(),
             spans_a_turn: false,
             overtaken: false,
-            lacking: watched.lacking(),
+            lacking: watched.sight.lacking(),
             always_mirroring: watched.mirroring,
             always_connected: watched.sight.connected,
             written_alone: watched.disk.now.written_alone,
@@ -145,7 +141,7 @@ impl Oracle {
     /// Brings the outstanding requests up to date. `turned`: the node now serves another version.
     pub(super) fn circumstances_changed(&mut self, side: Side, turned: bool) {
         let watched = &mut self.nodes[side];
-        let lacking = watched.lacking();
+        let lacking = watched.sight.lacking();
         for pending in watched.requests.values_mut() {
             pending.lacking |= lacking;
             pending.always_mirroring &= watched.mirroring;

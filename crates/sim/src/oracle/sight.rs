@@ -30,6 +30,11 @@ impl Sight {
             connected: state == State::Connected,
         }
     }
+
+    /// The blocks that are missing from what the node serves.
+    pub(super) fn lacking(self) -> Blocks {
+        if self.serving_image { 0 } else { self.missing }
+    }
 }
 
 pub(super) fn missing_before_adoption(node: &Node, layout: &Layout) -> Blocks {

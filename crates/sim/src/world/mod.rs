@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{
-    Anchor, Answer, CommandId, Config, Effect, Event, Node, Notice, Refusal, Reply, RequestError,
-    RequestId, State,
+    Anchor, Answer, Command, CommandId, Config, Effect, Event, Node, Notice, Refusal, Reply,
+    RequestError, RequestId, State,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
@@ -271,7 +271,12 @@ impl World {
         let origin = Duration::from_secs(1 + 1000 * side as u64);
         let clock = self.now - machine.started + origin;
         let mut effects = std::mem::take(&mut self.effects);
-        machine.inbox.drain(..).for_each(|event| node.handle(clock, event));
+        for event in machine.inbox.drain(..) {
+            if let Event::Command { id, command: Command::Freeze } = event {
+                self.oracle.about_to_freeze(side, id, node);
+            }
+            node.handle(clock, event);
+        }
         if !self.setup.audit_log_is_stuck {
             let deeds = node.take_deeds();
             let save = deeds.iter().any(|deed| deed.act.is_grave()) && !machine.stopping;
