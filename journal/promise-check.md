@@ -806,3 +806,40 @@ but there the audit logs show a cut for the full disk, 2 times of 2, and here no
 - The scrub was tried only after a restart, at 16 MiB/s, and with no fault while it ran.
 - The checks from 39 on are scripts outside the repository. `make test` does not run them.
 - Thin in 2301: promises 15 and 29 (13 and 8 observations); 2312 never tested 15. Fifteen planted bugs escape 30,000 random schedules.
+
+## Repeated at b7e7a4f: nothing failed
+
+After the fix to `--dry-run`, by someone who read none of the store, mirror, NBD or daemon code. Listing the promises again added 83 to 85.
+The same runs at the same sizes, once each and side by side, in release builds, on a 32-core virtual machine with a load of up to 190.
+**On real nodes no write was lost and no read returned wrong data, through 4,031 power losses under traffic. None of 1,766,667 simulated schedules failed.**
+No older script needed a change for the fix. One check was [replaced](changed-tests.md#three-changes-after-the-check-at-eb9341a) before it ran.
+
+| Run | Seed | Result |
+|---|---|---|
+| As `make drill`, on 8 pairs, twice | 2401; 2431 | Nothing broken, 35 of 36 tested: 368 and 351 rounds, 2,260,439 and 2,281,885 acknowledged writes, 521 and 509 power losses |
+| `--depth 128`, with 150 and 500 power losses | 2402; 2412 | Nothing broken, 35 of 36: 111 and 265 rounds, 4,981,602 and 11,631,445 writes, 162 and 509 power losses |
+| `--auto-merge` | 2403 | Nothing broken, 36 among them: 27 rounds, 475,720 tickets found, 86 power losses |
+| `--only full-disk,copied-backup`, twice | 2404; 2434 | Nothing broken: 68 rounds each, 69 and 60 power losses |
+| The simulator | From 1,200 million | 0 of 1,333,334 failed. 1101173448 passes, as do four others that once failed |
+| `--restores`; `--debts`; the search with one fault | From 1,210 and 1,220 million | 0 of 333,333; 0 of 100,000; 0 of 53,055 failed |
+| The planted bugs, without the drill | | All 36 caught: 21 by random schedules, 33 by named tests. With no bug, both pass |
+| The 70 scripted checks of 39 to 69 | 2405 to 2407, 2410, 2411, 2414 | All passed. As before, 18 of them fail on d760932 |
+| The 20 checks of 73 to 77 | 2440 to 2443 | All passed, and the 19 controls failed, each time: 1,843,234 writes, 371 power losses |
+| The checks around full disks that were added at 53a7da8 | 2451 | All passed, and their controls failed |
+| Sparse traffic, 12 pairs | 2408, 2413 | Nothing lost: 259,893 writes and trims, 382 kills, 1,744 power losses. Both controls fail, on 4 of 4 pairs |
+| An idle node, in 6 states | 2409, 2419 | All 12 passed. Nothing that syncs the whole machine ran beside these or the drills |
+| `verify` while the peer's disk hangs | 2421 to 2426 | 6 of 6 passed |
+| Every command's output and exit status | 2415 | 150 command lines, in 4 ways: all passed |
+| `release` in the middle of a slowed snapshot | 2416 | 17 rounds passed, 5 of them killed in the snapshot |
+| A full node that has restarted, `auto_merge` and the scrub (79 to 81), unchanged | 2361, which had failed; 2461 | 44 of 44 passed, and 5 controls failed, each time. Of 8 of them, 5 still fail on eb9341a |
+| The same, with the real `resolve` first | 2463 | 24 of 24 passed, and two controls failed |
+| Room to begin, but not for all, as replaced (84) | 2463; 2363, which had failed | 4 of 4; 1 of 1 passed, and two controls failed each time |
+| New: dry runs alone, as soon as a restarted full node says `diverged`, and once there is room (83) | 2471 | 6 of 6 passed: all 36 refused, and they said yes within 0.3 s of there being room. 2 of 2 fail on eb9341a |
+
+### Not covered
+
+- All that the check at 58ba66c does not cover, but for 73 to 81; 82 and 85; `fleet resolve` on a full disk.
+- A dry run on the full node's *peer* still says yes for a moment after they meet: under 0.5 ms in the simulator, and never seen on real nodes. A real `resolve` refuses even then.
+- A diverged node that is nearly full and holds an older copy, which now refuses where it used to give up that copy's surroundings, has no check of its own.
+- The checks from 39 on are scripts outside the repository. `make test` does not run them.
+- Thin in 2401: promises 15 and 29 (9 and 8 observations). Fifteen planted bugs escape 30,000 random schedules.
