@@ -668,9 +668,10 @@ a hole that was not excused already, and all 419 failed reads of them had an old
 **`a_dry_run_foresees_…`: a wait of 50 ms, added after it failed. Second reader: it was wrong as first written, but the wait is looser than it need be.**
 I tried waits from 0 to 5 s. Asked on the full node, the dry run is right with no wait. Asked on its peer, it is wrong up to 0.25 ms and right from 0.5 ms: the peer has yet to hear,
 and no document says that it knows sooner. Without the fix it is wrong in all four cases at every wait, so the test still catches the bug, and a real `resolve` is tested with no wait.
-To be as strict as it can, it should wait 1 ms, and only when the peer is asked.
+To be as strict as it can, it should wait 1 ms, and only when the peer is asked. It now does.
 
 **The scripted check of a merge on a nearly full winner. Second reader: the check was wrong.** It wanted every block that the loser wrote from the copy, but a merge puts only the overlap there,
 as the design always had it and the guarantees now say. I wrote its replacement, which wants the 1,000 overlapping blocks from the copy on both nodes, and the other 11,000 from both volumes.
 In the copy those must be right too, or else EIO, and that only on the full node, with `COPY_UNREADABLE` and `given_up`. It passes with the seed that had failed,
 and fails if one block of either kind is expected to differ. Without `--merge` it is unchanged.
+The replacement was read in turn by someone who did not write it: every block that the loser wrote is still demanded, from the place where it is promised.

@@ -149,6 +149,17 @@ fn a_full_disk_refuses_writes_while_its_peer_goes_on_and_recovers_once_there_is_
     assert!(blocks_copied(&pair) > 0);
 }
 
+#[track_caller]
+fn assert_resolves_only_with_room(pair: &mut Pair, full: Side, winner: Side) {
+    assert_eq!(pair.resolve(winner, false), Err(Refusal::NoSpace), "{full:?} is full");
+    assert!(pair.both_are(State::Diverged));
+
+    pair.limit_disk(full, None);
+    pair.run_for(millis(2000));
+    assert!(pair.resolve(winner, false).unwrap().is_some());
+    pair.heal_and_settle();
+}
+
 #[test]
 fn resolve_refuses_while_either_disk_is_full_and_works_once_there_is_room() {
     for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
@@ -157,13 +168,7 @@ fn resolve_refuses_while_either_disk_is_full_and_works_once_there_is_room() {
         pair.heal_until(State::Diverged);
         pair.limit_disk(full, Some(0));
         assert!((3..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
-        assert_eq!(pair.resolve(winner, false), Err(Refusal::NoSpace), "{full:?} is full");
-        assert!(pair.both_are(State::Diverged));
-
-        pair.limit_disk(full, None);
-        pair.run_for(millis(2000));
-        assert!(pair.resolve(winner, false).unwrap().is_some());
-        pair.heal_and_settle();
+        assert_resolves_only_with_room(&mut pair, full, winner);
     }
 }
 
@@ -182,13 +187,7 @@ fn diverged_after_restart_on_full_disk(full: Side) -> Pair {
 fn resolve_finds_out_that_a_disk_is_full_though_no_write_has_failed_since_the_node_started() {
     for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
         let mut pair = diverged_after_restart_on_full_disk(full);
-        assert_eq!(pair.resolve(winner, false), Err(Refusal::NoSpace), "{full:?} is full");
-        assert!(pair.both_are(State::Diverged));
-
-        pair.limit_disk(full, None);
-        pair.run_for(millis(2000));
-        assert!(pair.resolve(winner, false).unwrap().is_some());
-        pair.heal_and_settle();
+        assert_resolves_only_with_room(&mut pair, full, winner);
     }
 }
 
@@ -196,8 +195,10 @@ fn resolve_finds_out_that_a_disk_is_full_though_no_write_has_failed_since_the_no
 fn a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_cannot_resolve() {
     for (full, asked) in [(A, A), (A, B), (B, A), (B, B)] {
         let mut pair = diverged_after_restart_on_full_disk(full);
-        // The node has just started, and its disk has yet to refuse to grow.
-        pair.run_for(millis(50));
+        // The news takes a moment to reach the peer.
+        if asked != full {
+            pair.run_for(millis(1));
+        }
         let Ok(Answer::Compared(diff)) = pair.command(asked, Command::Compare) else { panic!() };
         let (winner, clients) = ("a".into(), LosersClients::Keep);
         let resolution = Resolution { winner, merge: false, force: false, clients };
