@@ -90,6 +90,7 @@ At 691386b, the same way, once, with a load of about 100: `make demo` took 92 s 
 Repeated by hand, 3 of 420 stalled `fleet status` commands aborted after a right answer. A core showed a late thread seeding AWS-LC's random generator after `exit` had freed it.
 At 10cc781, which fixes that abort, the same way, once, with a load of about 115: `make demo` took 98 s and `make test` 525 s, and all 435 tests passed.
 At eb9341a, the same way, once, with a load that fell from about 70 to 10: `make demo` took 89 s and `make test` 378 s, and all 438 tests passed.
+At 66783e4, on an otherwise idle machine: 73 s and 385 s, and all 439 passed.
 
 ## Can it fail?
 
