@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Rule;
+use super::rule::Rule;
 
 /// Something worth a line in the log. There is never one for an ordinary write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -20,32 +20,23 @@ pub enum Notice {
     WritingAlone {
         generation: String,
     },
-    /// An adoption that the link interrupted: both nodes had made it, or it is now undone.
-    Settled {
-        undone: bool,
-    },
     Judged {
         rule: Rule,
     },
-    /// The peer's history shows this disk to be an old one. It serves nothing until it catches up.
+    /// This disk lacks writes that it once had, or that this node acknowledged through its peer.
+    /// It serves nothing alone until it has caught up.
     Outdated,
-    /// Writes during the meeting changed the verdict, so the plan was dropped.
-    JudgedAgain,
-    Adopted {
-        generation: String,
-        rule: Rule,
-        missing_blocks: u64,
-        peer_missing_blocks: u64,
-    },
+    /// From now on this node's writes are on both disks before their reply.
     Mirroring,
-    Level,
-    /// A client used the incomplete volume, so it can no longer fall back by itself.
-    Used,
-    /// Went back to the last whole image. `behind`: the image lacks acknowledged writes.
-    Forked {
-        behind: bool,
-        by_operator: bool,
+    /// This node has no disk to write to, and serves its clients from the peer's.
+    ServingThroughPeer,
+    /// The replica has become the volume.
+    Switched {
+        generation: String,
     },
+    Level,
+    /// See [`RequestError::Overtaken`](crate::RequestError::Overtaken). Once for each link.
+    LateWritesRefused,
     CopyMade {
         id: String,
         node: String,
@@ -62,7 +53,9 @@ pub enum Notice {
     SurroundingsGivenUp {
         id: String,
     },
-    WholeImageGivenUp,
+    DoubtCopyExpired {
+        id: String,
+    },
     Damaged {
         block: u32,
         repaired: bool,
@@ -73,6 +66,7 @@ pub enum Notice {
         operation: &'static str,
     },
     DiskHasRoom,
+    DiskAttached,
     DiskFailed {
         error: String,
     },
@@ -90,8 +84,9 @@ pub enum LinkLoss {
     DiskFailed,
     /// The peer answers, but the meeting has stopped moving.
     Stuck,
-    /// What this node told the peer is no longer true, so they must meet afresh.
-    Forked,
+    /// What this node told the peer is no longer true, so they must meet afresh: its disk is back,
+    /// or an operator has changed its volume.
+    MeetAgain,
     BadMessage,
     Stopping,
 }

@@ -21,8 +21,6 @@ pub struct Config {
     pub disk_timeout: Duration,
     /// How long a node that starts, or wakes from a pause, looks for its peer before it serves.
     pub peer_search: Duration,
-    /// How long a request for a missing block waits for the link before it fails.
-    pub missing_wait: Duration,
     /// Merge a divergence without an operator if nothing overlaps. Both nodes must agree.
     pub auto_merge: bool,
     /// Keep deeds for an audit log. The driver must then take them: see `Node::take_deeds`.
@@ -31,7 +29,14 @@ pub struct Config {
     pub scrub_bytes_per_second: u64,
     /// The most blocks in one resync message.
     pub resync_batch_blocks: usize,
-    /// The wall clock when `now` was zero. Only ever shown to people.
+    /// About how many blocks one turn handles of a large set: marks to send, or blocks to merge.
+    pub slice_blocks: u64,
+    /// The most generations that a node remembers. A flap with writes costs up to three. A backup
+    /// from before the oldest can no longer be proved to be one, so an operator decides.
+    pub history_generations: usize,
+    /// A doubt copy is dropped, on the record, once it is this old.
+    pub doubt_copy_lifetime: Duration,
+    /// The wall clock when `now` was zero. It is shown to people, and ages doubt copies.
     pub unix_time_at_zero: Duration,
     /// Stands for the very files that hold the store: a copy of them has another, and a reboot
     /// does not change it. `None` if the driver cannot tell.
@@ -45,12 +50,14 @@ impl Default for Config {
             link_timeout: Duration::from_millis(700),
             disk_timeout: Duration::from_secs(5),
             peer_search: Duration::from_secs(2),
-            missing_wait: Duration::from_secs(10),
             auto_merge: false,
             audited: false,
             // A full 4 TiB in seven weeks. Twice this takes an idle node past 0.5% of a core.
             scrub_bytes_per_second: 1 << 20,
             resync_batch_blocks: 64,
+            slice_blocks: 16 << 10,
+            history_generations: 4096,
+            doubt_copy_lifetime: Duration::from_secs(30 * 24 * 3600),
             unix_time_at_zero: Duration::ZERO,
             home: None,
             store: twinvol_store::Tuning::default(),

@@ -1,11 +1,13 @@
 //! What the audit log records. docs/audit-log.md explains each act and field.
 //!
-//! These are stored in the ledger by position, and in the log by name: add variants at the end,
-//! and change none. The same goes for [`Rule`] and [`LinkLoss`].
+//! These are kept in the store by position, and in the log by name. Within one format of the store,
+//! add variants at the end and change none. The same goes for [`Rule`] and [`LinkLoss`].
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Asker, LinkLoss, Rule};
+use super::asker::Asker;
+use super::notice::LinkLoss;
+use super::rule::Rule;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deed {
@@ -40,46 +42,42 @@ pub enum Act {
         changed_blocks: u64,
         peer_changed_blocks: u64,
     },
-    SharedGeneration {
+    /// Another version became the volume. `copy` holds the one that it was, if that has writes
+    /// which the new one lacks.
+    Switch {
         generation: String,
-        parent: Option<String>,
         by: Means,
-        source: String,
-        receive_blocks: u64,
-        send_blocks: u64,
+        copy: Option<String>,
     },
     Level {
         moved_blocks: u64,
     },
     Resolve {
         asker: Option<Asker>,
-        generation: String,
         winner: String,
         loser: String,
         merge: bool,
-        force: bool,
-        to_loser_blocks: u64,
-        to_winner_blocks: u64,
         copy: Option<String>,
         copy_blocks: u64,
     },
-    /// Only this node had adopted the generation, so it, and any resolve behind it, never was.
-    Undone {
-        generation: String,
-        copy: Option<String>,
-    },
-    Revert {
+    /// The copy `promoted` became the volume, and the volume became `copy`.
+    Promote {
         asker: Option<Asker>,
-        /// What this node was still owed, and now does without.
-        missing_blocks: u64,
+        promoted: String,
+        force: bool,
         copy: Option<String>,
-        copy_blocks: u64,
     },
-    /// The same without an operator, to take a write.
-    Fork {
-        missing_blocks: u64,
-        copy: Option<String>,
-        copy_blocks: u64,
+    /// An outdated node was told to serve what it has.
+    Accept {
+        asker: Option<Asker>,
+    },
+    /// The volume was thrown away, to be filled from the peer.
+    Empty {
+        asker: Option<Asker>,
+    },
+    /// The running node was given a disk, in place of one that had failed.
+    Attach {
+        empty: bool,
     },
     Copy {
         copy: String,
@@ -92,14 +90,23 @@ pub enum Act {
         writer: String,
         copy_blocks: u64,
     },
-    /// This node's version of blocks that were in flight, which a resync is about to replace.
+    /// This node's version of blocks that were in flight, which a switch has replaced.
     DoubtCopy {
         copy: String,
         copy_blocks: u64,
     },
-    /// For lack of space: a copy's surroundings, or with no copy, the last whole image.
+    /// A doubt copy reached the end of its lifetime.
+    Expired {
+        copy: String,
+        copy_blocks: u64,
+    },
+    /// For lack of space: a copy's surroundings.
     GivenUp {
-        copy: Option<String>,
+        copy: String,
+    },
+    /// The volume that this node switched to has blocks which neither disk could read.
+    Lost {
+        blocks: u64,
     },
     /// So many deeds found the outbox full.
     Missed {
@@ -124,41 +131,42 @@ pub enum Outcome {
     Refused,
 }
 
-/// How a shared generation came about.
+/// How a switch came about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Means {
     Resync,
     Resolve,
     AutoMerge,
+    Promote,
 }
 
 impl Act {
     /// It changes what the store holds, so it is saved in the same commit as that change.
-    pub(super) fn changes_store(&self) -> bool {
+    pub(crate) fn changes_store(&self) -> bool {
         self.is_grave()
-            || matches!(
-                self,
-                Act::LoneGeneration { .. } | Act::SharedGeneration { .. } | Act::DoubtCopy { .. }
-            )
+            || matches!(self, Act::LoneGeneration { .. } | Act::Switch { .. } | Act::DoubtCopy { .. })
     }
 
     /// It bears on whose writes survive. The others come with every flap of the link.
     pub fn is_grave(&self) -> bool {
         match self {
             Act::Resolve { .. }
-            | Act::Undone { .. }
-            | Act::Revert { .. }
-            | Act::Fork { .. }
+            | Act::Promote { .. }
+            | Act::Accept { .. }
+            | Act::Empty { .. }
+            | Act::Attach { .. }
             | Act::Copy { .. }
             | Act::Release { .. }
-            | Act::GivenUp { .. } => true,
+            | Act::Expired { .. }
+            | Act::GivenUp { .. }
+            | Act::Lost { .. } => true,
             Act::Start { .. }
             | Act::Stop {}
             | Act::Cut { .. }
             | Act::LoneGeneration { .. }
             | Act::Verdict { .. }
-            | Act::SharedGeneration { .. }
+            | Act::Switch { .. }
             | Act::DoubtCopy { .. }
             | Act::Level { .. }
             | Act::Missed { .. }
@@ -166,4 +174,20 @@ impl Act {
             | Act::Break { .. } => false,
         }
     }
+}
+
+/// Where the log is known to have been synced up to. It may go on, but must pass through here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    pub entries: u64,
+    pub bytes: u64,
+    pub head: [u8; 32],
+}
+
+/// What the store can say about the log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Witness {
+    pub anchor: Anchor,
+    /// These took effect. The log has them after the anchor, or does not have them yet.
+    pub deeds: Vec<Deed>,
 }

@@ -13,8 +13,7 @@ pub struct Share {
     pub writes: u64,
     pub write_time: Duration,
 
-    /// Set by the driver, which polls the node after it clears either. Blocks that a client is
-    /// waiting for do not wait.
+    /// Set by the driver, which polls the node after it clears either.
     pub resync_waits: bool,
     pub scrub_waits: bool,
 }

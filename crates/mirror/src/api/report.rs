@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CopyId, Rule};
+use super::ids::CopyId;
+use super::rule::Rule;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -11,11 +12,27 @@ pub enum State {
     Joining,
     /// Mirroring, and level: divergence copies included.
     Connected,
+    /// Mirroring, while one node fetches the other's volume or a copy.
     Resyncing,
+    /// Writes are acknowledged from one disk: there is no link, or no second disk to write to.
     Separated,
-    /// Linked, and both sides wrote.
+    /// Linked, and both sides wrote. Each keeps a replica of the other's volume, if it has room.
     Diverged,
+    /// The disk takes no writes. The node serves through its peer, if that has all of its writes.
     Failed,
+}
+
+/// What a node knows of its own volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Freshness {
+    /// The peer is there, and is not ahead. Both sides of a divergence are current.
+    Current,
+    /// The peer has, or had, all of this volume's writes and more.
+    Behind,
+    /// The peer is away, and may have written.
+    #[default]
+    PossiblyBehind,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,25 +49,39 @@ pub struct Status {
     /// Things that need an operator, each a sentence that ends with the next step.
     pub problems: Vec<String>,
     pub clients: u32,
-    pub changed_blocks: u64,
-    pub doubt_blocks: u64,
-    pub missing_blocks: u64,
-    /// Separated in the middle of a resync, and serving the last whole image.
-    pub serving_whole_image: bool,
-    pub has_whole_image: bool,
-    /// The other node has shown this disk to be an old one, and it has not begun to catch up.
+    #[serde(default)]
+    pub freshness: Freshness,
+    /// Clients' requests go to the peer's volume, since this one is behind or has no disk.
+    #[serde(default)]
+    pub serving_through_peer: bool,
+    /// This disk is known to be an old one, so the node serves nothing without its peer.
     #[serde(default)]
     pub outdated: bool,
+    /// Written on this side since the last version that both volumes had.
+    pub changed_blocks: u64,
+    /// In flight when mirroring last ended, and not yet settled.
+    pub doubt_blocks: u64,
+    /// What this node has yet to fetch, of the peer's volume and of copies.
+    pub missing_blocks: u64,
+    /// Blocks of this node's volume that are on this disk only. Without a link it is an upper bound.
+    #[serde(default)]
+    pub unmirrored_blocks: u64,
+    /// Blocks of the peer's volume that are on the peer's disk only, as far as this node knows.
+    #[serde(default)]
+    pub peer_unmirrored_blocks: u64,
+    /// Blocks of the volume that neither disk could read. Writing them again mends them.
+    #[serde(default)]
+    pub lost_blocks: u64,
     /// Oldest first.
     #[serde(default)]
     pub doubt_copies: Vec<DoubtCopyInfo>,
-    /// While resyncing: blocks to move in both directions, divergence copies included.
+    /// While resyncing or diverged: blocks to move in both directions, divergence copies included.
     pub resync_total_blocks: u64,
     pub resync_remaining_blocks: u64,
     pub resync_limit_bytes_per_second: Option<u64>,
-    /// Blocks that hold data, in the volume and in frozen images.
+    /// Blocks that hold data, in any version.
     pub used_bytes: u64,
-    /// Oldest first.
+    /// The volume's latest generations, oldest first.
     pub history: Vec<GenerationInfo>,
     #[serde(flatten)]
     pub counters: Counters,
@@ -63,11 +94,12 @@ pub enum Problem {
     DiskHung,
     DiskFull,
     PeerDiskFull,
+    PeerDiskFailed,
     OldDisk,
     MirroringRefused,
-    BlocksMissing,
     BlocksLost,
     CopyUnreadable,
+    TooManyCopies,
 }
 
 /// Since this node started.
@@ -90,8 +122,11 @@ pub struct Counters {
 pub struct GenerationInfo {
     pub id: String,
     pub parent: Option<String>,
-    /// The node that wrote alone in it; `None` for a shared generation.
+    /// The node that wrote alone in it; `None` if its writes were mirrored.
     pub node: Option<String>,
+    /// How many of its writes the volume has.
+    #[serde(default)]
+    pub writes: u64,
     pub began_unix_seconds: u64,
 }
 
@@ -104,12 +139,17 @@ pub struct CopyInfo {
     pub created_unix_seconds: u64,
     /// This node has all of it that the other node can supply.
     pub complete: bool,
-    /// Blocks that read as EIO here: given up for space, or never received by the loser.
+    /// Blocks that read as EIO here: given up for space, lost, or never received.
     pub unreadable_blocks: u64,
+    /// It was a replica that never became whole. It has every write that reached it, and older data
+    /// elsewhere, so it is no image of any one instant.
+    pub partial: bool,
+    /// It is this node's replica of the peer, and is listed only while nothing feeds it.
+    pub replica: bool,
 }
 
-/// What this node had in blocks that were in flight when its peer crashed, before the peer's
-/// version replaced them. It matters only if the peer was in fact rolled back to a snapshot.
+/// Blocks that were in flight when mirroring ended, and that a switch then replaced. The peer had
+/// kept running and never had them, so they were never acknowledged. It is on this node only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DoubtCopyInfo {
     /// It is read like the divergence copy of this name.

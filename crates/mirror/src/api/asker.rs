@@ -39,7 +39,7 @@ impl Asker {
 }
 
 /// Short, and with nothing that could forge a line of a log or drive a terminal.
-pub(super) fn plain(text: &str) -> String {
+pub(crate) fn plain(text: &str) -> String {
     let printable = |c: char| if c == ' ' || c.is_ascii_graphic() { c } else { '?' };
     text.chars().take(MAX_CHARS).map(printable).collect()
 }

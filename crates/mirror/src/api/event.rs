@@ -1,21 +1,31 @@
 //! What goes into a [`Node`](crate::Node), and what comes out.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use twinvol_store::disk::{Op, OpId, Outcome};
 
-use crate::{Answer, Asker, Command, CopyId, Notice, Refusal};
+use twinvol_store::BLOCK_BYTES;
+
+use super::asker::Asker;
+use super::command::{Answer, Command};
+use super::ids::Export;
+use super::notice::Notice;
+use super::resolution::Refusal;
 
 /// Chosen by the driver, and unique among outstanding requests.
 pub type RequestId = u64;
 /// Chosen by the driver, and unique among outstanding commands.
 pub type CommandId = u64;
+/// Names one client's connection. The driver never uses a number twice.
+pub type ClientId = u64;
 /// Names one connection to the peer. The driver never uses a number twice.
 pub type LinkId = u64;
 
 /// The largest read or write. Zeroing has no such limit.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// The most blocks that such a request touches, if it is not aligned.
-pub(crate) const MAX_REQUEST_BLOCKS: usize = MAX_REQUEST_BYTES / crate::BLOCK_BYTES + 1;
+pub(crate) const MAX_REQUEST_BLOCKS: usize = MAX_REQUEST_BYTES / BLOCK_BYTES + 1;
 /// The largest message on the link: the largest write, its two edge blocks and its head.
 pub const MAX_MESSAGE_BYTES: usize = MAX_REQUEST_BYTES + (1 << 20);
 
@@ -25,8 +35,15 @@ pub enum Event {
     /// outstanding.
     Request {
         id: RequestId,
+        client: ClientId,
+        /// The client sent it no earlier than this: its socket was last seen empty then. That tells
+        /// a write which sat unread through a pause from one that was sent afterwards.
+        sent_after: Duration,
         request: Request,
     },
+    /// Nobody waits for this client's requests any more. Those of its writes that have no place
+    /// in the order yet fail with [`RequestError::Abandoned`], and none is applied again.
+    ClientGone(ClientId),
     /// Every command gets exactly one [`Effect::Answer`].
     Command {
         id: CommandId,
@@ -82,27 +99,20 @@ pub enum Effect {
     DropLink(LinkId),
     /// Close every client of the volume, and submit nothing more that they sent.
     DisconnectClients,
+    /// The same for one client, which has read newer data through the peer than the volume holds.
+    Disconnect(ClientId),
     Notice(Notice),
 }
 
 /// In order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
-    /// Heartbeats, meetings, confirmations, and blocks that a client is waiting for.
+    /// Heartbeats, meetings, confirmations and repairs.
     Control,
-    /// Mirrored writes.
+    /// Mirrored writes, whatever has a place among them, and reads through the peer.
     Writes,
     /// Resync.
     Bulk,
-}
-
-/// Something that can be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Export {
-    Volume,
-    Copy(CopyId),
-    /// The volume at the moment of a [`Command::Freeze`].
-    Frozen(u64),
 }
 
 /// Offsets and lengths are in bytes and need no alignment. There is no flush, because every
@@ -161,6 +171,10 @@ pub enum RequestError {
     Unavailable,
     #[error("this node's disk has failed")]
     DiskFailed,
-    #[error("the volume was replaced by the other node's version")]
+    #[error("the volume was replaced by another version")]
     Replaced,
+    #[error("the client has gone")]
+    Abandoned,
+    #[error("the write waited while this node stood still, and the other node has since written there")]
+    Overtaken,
 }

@@ -1,0 +1,95 @@
+//! What an operator can ask of a node, and the answers and refusals that come back.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::comparison::{Comparison, Side};
+use super::ids::{CopyId, DivergenceId, Export};
+use super::resolution::Resolution;
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// What each side wrote, up to now. Needs a diverged pair.
+    Compare,
+    /// What this node has written alone. Needs no link.
+    OwnSide,
+    /// One block of a side's volume, as that side serves it while the two are apart.
+    Peek {
+        whose: Whose,
+        block: u32,
+    },
+    /// Waits until both replicas are whole. Answered once both nodes hold the decision.
+    Resolve(Resolution),
+    /// The same, but refused unless this is still the divergence that the operator looked at.
+    ResolveExactly(Resolution, DivergenceId),
+    /// Answered once both nodes have dropped the copy. A doubt copy is on one node only.
+    Release(CopyId),
+    /// Compares the two nodes' contents, repairing damaged blocks on the way. Needs a level pair.
+    Verify,
+    /// Makes a copy the volume, on this node, and the volume a copy. Disconnects clients. If the
+    /// peer has writes that the copy lacks, the pair is then diverged.
+    Promote {
+        copy: CopyId,
+        /// Even if the copy is partial, and so a mix of older and newer blocks.
+        force: bool,
+    },
+    /// Lets an outdated node serve what it has, for want of anything better. Disconnects clients.
+    Accept,
+    /// Throws away a volume that has no room for a replica beside it, so that the peer can fill the
+    /// disk afresh. Refused unless the history proves that the peer has every write in it.
+    Empty,
+    /// Holds the volume still as an [`Export::Frozen`], until `Thaw` or a restart.
+    Freeze,
+    Thaw(u64),
+    /// Caps the resync that this pair runs, until a restart. `Some(0)` pauses it.
+    LimitResync {
+        bytes_per_second: Option<u64>,
+    },
+    /// Takes no more requests, finishes the rest, and is answered once the process may exit.
+    Stop,
+}
+
+impl Command {
+    /// The audit log must say who asked for it.
+    pub fn is_decision(&self) -> bool {
+        use Command::{Accept, Empty, Promote, Release, Resolve, ResolveExactly};
+        matches!(self, Resolve(_) | ResolveExactly(..) | Release(_) | Promote { .. } | Accept | Empty)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Whose {
+    Own,
+    Peers,
+}
+
+#[derive(Debug)]
+pub enum Answer {
+    Done,
+    Compared(Box<Comparison>),
+    OwnSide(Box<Side>),
+    /// `None` if the block is missing or damaged there.
+    Peeked(Option<Bytes>),
+    Resolved {
+        copy: Option<CopyId>,
+    },
+    /// `copy` holds what the volume was, unless the new one has all of its writes.
+    Promoted {
+        copy: Option<CopyId>,
+    },
+    Verified(Verification),
+    Frozen(Export),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verification {
+    /// Blocks that hold data on either node.
+    pub compared_blocks: u64,
+    /// Blocks that differ, or that are damaged beyond repair.
+    pub differing_blocks: u64,
+    /// The first few of them.
+    pub examples: Vec<u32>,
+    /// Blocks that were damaged on one node and have been rewritten from the other.
+    pub repaired_blocks: u64,
+}
+

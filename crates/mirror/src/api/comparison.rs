@@ -1,0 +1,91 @@
+//! A divergence, as an operator looks at it before deciding. Its methods may be slow, which is
+//! why it is a value of its own that can leave the node's thread.
+
+use serde::{Deserialize, Serialize};
+use twinvol_store::BlockSet;
+
+use super::ids::DivergenceId;
+use super::resolution::{LosersClients, Refusal, Resolution};
+use super::rule::Rule;
+
+#[derive(Debug)]
+pub struct Comparison {
+    pub rule: Rule,
+    pub(crate) divergence: DivergenceId,
+    pub(crate) sides: [Side; 2],
+    /// What each node has yet to fetch of the other's volume.
+    pub(crate) missing_blocks: [u64; 2],
+    /// What would keep any decision from being carried out now.
+    pub(crate) obstacle: Option<Refusal>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Side {
+    pub node: String,
+    pub clients: u32,
+    pub changed: BlockSet,
+    /// By that node's clock. `None` if it has written nothing alone.
+    pub first_write_unix_seconds: Option<u64>,
+    pub last_write_unix_seconds: Option<u64>,
+}
+
+/// What a resolution would do, if nothing more were written. It crosses the admin API as JSON,
+/// between versions too: add fields, and never rename one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Preview {
+    pub divergence: DivergenceId,
+    pub winner: String,
+    pub loser: String,
+    pub losers_clients: u32,
+    /// What must still cross the link first. Both are zero once the replicas are whole.
+    pub to_loser_blocks: u64,
+    pub to_winner_blocks: u64,
+    /// The loser's blocks that would leave the volume, and be kept in a copy.
+    pub copy_blocks: u64,
+}
+
+impl Comparison {
+    /// In the order of the nodes' names.
+    pub fn sides(&self) -> [Side; 2] {
+        self.sides.clone()
+    }
+
+    pub fn divergence(&self) -> DivergenceId {
+        self.divergence
+    }
+
+    /// Which of the sides wins, unless the resolution would be refused.
+    pub(crate) fn check(&self, resolution: &Resolution) -> Result<usize, Refusal> {
+        let winner = self.sides.iter().position(|side| side.node == resolution.winner);
+        let winner = winner.ok_or_else(|| Refusal::NoSuchNode(resolution.winner.clone()))?;
+        let Side { node, clients, .. } = &self.sides[1 - winner];
+        if let Some(obstacle) = &self.obstacle {
+            Err(obstacle.clone())
+        } else if resolution.merge && self.rule != Rule::BothWrote {
+            Err(Refusal::CannotMerge)
+        } else if resolution.clients == LosersClients::Refuse && *clients > 0 {
+            Err(Refusal::LoserHasClients { node: node.clone(), clients: *clients })
+        } else {
+            Ok(winner)
+        }
+    }
+
+    pub fn preview(&self, resolution: &Resolution) -> Result<Preview, Refusal> {
+        let won = self.check(resolution)?;
+        let (winner, loser) = (&self.sides[won], &self.sides[1 - won]);
+        let leaving = if resolution.merge {
+            &loser.changed.intersection(&winner.changed)
+        } else {
+            &loser.changed
+        };
+        Ok(Preview {
+            divergence: self.divergence,
+            winner: winner.node.clone(),
+            loser: loser.node.clone(),
+            losers_clients: loser.clients,
+            to_loser_blocks: self.missing_blocks[1 - won],
+            to_winner_blocks: self.missing_blocks[won],
+            copy_blocks: leaving.len(),
+        })
+    }
+}

@@ -1,0 +1,45 @@
+//! The names by which clients and operators know things.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// Something that can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Export {
+    Volume,
+    /// A copy, a doubt copy, or the replica while it is listed among the copies.
+    Copy(CopyId),
+    /// The volume at the moment of a [`Command::Freeze`](crate::Command::Freeze).
+    Frozen(u64),
+}
+
+/// Names a copy on both nodes. Written as eight hexadecimal digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CopyId(pub u32);
+
+impl fmt::Display for CopyId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", self.0)
+    }
+}
+
+impl FromStr for CopyId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u32::from_str_radix(text, 16).map(CopyId)
+    }
+}
+
+/// Names a divergence by the generation in which each side began to write alone. More writes,
+/// cuts and restarts leave it as it is; the next divergence has another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DivergenceId(pub u32, pub u32);
+
+impl fmt::Display for DivergenceId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}/{:08x}", self.0, self.1)
+    }
+}

@@ -1,0 +1,29 @@
+//! Plain data: all that passes between a node and its *driver*, which is the daemon or the
+//! simulator, and through the driver to an operator. Nothing here imports the rest of the crate.
+
+mod act;
+mod asker;
+mod command;
+mod comparison;
+mod config;
+mod event;
+mod ids;
+mod notice;
+mod report;
+mod resolution;
+mod rule;
+mod share;
+
+pub use self::act::{Act, Anchor, Deed, Means, Outcome, Witness};
+pub use self::asker::Asker;
+pub(crate) use self::asker::plain;
+pub use self::command::*;
+pub use self::comparison::{Comparison, Preview, Side};
+pub use self::config::{Config, Identity};
+pub use self::event::*;
+pub use self::ids::{CopyId, DivergenceId, Export};
+pub use self::notice::{LinkLoss, Notice};
+pub use self::report::*;
+pub use self::resolution::{LosersClients, Refusal, Resolution};
+pub use self::rule::Rule;
+pub use self::share::Share;

@@ -1,0 +1,82 @@
+//! An operator's decision, and the reasons for which that or any other command may be refused.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resolution {
+    /// A node's name.
+    pub winner: String,
+    pub merge: bool,
+    pub clients: LosersClients,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LosersClients {
+    /// Refuse while there are any.
+    Refuse,
+    Keep,
+    Disconnect,
+}
+
+/// Why a command was not carried out. Each message ends with the next step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the pair has not diverged, so there is nothing to decide; see `twinvol status`")]
+    NotDiverged,
+    #[error("this needs the link to the other node; restore the link and try again")]
+    NoLink,
+    #[error("the link was lost before both nodes confirmed; once it is back, see `twinvol status`")]
+    Interrupted,
+    #[error("the pair is not level; `twinvol status` says what it needs to become connected")]
+    NotLevel,
+    #[error("another such command is in progress; see `twinvol status` when it has finished")]
+    Busy,
+    #[error("neither node is called {0}; `twinvol status` shows their names")]
+    NoSuchNode(String),
+    #[error("there is no such divergence copy; `twinvol copies` lists them")]
+    NoSuchCopy,
+    #[error(
+        "{node} has {clients} client(s), whose caches could corrupt the winner's data; stop them, \
+         or pass --disconnect-clients or --keep-clients"
+    )]
+    LoserHasClients { node: String, clients: u32 },
+    #[error("too many divergence copies are held; release one first")]
+    TooManyCopies,
+    #[error("a node's disk is full; make room and try again")]
+    NoSpace,
+    #[error("the other node is reachable and can complete this one; see `twinvol status`")]
+    PeerReachable,
+    #[error("this node is not serving; see `twinvol status`")]
+    NotServing,
+    #[error("this is no longer the divergence that was shown; look again, and decide afresh")]
+    AnotherDivergence,
+    #[error("the audit log cannot be written, and too much awaits it; see `twinvol status`")]
+    AuditBacklog,
+    #[error(
+        "both versions must be whole on both nodes first, and the resync is paused; run \
+         `twinvol resync --resume`"
+    )]
+    ResyncPaused,
+    #[error(
+        "one disk is an old one, so nothing shows which side wrote which block; choose a winner \
+         without --merge, and take what you need from the loser's copy"
+    )]
+    CannotMerge,
+    #[error(
+        "that copy never arrived whole, so it is a mix of older and newer blocks; pass --force to \
+         use it all the same"
+    )]
+    CopyIsPartial,
+    #[error(
+        "this node lacks some blocks of that copy; try the other node, or save the rest with \
+         `twinvol export --copy ID --zero-unreadable`"
+    )]
+    CopyHasHoles,
+    #[error("this node is not known to be outdated, so there is nothing to accept")]
+    NotOutdated,
+    #[error(
+        "a volume is emptied only if its disk is full, it has no copies, and the other node is \
+         linked and has every write in it; see `twinvol status` and `twinvol copies`"
+    )]
+    CannotEmpty,
+}

@@ -1,0 +1,51 @@
+# Fetch, then switch
+
+**Problem.** Up to 3511fa8, a resync's target took its peer's generation before it had the data, and went back
+to an older image if the link failed again. That design is described in `docs/architecture.md` at that commit. It
+cost forks, seals, debts, write-offs and holes in a volume. Ten of the thirteen bugs that displaced an acknowledged
+write needed going back ([bugs-found.md](bugs-found.md)), and a diverged pair mirrored nothing, so one dead disk took
+8,000 of 8,000 sales with it.
+
+**Decision.** A node holds *versions*: its volume, a replica of the peer's, and copies. Four rules carry the safety.
+
+1. Fetching never touches the volume.
+2. A volume changes only by its own clients' requests, or by a switch, which is one local commit and is never undone.
+3. A volume never has holes.
+4. A version that is left becomes a copy, unless this node itself proves that the new one has every write in it.
+
+## How it works
+
+**History.** A *generation* has a random ID and names the writes that came before it. A version's *tip* says how many
+writes it has of its latest generations. A generation begins at its first write, and none continues after a cut or a start.
+A node remembers 4,096 of them.
+
+**Every bitmap is a claim about this node's own disk.** `changed` covers the volume's writes since a tip called `base`, and
+`unsent` those since a tip called `told`. A replica equals the version that its tip names, except for its `missing` blocks. Mirrored
+writes that the peer has not confirmed are listed one by one, in the *tail*. At a meeting a bitmap is used only if the other side's
+version contains the tip that it starts from; otherwise blocks are compared by hash. Nothing depends on what the other disk is
+believed to hold, so a restored backup needs no rule of its own.
+
+**A meeting** is two exchanges. Hellos carry the histories. Each node then settles its tail, and says whether it has writes that the other
+lacks. A mirrored write that the peer has nowhere was in flight, and does not count.
+
+**A feed** carries one node's volume to the other: first its marks, then every new write in order, and beside those the missing blocks.
+The sender *leads*. If one side wrote, or neither, there is one feed, and the follower switches once its replica is whole; the same
+feed then is the mirroring of a connected pair. If both wrote, there are two feeds, and nothing switches until an operator decides.
+
+**Clients of a node that is behind** are served through the leader. Their writes go into both volumes and the replica, in a
+generation of their own, and count as written by neither side. All their reads go over the link. A connection that has read something
+newer than the local volume is closed if it asks for anything while that volume is all there is.
+
+**A node without a usable disk** (failed, hung or full) is a *guest*: it forwards everything, and the peer writes alone. That is allowed only if
+the peer has all of the guest's writes. After its first write as a guest it is *outdated*, and serves nothing alone until it has caught up or an
+operator runs `accept`. The same holds for a disk that a meeting shows to be an old one. `attach` gives a running node a new disk.
+
+**`resolve`** waits until both replicas are whole, and is then the loser's switch. For a merge, each node builds the union beside its volume in slices,
+writes are held, the loser switches, and then the winner does. If the link fails in between, the winner is merely behind. `promote` makes any copy the volume.
+
+**Writes in flight that a switch replaces** go into a doubt copy if the node that lacks them kept running, and into an ordinary copy if it restarted.
+
+**A write that nobody waits for** is dropped when its client goes, unless it already has its place in the order. A write that was sent before a pause or a hung disk ended
+fails if the peer's own clients have since written any of its blocks.
+
+**A block that no disk can read** arrives as its checksum alone. It is reported as lost, reads as EIO, and is repaired like any damaged block if the peer ever reads it again.
