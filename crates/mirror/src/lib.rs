@@ -1,47 +1,43 @@
 //! The mirroring protocol. It has no I/O, clock or randomness of its own, so the daemon and the
 //! simulator drive the same code: [`Event`]s go into a [`Node`], and [`Effect`]s come out.
 //!
-//! Start with `node`. A node is in one of three phases, and goes round them in order:
-//!
-//! | Phase | Module | What happens |
-//! |---|---|---|
-//! | alone | | Writes are marked `changed`, and acknowledged from the local disk |
-//! | meeting | `meeting` | The nodes compare what they did apart, and agree on which blocks move |
-//! | mirroring | `session` | Writes take one order on both, while `resync` brings what is missing |
-//!
-//! These serve every phase:
+//! Start with `versions`, which has the rules that keep data safe, or with `node`, which drives the
+//! rest. A module imports only from those below it:
 //!
 //! | Module | What it is for |
 //! |---|---|
+//! | `node` | One node: alone, in a meeting, or in a session. When clients wait, and operators' commands |
+//! | `session` | From a verdict until the link is lost: its feeds, the switch, decisions, copies, `verify` |
+//! | `parts` | What a node keeps whatever its link does |
 //! | `requests` | A client's read or write, from its arrival to its reply |
-//! | `local` | The store, the ledger and the outgoing effects, which every part is handed |
-//! | `ledger` | What a node remembers across a restart, besides blocks and marks |
-//! | `copies` | Divergence copies: listing, replicating and releasing them |
-//! | `integrity` | Repair, `verify` and the scrub |
-//! | `audit` | Entries on their way to the audit log |
+//! | `feed` | One volume's marks and writes, on their way to the other node |
+//! | `resync`, `scrub` | Fetching missing blocks, and reading everything slowly |
+//! | `reader` | Every read of the store, so that damage is repaired from the peer |
+//! | `meeting`, `verdict` | From a new link to the direction in which data flows |
+//! | `out`, `wire` | Effects for the driver, and messages for the peer |
+//! | `versions` | All that is on disk: the volume, the replica and copies, with their histories and marks |
+//! | `history`, `change`, `api` | Plain data: which writes a version has, a write, and what drivers see |
 //!
-//! And these are its three vocabularies: `driver` (events and effects), `operator` (commands and
-//! reports) and `wire` (messages to the peer). docs/architecture.md explains the words.
+//! docs/architecture.md explains the words.
 
-mod audit;
-mod copies;
-mod driver;
-mod integrity;
-mod ledger;
-mod local;
+mod api;
+mod change;
+mod feed;
+mod history;
 mod meeting;
 mod node;
-mod operator;
+mod out;
+mod parts;
+mod reader;
 mod requests;
 mod resync;
-mod seat;
+mod scrub;
 mod session;
+mod verdict;
+mod versions;
 mod wire;
 
-pub use audit::{Act, Anchor, Asker, Deed, Means, Outcome, Witness};
-pub use driver::*;
-pub use ledger::backups::MAX_DOUBT_COPIES;
-pub use meeting::verdict::Rule;
-pub use node::Node;
-pub use operator::*;
+pub use api::*;
+pub use node::{AttachError, Node, Opened};
 pub use twinvol_store::{BLOCK_BYTES, BlockSet, MAX_VOLUME_BYTES, OpenError};
+pub use versions::Offline;

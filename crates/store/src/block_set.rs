@@ -184,12 +184,6 @@ impl BlockSet {
         inside
     }
 
-    /// Makes this set equal to `with` inside `window`, and leaves the rest alone.
-    pub fn replace(&mut self, window: &BlockSet, with: &BlockSet) {
-        self.subtract(window);
-        self.union_with(with);
-    }
-
     /// Removes and returns whole chunks from the front: at least one, and no more once they
     /// hold `blocks` blocks. This is how large sets are worked through in slices.
     pub fn take_front(&mut self, blocks: u64) -> BlockSet {
@@ -208,14 +202,14 @@ impl BlockSet {
         self.chunks.values().flat_map(|chunk| chunk.iter())
     }
 
-    /// The blocks of each chunk in turn, in order. For a large set it is quicker than `iter`.
-    pub(crate) fn for_each_chunk(&self, mut visit: impl FnMut(&[u32])) {
-        let mut blocks = Vec::new();
-        for chunk in self.chunks.values() {
-            blocks.clear();
-            chunk.iter().for_each(|block| blocks.push(block));
-            visit(&blocks);
-        }
+    /// Removes and returns a slice from the front, for work that costs something for each block:
+    /// `blocks` of them, or what is left of the first chunk.
+    pub fn take_first(&mut self, blocks: u32) -> BlockSet {
+        let Some((&index, chunk)) = self.chunks.first_key_value() else { return BlockSet::new() };
+        let Some(end) = chunk.select(blocks) else { return self.take_front(1) };
+        let first = self.within(index * CHUNK_BLOCKS..end);
+        self.remove_range(index * CHUNK_BLOCKS..end);
+        first
     }
 
     /// The longest runs of consecutive blocks, in order.

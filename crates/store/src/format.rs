@@ -15,10 +15,10 @@ use twox_hash::XxHash3_64;
 
 use crate::contents::Head;
 use crate::disk::{File, Op};
-use crate::{BLOCK_BYTES, View, offset_of};
+use crate::{BLOCK_BYTES, VersionId, offset_of};
 
-/// Covers the frames, the records and the ledger.
-pub(crate) const VERSION: u32 = 1;
+/// Covers the frames, the records and the owner's notes.
+pub(crate) const VERSION: u32 = 2;
 pub(crate) const RING_START: u32 = 2;
 pub(crate) const SUPERBLOCK_SEED: u64 = 0;
 const MAGIC: [u8; 4] = *b"twnV";
@@ -164,8 +164,8 @@ pub(crate) struct CommitHead {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Part {
     Head(Head),
-    /// Followed by `(index, bytes)` for each leaf.
-    Leaves(View),
+    /// Followed by `(index, bytes)` for each leaf of a version's layer, or else of the home.
+    Leaves(Option<VersionId>),
     /// Followed by records: a snapshot's sets, or the journal.
     Records,
 }

@@ -24,11 +24,10 @@ pub(crate) enum Purpose {
     Snapshot,
     Growth,
     Warm(Range<u32>),
-    /// The read's blocks with these indexes, starting at this slot.
+    /// The read's blocks with these indexes.
     Read {
         id: ReadId,
         indexes: Range<usize>,
-        first_slot: u32,
     },
     Repair(ReadId),
     /// A write that a refused sync may have dropped.

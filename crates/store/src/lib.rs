@@ -1,4 +1,5 @@
-//! A crash-safe mapped block store. It performs no I/O while running: it hands out [`disk::Op`]s
+//! A crash-safe block store that holds several *versions* of a volume, which share their equal
+//! blocks. [`Record`] lists what can be done with them. It performs no I/O while running: it hands out [`disk::Op`]s
 //! and is told their outcomes.
 //!
 //! A write goes to a free slot, and a [`Record`] says which block that slot now holds and how the
@@ -15,7 +16,7 @@
 //! | Module | What it is for |
 //! |---|---|
 //! | `store` | The running store, which drives the rest. Start here |
-//! | `contents` | What the records add up to: the map, frozen images and sets of blocks |
+//! | `contents` | What the records add up to: versions, sets of blocks and the owner's notes |
 //! | `block_map`, `block_set` | The two data structures that those are made of |
 //! | `log` | Making records durable, and reading them back at start-up |
 //! | `slots` | Where the data lies: handing slots out, growing the file, and reading |
@@ -37,18 +38,18 @@ mod tests;
 
 use std::time::Duration;
 
-pub use block_map::Entry;
+pub use block_map::{Entry, Slot};
 pub use block_set::{BlockSet, CHUNK_BLOCKS};
-pub use contents::record::{ImageId, Mark, Record, Set, SetOp, View};
+pub use contents::record::{Mark, NoteKey, Record, Set, SetOp, VersionId};
 pub use contents::{Contents, Place};
 pub use format::checksum;
 pub use log::commit::Ticket;
 pub use log::recovery::{OpenError, Recovered, create, recover};
-pub use slots::read::{Block, ReadId};
+pub use slots::read::{Block, ReadId, read_now};
 pub use store::{Room, Store, Totals};
 
 pub const BLOCK_BYTES: usize = 4096;
-/// Slots are numbered in 32 bits, which leaves as much again for frozen images.
+/// Slots are numbered in 32 bits, which leaves as much again for other versions.
 pub const MAX_VOLUME_BYTES: u64 = 8 << 40;
 
 /// The byte at which a block or a slot starts.

@@ -13,7 +13,7 @@ use crate::slots::Slots;
 use crate::slots::read::Reads;
 use crate::slots::space::Space;
 use crate::{
-    BLOCK_BYTES, Block, BlockSet, Contents, Entry, ImageId, Mark, ReadId, Record, Ticket, Tuning,
+    BLOCK_BYTES, Block, BlockSet, Contents, Entry, Mark, ReadId, Record, Ticket, Tuning, VersionId,
     checksum, offset_of,
 };
 
@@ -50,8 +50,6 @@ pub struct Store {
     checkpoints: Checkpoints,
     reads: Reads,
     io: Io,
-    /// Changed since the open batch began. It is logged once, when the batch closes.
-    ledger: Option<Bytes>,
     /// Once set, nothing more is issued and nothing more becomes durable: after a failed sync, a
     /// successful one says nothing about the pages that the first one lost.
     failure: Option<DiskError>,
@@ -79,7 +77,6 @@ impl Store {
             checkpoints: Checkpoints::new(superblock, unjournaled),
             reads: Reads::default(),
             io: Io::default(),
-            ledger: None,
             failure: None,
             last_commit: Duration::ZERO,
             commits_moved: Duration::MAX,
@@ -118,7 +115,7 @@ impl Store {
             && !self.space.is_warming()
             && !self.commits.holds_freed_slots()
             && !self.slots.any_behind_reads()
-            && !self.contents.can_sweep()
+            && !self.contents.can_tidy()
     }
 
     /// The files cannot grow, and little is left in them.
@@ -140,49 +137,57 @@ impl Store {
     }
 
     /// Writes one block, for which there is [`Room`].
-    pub fn write(&mut self, block: u32, data: Bytes, mark: Mark) {
+    pub fn write(&mut self, version: VersionId, block: u32, data: Bytes, mark: Mark) {
         assert_eq!(data.len(), BLOCK_BYTES);
         if data.as_chunks::<16>().0.iter().all(|word| *word == [0; 16]) {
-            return self.log(Record::Zero { blocks: (block..block + 1).into(), mark });
+            return self.log(Record::Zero { version, blocks: (block..block + 1).into(), mark });
         }
         let entry = Entry { slot: self.slots.allocate(), checksum: checksum(block, &data) };
-        self.commits.add_data(entry.slot(), data);
-        self.commits.open.client_blocks += usize::from(!matches!(mark, Mark::Resync(_)));
-        self.log(Record::Put { block, entry, mark });
+        self.commits.add_data(entry.slot, data);
+        self.commits.open.client_blocks += usize::from(mark != Mark::Fetched);
+        self.log(Record::Put { version, block, entry, mark });
+    }
+
+    /// Records a block of which only the checksum is known. It then is like any damaged block: reads
+    /// find that it is, and [`Self::repair`] can mend it. There is [`Room`] for it.
+    pub fn write_lost(&mut self, version: VersionId, block: u32, checksum: u32) {
+        let entry = Entry { slot: self.slots.allocate(), checksum };
+        self.log(Record::PutLost { version, block, entry });
     }
 
     /// Applies a record at once. It is durable once [`Self::durable`] reaches [`Self::ticket`].
     pub fn log(&mut self, record: Record) {
-        if matches!(record, Record::GoBack(_) | Record::GiveUpSurroundings(_)) {
+        self.log_lazily(record);
+        self.demand_commit();
+    }
+
+    /// Something will wait for the open batch, so [`Self::ticket`] covers whatever joins it before
+    /// the next poll.
+    pub fn demand_commit(&mut self) {
+        self.commits.open.urgent = true;
+    }
+
+    /// The same for a record that nothing waits for. It rides along with the next commit.
+    pub fn log_lazily(&mut self, record: Record) {
+        assert!(self.contents.accepts(&record), "{record:?} names a version that it may not");
+        if matches!(record, Record::Clear) {
             self.checkpoints.make_way(&mut self.contents);
         }
         self.contents.apply(&record);
-        let open = &mut self.commits.open;
-        open.freed.append(&mut self.contents.freed);
-        // A confirmation that is lost only makes doubt larger.
-        open.urgent |= !matches!(record, Record::Confirm(_));
-        match record {
-            Record::Ledger(ledger) => self.ledger = Some(ledger),
-            record => format::encode(&record, &mut open.records),
-        }
+        self.commits.open.freed.append(&mut self.contents.freed);
+        format::encode(&record, &mut self.commits.open.records);
     }
 
-    /// See [`Record::Freeze`].
-    pub fn freeze(&mut self) -> ImageId {
-        self.log(Record::Freeze);
-        self.contents.newest_image()
+    /// See [`Record::Branch`].
+    pub fn branch(&mut self, from: VersionId) -> VersionId {
+        self.log(Record::Branch(from));
+        self.contents.newest()
     }
 
     /// See [`Record::Excerpt`].
-    pub fn excerpt(&mut self, blocks: BlockSet) -> ImageId {
-        self.log(Record::Excerpt(blocks));
-        self.contents.newest_image()
-    }
-
-    /// Makes `image` the volume again. Returns an image of what the volume was.
-    pub fn go_back(&mut self, image: ImageId) -> ImageId {
-        self.log(Record::GoBack(image));
-        self.contents.newest_image()
+    pub fn excerpt(&mut self, from: VersionId, blocks: BlockSet) -> VersionId {
+        self.log(Record::Excerpt { from, blocks });
+        self.contents.newest()
     }
 
     /// Reads entries that [`Self::contents`] has now. Later writes do not affect the result, which
@@ -193,20 +198,17 @@ impl Store {
 
     /// An entry's data, if it is so new that it is still in memory.
     pub fn unwritten_data(&self, entry: Entry) -> Option<Bytes> {
-        self.commits.unwritten(entry.slot()).cloned()
+        self.commits.unwritten(entry.slot).cloned()
     }
 
-    /// Rewrites a damaged block in place, which mends every view that shares it. It finishes like
+    /// Rewrites a damaged block in place, which mends every version that shares it. It finishes like
     /// a read of nothing. Returns `None` if the data is not that block's, or is no longer needed.
     pub fn repair(&mut self, block: u32, entry: Entry, data: Bytes) -> Option<ReadId> {
         let fits = data.len() == BLOCK_BYTES && checksum(block, &data) == entry.checksum;
         (fits && self.contents.refers_to(block, entry)).then(|| {
             let id = self.reads.pin();
-            let op = Op::Write {
-                file: File::Blocks,
-                offset: offset_of(entry.slot()),
-                parts: vec![data],
-            };
+            let op =
+                Op::Write { file: File::Blocks, offset: entry.slot.offset(), parts: vec![data] };
             self.io.submit(Purpose::Repair(id), op);
             id
         })
@@ -262,9 +264,9 @@ impl Store {
         let (io, tuning) = (&mut self.io, &self.tuning);
         let Some(purpose) = io.complete(now, id, &outcome) else { return };
         match (purpose, outcome) {
-            (Purpose::Read { id, indexes, first_slot }, outcome) => {
+            (Purpose::Read { id, indexes }, outcome) => {
                 self.reads_moved = now;
-                self.reads.complete(id, indexes, first_slot, outcome);
+                self.reads.complete(id, indexes, &outcome, io);
             }
             _ if self.failure.is_some() => {}
             (Purpose::CommitWrite(ticket), Ok(_)) => {
@@ -307,7 +309,7 @@ impl Store {
         if self.failure.is_none() {
             self.commits.sync(&mut self.io);
             self.io.poll(now);
-            self.contents.sweep();
+            self.contents.tidy();
             self.commits.open.freed.append(&mut self.contents.freed);
             self.commit(now);
             let (tuning, io) = (&self.tuning, &mut self.io);
@@ -347,21 +349,13 @@ impl Store {
         if !due {
             return;
         }
-        let records = commits.open.records.len();
-        if let Some(ledger) = &self.ledger {
-            format::encode(&Record::Ledger(ledger.clone()), &mut commits.open.records);
-        }
         let superblock = &self.checkpoints.superblock;
         let (needed, free) = commits.ring_space(superblock);
         commits.wants_ring = needed > free;
         self.last_commit = now;
         if needed <= free {
-            self.ledger = None;
             commits.close(superblock, &mut self.io);
-        } else if needed <= u64::from(superblock.ring_blocks) {
-            // It waits for the ring, and the ledger may change again meanwhile.
-            commits.open.records.truncate(records);
-        } else {
+        } else if needed > u64::from(superblock.ring_blocks) {
             self.failure = Some(DiskError::Io("a commit is larger than the ring".into()));
         }
     }
@@ -374,7 +368,7 @@ impl Store {
         let idle_commit = (self.commits.in_flight() == 0 && self.commits.has_loose_ends())
             .then(|| self.last_commit + self.tuning.idle_commit_after);
         let at_once =
-            (self.contents.can_sweep() || self.has_finished_reads()).then_some(Duration::ZERO);
+            (self.contents.can_tidy() || self.has_finished_reads()).then_some(Duration::ZERO);
         [
             idle_commit,
             at_once,

@@ -3,15 +3,13 @@
 //! Every entry is real, but its slot is a hole in `blocks` and its checksum is that of zeros, so
 //! reads succeed. Blocks are spread evenly over the volume, and neighbours' slots lie far apart.
 
-use std::num::NonZeroU32;
-
 use crate::block_map::BlockMap;
 use crate::disk::{Disk, File, Op};
 use crate::format::{self, Checkpoint, Part};
 use crate::log::recovery::run_all;
 use crate::{
-    BLOCK_BYTES, BlockSet, Entry, Mark, OpenError, Record, Recovered, Set, SetOp, Tuning, View,
-    checksum, offset_of, zeros,
+    BLOCK_BYTES, BlockSet, Entry, Mark, OpenError, Record, Recovered, Set, SetOp, Slot, Tuning,
+    VersionId, checksum, offset_of, zeros,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +26,7 @@ const SHUFFLES: [u64; 2] = [11_400_714_819_323_198_549, 14_029_467_366_897_019_7
 
 /// The volume's `index`th mapped block, in rising order, and its first slot.
 struct Layout {
+    volume: VersionId,
     blocks: u64,
     volume_blocks: u64,
     first_slot: u32,
@@ -51,17 +50,17 @@ impl Layout {
     }
 
     fn entry(&self, block: u32, slot: u32) -> Entry {
-        let slot = NonZeroU32::new(slot).expect("slots follow the superblocks");
-        Entry { slot, checksum: self.checksum_of_zeros ^ block }
+        Entry { slot: Slot::at(slot), checksum: self.checksum_of_zeros ^ block }
     }
 }
 
-/// Gives this shape to a stopped store that was never written to. Its ledger stays as it is.
+/// Gives this shape to a stopped store that was never written to. Its notes stay as they are.
 pub fn fill(disk: &mut dyn Disk, shape: Shape, tuning: &Tuning) -> Result<(), OpenError> {
     let Recovered { mut contents, mut superblock, end, .. } = crate::recover(disk)?;
-    assert!(contents.mapped(0..superblock.volume_blocks).is_empty(), "the store holds data");
+    assert!(contents.page(contents.volume(), 0, 1).0.is_empty(), "the store holds data");
     assert!((1..=superblock.volume_blocks).contains(&shape.blocks));
     let layout = Layout {
+        volume: contents.volume(),
         blocks: shape.blocks.into(),
         volume_blocks: superblock.volume_blocks.into(),
         first_slot: superblock.first_slot(),
@@ -117,9 +116,9 @@ fn write_snapshot(
         map.begin_scan();
         while map.is_scanning() {
             map.scan_leaves(tuning.snapshot_frame_bytes, &mut out.body);
-            out.frame(&Part::Leaves(View::Volume))?;
+            out.frame(&Part::Leaves(None))?;
         }
-        let marks = Record::Edit { set: Set::Changed, op: SetOp::Union, blocks };
+        let marks = Record::Edit { set: Set::Changed(layout.volume), op: SetOp::Union, blocks };
         format::encode(&marks, &mut out.body);
         out.frame(&Part::Records)?;
     }
@@ -135,7 +134,7 @@ fn write_journal(
 ) -> Result<(), OpenError> {
     const FRAME_BYTES: usize = 63 << 10;
     let bytes = out.checkpoint.journal_limit(tuning).saturating_sub(shape.journal_room_bytes);
-    let mark = if shape.changed { Mark::Alone } else { Mark::Resync(View::Volume) };
+    let mark = if shape.changed { Mark::Alone } else { Mark::Fetched };
     let mut free_slot = layout.first_slot + shape.blocks;
     for index in (0..shape.blocks).map(|turn| layout.shuffled(turn, SHUFFLES[1])) {
         if out.checkpoint.bytes >= out.checkpoint.snapshot_bytes + bytes {
@@ -143,7 +142,7 @@ fn write_journal(
         }
         let block = layout.block(index);
         let entry = layout.entry(block, std::mem::replace(&mut free_slot, layout.slot(index)));
-        format::encode(&Record::Put { block, entry, mark }, &mut out.body);
+        format::encode(&Record::Put { version: layout.volume, block, entry, mark }, &mut out.body);
         if out.body.len() >= FRAME_BYTES {
             out.frame(&Part::Records)?;
         }

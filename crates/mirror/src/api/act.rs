@@ -145,7 +145,10 @@ impl Act {
     /// It changes what the store holds, so it is saved in the same commit as that change.
     pub(crate) fn changes_store(&self) -> bool {
         self.is_grave()
-            || matches!(self, Act::LoneGeneration { .. } | Act::Switch { .. } | Act::DoubtCopy { .. })
+            || matches!(
+                self,
+                Act::LoneGeneration { .. } | Act::Switch { .. } | Act::DoubtCopy { .. }
+            )
     }
 
     /// It bears on whose writes survive. The others come with every flap of the link.

@@ -28,14 +28,6 @@ impl Asker {
             node: String::new(),
         }
     }
-
-    /// Fit to keep, even if it came from the peer.
-    pub(crate) fn checked(&self) -> Asker {
-        Asker {
-            node: plain(&self.node),
-            ..Asker::new(&self.name, &self.proof, self.claim.as_deref())
-        }
-    }
 }
 
 /// Short, and with nothing that could forge a line of a log or drive a terminal.

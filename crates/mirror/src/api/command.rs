@@ -53,7 +53,10 @@ impl Command {
     /// The audit log must say who asked for it.
     pub fn is_decision(&self) -> bool {
         use Command::{Accept, Empty, Promote, Release, Resolve, ResolveExactly};
-        matches!(self, Resolve(_) | ResolveExactly(..) | Release(_) | Promote { .. } | Accept | Empty)
+        matches!(
+            self,
+            Resolve(_) | ResolveExactly(..) | Release(_) | Promote { .. } | Accept | Empty
+        )
     }
 }
 
@@ -92,4 +95,3 @@ pub struct Verification {
     /// Blocks that were damaged on one node and have been rewritten from the other.
     pub repaired_blocks: u64,
 }
-

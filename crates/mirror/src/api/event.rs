@@ -175,6 +175,8 @@ pub enum RequestError {
     Replaced,
     #[error("the client has gone")]
     Abandoned,
-    #[error("the write waited while this node stood still, and the other node has since written there")]
+    #[error(
+        "the write waited while this node stood still, and the other node has since written there"
+    )]
     Overtaken,
 }

@@ -28,6 +28,10 @@ pub enum Notice {
     Outdated,
     /// From now on this node's writes are on both disks before their reply.
     Mirroring,
+    /// The peer has asked for so many blocks of this node's volume.
+    Sending {
+        blocks: u64,
+    },
     /// This node has no disk to write to, and serves its clients from the peer's.
     ServingThroughPeer,
     /// The replica has become the volume.

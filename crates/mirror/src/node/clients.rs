@@ -1,123 +1,195 @@
-//! The clients' side of a node: when their requests may be served, and where writes go.
+//! The clients' side of a node: whose volume serves their requests, and when they must wait.
 //!
 //! What then happens to a request is in `requests`.
 
-use super::{Node, Phase};
-use crate::requests::{Body, Gate, Read, Route, Span, Wants};
-use crate::{Effect, Export, LinkLoss, Request, RequestError, RequestId};
+use twinvol_store::Set;
+
+use super::state::{DiskHealth, Node, Phase};
+use crate::api::{ClientId, Effect, Export, LinkLoss, Request, RequestError};
+use crate::change::{Body, Span};
+use crate::parts::Parts;
+use crate::requests::{Caller, Origin, Read, Route, Source, Wants};
+use crate::versions::Versions;
 
 impl Node {
     /// Only queues it, for [`Self::serve_clients`].
-    pub(super) fn request(&mut self, id: RequestId, request: Request) {
-        let local = &mut self.local;
+    pub(super) fn request(&mut self, caller: Caller, request: Request) {
+        let (Parts { versions, out, writes, reads, .. }, origin) =
+            (&mut self.parts, Origin::Client(caller));
         match request {
-            _ if self.failed || self.stopping.is_some() => {
-                let error =
-                    if self.failed { RequestError::DiskFailed } else { RequestError::Unavailable };
-                local.effects.push(Effect::Reply { id, result: Err(error) });
+            _ if self.stopping.is_some() => {
+                out.effects
+                    .push(Effect::Reply { id: caller.id, result: Err(RequestError::Unavailable) });
             }
             Request::Write { offset, data } => {
-                self.writes.push(local, id, Span { offset, body: Body::Data(data) })
+                writes.push(versions, out, origin, Span { offset, body: Body::Data(data) }, false)
             }
-            Request::Zero { offset, length } => {
-                self.writes.push(local, id, Span { offset, body: Body::Zeros(length) })
-            }
-            Request::Read { export, offset, length } => {
-                self.reads.push(local, Read::new(id, export, offset, length, Wants::Data))
-            }
-            Request::Extents { export, offset, length } => {
-                self.reads.push(local, Read::new(id, export, offset, length, Wants::Extents))
-            }
+            Request::Zero { offset, length } => writes.push(
+                versions,
+                out,
+                origin,
+                Span { offset, body: Body::Zeros(length) },
+                false,
+            ),
+            Request::Read { export, offset, length } => reads.push(
+                versions,
+                out,
+                Read { origin, export, offset, length, wants: Wants::Data },
+            ),
+            Request::Extents { export, offset, length } => reads.push(
+                versions,
+                out,
+                Read { origin, export, offset, length, wants: Wants::Extents },
+            ),
         }
+    }
+
+    pub(super) fn drop_client(&mut self, client: ClientId, error: RequestError) {
+        let Parts { out, writes, reads, .. } = &mut self.parts;
+        writes.abandon(out, client, error);
+        reads.fail(out, Some(client), error);
     }
 
     /// Starts the requests that may start, and replies to those that are complete.
     pub(super) fn serve_clients(&mut self) {
-        if std::mem::take(&mut self.local.clients_must_go) {
-            self.writes.fail_unapplied(&mut self.local, RequestError::Replaced);
-            self.reads
-                .fail(&mut self.local, RequestError::Replaced, |export| export == Export::Volume);
-            self.local.effects.push(Effect::DisconnectClients);
+        if let Phase::Alone = self.phase {
+            self.timers.looking_until.take_if(|until| self.parts.out.now >= *until);
         }
-        let has_looked_enough = match &self.phase {
-            Phase::Alone => self.looking_until.is_some_and(|until| self.local.now >= until),
-            Phase::Meeting(meeting) => meeting.may_serve(&self.local),
-            Phase::Mirroring(_) => true,
-        };
-        self.looking_until.take_if(|_| has_looked_enough);
-
-        let asked = || self.writes.has_own_queued() || !self.reads.is_idle();
-        let held = self.phase.session().is_some_and(|s| s.holds_clients(&mut self.local, asked));
-        // If that costs the link, the writes that are left take the other route.
-        while !held && let Err(cause) = self.run_writes() {
+        // If that costs the link, the writes that are left take another route.
+        while let Err(cause) = self.run_writes() {
             self.lose_link(cause);
         }
-        self.writes.complete(&mut self.local, self.phase.session());
-        let gate = if held { Gate::Hold } else { self.read_gate() };
-        self.reads.run(
-            &mut self.local,
-            &mut self.reader,
-            &self.writes,
-            self.phase.session().as_deref(),
-            gate,
-        );
-        self.reads.complete(&mut self.local, &self.writes);
-    }
-
-    fn run_writes(&mut self) -> Result<(), LinkLoss> {
-        let route = match (self.write_gate(), &mut self.phase) {
-            (Gate::Hold, _) => return Ok(()),
-            (Gate::Fail(error), _) => {
-                self.writes.fail_unapplied(&mut self.local, error);
-                return Ok(());
-            }
-            (Gate::Open, Phase::Alone) => Route::Alone(None),
-            (Gate::Open, Phase::Meeting(meeting)) => Route::Alone(Some(meeting)),
-            (Gate::Open, Phase::Mirroring(session)) => Route::Mirrored(session),
-        };
-        self.writes.run(&mut self.local, &mut self.reader, route)
-    }
-
-    /// A node that may be behind its peer serves nothing.
-    pub(super) fn read_gate(&self) -> Gate {
-        let ledger = &self.local.ledger;
-        if ledger.is_joining() || self.looking_until.is_some() {
-            self.hold()
-        } else if ledger.outdated {
-            if self.phase.is_converging() {
-                self.hold()
-            } else {
-                Gate::Fail(RequestError::Unavailable)
-            }
-        } else {
-            Gate::Open
+        match &mut self.phase {
+            Phase::Session(session) => session.complete_writes(&mut self.parts),
+            _ => self.parts.writes.complete(&self.parts.versions, &mut self.parts.out, 0, |_| {}),
+        }
+        if !self.parts.reads.is_idle() {
+            self.run_reads();
         }
     }
 
-    /// Writes wait whenever reads do, and while a meeting needs the marks to stand still.
-    fn write_gate(&self) -> Gate {
-        // A first lone write can make a divergence, so it waits while the peer might yet mirror it.
-        let is_first = !self.local.has_written_alone();
-        match (self.read_gate(), &self.phase) {
-            (gate @ (Gate::Hold | Gate::Fail(_)), _) => gate,
-            (Gate::Open, Phase::Alone) if is_first && self.local.now < self.grace_until => {
-                self.hold()
-            }
-            (Gate::Open, Phase::Meeting(meeting)) if meeting.holds_writes() => self.hold(),
-            (Gate::Open, Phase::Meeting(meeting)) if is_first && !meeting.is_at_standstill() => {
-                self.hold()
-            }
-            (Gate::Open, Phase::Meeting(meeting))
-                if is_first && self.local.too_full_to_mirror && meeting.is_related() =>
-            {
-                Gate::Fail(RequestError::NoSpace)
-            }
-            (Gate::Open, _) => Gate::Open,
+    /// Where the volume is read. A node that may be behind its peer serves nothing of its own.
+    pub(super) fn source(&self) -> Source {
+        let (versions, session) = (&self.parts.versions, self.phase.session());
+        let ledger = versions.ledger();
+        match session {
+            Some(session) if session.holds_clients(versions) => return self.wait(),
+            Some(session) if session.serves_through_peer() => return Source::Peer,
+            _ => {}
+        }
+        let is_meeting = matches!(self.phase, Phase::Meeting(_));
+        match self.unusable_disk() {
+            _ if self.timers.looking_until.is_some() => self.wait(),
+            Some(_) if is_meeting => self.wait(),
+            Some(source) => source,
+            None if ledger.empty || (ledger.outdated && is_meeting) => self.wait(),
+            None if ledger.outdated => Source::Fail(RequestError::Unavailable),
+            None => Source::Local(versions.volume()),
+        }
+    }
+
+    /// What becomes of a request for this node's disk, if that is out.
+    fn unusable_disk(&self) -> Option<Source> {
+        match self.disk {
+            DiskHealth::Good | DiskHealth::TooFullToMirror => None,
+            DiskHealth::Hung => Some(self.wait()),
+            DiskHealth::Blocked => Some(Source::Fail(RequestError::NoSpace)),
+            DiskHealth::Failed => Some(Source::Fail(RequestError::DiskFailed)),
         }
     }
 
     /// A node that is stopping has no time to wait.
-    fn hold(&self) -> Gate {
-        if self.stopping.is_some() { Gate::Fail(RequestError::Unavailable) } else { Gate::Hold }
+    fn wait(&self) -> Source {
+        if self.stopping.is_some() { Source::Fail(RequestError::Unavailable) } else { Source::Wait }
+    }
+
+    /// The link may be back at once, or is, and the verdict may yet be that the peer leads.
+    fn expects_verdict(&self) -> bool {
+        match &self.phase {
+            Phase::Alone => {
+                self.parts.out.now < self.timers.grace_until
+                    && self.parts.versions.changed().is_empty()
+            }
+            Phase::Meeting(meeting) => !meeting.may_write_alone(&self.parts.versions),
+            Phase::Strangers(_) | Phase::Session(_) => false,
+        }
+    }
+
+    /// A client that has read newer data than the volume's must never see it go back.
+    fn close_clients_that_are_ahead(&mut self) {
+        let Parts { writes, reads, .. } = &self.parts;
+        if reads.ahead().is_empty() || self.expects_verdict() {
+            return;
+        }
+        let asking = reads.waiting_clients().chain(writes.queued_clients());
+        for client in
+            std::collections::BTreeSet::from_iter(asking.filter(|it| reads.ahead().contains(it)))
+        {
+            self.drop_client(client, RequestError::Replaced);
+            self.parts.out.effects.push(Effect::Disconnect(client));
+        }
+    }
+
+    fn run_writes(&mut self) -> Result<(), LinkLoss> {
+        let mut source = self.source();
+        if let Source::Local(_) = source {
+            self.close_clients_that_are_ahead();
+            // A first lone write can make a divergence, so it waits while the peer might mirror it.
+            if self.expects_verdict() {
+                source = self.wait();
+            }
+        }
+        let (wait, Parts { versions, out, reader, writes, .. }) = (self.wait(), &mut self.parts);
+        let route = match (source, &mut self.phase) {
+            (Source::Wait | Source::Fail(_), _) => Err(source),
+            (_, Phase::Session(session)) => session.route().ok_or(wait),
+            (_, _) => Ok(Route::Alone(None)),
+        };
+        match route {
+            Ok(route) => return writes.run(versions, out, reader, route),
+            Err(Source::Fail(error)) => writes.fail_queued(out, error),
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    fn run_reads(&mut self) {
+        let (volume, unusable, peer_has_disk) =
+            (self.source(), self.unusable_disk(), self.phase.peer_has_disk());
+        // They have not been closed, since there is hope that the peer will serve them.
+        let held = if let Source::Local(_) = volume {
+            self.parts.reads.ahead().clone()
+        } else {
+            Default::default()
+        };
+        let (wait, is_fed) =
+            (self.wait(), self.phase.session().is_some_and(|session| session.is_fed()));
+        let source = |versions: &Versions, read: &Read| match read.export {
+            Export::Volume if read.origin.client().is_some_and(|it| held.contains(&it)) => wait,
+            Export::Volume => volume,
+            Export::Frozen(number) => {
+                let frozen = self.frozen.iter().find(|(it, _)| *it == number);
+                let version = frozen.map(|(_, scratch)| Source::Local(scratch.version()));
+                unusable.or(version).unwrap_or(Source::Fail(RequestError::NoSuchExport))
+            }
+            Export::Copy(id) => {
+                let replica = versions.replica_named(id).filter(|_| !is_fed);
+                let Some(copy) = versions.catalogue().get(id) else {
+                    return unusable
+                        .or(replica.map(Source::Local))
+                        .unwrap_or(Source::Fail(RequestError::NoSuchExport));
+                };
+                let is_here =
+                    |&version: &_| !versions.set(Set::Missing(version)).intersects(read.blocks());
+                match (copy.version.filter(is_here), unusable) {
+                    (Some(version), None) => Source::Local(version),
+                    _ if peer_has_disk && !copy.doubt && !copy.lost => Source::Peer,
+                    _ => unusable.unwrap_or(Source::Fail(RequestError::Unavailable)),
+                }
+            }
+        };
+        let Parts { versions, out, reader, writes, reads, .. } = &mut self.parts;
+        reads.run(versions, out, reader, writes, source);
+        reads.complete(versions, out, writes);
     }
 }

@@ -1,130 +1,237 @@
 //! The operator's side of a node: which command is possible in which phase, and who carries it out.
 
-use twinvol_store::View;
+use twinvol_store::offset_of;
 
-use super::{Node, Phase};
-use crate::requests::Gate;
-use crate::wire::Message;
-use crate::{
-    Act, Answer, Command, CommandId, Export, Lane, LinkLoss, Refusal, RequestError, Whose,
+use super::state::{DiskHealth, Node, Phase};
+use crate::api::{
+    Act, Answer, Asker, Command, CommandId, CopyId, DivergenceId, Export, Lane, LinkLoss, Refusal,
+    RequestError, Resolution, Side, Whose,
 };
+use crate::parts::Parts;
+use crate::requests::{Origin, Read, Source, Wants};
+use crate::session::Session;
+use crate::wire::Message;
 
 impl Node {
-    /// Unless it refuses, the command is answered now or by whichever part it is handed to.
-    pub(super) fn command(&mut self, id: CommandId, command: Command) -> Result<(), Refusal> {
-        let (has_peer, is_converging) = (self.phase.has_peer(), self.phase.is_converging());
-        let is_serving = self.read_gate() == Gate::Open;
-        let local = &mut self.local;
-        match (command, &mut self.phase) {
-            (Command::Stop, _) => self.stopping.get_or_insert_default().push(id),
-            _ if self.failed || self.stopping.is_some() => return Err(Refusal::NotServing),
-            (command, _) if command.is_decision() && !local.ledger.outbox.takes_decisions() => {
+    pub(super) fn command(&mut self, id: CommandId, command: Command, asker: Option<Asker>) {
+        match self.obey(id, command, asker) {
+            Ok(None) => {}
+            Ok(Some(answer)) => self.parts.out.answer(id, Ok(answer)),
+            Err(refusal) => self.parts.out.answer(id, Err(refusal)),
+        }
+    }
+
+    /// `None`: it is answered later, by whichever part it has been handed to.
+    fn obey(
+        &mut self,
+        id: CommandId,
+        command: Command,
+        asker: Option<Asker>,
+    ) -> Result<Option<Answer>, Refusal> {
+        let is_level = self.phase.session().is_some_and(|it| it.is_level(&self.parts.versions));
+        match command {
+            Command::Stop => self.stopping.get_or_insert_default().push(id),
+            Command::Thaw(number) => {
+                for (_, scratch) in self.frozen.extract_if(.., |(it, _)| *it == number) {
+                    self.parts.versions.discard(scratch);
+                }
+                return Ok(Some(Answer::Done));
+            }
+            _ if self.stopping.is_some() => return Err(Refusal::NotServing),
+            Command::LimitResync { bytes_per_second } => {
+                self.parts.pacing.limit = bytes_per_second;
+                self.parts.out.send(Lane::Control, Message::LimitResync(bytes_per_second));
+                return Ok(Some(Answer::Done));
+            }
+            _ if self.disk.is_out() => return Err(Refusal::NotServing),
+            _ if command.is_decision() && !self.parts.versions.outbox().takes_decisions() => {
                 return Err(Refusal::AuditBacklog);
             }
-            (Command::Compare, Phase::Meeting(meeting)) => meeting.compare(id),
-            (Command::Resolve(resolution), Phase::Meeting(meeting)) => {
-                meeting.resolve(id, resolution, None)
+            Command::Compare => self.diverged()?.compare(id),
+            Command::Resolve(resolution) => self.resolve(id, resolution, None, asker)?,
+            Command::ResolveExactly(resolution, shown) => {
+                self.resolve(id, resolution, Some(shown), asker)?
             }
-            (Command::ResolveExactly(resolution, shown), Phase::Meeting(meeting)) => {
-                meeting.resolve(id, resolution, Some(shown))
-            }
-            (Command::ResolveExactly(..), Phase::Mirroring(_)) => return Err(Refusal::NotDiverged),
-            (Command::ResolveExactly(..), Phase::Alone) => return Err(Refusal::NoLink),
-            (Command::Compare | Command::OwnSide | Command::Resolve(_), Phase::Mirroring(_)) => {
+            Command::OwnSide
+                if self
+                    .phase
+                    .session()
+                    .is_some_and(|it| it.is_mirroring() && !it.is_diverged()) =>
+            {
                 return Err(Refusal::NotDiverged);
             }
-            (Command::Compare | Command::Resolve(_) | Command::Verify, Phase::Alone) => {
-                return Err(Refusal::NoLink);
-            }
-            (Command::OwnSide, _) => local.answer(id, Ok(Answer::OwnSide(local.own_side().into()))),
-            (Command::Peek { whose: Whose::Peers, .. }, _) if !has_peer => {
-                return Err(Refusal::NoLink);
-            }
-            (Command::Peek { whose, block }, _) => {
-                self.peeks.start(local, &mut self.reader, id, whose, block)
-            }
-            (Command::Verify, Phase::Mirroring(session)) if session.is_level() => {
-                session.verifier.start(local, session.seat, id);
-            }
-            (Command::Verify, _) => return Err(Refusal::NotLevel),
-            (Command::Release(copy), _) if local.ledger.copy(copy).is_none() => {
-                return Err(Refusal::NoSuchCopy);
-            }
-            (Command::Release(copy), _) if has_peer => self.releases.start(local, id, copy),
-            (Command::Release(_), _) => return Err(Refusal::NoLink),
-            (Command::Revert, _)
-                if local.ledger.whole_image.is_none() && !local.ledger.outdated =>
-            {
-                return Err(Refusal::NoWholeImage);
-            }
-            (Command::Revert, _) if is_converging => return Err(Refusal::PeerReachable),
-            (Command::Revert, _) => self.revert(id),
-            (Command::Freeze, _) if !is_serving => return Err(Refusal::NotServing),
-            (Command::Freeze, phase) => {
-                // What clients see. On a node that serves its last whole image, that is frozen
-                // already.
-                let image = match (phase, local.ledger.view_alone()) {
-                    (Phase::Alone | Phase::Meeting(_), View::Image(whole)) => whole,
-                    _ => local.store.freeze(),
-                };
-                local.frozen.push(image);
-                local.answer_when_durable(id, Answer::Frozen(Export::Frozen(image.0)));
-            }
-            (Command::Thaw(number), _) => {
-                if let Some(at) = local.frozen.iter().position(|image| image.0 == number) {
-                    let image = local.frozen.remove(at);
-                    local.drop_image_if_unheld(image);
-                }
-                local.answer(id, Ok(Answer::Done));
-            }
-            (Command::LimitResync { bytes_per_second }, _) => {
-                local.resync_limit = bytes_per_second;
-                local.send(Lane::Control, Message::LimitResync(bytes_per_second));
-                local.answer(id, Ok(Answer::Done));
-            }
+            Command::OwnSide => return Ok(Some(Answer::OwnSide(Box::new(self.own_side())))),
+            Command::Peek { whose, block } => self.peek(id, whose, block)?,
+            Command::Verify => match &mut self.phase {
+                Phase::Session(session) if is_level => session.verify(&mut self.parts.out, id),
+                Phase::Alone => return Err(Refusal::NoLink),
+                _ => return Err(Refusal::NotLevel),
+            },
+            Command::Release(copy) => self.release(id, copy, asker)?,
+            Command::Promote { copy, force } => self.promote(id, copy, force, asker)?,
+            Command::Accept => self.accept(id, asker)?,
+            Command::Empty => self.empty(id, asker)?,
+            Command::Freeze => self.freeze(id)?,
+        }
+        Ok(None)
+    }
+
+    fn answer_when_durable(&mut self, id: CommandId, answer: Answer) {
+        self.deferred.push((self.parts.versions.ticket(), id, answer));
+    }
+
+    fn diverged(&mut self) -> Result<&mut Session, Refusal> {
+        let is_linked = self.phase.peer_has_disk() || matches!(self.phase, Phase::Strangers(_));
+        match &mut self.phase {
+            Phase::Session(session) if session.is_diverged() => Ok(session),
+            _ if is_linked => Err(Refusal::NotDiverged),
+            _ => Err(Refusal::NoLink),
+        }
+    }
+
+    fn resolve(
+        &mut self,
+        id: CommandId,
+        resolution: Resolution,
+        shown: Option<DivergenceId>,
+        asker: Option<Asker>,
+    ) -> Result<(), Refusal> {
+        self.diverged().map(|session| session.resolve(id, resolution, shown, asker))
+    }
+
+    fn own_side(&self) -> Side {
+        let (versions, ledger) = (&self.parts.versions, self.parts.versions.ledger());
+        let first = versions.first_change_unix_seconds();
+        Side {
+            node: ledger.identity.node.clone(),
+            clients: self.parts.clients,
+            changed: versions.changed().clone(),
+            first_write_unix_seconds: first,
+            last_write_unix_seconds: first.and(ledger.last_own_write_unix_seconds),
+        }
+    }
+
+    fn peek(&mut self, id: CommandId, whose: Whose, block: u32) -> Result<(), Refusal> {
+        let (offset, length) = (offset_of(block), crate::BLOCK_BYTES.try_into().expect("4 KiB"));
+        let read = Read {
+            origin: Origin::Operator(id),
+            export: Export::Volume,
+            offset,
+            length,
+            wants: Wants::Data,
+        };
+        let (source, Parts { versions, out, reads, .. }) = (self.source(), &mut self.parts);
+        match whose {
+            Whose::Own if source == Source::Wait => return Err(Refusal::NotServing),
+            Whose::Own => reads.push(versions, out, read),
+            Whose::Peers if self.phase.peer_has_disk() => reads.ask_peer(versions, out, read),
+            Whose::Peers => return Err(Refusal::NoLink),
         }
         Ok(())
     }
 
-    /// The operator accepts what this disk has, for want of anything better.
-    fn revert(&mut self, id: CommandId) {
-        self.lose_link(LinkLoss::Forked);
-        let local = &mut self.local;
+    fn release(
+        &mut self,
+        id: CommandId,
+        copy: CopyId,
+        asker: Option<Asker>,
+    ) -> Result<(), Refusal> {
+        let versions = &mut self.parts.versions;
+        match (versions.catalogue().get(copy).map(|copy| copy.doubt), &mut self.phase) {
+            (Some(true), _) => {
+                versions.release(copy, asker);
+                self.answer_when_durable(id, Answer::Done);
+            }
+            (Some(false), Phase::Session(session)) if session.peer_has_disk() => {
+                session.release(&mut self.parts, id, copy, asker)
+            }
+            (None, _) if versions.replica_named(copy).is_none() => return Err(Refusal::NoSuchCopy),
+            (None | Some(false), _) => return Err(Refusal::NoLink),
+        }
+        Ok(())
+    }
+
+    /// The volume is about to become something that neither the peer nor the clients know.
+    fn start_afresh(&mut self) {
+        self.lose_link(LinkLoss::MeetAgain);
         // These leave the volume before they are durable, so they must not be acknowledged.
-        self.writes.fail_applied(local, RequestError::Replaced);
-        let missing_blocks = local.missing().len();
-        let copy = local.ledger.whole_image.is_some().then(|| local.fork(true)).flatten();
-        let (asker, (name, copy_blocks)) = (local.asker(id), local.describe_copy(copy));
-        local.audit(Act::Revert { asker, missing_blocks, copy: name, copy_blocks });
-        local.set_outdated(false);
-        local.clients_must_go = true;
-        local.answer_when_durable(id, Answer::Reverted { copy });
+        self.parts.writes.fail_applied(&mut self.parts.out, RequestError::Replaced);
+        self.parts.send_clients_away();
+    }
+
+    fn promote(
+        &mut self,
+        id: CommandId,
+        copy: CopyId,
+        force: bool,
+        asker: Option<Asker>,
+    ) -> Result<(), Refusal> {
+        let is_fed = self.phase.session().is_some_and(Session::is_fed);
+        if is_fed && self.parts.versions.replica_named(copy).is_some() {
+            return Err(Refusal::PeerReachable);
+        }
+        self.parts.versions.may_promote(copy, force)?;
+        self.start_afresh();
+        let copy = self.parts.versions.promote(copy, force, asker);
+        self.memory.peer_missing_blocks = None;
+        self.answer_when_durable(id, Answer::Promoted { copy });
+        Ok(())
+    }
+
+    fn accept(&mut self, id: CommandId, asker: Option<Asker>) -> Result<(), Refusal> {
+        if !self.parts.versions.ledger().outdated {
+            return Err(Refusal::NotOutdated);
+        }
+        if self.phase.session().is_some_and(Session::follows) {
+            return Err(Refusal::PeerReachable);
+        }
+        self.start_afresh();
+        self.parts.versions.accept(asker);
+        self.timers.looking_until = None;
+        self.answer_when_durable(id, Answer::Done);
+        Ok(())
+    }
+
+    /// Its clients are served through the peer, before and after, and notice nothing.
+    fn empty(&mut self, id: CommandId, asker: Option<Asker>) -> Result<(), Refusal> {
+        let is_full = self.disk == DiskHealth::TooFullToMirror && self.frozen.is_empty();
+        let session = self.phase.session().filter(|session| is_full && session.follows());
+        let peers_tip = session.ok_or(Refusal::CannotEmpty)?.met().peers_tip.clone();
+        self.parts.versions.empty(&peers_tip, asker)?;
+        self.lose_link(LinkLoss::MeetAgain);
+        self.answer_when_durable(id, Answer::Done);
+        Ok(())
+    }
+
+    fn freeze(&mut self, id: CommandId) -> Result<(), Refusal> {
+        let Source::Local(_) = self.source() else { return Err(Refusal::NotServing) };
+        self.memory.freezes += 1;
+        self.frozen.push((self.memory.freezes, self.parts.versions.branch()));
+        self.answer_when_durable(id, Answer::Frozen(Export::Frozen(self.memory.freezes)));
+        Ok(())
     }
 
     /// Gives the answers that waited for the disk, and the answer to `Stop` once all is at rest.
     pub(super) fn finish_commands(&mut self) {
-        let (durable, failed) = (self.local.store.durable(), self.failed);
-        let due: Vec<_> = self
-            .local
-            .deferred
-            .extract_if(.., |(ticket, ..)| failed || *ticket <= durable)
-            .collect();
-        for (ticket, id, answer) in due {
-            self.local
-                .answer(id, if ticket <= durable { Ok(answer) } else { Err(Refusal::NotServing) });
+        let (Parts { versions, out, writes, reads, .. }, has_failed) =
+            (&mut self.parts, self.disk == DiskHealth::Failed);
+        for (ticket, id, answer) in
+            self.deferred.extract_if(.., |(ticket, ..)| has_failed || versions.is_durable(*ticket))
+        {
+            out.answer(
+                id,
+                if versions.is_durable(ticket) { Ok(answer) } else { Err(Refusal::NotServing) },
+            );
         }
-        if self.stopping.is_some() && self.writes.is_idle() && self.reads.is_idle() {
-            self.lose_link(LinkLoss::Stopping);
-            if let Some(commands) = self
-                .stopping
-                .as_mut()
-                .filter(|_| failed || self.blocked || self.local.store.is_at_rest())
-            {
-                if !commands.is_empty() {
-                    self.local.audit(Act::Stop {});
-                }
-                commands.drain(..).for_each(|id| self.local.answer(id, Ok(Answer::Done)));
-            }
+        if self.stopping.is_none() || !writes.is_idle() || !reads.is_idle() {
+            return;
+        }
+        self.lose_link(LinkLoss::Stopping);
+        let is_at_rest =
+            has_failed || self.disk == DiskHealth::Blocked || self.parts.versions.is_at_rest();
+        if let Some(commands) = self.stopping.as_mut().filter(|it| is_at_rest && !it.is_empty()) {
+            self.parts.versions.audit(Act::Stop {});
+            commands.drain(..).for_each(|id| self.parts.out.answer(id, Ok(Answer::Done)));
         }
     }
 }

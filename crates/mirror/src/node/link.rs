@@ -1,137 +1,140 @@
-//! The peer's side of a node: messages in, heartbeats out, and what a lost link sets off.
+//! The peer's side of a node: messages in, and what a new or a lost link sets off.
 
-use std::time::Duration;
+use super::state::{DiskHealth, Node, Phase};
+use crate::api::{self, Act, Effect, LinkId, LinkLoss, Notice};
+use crate::meeting::{Circumstances, Meeting, Outcome};
+use crate::parts::Parts;
+use crate::session::Session;
+use crate::verdict::Verdict;
+use crate::wire::Message;
 
-use super::{Node, Phase};
-use crate::meeting::Meeting;
-use crate::wire::{CopiesMessage, Message};
-use crate::{Effect, Lane, LinkId, LinkLoss, Notice, Whose};
-
-const HEARTBEATS_PER_TIMEOUT: u32 = 7;
 /// A peer that closed the link may be back at once. It gets this many heartbeats' time before our
 /// first lone write, which might otherwise make a divergence out of a hiccup.
 const GRACE_HEARTBEATS: u32 = 2;
+/// A few sessions' worth. The next meeting nearly always settles what the last had in flight.
+const MAX_WITNESSED: usize = 32;
+
+fn circumstances(parts: &Parts) -> Circumstances {
+    Circumstances { has_clients: parts.clients > 0, resync_limit: parts.pacing.limit }
+}
 
 impl Node {
     pub(super) fn link_up(&mut self, link: LinkId) {
-        self.local.link = Some(link);
-        self.phase = Phase::Meeting(Box::new(Meeting::new(&self.local)));
-        (self.last_heard, self.next_heartbeat) =
-            (self.local.now, self.local.now + self.heartbeat());
+        let (Parts { versions, out, .. }, witnessed) = (&mut self.parts, &self.memory.witnessed);
+        out.link = Some(link);
+        self.phase =
+            Phase::Meeting(Box::new(Meeting::new(versions, self.disk.state(), witnessed, out.now)));
+        let now = out.now;
+        (self.timers.last_heard, self.timers.next_heartbeat) = (now, now + self.heartbeat());
     }
 
-    /// Repairs, peeks and releases work during a meeting too, since a diverged pair stays in one.
-    /// All else belongs to one phase.
     pub(super) fn receive(&mut self, message: Message) -> Result<(), LinkLoss> {
-        let (local, has_peer) = (&mut self.local, self.phase.has_peer());
+        let (us, parts) = (circumstances(&self.parts), &mut self.parts);
         match (message, &mut self.phase) {
-            (Message::Repair(message), _) if has_peer => self.reader.receive(local, message)?,
-            (Message::Peek(message), _) if has_peer => {
-                self.peeks.receive(local, &mut self.reader, message)?
-            }
-            (Message::LimitResync(limit), _) => local.resync_limit = limit,
-            (Message::Copies(CopiesMessage::Release(id, asker)), _) if has_peer => {
-                self.releases.asked_by_peer(local, id, asker)
-            }
-            (Message::Copies(CopiesMessage::Released(id)), _) if has_peer => {
-                self.releases.confirmed(local, id)
-            }
-            (Message::Copies(CopiesMessage::Listings(listings)), Phase::Meeting(_)) if has_peer => {
-                local.learn_copies(listings)?;
-            }
-            (Message::Working(work), Phase::Meeting(meeting)) => meeting.peer_worked(work),
-            (Message::Meeting(message), Phase::Meeting(meeting)) => {
-                meeting.receive(local, message)?;
+            (Message::Heartbeat, _) | (_, Phase::Strangers(_)) => {}
+            (Message::LimitResync(limit), _) => parts.pacing.limit = limit,
+            (message, Phase::Meeting(meeting)) => {
+                let outcome = meeting.receive(message, &mut parts.versions, &mut parts.out, us)?;
                 // The very next message may belong to the session.
-                self.start_mirroring();
+                outcome.into_iter().for_each(|outcome| self.conclude(outcome));
             }
-            (message, Phase::Mirroring(session)) => {
-                session.receive(local, &mut self.reader, &mut self.writes, message)?
-            }
-            (_, Phase::Alone | Phase::Meeting(_)) => return Err(LinkLoss::BadMessage),
+            (message, Phase::Session(session)) => session.receive(parts, message)?,
+            (_, Phase::Alone) => unreachable!("a message comes by a link"),
         }
         Ok(())
     }
 
     pub(super) fn serve_peer(&mut self) -> Result<(), LinkLoss> {
-        self.releases.poll(&mut self.local);
         if let Phase::Meeting(meeting) = &mut self.phase {
-            self.writes.complete(&mut self.local, None);
-            meeting.poll(&mut self.local)?;
-            self.start_mirroring();
+            let us = circumstances(&self.parts);
+            let outcome = meeting.poll(&mut self.parts.versions, &mut self.parts.out, us)?;
+            outcome.into_iter().for_each(|outcome| self.conclude(outcome));
         }
-        match self.phase.session() {
-            Some(session) => session.take_in(&mut self.local, &mut self.reader, &mut self.writes),
-            None => Ok(()),
-        }
-    }
-
-    fn start_mirroring(&mut self) {
-        if let Phase::Meeting(meeting) = &mut self.phase
-            && let Some(session) = meeting.finish(&mut self.local)
-        {
-            self.phase = Phase::Mirroring(Box::new(session));
+        match &mut self.phase {
+            Phase::Session(session) => session.take_in(&mut self.parts),
+            _ => Ok(()),
         }
     }
 
-    pub(super) fn heartbeat(&self) -> Duration {
-        self.local.config.link_timeout / HEARTBEATS_PER_TIMEOUT
-    }
-
-    pub(super) fn send_heartbeat_if_due(&mut self) {
-        if self.local.now < self.next_heartbeat {
-            return;
-        }
-        self.next_heartbeat = self.local.now + self.heartbeat();
-        let message = match &self.phase {
-            Phase::Alone => return,
-            Phase::Meeting(meeting) => Message::Working(meeting.work_done()),
-            Phase::Mirroring(session) => Message::Lacking(session.lacks(&self.local)),
+    /// The meeting has its verdict.
+    fn conclude(&mut self, outcome: Outcome) {
+        let (verdict, peer_changed_blocks) = match &outcome {
+            Outcome::Strangers(rule) => (Verdict::Refuse(*rule), 0),
+            Outcome::Pair(met) => (met.verdict, met.theirs.changed_blocks),
         };
-        self.local.send(Lane::Control, message);
+        let (rule, versions) = (verdict.rule(), &mut self.parts.versions);
+        versions.audit(Act::Verdict {
+            rule,
+            outcome: match verdict {
+                Verdict::Lead(_) | Verdict::Follow(_) => api::Outcome::Automatic,
+                Verdict::Diverged(_) => api::Outcome::Diverged,
+                Verdict::Apart(_) | Verdict::Refuse(_) => api::Outcome::Refused,
+            },
+            changed_blocks: versions.changed().len(),
+            peer_changed_blocks,
+        });
+        self.parts.out.notice(Notice::Judged { rule });
+        (self.memory.last_rule, self.timers.looking_until) = (Some(rule), None);
+        self.phase = match outcome {
+            Outcome::Strangers(rule) => Phase::Strangers(rule),
+            Outcome::Pair(met) => {
+                Phase::Session(Box::new(Session::new(&mut self.parts, *met, self.timers.woke_at)))
+            }
+        };
     }
 
     /// Every way of losing the link ends here. Does nothing if there is none.
     pub(super) fn lose_link(&mut self, cause: LinkLoss) {
-        let Some(link) = self.local.link.take() else { return };
-        self.local.effects.push(Effect::DropLink(link));
-        let (mut was_mirroring, mut writes_in_flight) = (false, 0);
-        let had_peer = self.phase.has_peer();
-        match std::mem::replace(&mut self.phase, Phase::Alone) {
-            Phase::Alone => {}
-            Phase::Meeting(meeting) => meeting.end(&mut self.local),
-            Phase::Mirroring(mut session) => {
-                // What both disks are known to have needs no second try.
-                self.writes.complete(&mut self.local, Some(&mut session));
-                session.end(&mut self.local);
-                (was_mirroring, writes_in_flight) = (true, self.writes.interrupt());
-                self.reads.restart();
-                self.local.counters.separations_total += 1;
-            }
+        let Some(link) = self.parts.out.link.take() else { return };
+        self.parts.out.effects.push(Effect::DropLink(link));
+        let (mut was_mirroring, mut was_guest, mut writes_in_flight) = (false, false, 0);
+        if let Phase::Session(session) = std::mem::replace(&mut self.phase, Phase::Alone) {
+            (was_mirroring, was_guest) =
+                (session.is_mirroring(), session.follows() && !session.is_fed());
+            self.remember(&session);
+            writes_in_flight = session.end(&mut self.parts);
+            self.parts.out.counters.separations_total += u64::from(was_mirroring);
+            let [changed_blocks, in_flight_blocks, missing_blocks] = self.parts.versions.counts();
+            self.parts.versions.audit(Act::Cut {
+                cause,
+                was_mirroring,
+                changed_blocks,
+                in_flight_blocks,
+                missing_blocks,
+            });
         }
-        self.reader.link_lost(&mut self.local);
-        self.releases.link_lost(&mut self.local);
-        self.peeks.give_up(&mut self.local, Whose::Peers);
-        self.local.notice(Notice::LinkLost { cause, was_mirroring, writes_in_flight });
-        if had_peer {
-            self.local.audit_cut(cause, was_mirroring);
-        }
+        let grace = GRACE_HEARTBEATS * self.heartbeat();
+        let Parts { versions, out, reader, writes, .. } = &mut self.parts;
+        reader.link_lost(versions, out);
+        out.notice(Notice::LinkLost { cause, was_mirroring, writes_in_flight });
 
-        let now = self.local.now;
-        self.local.too_full_to_mirror |= cause == LinkLoss::DiskFull;
+        let (now, has_written) = (out.now, !versions.changed().is_empty());
+        // A peer that keeps connecting and failing must not hold a write for ever.
+        let is_patient = was_mirroring
+            || writes
+                .oldest_queued()
+                .is_none_or(|since| now < since + versions.config().peer_search);
+        let needs_peer = was_guest || (was_mirroring && versions.ledger().outdated);
+        self.timers.looking_until.take_if(|until| now >= *until);
+        if cause == LinkLoss::DiskFull && self.disk == DiskHealth::Good {
+            self.disk = DiskHealth::TooFullToMirror;
+        }
         match cause {
+            _ if needs_peer => self.look_for_peer(),
             // A node that has written alone cannot be overwritten, so it has nothing to wait for.
-            LinkLoss::Paused if !self.local.has_written_alone() => self.look_for_peer(),
-            // A peer that keeps connecting and failing must not hold a write for ever.
-            LinkLoss::Closed | LinkLoss::DiskFull | LinkLoss::BadMessage
-                if self.writes.oldest_queued().is_none_or(|since| {
-                    was_mirroring || now < since + self.local.config.peer_search
-                }) =>
-            {
-                self.grace_until = now + GRACE_HEARTBEATS * self.heartbeat();
+            LinkLoss::Paused | LinkLoss::DiskFull if !has_written => self.look_for_peer(),
+            LinkLoss::Closed | LinkLoss::BadMessage if is_patient => {
+                self.timers.grace_until = now + grace
             }
             _ => {}
         }
-        self.looking_until.take_if(|until| now >= *until);
+    }
+
+    fn remember(&mut self, session: &Session) {
+        let witnessed = &mut self.memory.witnessed;
+        witnessed.extend(session.generations());
+        witnessed.drain(..witnessed.len().saturating_sub(MAX_WITNESSED));
+        self.memory.peer_missing_blocks =
+            session.peer_missing_blocks().or(self.memory.peer_missing_blocks);
     }
 }

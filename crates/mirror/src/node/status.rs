@@ -1,178 +1,213 @@
 //! What a node reports of itself.
 
-use twinvol_store::{Set, View};
+use twinvol_store::Set;
 
-use super::Phase;
-use crate::ledger::history::{Generation, Kind};
-use crate::{
-    CopyId, CopyInfo, Counters, DoubtCopyInfo, GenerationInfo, Node, Problem, State, Status,
+use super::state::{DiskHealth, Node, Phase};
+use crate::api::{
+    CopyInfo, Counters, DoubtCopyInfo, Freshness, GenerationInfo, Problem, State, Status,
 };
+use crate::history::Generation;
+use crate::session::Session;
+use crate::verdict::Verdict;
+use crate::wire::DiskState;
+
+/// How much of the history `status` shows.
+const SHOWN_GENERATIONS: usize = 32;
 
 impl Node {
     pub fn state(&self) -> State {
-        match &self.phase {
-            _ if self.local.store.failure().is_some() || self.disk_hung || self.blocked => {
-                State::Failed
-            }
-            _ if self.local.ledger.is_joining() => State::Joining,
-            Phase::Mirroring(session) if session.is_level() => State::Connected,
-            Phase::Mirroring(_) => State::Resyncing,
-            Phase::Meeting(meeting) if meeting.is_diverged() => State::Diverged,
-            Phase::Meeting(_) | Phase::Alone => State::Separated,
+        let (versions, session) = (&self.parts.versions, self.phase.session());
+        if self.disk.is_out() || versions.store().failure().is_some() {
+            State::Failed
+        } else if versions.ledger().empty && !session.is_some_and(Session::is_mirroring) {
+            State::Joining
+        } else {
+            session.map_or(State::Separated, |session| session.state(versions))
         }
     }
 
-    /// Oldest first.
+    /// Oldest first, and then the replica while nothing feeds it.
     pub fn copies(&self) -> Vec<CopyInfo> {
-        self.local.ledger.copy_infos(self.local.contents())
+        self.parts.versions.describe_copies(self.phase.session().is_some_and(Session::is_fed))
     }
 
     /// Oldest first.
     pub fn doubt_copies(&self) -> Vec<DoubtCopyInfo> {
-        self.local.ledger.precautions.doubt_copy_infos(self.local.contents())
+        self.parts.versions.catalogue().describe_doubt()
+    }
+
+    fn freshness(&self) -> Freshness {
+        let (versions, ledger) = (&self.parts.versions, self.parts.versions.ledger());
+        match self.phase.session() {
+            _ if ledger.outdated || ledger.empty => Freshness::Behind,
+            Some(session) if session.serves_through_peer() => Freshness::Behind,
+            Some(session)
+                if !matches!(session.met().verdict, Verdict::Apart(_) | Verdict::Refuse(_)) =>
+            {
+                Freshness::Current
+            }
+            Some(session)
+                if session.met().theirs.wrote.is_some() && session.met().ours.wrote.is_none() =>
+            {
+                Freshness::Behind
+            }
+            _ if versions.is_behind_replica() => Freshness::Behind,
+            _ => Freshness::PossiblyBehind,
+        }
+    }
+
+    fn unmirrored_blocks(&self) -> u64 {
+        let (versions, session) = (&self.parts.versions, self.phase.session());
+        match session {
+            Some(session) if session.follows() => 0,
+            _ => session.and_then(Session::peer_missing_blocks).unwrap_or_else(|| {
+                let (unsent, changed) = (versions.set(Set::Unsent).len(), versions.changed().len());
+                self.memory
+                    .peer_missing_blocks
+                    .map_or(unsent.max(changed), |missing| missing.saturating_add(unsent))
+            }),
+        }
     }
 
     pub fn status(&self) -> Status {
-        let (local, ledger) = (&self.local, &self.local.ledger);
-        let session =
-            if let Phase::Mirroring(session) = &self.phase { Some(session) } else { None };
-        let resync = session.filter(|session| !session.is_level());
-        // Until an adoption is settled, what it sealed still counts as not mirrored.
-        let count = |set, sealed| local.set(set).len() + local.set(sealed).len();
-        let disk = local.store.totals();
+        let (versions, session, state) = (&self.parts.versions, self.phase.session(), self.state());
+        let (ledger, disk) = (versions.ledger(), versions.store().totals());
+        let moving = session.filter(|_| matches!(state, State::Resyncing | State::Diverged));
+        let (remaining, total) = moving.map_or((0, 0), |session| session.progress(versions));
+        let [changed_blocks, doubt_blocks, missing] = versions.counts();
+        let missing = session.map_or(missing, |session| session.missing_blocks(versions));
+        let mut history: Vec<_> =
+            versions.history().line(versions.tip()).take(SHOWN_GENERATIONS).map(describe).collect();
+        history.reverse();
         Status {
-            state: self.state(),
+            state,
             volume: ledger.identity.volume.clone(),
             node: ledger.identity.node.clone(),
             peer: ledger.peer.clone(),
             size_bytes: ledger.identity.size_bytes,
-            linked: local.link.is_some(),
-            rule: local.last_rule,
+            linked: self.parts.out.link.is_some(),
+            rule: self.memory.last_rule,
             problems: self.problems().into_iter().map(|(_, sentence)| sentence).collect(),
-            clients: local.clients,
-            changed_blocks: count(Set::Changed, Set::SealedChanged),
-            doubt_blocks: count(Set::Doubt, Set::SealedDoubt),
-            missing_blocks: local.missing().len(),
-            serving_whole_image: session.is_none() && ledger.view_alone() != View::Volume,
-            has_whole_image: ledger.whole_image.is_some(),
-            outdated: ledger.outdated,
+            clients: self.parts.clients,
+            freshness: self.freshness(),
+            serving_through_peer: session.is_some_and(Session::serves_through_peer),
+            outdated: ledger.outdated && !ledger.empty,
+            changed_blocks,
+            doubt_blocks,
+            missing_blocks: missing + versions.missing_in_copies(),
+            unmirrored_blocks: self.unmirrored_blocks(),
+            peer_unmirrored_blocks: missing,
+            lost_blocks: versions.set(Set::Lost(versions.volume())).len(),
             doubt_copies: self.doubt_copies(),
-            resync_total_blocks: resync.map_or(0, |session| session.resync_total(local)),
-            resync_remaining_blocks: resync.map_or(0, |session| session.remaining(local)),
-            resync_limit_bytes_per_second: local.resync_limit,
-            used_bytes: local.store.used_bytes(),
-            history: ledger.history.iter().map(describe).collect(),
+            resync_total_blocks: total,
+            resync_remaining_blocks: remaining,
+            resync_limit_bytes_per_second: self.parts.pacing.limit,
+            used_bytes: versions.store().used_bytes(),
+            history,
             counters: Counters {
                 disk_syncs_total: disk.syncs,
                 disk_written_bytes_total: disk.written_bytes,
                 checkpoints_total: disk.snapshots,
-                ..local.counters.clone()
+                ..self.parts.out.counters.clone()
             },
         }
     }
 
     /// Each with a sentence that ends with the next step.
     pub fn problems(&self) -> Vec<(Problem, String)> {
-        let (local, ledger, mut problems) = (&self.local, &self.local.ledger, Vec::new());
+        let (versions, session, mut problems) =
+            (&self.parts.versions, self.phase.session(), Vec::new());
         let mut report = |problem, applies: bool, sentence: &str| {
             problems.extend(applies.then(|| (problem, sentence.to_owned())))
         };
-        if let Some(error) = local.store.failure() {
-            report(
-                Problem::DiskFailed,
-                true,
-                &format!("the disk failed ({error}); repair or replace it, then restart this node"),
+        if let Some(error) = versions.store().failure() {
+            let sentence = format!(
+                "the disk failed ({error}); repair or replace it, then run `twinvol attach`"
             );
+            report(Problem::DiskFailed, true, &sentence);
         }
         report(
             Problem::DiskHung,
-            self.disk_hung,
+            self.disk == DiskHealth::Hung,
             "the disk has stopped answering; check it, and the node rejoins once it does",
         );
         report(
             Problem::DiskFull,
-            local.disk_full,
-            if self.blocked {
-                "the disk is too full to record anything; make room on it, and the node rejoins"
-            } else {
-                "the disk is full; make room on it, or release a divergence copy"
+            versions.is_full(),
+            match self.disk {
+                DiskHealth::Blocked => {
+                    "the disk is too full to record anything; make room on it, and the node rejoins"
+                }
+                DiskHealth::TooFullToMirror => {
+                    "the disk is full, so it takes none of the other node's writes; make room on it, \
+                     release a divergence copy, or see `twinvol empty`"
+                }
+                _ => "the disk is full; make room on it, or release a divergence copy",
             },
         );
         report(
             Problem::OldDisk,
-            ledger.outdated && local.link.is_none(),
-            "this disk is an old one, and serves nothing until it has caught up; restore the link, \
-             or if the other node is gone for good, run `twinvol revert`",
+            versions.ledger().outdated && self.parts.out.link.is_none(),
+            "this disk lacks acknowledged writes, and serves nothing until it has caught up; restore \
+             the link, or if the other node is gone for good, run `twinvol accept`",
         );
-        match &self.phase {
-            Phase::Mirroring(session) => {
-                let blocks = session.unobtainable_blocks(local);
-                report(
-                    Problem::BlocksLost,
-                    blocks > 0,
-                    &format!(
-                        "{blocks} block(s) are missing here and damaged on the other node; write them again"
-                    ),
-                );
-            }
-            Phase::Meeting(meeting) => {
-                meeting.refusal().into_iter().for_each(|rule| {
-                    report(
-                        Problem::MirroringRefused,
-                        true,
-                        &format!("mirroring is refused: {rule}"),
-                    )
-                });
-                report(
-                    Problem::PeerDiskFull,
-                    meeting.peer_is_full(),
-                    "the other node's disk is full; make room on it",
-                );
-            }
-            Phase::Alone => report(
-                Problem::BlocksMissing,
-                !local.missing().is_empty() && ledger.view_alone() == View::Volume,
-                "some blocks are only on the other node, and cannot be read; restore the link, or \
-                 if that node is gone for good, run `twinvol revert`",
-            ),
+        let peers_disk = session.map(|session| session.met().theirs.disk);
+        report(
+            Problem::PeerDiskFull,
+            peers_disk == Some(DiskState::Full),
+            "the other node's disk is full, so writes are on one disk only; make room on it",
+        );
+        report(
+            Problem::PeerDiskFailed,
+            peers_disk == Some(DiskState::Out),
+            "the other node's disk takes no writes, so they are on one disk only; see `twinvol status` there",
+        );
+        if let (&Phase::Strangers(rule), _) | (_, Some(Verdict::Refuse(rule))) =
+            (&self.phase, session.map(|it| it.met().verdict))
+        {
+            report(Problem::MirroringRefused, true, &format!("mirroring is refused: {rule}"));
         }
-        for copy in self.copies().iter().filter(|copy| copy.unreadable_blocks > 0) {
-            let CopyInfo { id, unreadable_blocks, .. } = copy;
-            let advice = self.advice_on_holes(*id);
-            report(
-                Problem::CopyUnreadable,
-                true,
-                &format!(
-                    "{unreadable_blocks} block(s) of divergence copy {id} cannot be read here; {advice}"
-                ),
+        report(
+            Problem::TooManyCopies,
+            session.is_some_and(Session::follows) && versions.has_too_many_copies_to_switch(),
+            "there are too many divergence copies to finish the resync; release one",
+        );
+        let lost = versions.set(Set::Lost(versions.volume()));
+        if let Some(first) = lost.first() {
+            let blocks = lost.len();
+            let sentence = format!(
+                "{blocks} block(s), from block {first} on, are damaged here and could not be had from the \
+                 other node; write them again"
             );
+            report(Problem::BlocksLost, true, &sentence);
+        }
+        for copy in self.copies().iter().filter(|copy| copy.unreadable_blocks > 0 && !copy.replica)
+        {
+            let CopyInfo { id, unreadable_blocks, .. } = copy;
+            let is_shrunk = versions
+                .fillable_copy(*id)
+                .is_some_and(|it| versions.contents().is_shrunk(it.version()));
+            // A node asks its peer for all that it lacks of a copy, so as a rule a hole is on both.
+            let advice = if is_shrunk {
+                "some were given up for space, so try the other node"
+            } else {
+                "the other node's copy lacks them too, so save the rest with `twinvol export --copy ID --zero-unreadable`"
+            };
+            let sentence = format!(
+                "{unreadable_blocks} block(s) of divergence copy {id} cannot be read here; {advice}"
+            );
+            report(Problem::CopyUnreadable, true, &sentence);
         }
         problems
     }
-
-    /// A node asks its peer for all that it lacks of a copy, so as a rule a hole is on both.
-    fn advice_on_holes(&self, id: CopyId) -> &'static str {
-        let local = &self.local;
-        match local.ledger.copy(id).and_then(|copy| copy.image) {
-            Some(image) if local.contents().has_given_up_surroundings(image) => {
-                "some were given up for space, so try the other node"
-            }
-            Some(image) if !local.set(Set::Unread(image)).is_empty() => {
-                "the other node failed to read some, so check its disk and try there"
-            }
-            _ => {
-                "the other node's copy lacks them too, so save the rest with `twinvol export \
-                 --copy ID --zero-unreadable`"
-            }
-        }
-    }
 }
 
-fn describe(generation: &Generation) -> GenerationInfo {
+fn describe((generation, writes): (&Generation, u64)) -> GenerationInfo {
     GenerationInfo {
         id: generation.id.to_string(),
-        parent: generation.parent.map(|parent| parent.to_string()),
-        node: if let Kind::Lone { node } = &generation.kind { Some(node.clone()) } else { None },
+        parent: generation.parents.newest().map(|parent| parent.to_string()),
+        node: generation.node.clone(),
+        writes,
         began_unix_seconds: generation.began_unix_seconds,
     }
 }

@@ -1,18 +1,25 @@
 //! A read sees the blocks as they are when it starts, and is answered only once all that it saw
 //! could be acknowledged. So no crash or cut can take back what a client has read.
+//!
+//! A node that is behind has its peer answer instead. If the link then fails, its own volume is
+//! older than what a client may have read. Such a client is *ahead*, and is never served from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use twinvol_store::{BLOCK_BYTES, Block, BlockSet, ImageId, Set, Ticket, View, offset_of, zeros};
+use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, Ticket, VersionId, offset_of, zeros};
 
-use super::{Fetch, Gate, Writes, blocks_of, reply};
-use crate::integrity::reader::{Job, Reader};
-use crate::local::Local;
-use crate::session::Session;
-use crate::wire::Target;
-use crate::{Export, Extent, MAX_REQUEST_BYTES, Reply, RequestError, RequestId};
+use super::origin::Origin;
+use super::writes::Writes;
+use crate::api::{
+    ClientId, Export, Extent, Lane, LinkLoss, MAX_REQUEST_BYTES, Refusal, Reply, RequestError,
+};
+use crate::change::blocks_of;
+use crate::out::Out;
+use crate::reader::{Job, Reader};
+use crate::versions::Versions;
+use crate::wire::{ClientMessage, require, twins};
 
 /// Bounds the work of one request for extents. The client asks again for the rest.
 const MAX_EXTENTS: usize = 2048;
@@ -24,95 +31,68 @@ pub(crate) enum Wants {
     Extents,
 }
 
+/// Where a read is answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    Local(VersionId),
+    Peer,
+    /// Nowhere yet.
+    Wait,
+    Fail(RequestError),
+}
+
 pub(crate) struct Read {
-    id: RequestId,
-    export: Export,
-    offset: u64,
-    length: u32,
-    wants: Wants,
-    fetch: Fetch,
+    pub(crate) origin: Origin,
+    pub(crate) export: Export,
+    pub(crate) offset: u64,
+    pub(crate) length: u32,
+    pub(crate) wants: Wants,
 }
 
 struct Started {
     read: Read,
     /// The reply waits until so many writes have completed,
     writes: u64,
-    /// and until this commit is durable, which may say that the newer data has been used.
-    ledger: Ticket,
+    /// and until this commit is durable, which made the version what it is.
+    made: Ticket,
     result: Option<Result<Reply, RequestError>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Reads {
-    /// For the gate, an interrupted write or missing blocks.
     waiting: Vec<Read>,
-    /// By token.
+    /// Both by token.
     on_disk: BTreeMap<u64, Started>,
+    forwarded: BTreeMap<u64, Read>,
     tokens: u64,
     /// They have their result, and wait until it is safe to show.
     finished: Vec<Started>,
+    ahead: BTreeSet<ClientId>,
 }
 
 impl Read {
-    pub(crate) fn new(
-        id: RequestId,
-        export: Export,
-        offset: u64,
-        length: u32,
-        wants: Wants,
-    ) -> Read {
-        Read { id, export, offset, length, wants, fetch: Fetch::default() }
-    }
-
-    fn blocks(&self) -> Range<u32> {
+    pub(crate) fn blocks(&self) -> Range<u32> {
         blocks_of(self.offset, self.length.into())
     }
 
-    /// The view to read, or `None` if the read has to wait.
-    fn view(
-        &mut self,
-        local: &mut Local,
-        session: Option<&Session>,
-    ) -> Result<Option<View>, RequestError> {
-        if let Export::Copy(id) = self.export
-            && let Some(image) = local.ledger.precautions.doubt_copy(id)
-        {
-            return Ok(Some(View::Image(image)));
-        }
-        let (view, target) = match self.export {
-            Export::Volume if session.is_some() => (View::Volume, Target::Volume),
-            Export::Volume => (local.ledger.view_alone(), Target::Volume),
-            Export::Frozen(number) => {
-                let image = local.contents().images().find(|&image| image == ImageId(number));
-                (View::Image(image.ok_or(RequestError::NoSuchExport)?), Target::Volume)
+    /// Whether the result is one that the peer could rightly have given.
+    fn fits(&self, reply: &Reply) -> bool {
+        match (reply, self.wants) {
+            (Reply::Data(parts), Wants::Data) => {
+                parts.iter().map(Bytes::len).sum::<usize>() == self.length as usize
             }
-            Export::Copy(id) if local.ledger.copy(id).is_some_and(|copy| copy.lost) => {
-                return Err(RequestError::Unavailable);
+            (Reply::Extents(extents), Wants::Extents) => {
+                let length: u64 = extents.iter().map(|extent| u64::from(extent.length)).sum();
+                (1..=self.length.into()).contains(&length) && extents.iter().all(|it| it.length > 0)
             }
-            Export::Copy(id) => {
-                match local.ledger.copy(id).ok_or(RequestError::NoSuchExport)?.image {
-                    Some(image) => (View::Image(image), Target::Copy(id)),
-                    None => {
-                        return self
-                            .fetch
-                            .wait(local, session, Target::Copy(id), &[])
-                            .map(|()| None);
-                    }
-                }
-            }
-        };
-        if self.wants == Wants::Extents {
-            return Ok(Some(view));
+            _ => false,
         }
-        if matches!(view, View::Image(image) if local.set(Set::Lost(image)).intersects(self.blocks()))
-        {
-            return Err(RequestError::Unavailable);
-        }
-        if local.set(Set::Missing(view)).intersects(self.blocks()) {
-            let blocks = self.blocks();
-            return self.fetch.wait(local, session, target, &[blocks]).map(|()| None);
-        }
-        Ok(Some(view))
+    }
+
+    fn reply(self, out: &mut Out, result: Result<Reply, RequestError>) {
+        out.counters.client_reads_total +=
+            u64::from(result.is_ok() && self.origin.client().is_some());
+        self.origin.reply_to_read(out, result);
     }
 
     /// The bytes asked for, from those of their blocks that are not zeros.
@@ -134,22 +114,16 @@ impl Read {
         Ok(Reply::Data(parts))
     }
 
-    /// Missing and lost blocks count as data, so that no client skips them as zeros.
-    fn describe(&self, local: &Local, view: View) -> Reply {
-        let (contents, mut blocks) = (local.contents(), self.blocks());
-        let (entries, next) = contents.page(view, blocks.start, MAX_EXTENTS);
+    /// Unknown blocks count as data, so that no client skips them as zeros.
+    fn describe(&self, versions: &Versions, version: VersionId) -> Reply {
+        let (contents, mut blocks) = (versions.contents(), self.blocks());
+        let (entries, next) = contents.page(version, blocks.start, MAX_EXTENTS);
         blocks.end = blocks.end.min(next.unwrap_or(u32::MAX));
         let part = |set| contents.set(set).within(blocks.clone());
-        let mut data: BlockSet =
+        let data: BlockSet =
             entries.iter().map(|&(block, _)| block).filter(|b| *b < blocks.end).collect();
-        data.union_with(&part(Set::Missing(view)));
-        let changed = match view {
-            View::Volume => part(Set::Changed),
-            View::Image(image) => {
-                data.union_with(&part(Set::Lost(image)));
-                part(Set::Own(image))
-            }
-        };
+        let (data, changed) =
+            (data.union(&part(Set::Unknown(version))), part(Set::Changed(version)));
         let runs = data.ranges().take(MAX_EXTENTS).chain(changed.ranges().take(MAX_EXTENTS));
         let mut ends: Vec<_> =
             runs.flat_map(|run| [run.start, run.end]).chain([blocks.end]).collect();
@@ -167,84 +141,133 @@ impl Read {
 }
 
 impl Reads {
-    pub(crate) fn push(&mut self, local: &mut Local, read: Read) {
+    /// `None` if it needs no serving, and has had its reply.
+    fn checked(versions: &Versions, out: &mut Out, read: Read) -> Option<Read> {
         let end = read.offset.checked_add(read.length.into());
         let too_long = read.wants == Wants::Data && read.length as usize > MAX_REQUEST_BYTES;
-        if too_long || end.is_none_or(|end| end > offset_of(local.volume_blocks)) {
-            reply(local, read.id, Err(RequestError::OutOfRange));
-        } else if read.length == 0 {
-            reply(
-                local,
-                read.id,
-                Ok(match read.wants {
-                    Wants::Data => Reply::Data(Vec::new()),
-                    Wants::Extents => Reply::Extents(Vec::new()),
-                }),
-            );
-        } else {
-            self.waiting.push(read);
-        }
+        let result = match read.wants {
+            _ if too_long || end.is_none_or(|end| end > offset_of(versions.volume_blocks())) => {
+                Err(RequestError::OutOfRange)
+            }
+            _ if read.length > 0 => return Some(read),
+            Wants::Data => Ok(Reply::Data(Vec::new())),
+            Wants::Extents => Ok(Reply::Extents(Vec::new())),
+        };
+        read.reply(out, result);
+        None
+    }
+
+    pub(crate) fn push(&mut self, versions: &Versions, out: &mut Out, read: Read) {
+        self.waiting.extend(Reads::checked(versions, out, read));
+    }
+
+    /// For a look at the peer's own version.
+    pub(crate) fn ask_peer(&mut self, versions: &Versions, out: &mut Out, read: Read) {
+        Reads::checked(versions, out, read).into_iter().for_each(|read| self.forward(out, read));
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.on_disk.is_empty() && self.finished.is_empty()
+        self.waiting.is_empty()
+            && self.on_disk.is_empty()
+            && self.forwarded.is_empty()
+            && self.finished.is_empty()
     }
 
-    /// `gate` is for the volume. Copies never change, so they need none.
+    pub(crate) fn waiting_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.waiting
+            .iter()
+            .filter(|read| read.export == Export::Volume)
+            .filter_map(|read| read.origin.client())
+    }
+
     pub(crate) fn run(
         &mut self,
-        local: &mut Local,
+        versions: &mut Versions,
+        out: &mut Out,
         reader: &mut Reader,
         writes: &Writes,
-        session: Option<&Session>,
-        gate: Gate,
+        source: impl Fn(&Versions, &Read) -> Source,
     ) {
-        for mut read in std::mem::take(&mut self.waiting) {
-            let of_volume = read.export == Export::Volume;
-            let view = match gate {
-                Gate::Fail(error) if of_volume => Err(error),
-                Gate::Hold if of_volume => Ok(None),
-                Gate::Open if of_volume && writes.is_interrupted(&read.blocks()) => Ok(None),
-                _ => read.view(local, session),
-            };
-            match view {
-                Ok(Some(view)) => self.start(local, reader, writes, read, view),
-                Ok(None) => self.waiting.push(read),
-                Err(error) => reply(local, read.id, Err(error)),
+        for read in std::mem::take(&mut self.waiting) {
+            match source(versions, &read) {
+                Source::Fail(error) => read.reply(out, Err(error)),
+                Source::Wait => self.waiting.push(read),
+                _ if read.export == Export::Volume && writes.is_interrupted(&read.blocks()) => {
+                    self.waiting.push(read)
+                }
+                Source::Local(version) => self.start(versions, reader, writes, read, version),
+                Source::Peer if read.origin.token().is_some() => {
+                    read.reply(out, Err(RequestError::Unavailable))
+                }
+                Source::Peer => self.forward(out, read),
             }
         }
     }
 
+    fn forward(&mut self, out: &mut Out, read: Read) {
+        self.tokens += 1;
+        let Read { offset, length, wants, .. } = read;
+        let export =
+            twins::Export(if let Export::Copy(id) = read.export { Some(id.into()) } else { None });
+        let (token, extents) = (self.tokens, wants == Wants::Extents);
+        out.send(Lane::Writes, ClientMessage::Read { token, export, offset, length, extents });
+        self.forwarded.insert(token, read);
+    }
+
+    /// The peer has answered. `is_newer` says whether this node's volume may be older in some blocks.
+    pub(crate) fn answered(
+        &mut self,
+        out: &mut Out,
+        token: u64,
+        result: Result<Reply, RequestError>,
+        is_newer: impl FnOnce(&Read) -> bool,
+    ) -> Result<(), LinkLoss> {
+        let read = self.forwarded.get(&token).ok_or(LinkLoss::BadMessage)?;
+        require(result.as_ref().ok().is_none_or(|reply| read.fits(reply)))?;
+        let read = self.forwarded.remove(&token).expect("it was just seen");
+        if result.is_ok() && read.export == Export::Volume && is_newer(&read) {
+            self.ahead.extend(read.origin.client());
+        }
+        read.reply(out, result);
+        Ok(())
+    }
+
+    pub(crate) fn ahead(&self) -> &BTreeSet<ClientId> {
+        &self.ahead
+    }
+
+    /// The volume has all that any client has read.
+    pub(crate) fn caught_up(&mut self) {
+        self.ahead.clear();
+    }
+
     fn start(
         &mut self,
-        local: &mut Local,
+        versions: &mut Versions,
         reader: &mut Reader,
         writes: &Writes,
         read: Read,
-        view: View,
+        version: VersionId,
     ) {
-        let blocks = read.blocks();
-        // Once a client has seen a block that is newer than the last whole image, going back to
-        // that image would take it away again.
-        if let (View::Volume, View::Image(whole)) = (view, local.ledger.view_alone())
-            && !local.contents().replaced(whole, blocks.clone()).is_empty()
-        {
-            local.note_newer_data_used();
-        }
-        let writes = if read.export == Export::Volume { writes.needed_for(&blocks) } else { 0 };
-        let mut entries = Vec::new();
+        let (blocks, mut entries) = (read.blocks(), Vec::new());
+        let (writes, made) = match read.export {
+            Export::Volume => (writes.needed_for(&blocks), versions.last_switch()),
+            Export::Copy(_) | Export::Frozen(_) => (0, versions.ticket()),
+        };
         let result = if read.wants == Wants::Extents {
-            Some(Ok(read.describe(local, view)))
+            Some(Ok(read.describe(versions, version)))
+        } else if versions.set(Set::Unknown(version)).intersects(blocks.clone()) {
+            Some(Err(RequestError::Unavailable))
         } else {
-            local.contents().slots_in(view, blocks, &mut entries);
+            entries = versions.contents().slots_in(version, blocks);
             entries.is_empty().then(|| read.assemble(Vec::new()))
         };
-        let started = Started { read, writes, ledger: local.ledger_saved, result };
+        let started = Started { read, writes, made, result };
         if started.result.is_some() {
             self.finished.push(started);
         } else {
             self.tokens += 1;
-            reader.start(local, entries, Job::Client(self.tokens));
+            reader.start(versions, entries, Job::Client(self.tokens));
             self.on_disk.insert(self.tokens, started);
         }
     }
@@ -257,33 +280,51 @@ impl Reads {
     }
 
     /// Replies to the reads whose result nothing can take back.
-    pub(crate) fn complete(&mut self, local: &mut Local, writes: &Writes) {
-        let durable = local.store.durable();
-        let is_safe =
-            |read: &mut Started| read.writes <= writes.completed() && read.ledger <= durable;
+    pub(crate) fn complete(&mut self, versions: &Versions, out: &mut Out, writes: &Writes) {
+        let is_safe = |read: &mut Started| {
+            read.writes <= writes.completed() && versions.is_durable(read.made)
+        };
         for Started { read, result, .. } in self.finished.extract_if(.., is_safe) {
-            local.counters.client_reads_total += 1;
-            reply(local, read.id, result.expect("it has finished"));
+            read.reply(out, result.expect("it has finished"));
         }
     }
 
-    /// The link is lost. What reads saw may include writes that are now interrupted, so they start
-    /// again.
+    /// What reads saw may include writes that are now interrupted, or their disk may never answer.
+    /// So they start again.
     pub(crate) fn restart(&mut self) {
         let started =
             std::mem::take(&mut self.on_disk).into_values().chain(self.finished.drain(..));
         self.waiting.extend(started.map(|started| started.read));
     }
 
-    pub(crate) fn fail(
-        &mut self,
-        local: &mut Local,
-        error: RequestError,
-        which: impl Fn(Export) -> bool,
-    ) {
+    /// The session has ended.
+    pub(crate) fn interrupt(&mut self, out: &mut Out) {
         self.restart();
-        for read in self.waiting.extract_if(.., |read| which(read.export)) {
-            reply(local, read.id, Err(error));
+        self.waiting.retain(|read| read.origin.token().is_none());
+        for read in std::mem::take(&mut self.forwarded).into_values() {
+            match read.origin {
+                Origin::Operator(id) => out.answer(id, Err(Refusal::NoLink)),
+                Origin::Client(_) | Origin::Peer(_) => self.waiting.push(read),
+            }
         }
+    }
+
+    /// Fails the clients' reads of the volume that are this node's to answer: all, or one client's.
+    pub(crate) fn fail(&mut self, out: &mut Out, client: Option<ClientId>, error: RequestError) {
+        let is_meant = |read: &Read| {
+            read.export == Export::Volume
+                && read.origin.client().is_some_and(|it| client.is_none_or(|meant| it == meant))
+        };
+        let on_disk = self
+            .on_disk
+            .extract_if(.., |_, started| is_meant(&started.read))
+            .map(|(_, started)| started);
+        let started =
+            on_disk.chain(self.finished.extract_if(.., |started| is_meant(&started.read)));
+        let reads = started
+            .map(|started| started.read)
+            .chain(self.waiting.extract_if(.., |read| is_meant(read)));
+        reads.for_each(|read| read.reply(out, Err(error)));
+        self.ahead.retain(|&ahead| client.is_some_and(|meant| ahead != meant));
     }
 }

@@ -1,44 +1,50 @@
 //! A write, from its arrival to its reply. The methods of [`Writes`] are in this order:
 //!
 //! 1. `push` queues it.
-//! 2. `run` takes it from the queue once the store has room. While mirroring, the second node
-//!    `forward`s it, and the first node queues it like one of its own.
+//! 2. `run` takes it from the queue. A follower `forward`s it, and the leader queues it like one of
+//!    its own.
 //! 3. `start` makes whole blocks of it, which may have to wait for its `edges`.
-//! 4. `apply` logs it in the store. While mirroring, that numbers it and sends it to the second
-//!    node, whose session logs it too and calls `followed`.
-//! 5. `complete` replies once it is durable here, and while mirroring, on the peer as well.
+//! 4. `apply` logs it in the store. In a feed, that numbers it and sends it to the follower, which
+//!    logs it too and calls `followed`.
+//! 5. `complete` replies once it is durable here, and in a feed, on the peer as well.
 //!
 //! A write that a cut interrupts was logged as mirrored, which does not say "this side wrote".
 //! So it is never acknowledged as it stands: `interrupt` queues it to be applied again.
+//!
+//! A write that nobody waits for must not land on top of a newer one. So it is dropped when its
+//! client goes, unless it has its place in the order. But a client may also have given up unseen
+//! while this node stood still. A write from before that is *late*, and the leader refuses it if its
+//! own clients have written those blocks alone.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_store::{Block, Mark, Room, Ticket, View};
+use twinvol_store::{Block, BlockSet, Room, Ticket};
 
 use super::edges::Edges;
-use super::{Change, Fetch, Span, overlap, reply};
-use crate::integrity::reader::{Job, Reader};
-use crate::local::Local;
-use crate::meeting::Meeting;
-use crate::seat::Seat;
-use crate::session::Session;
-use crate::wire::{Target, WriteMessage, require};
-use crate::{Lane, LinkLoss, Reply, RequestError, RequestId};
+use super::origin::Origin;
+use crate::api::{ClientId, Lane, LinkLoss, Notice, RequestError, RequestId};
+use crate::change::{Change, Span};
+use crate::feed::Outbound;
+use crate::out::Out;
+use crate::reader::{Job, Reader};
+use crate::versions::Versions;
+use crate::wire::{ClientMessage, require};
+
+/// Late writes come at the very start of a session. After this long, none is taken at all.
+const CONTESTED_FOR: Duration = Duration::from_secs(60);
 
 /// Where writes go now.
 pub(crate) enum Route<'a> {
-    /// A meeting that is under way has to hear of each lone write.
-    Alone(Option<&'a mut Meeting>),
-    Mirrored(&'a mut Session),
-}
-
-#[derive(Clone, Copy)]
-enum Origin {
-    Client(RequestId),
-    /// Forwarded by the second node under this token.
-    Peer(u64),
+    /// A feed that is sending its marks has to hear of each lone write.
+    Alone(Option<&'a mut Outbound>),
+    /// `yields`: if this disk is full, the peer had better lead.
+    Lead {
+        feed: &'a mut Outbound,
+        yields: bool,
+    },
+    Forward,
 }
 
 struct Write {
@@ -47,28 +53,30 @@ struct Write {
     arrived: Duration,
     /// What was last read of the blocks that it covers in part.
     edges: Vec<Block>,
-    fetch: Fetch,
+    /// The peer says so.
+    is_late: bool,
+    is_abandoned: bool,
 }
 
 /// Logged in the store, and waiting to become durable.
 struct Applied {
+    /// Those that it changed in the volume.
     blocks: Range<u32>,
     ticket: Ticket,
-    /// Its place in the pair's order, while the peer's confirmation is awaited.
+    /// Its place in the feed, while the peer's disk is awaited.
     number: Option<u64>,
-    at: Duration,
-    /// `None` for the peer's writes.
-    own: Option<Write>,
+    /// When it was logged, if it is mirrored.
+    mirrored_at: Option<Duration>,
+    /// `None` if it needs no reply from here.
+    write: Option<Write>,
 }
 
 #[derive(Default)]
 pub(crate) struct Writes {
     queue: VecDeque<Write>,
-    /// Waiting for the peer to supply an edge.
-    blocked: Vec<Write>,
     /// By token: waiting for the disk to read an edge.
     reading: BTreeMap<u64, Write>,
-    /// By token: waiting for the first node to give it a number.
+    /// By token: waiting for the leader.
     forwarded: BTreeMap<u64, Write>,
     tokens: u64,
     /// In the order in which they were logged, which is also the order in which they complete.
@@ -78,49 +86,88 @@ pub(crate) struct Writes {
     /// Writes that a cut interrupted, until their reply. Reads of their blocks wait: they might
     /// otherwise see such a write, then an older one applied again, and then the first once more.
     interrupted: Vec<(RequestId, Range<u32>)>,
+    /// Our clients' writes from before this are late.
+    late_before: Duration,
+    /// Where the peer's late writes are refused, and until when that is remembered.
+    contested: Option<(BlockSet, Duration)>,
+    has_refused_late: bool,
+}
+
+fn overlap(a: &Range<u32>, b: &Range<u32>) -> bool {
+    a.start < b.end && b.start < a.end
 }
 
 impl Writes {
-    pub(crate) fn push(&mut self, local: &mut Local, id: RequestId, span: Span) {
-        if !span.fits(local.volume_blocks) {
-            reply(local, id, Err(RequestError::OutOfRange));
+    pub(crate) fn push(
+        &mut self,
+        versions: &Versions,
+        out: &mut Out,
+        origin: Origin,
+        span: Span,
+        is_late: bool,
+    ) {
+        if !span.fits(versions.volume_blocks()) {
+            origin.reply_to_write(out, Err(RequestError::OutOfRange));
         } else if span.is_empty() {
-            reply(local, id, Ok(Reply::Done));
+            origin.reply_to_write(out, Ok(()));
         } else {
-            self.enqueue(local, Origin::Client(id), span);
+            let (arrived, edges) = (out.now, Vec::new());
+            self.queue.push_back(Write {
+                origin,
+                span,
+                arrived,
+                edges,
+                is_late,
+                is_abandoned: false,
+            });
         }
     }
 
-    pub(crate) fn push_forwarded(
+    /// A session begins. This node last stood still until `woke_at`.
+    pub(crate) fn begin(
         &mut self,
-        local: &Local,
-        token: u64,
-        span: Span,
-    ) -> Result<(), LinkLoss> {
-        require(span.fits(local.volume_blocks) && !span.is_empty())?;
-        self.enqueue(local, Origin::Peer(token), span);
-        Ok(())
+        versions: &Versions,
+        now: Duration,
+        woke_at: Duration,
+        leads: bool,
+    ) {
+        (self.late_before, self.has_refused_late) = (woke_at, false);
+        self.contested = leads.then(|| (versions.changed().clone(), now + CONTESTED_FOR));
+        // Their disk may be the reason why there is a new session.
+        std::mem::take(&mut self.reading)
+            .into_values()
+            .rev()
+            .for_each(|write| self.queue.push_front(write));
     }
 
-    fn enqueue(&mut self, local: &Local, origin: Origin, span: Span) {
-        let (arrived, edges, fetch) = (local.now, Vec::new(), Fetch::default());
-        self.queue.push_back(Write { origin, span, arrived, edges, fetch });
+    fn unapplied(&self) -> impl Iterator<Item = &Write> {
+        self.forwarded.values().chain(self.reading.values()).chain(&self.queue)
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.queue.is_empty()
-            && self.blocked.is_empty()
-            && self.reading.is_empty()
-            && self.forwarded.is_empty()
-            && self.applied.iter().all(|applied| applied.own.is_none())
+        self.unapplied().next().is_none()
+            && self.applied.iter().all(|applied| applied.write.is_none())
     }
 
-    pub(crate) fn has_own_queued(&self) -> bool {
-        self.queue.iter().any(|write| matches!(write.origin, Origin::Client(_)))
+    fn is_late(&self, write: &Write) -> bool {
+        matches!(write.origin, Origin::Client(caller) if caller.sent_after < self.late_before)
+    }
+
+    /// The leader has yet to judge one.
+    pub(crate) fn has_late(&self) -> bool {
+        self.unapplied().any(|write| self.is_late(write))
+    }
+
+    pub(crate) fn waits_for_peer(&self) -> bool {
+        self.applied.iter().any(|applied| applied.number.is_some())
     }
 
     pub(crate) fn oldest_queued(&self) -> Option<Duration> {
         self.queue.front().map(|write| write.arrived)
+    }
+
+    pub(crate) fn queued_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.queue.iter().filter_map(|write| write.origin.client())
     }
 
     pub(super) fn is_interrupted(&self, blocks: &Range<u32>) -> bool {
@@ -140,115 +187,95 @@ impl Writes {
     /// Starts queued writes until the store has no more room.
     pub(crate) fn run(
         &mut self,
-        local: &mut Local,
+        versions: &mut Versions,
+        out: &mut Out,
         reader: &mut Reader,
         mut route: Route,
     ) -> Result<(), LinkLoss> {
-        self.blocked.drain(..).rev().for_each(|write| self.queue.push_front(write));
+        self.contested.take_if(|(_, until)| out.now >= *until);
         while let Some(next) = self.queue.front() {
-            let mirrored = matches!(route, Route::Mirrored(_));
-            // This write will fork, which changes marks that the peer has already been sent.
-            if matches!(route, Route::Alone(Some(_))) && local.ledger.view_alone() != View::Volume {
-                return Err(LinkLoss::Forked);
-            }
-            let room = local.room(next.span.slots_needed(), mirrored);
-            match (room, next.origin) {
+            let room = if let Route::Forward = route {
+                Room::Yes
+            } else {
+                versions.room(next.span.slots_needed())
+            };
+            match (room, &route) {
                 (Room::Later, _) => break,
-                (Room::No, Origin::Peer(_)) => return Err(LinkLoss::DiskFull),
+                (Room::No, Route::Lead { yields: true, .. }) => return Err(LinkLoss::DiskFull),
                 (Room::Yes | Room::No, _) => {}
             }
             let write = self.queue.pop_front().expect("it was just seen");
-            match &mut route {
-                _ if room == Room::No => {
-                    self.finish(local, write.origin, Err(RequestError::NoSpace))
-                }
-                Route::Mirrored(session) if session.seat == Seat::Second => {
-                    self.forward(local, write)
-                }
-                route => self.start(local, reader, route, write),
+            let is_contested = |(blocks, _): &(BlockSet, _)| blocks.intersects(write.span.blocks());
+            if room == Room::No {
+                self.finish(out, write, Err(RequestError::NoSpace));
+            } else if write.is_late && self.contested.as_ref().is_none_or(is_contested) {
+                self.finish(out, write, Err(RequestError::Overtaken));
+            } else {
+                self.start(versions, out, reader, &mut route, write);
             }
         }
         Ok(())
     }
 
-    fn forward(&mut self, local: &mut Local, write: Write) {
-        local.note_newer_data_used();
+    fn forward(&mut self, out: &mut Out, write: Write) {
         self.tokens += 1;
-        local.send(
-            Lane::Writes,
-            WriteMessage::Forward { token: self.tokens, span: write.span.clone() },
-        );
-        self.forwarded.insert(self.tokens, write);
+        let (token, span, late) = (self.tokens, write.span.clone(), self.is_late(&write));
+        out.send(Lane::Writes, ClientMessage::Write { token, span, late });
+        self.forwarded.insert(token, write);
     }
 
     fn start(
         &mut self,
-        local: &mut Local,
+        versions: &mut Versions,
+        out: &mut Out,
         reader: &mut Reader,
         route: &mut Route,
-        mut write: Write,
+        write: Write,
     ) {
-        let session = if let Route::Mirrored(session) = route { Some(&**session) } else { None };
-        let view = if session.is_some() { View::Volume } else { local.ledger.view_alone() };
-        match Edges::of(&write.span, &write.edges, local, view) {
+        if let Route::Forward = route {
+            return self.forward(out, write);
+        }
+        match Edges::of(&write.span, &write.edges, versions) {
             Edges::Known(edges) => {
                 let change = write.span.expand(&edges);
-                self.apply(local, route, write, change, edges.is_empty());
+                self.apply(versions, out.now, route, write, change, edges.is_empty());
             }
             Edges::OnDisk(entries) => {
                 self.tokens += 1;
-                reader.start(local, entries, Job::Edges(self.tokens));
+                reader.start(versions, entries, Job::Edges(self.tokens));
                 self.reading.insert(self.tokens, write);
             }
-            Edges::Missing(blocks) => {
-                match write.fetch.wait(local, session, Target::Volume, &blocks) {
-                    Ok(()) => self.blocked.push(write),
-                    Err(error) => self.finish(local, write.origin, Err(error)),
-                }
-            }
-            Edges::Damaged => self.finish(local, write.origin, Err(RequestError::Unavailable)),
+            Edges::Damaged => self.finish(out, write, Err(RequestError::Unavailable)),
         }
     }
 
     fn apply(
         &mut self,
-        local: &mut Local,
+        versions: &mut Versions,
+        now: Duration,
         route: &mut Route,
         write: Write,
         change: Change,
-        aligned: bool,
+        is_aligned: bool,
     ) {
-        let blocks = change.blocks();
-        let (token, own) = match write.origin {
-            Origin::Client(_) => (None, Some(write)),
-            Origin::Peer(token) => (Some(token), None),
-        };
-        let number = match route {
-            Route::Alone(meeting) => {
-                local.prepare_lone_write();
-                change.apply(&mut local.store, Mark::Alone);
-                local.drop_whole_image_if_level();
-                meeting.iter_mut().for_each(|meeting| meeting.wrote_alone(blocks.clone()));
-                None
-            }
-            Route::Mirrored(session) => {
-                if own.is_some() {
-                    local.note_newer_data_used();
+        let (blocks, token) = (change.blocks(), write.origin.token());
+        let (number, write) = match route {
+            Route::Alone(feed) => {
+                versions.write_alone(&change);
+                feed.iter_mut().for_each(|feed| feed.wrote_alone(blocks.clone()));
+                if let Some((contested, _)) = self.contested.as_mut().filter(|_| token.is_none()) {
+                    contested.insert_range(blocks.clone());
                 }
-                let number = session.apply(local, &change);
-                // The peer still has the data of whole blocks that it forwarded.
-                let change = (own.is_some() || !aligned).then_some(change);
-                local.send(Lane::Writes, WriteMessage::Next { token, change });
-                Some(number)
+                (None, Some(write))
             }
+            Route::Lead { feed, .. } => {
+                let number = feed.mirror(versions, change, token, token.is_some() && is_aligned);
+                (Some(number), token.is_none().then_some(write))
+            }
+            Route::Forward => unreachable!("it has been forwarded"),
         };
-        self.applied.push_back(Applied {
-            blocks,
-            ticket: local.store.ticket(),
-            number,
-            at: local.now,
-            own,
-        });
+        let (ticket, mirrored_at) = (versions.ticket(), number.map(|_| now));
+        self.applied.push_back(Applied { blocks, ticket, number, mirrored_at, write });
     }
 
     pub(crate) fn edges_read(&mut self, token: u64, blocks: Vec<Block>) {
@@ -259,98 +286,157 @@ impl Writes {
         }
     }
 
-    /// On the second node: the change of a forwarded write that covers whole blocks.
-    pub(crate) fn forwarded_change(&self, token: u64) -> Option<Change> {
+    /// On a follower: the change of a write that it forwarded. The leader leaves that out if the
+    /// write covers whole blocks.
+    pub(crate) fn forwarded_change(&self, token: u64, change: Option<Change>) -> Option<Change> {
         let span = &self.forwarded.get(&token)?.span;
-        span.edges().next().is_none().then(|| span.expand(&[]))
+        change.or_else(|| span.edges().next().is_none().then(|| span.expand(&[])))
     }
 
-    /// On the second node: the session has applied the next write in the order.
+    /// On a follower: the feed's next write has been applied. `in_volume` has its number and blocks,
+    /// unless it went only into the replica.
     pub(crate) fn followed(
         &mut self,
-        local: &Local,
+        versions: &Versions,
+        now: Duration,
         token: Option<u64>,
-        blocks: Range<u32>,
-        number: u64,
+        in_volume: Option<(u64, Range<u32>)>,
     ) {
-        let own = token.and_then(|token| self.forwarded.remove(&token));
-        let (ticket, number) = (local.store.ticket(), Some(number));
-        self.applied.push_back(Applied { blocks, ticket, number, at: local.now, own });
+        let write = token.and_then(|token| self.forwarded.remove(&token));
+        let (number, blocks) =
+            in_volume.map_or((None, 0..0), |(number, blocks)| (Some(number), blocks));
+        self.applied.push_back(Applied {
+            blocks,
+            ticket: versions.ticket(),
+            number,
+            mirrored_at: Some(now),
+            write,
+        });
     }
 
-    /// On the second node: the first could not read an edge of this write.
-    pub(crate) fn rejected(&mut self, local: &mut Local, token: u64) {
-        if let Some(write) = self.forwarded.remove(&token) {
-            self.finish(local, write.origin, Err(RequestError::Unavailable));
+    /// The peer has failed a forwarded write, or has made it alone. In that case the reply waits
+    /// for the commit `after`, if any.
+    pub(crate) fn written(
+        &mut self,
+        out: &mut Out,
+        token: u64,
+        result: Result<(), RequestError>,
+        after: Option<Ticket>,
+    ) -> Result<(), LinkLoss> {
+        let write = self.forwarded.remove(&token).ok_or(LinkLoss::BadMessage)?;
+        require(result != Err(RequestError::Overtaken) || self.is_late(&write))?;
+        if result == Err(RequestError::Overtaken)
+            && !std::mem::replace(&mut self.has_refused_late, true)
+        {
+            out.notice(Notice::LateWritesRefused);
         }
+        match after.filter(|_| result.is_ok()) {
+            Some(ticket) => {
+                let write = Some(write);
+                self.applied.push_back(Applied {
+                    blocks: 0..0,
+                    ticket,
+                    number: None,
+                    mirrored_at: None,
+                    write,
+                });
+            }
+            None => self.finish(out, write, result),
+        }
+        Ok(())
     }
 
-    /// Acknowledges what has become durable.
-    pub(crate) fn complete(&mut self, local: &mut Local, mut session: Option<&mut Session>) {
-        let (durable, on_peer) =
-            (local.store.durable(), session.as_ref().map_or(0, |s| s.peer_durable));
+    /// Acknowledges what has become durable. The peer's disk has `on_peer` writes of the feed.
+    /// `took` is told the latency of each mirrored write.
+    pub(crate) fn complete(
+        &mut self,
+        versions: &Versions,
+        out: &mut Out,
+        on_peer: u64,
+        mut took: impl FnMut(Duration),
+    ) {
         let is_done = |write: &mut Applied| {
-            write.ticket <= durable && write.number.is_none_or(|n| n <= on_peer)
+            versions.is_durable(write.ticket) && write.number.is_none_or(|n| n <= on_peer)
         };
         while let Some(done) = self.applied.pop_front_if(is_done) {
             self.completed += 1;
-            if let Some(session) = &mut session {
-                session.write_took(local, local.now.saturating_sub(done.at));
+            if let Some(latency) = done.mirrored_at.map(|at| out.now.saturating_sub(at)) {
+                out.share.writes += 1;
+                out.share.write_time += latency;
+                took(latency);
             }
-            if let Some(write) = done.own {
-                local.counters.client_writes_total += 1;
-                self.finish(local, write.origin, Ok(Reply::Done));
-            }
+            done.write.into_iter().for_each(|write| self.finish(out, write, Ok(())));
         }
     }
 
-    fn finish(&mut self, local: &mut Local, origin: Origin, result: Result<Reply, RequestError>) {
-        match origin {
-            Origin::Client(id) => {
-                self.interrupted.retain(|(interrupted, _)| *interrupted != id);
-                reply(local, id, result);
-            }
-            Origin::Peer(token) => local.send(Lane::Writes, WriteMessage::Rejected { token }),
+    fn finish(&mut self, out: &mut Out, write: Write, result: Result<(), RequestError>) {
+        if let Origin::Client(caller) = write.origin {
+            self.interrupted.retain(|(id, _)| *id != caller.id);
         }
+        write.origin.reply_to_write(out, result);
+    }
+
+    /// Fails those of the client's writes that the peer has not heard of, and keeps the others from
+    /// being applied again.
+    pub(crate) fn abandon(&mut self, out: &mut Out, client: ClientId, error: RequestError) {
+        let is_theirs = |write: &Write| write.origin.client() == Some(client);
+        let applied = self.applied.iter_mut().filter_map(|applied| applied.write.as_mut());
+        for write in applied.chain(self.forwarded.values_mut()) {
+            write.is_abandoned |= is_theirs(write);
+        }
+        let reading =
+            self.reading.extract_if(.., |_, write| is_theirs(write)).map(|(_, write)| write);
+        let (mut dropped, kept): (VecDeque<_>, _) = self.queue.drain(..).partition(is_theirs);
+        dropped.extend(reading);
+        self.queue = kept;
+        dropped.into_iter().for_each(|write| self.finish(out, write, Err(error)));
     }
 
     fn take_unapplied(&mut self) -> impl Iterator<Item = Write> + use<> {
-        let (forwarded, reading) =
-            (std::mem::take(&mut self.forwarded), std::mem::take(&mut self.reading));
-        let (blocked, queue) = (std::mem::take(&mut self.blocked), std::mem::take(&mut self.queue));
-        forwarded.into_values().chain(reading.into_values()).chain(blocked).chain(queue)
+        let (reading, queue) = (std::mem::take(&mut self.reading), std::mem::take(&mut self.queue));
+        reading.into_values().chain(queue)
     }
 
-    /// Mirroring has ended. Returns how many of our clients' writes were in flight.
-    pub(crate) fn interrupt(&mut self) -> usize {
-        let in_flight = self.applied.iter_mut().filter(|applied| applied.number.is_some());
-        let again: Vec<_> = in_flight
-            .filter_map(|applied| {
-                applied.number = None;
-                applied.own.take()
-            })
-            .collect();
-        for write in again.iter().chain(self.forwarded.values()) {
-            if let Origin::Client(id) = write.origin {
-                self.interrupted.push((id, write.span.blocks()));
+    /// The session has ended. Returns how many of our clients' writes were in flight.
+    pub(crate) fn interrupt(&mut self, out: &mut Out) -> usize {
+        self.contested = None;
+        let mut again = Vec::new();
+        for applied in &mut self.applied {
+            applied.write.take_if(|write| write.origin.client().is_none());
+            again.extend(applied.number.take().and_then(|_| applied.write.take()));
+        }
+        again.extend(std::mem::take(&mut self.forwarded).into_values());
+        let (count, unapplied) = (again.len(), self.take_unapplied());
+        for write in again {
+            match write.origin {
+                Origin::Client(caller) if !write.is_abandoned => {
+                    self.interrupted.push((caller.id, write.span.blocks()));
+                    self.queue.push_back(write);
+                }
+                _ => self.finish(out, write, Err(RequestError::Abandoned)),
             }
         }
-        let count = again.len() + self.forwarded.len();
-        let all = again.into_iter().chain(self.take_unapplied());
-        self.queue = all.filter(|write| matches!(write.origin, Origin::Client(_))).collect();
+        self.queue.extend(unapplied.filter(|write| write.origin.client().is_some()));
         count
     }
 
-    /// Fails every write that has not been applied.
-    pub(crate) fn fail_unapplied(&mut self, local: &mut Local, error: RequestError) {
-        self.take_unapplied().for_each(|write| self.finish(local, write.origin, Err(error)));
+    /// Fails every write that has been neither applied nor forwarded.
+    pub(crate) fn fail_queued(&mut self, out: &mut Out, error: RequestError) {
+        self.take_unapplied().for_each(|write| self.finish(out, write, Err(error)));
     }
 
     /// Fails every write that has been applied and is not durable yet.
-    pub(crate) fn fail_applied(&mut self, local: &mut Local, error: RequestError) {
-        for write in std::mem::take(&mut self.applied).into_iter().filter_map(|applied| applied.own)
-        {
-            self.finish(local, write.origin, Err(error));
-        }
+    pub(crate) fn fail_applied(&mut self, out: &mut Out, error: RequestError) {
+        let writes: Vec<_> =
+            self.applied.iter_mut().filter_map(|applied| applied.write.take()).collect();
+        writes.into_iter().for_each(|write| self.finish(out, write, Err(error)));
+    }
+
+    /// The disk has been replaced, so nothing that was applied will become durable.
+    pub(crate) fn forget_disk(&mut self, out: &mut Out) {
+        self.fail_applied(out, RequestError::DiskFailed);
+        self.applied.clear();
+        self.queue =
+            self.take_unapplied().map(|write| Write { edges: Vec::new(), ..write }).collect();
     }
 }

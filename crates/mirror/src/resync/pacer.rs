@@ -55,7 +55,7 @@ struct Epoch {
     was_limited: bool,
 }
 
-pub(crate) struct Pacer {
+pub(super) struct Pacer {
     mode: Mode,
     pace: Pace,
     /// Until it has, a resync without clients doubles its pace.
@@ -110,24 +110,24 @@ impl Pacer {
         }
     }
 
-    pub(crate) fn echoed(&mut self, met_a_queue: bool) {
+    pub(super) fn echoed(&mut self, met_a_queue: bool) {
         self.epoch.link_queues = Some(met_a_queue);
     }
 
-    pub(crate) fn peer_held_back(&mut self) {
+    pub(super) fn peer_held_back(&mut self) {
         self.epoch.peer_held_back = true;
     }
 
-    pub(crate) fn batch_received(&mut self, now: Duration) {
+    pub(super) fn batch_received(&mut self, now: Duration) {
         self.last_received = Some(now);
     }
 
-    pub(crate) fn clients_are_writing(&self, now: Duration) -> bool {
+    pub(super) fn clients_are_writing(&self, now: Duration) -> bool {
         self.writes_in_flight > 0 || now < self.last_write + QUIET
     }
 
     /// Whatever delay there is now is not this resync's doing.
-    pub(crate) fn stands_aside(&self) -> bool {
+    pub(super) fn stands_aside(&self) -> bool {
         self.mode == Mode::Probing || self.pace == Pace::SLOWEST
     }
 

@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
-use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Mark, Record, Room, Set, SetOp, Ticket, View};
+use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Place, Room, Set, Ticket};
 
-use crate::integrity::reader::{Job, Reader, SessionJob};
-use crate::local::Local;
+use crate::api::{Lane, LinkLoss};
+use crate::out::Out;
+use crate::reader::{Job, Reader, SessionJob};
+use crate::versions::{Fillable, Versions};
 use crate::wire::{Batch, Hash, ResyncMessage, Target, hash, require};
-use crate::{Lane, LinkLoss};
 
 /// A batch that has been taken in, and not yet confirmed.
 struct Taken {
@@ -19,126 +20,152 @@ struct Taken {
 
 #[derive(Default)]
 pub(crate) struct Receiver {
+    /// Missing blocks that the peer has not yet been asked to send.
+    unclaimed: VecDeque<(Target, BlockSet)>,
     batches: VecDeque<Batch>,
-    waits_for_room: bool,
     taken: VecDeque<Taken>,
-    /// Blocks of the volume that the peer could not read. They stay missing until overwritten.
-    pub(crate) unavailable: BlockSet,
+}
+
+fn fillable(versions: &Versions, target: Target) -> Option<Fillable> {
+    match target {
+        Target::Volume => versions.fillable_replica(),
+        Target::Copy(id) => versions.fillable_copy(id.into()),
+    }
+}
+
+fn is_missing(versions: &Versions, to: Option<Fillable>, block: u32) -> bool {
+    to.is_some_and(|to| versions.set(Set::Missing(to.version())).contains(block))
 }
 
 impl Receiver {
-    pub(crate) fn receive(&mut self, local: &mut Local, batch: Batch) -> Result<(), LinkLoss> {
+    /// Asks the peer for all that the target is missing now.
+    pub(crate) fn claim(&mut self, versions: &Versions, target: Target) {
+        let missing = |to: Fillable| (target, versions.set(Set::Missing(to.version())).clone());
+        self.unclaimed.extend(fillable(versions, target).map(missing));
+    }
+
+    pub(crate) fn receive(&mut self, out: &mut Out, batch: Batch) -> Result<(), LinkLoss> {
         require(batch.data.iter().all(|(_, data)| data.len() == BLOCK_BYTES))?;
         if batch.target == Target::Volume {
-            local.counters.resync_bytes_received_total += (batch.data.len() * BLOCK_BYTES) as u64;
+            require(batch.unknown.is_empty())?;
+            out.counters.resync_bytes_received_total += (batch.data.len() * BLOCK_BYTES) as u64;
         }
         self.batches.push_back(batch);
         Ok(())
     }
 
-    pub(crate) fn can_go_on(&self) -> bool {
-        !self.batches.is_empty() && !self.waits_for_room
-    }
-
-    /// Takes in one batch, so that clients get their turn before the next.
-    pub(crate) fn poll(&mut self, local: &mut Local) -> Result<(), LinkLoss> {
-        self.confirm(local);
-        let Some(next) = self.batches.front_mut() else { return Ok(()) };
-        let view = local.view_of(next.target);
-        next.data.retain(|(block, _)| {
-            view.is_some_and(|view| local.set(Set::Missing(view)).contains(*block))
-        });
-        self.waits_for_room = match local.room(next.data.len(), true) {
-            Room::Yes => false,
-            Room::Later => true,
-            Room::No => return Err(LinkLoss::DiskFull),
-        };
-        if let Some(batch) = self.batches.pop_front_if(|_| !self.waits_for_room) {
-            let (id, bytes) = (batch.id, (batch.data.len() * BLOCK_BYTES) as u64);
-            if let Some(view) = view {
-                self.apply(local, view, batch);
-            }
-            let ticket = local.store.ticket();
-            self.taken.push_back(Taken { batch: id, ticket, bytes, held_back: false });
-            self.confirm(local);
+    /// Sends one slice of a claim and takes in one batch, so that clients get their turn before the
+    /// next.
+    pub(crate) fn poll(&mut self, versions: &mut Versions, out: &mut Out) -> Result<(), LinkLoss> {
+        if let Some((target, left)) = self.unclaimed.front_mut() {
+            let (target, blocks, is_last) =
+                (*target, left.take_front(versions.config().slice_blocks), left.is_empty());
+            let by_hash = target == Target::Volume && versions.replica_is_by_hash();
+            out.send(Lane::Bulk, ResyncMessage::Claim { target, blocks, by_hash, is_last });
+            self.unclaimed.pop_front_if(|_| is_last);
+            out.goes_on |= !self.unclaimed.is_empty();
         }
+        if let Some(next) = self.batches.front_mut() {
+            let to = fillable(versions, next.target);
+            next.data.retain(|&(block, _)| is_missing(versions, to, block));
+            match versions.room(next.data.len() + next.lost.len()) {
+                Room::Yes => {
+                    self.take_in(versions, to);
+                    out.goes_on |= !self.batches.is_empty();
+                }
+                Room::Later => {}
+                Room::No => return Err(LinkLoss::DiskFull),
+            }
+        }
+        self.confirm(versions, out);
         Ok(())
     }
 
-    /// What has arrived is always written, since a client may be waiting for it. The machine's
-    /// budget holds back only the confirmation, which the sender needs before it sends more.
-    fn confirm(&mut self, local: &mut Local) {
-        let durable = local.store.durable();
-        while let Some(next) = self.taken.front_mut().filter(|next| next.ticket <= durable) {
-            if local.share.resync_waits {
+    fn take_in(&mut self, versions: &mut Versions, to: Option<Fillable>) {
+        let Batch { id, data, zeros, lost, unknown, .. } =
+            self.batches.pop_front().expect("the caller saw it");
+        let bytes = (data.len() * BLOCK_BYTES) as u64;
+        if let Some(to) = to {
+            data.into_iter().for_each(|(block, data)| versions.fill(to, block, Ok(data)));
+            lost.into_iter().for_each(|(block, checksum)| versions.fill(to, block, Err(checksum)));
+            versions.fill_with_zeros(to, &zeros);
+            if !unknown.is_empty() {
+                versions.give_up_on(to, &unknown);
+            }
+        }
+        self.taken.push_back(Taken {
+            batch: id,
+            ticket: versions.ticket(),
+            bytes,
+            held_back: false,
+        });
+    }
+
+    /// What has arrived is always written. The machine's budget holds back only the confirmation,
+    /// which the sender needs before it sends more.
+    fn confirm(&mut self, versions: &Versions, out: &mut Out) {
+        while let Some(next) =
+            self.taken.front_mut().filter(|next| versions.is_durable(next.ticket))
+        {
+            if out.share.resync_waits {
                 next.held_back = true;
                 return;
             }
             let Taken { batch, bytes, held_back, .. } = *next;
-            local.share.resync_bytes += bytes;
-            local.send(Lane::Control, ResyncMessage::Received { batch, held_back });
+            out.share.resync_bytes += bytes;
+            out.send(Lane::Control, ResyncMessage::Received { batch, held_back });
             self.taken.pop_front();
         }
     }
 
-    fn apply(&mut self, local: &mut Local, view: View, batch: Batch) {
-        let (missing, mark) = (Set::Missing(view), Mark::Resync(view));
-        batch.data.into_iter().for_each(|(block, data)| local.store.write(block, data, mark));
-        let zeros = batch.zeros.intersection(local.set(missing));
-        if !zeros.is_empty() {
-            local.store.log(Record::Zero { blocks: zeros, mark });
-        }
-        let unavailable = batch.unavailable.intersection(local.set(missing));
-        match view {
-            View::Volume => self.unavailable.union_with(&unavailable),
-            View::Image(image) => {
-                local.edit(
-                    Set::Unread(image),
-                    SetOp::Union,
-                    batch.unread.intersection(&unavailable),
-                );
-                local.edit(Set::Lost(image), SetOp::Union, unavailable.clone());
-                local.edit(missing, SetOp::Subtract, unavailable);
-            }
-        }
-    }
-
-    /// Reads what this disk has for blocks that it is missing, to see if that is right already.
+    /// Reads what the replica has for blocks that it is missing, to see if that is right already.
     pub(crate) fn compare(
-        local: &mut Local,
+        versions: &mut Versions,
+        out: &Out,
         reader: &mut Reader,
         batch: u64,
         hashes: Vec<(u32, Hash)>,
     ) -> Result<(), LinkLoss> {
         require(
             hashes.is_sorted_by(|a, b| a.0 < b.0)
-                && hashes.last().is_none_or(|last| last.0 < local.volume_blocks),
+                && hashes.last().is_none_or(|last| last.0 < versions.volume_blocks()),
         )?;
-        let missing =
-            hashes.iter().map(|(block, _)| *block).filter(|&block| local.missing().contains(block));
-        let entries = missing
-            .filter_map(|block| Some((block, local.contents().underlying(block)?)))
-            .collect();
+        let to = versions.fillable_replica();
+        let entry =
+            |&(block, _): &(u32, Hash)| match versions.contents().place(to?.version(), block) {
+                Place::Slot(entry) if is_missing(versions, to, block) => Some((block, entry)),
+                _ => None,
+            };
+        let entries = hashes.iter().filter_map(entry).collect();
         reader.start(
-            local,
+            versions,
             entries,
-            Job::Session(local.link, SessionJob::Compare { batch, hashes }),
+            Job::Session(out.link, SessionJob::Compare { batch, hashes }),
         );
         Ok(())
     }
 
     /// A block that is still missing has not been written since it was read.
-    pub(crate) fn compared(local: &mut Local, batch: u64, hashes: &[(u32, Hash)], ours: &[Block]) {
+    pub(crate) fn compared(
+        versions: &mut Versions,
+        out: &mut Out,
+        batch: u64,
+        hashes: &[(u32, Hash)],
+        ours: &[Block],
+    ) {
         let is_right = |block: &&Block| {
             block
                 .data
                 .as_ref()
                 .is_some_and(|data| hashes.binary_search(&(block.number, hash(data))).is_ok())
         };
-        let right = ours.iter().filter(is_right).map(|block| block.number).collect();
-        local.edit(Set::Missing(View::Volume), SetOp::Subtract, right);
+        let to = versions.fillable_replica();
+        if let Some(to) = to {
+            versions
+                .find_right(to, ours.iter().filter(is_right).map(|block| block.number).collect());
+        }
         let wanted =
-            hashes.iter().map(|(block, _)| *block).filter(|&block| local.missing().contains(block));
-        local.send(Lane::Control, ResyncMessage::Want { batch, blocks: wanted.collect() });
+            hashes.iter().map(|(block, _)| *block).filter(|&block| is_missing(versions, to, block));
+        out.send(Lane::Control, ResyncMessage::Want { batch, blocks: wanted.collect() });
     }
 }

@@ -4,225 +4,230 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set};
+use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, VersionId};
 
-use super::echo::{Echo, Traffic};
+use super::echo::{Echo, Traffic, UsualRoundTrip};
 use super::pacer::Pacer;
 use super::stream::{Picked, Stream};
-use crate::integrity::reader::{Job, Reader, SessionJob};
-use crate::local::Local;
+use super::tail::Tail;
+use crate::api::{Lane, LinkLoss, Notice};
+use crate::out::Out;
+use crate::reader::{Job, Reader, SessionJob};
+use crate::versions::Versions;
 use crate::wire::{Batch, Hash, ResyncMessage, Target, hash, require};
-use crate::{CopyId, Lane, LinkLoss, MAX_REQUEST_BLOCKS};
 
-struct UnderWay {
-    /// `None` once it has been sent.
-    batch: Option<Batch>,
-    lane: Lane,
+/// What sets a resync's speed, and outlives a link.
+#[derive(Default)]
+pub(crate) struct Pacing {
+    /// The operator's cap, in bytes a second.
+    pub(crate) limit: Option<u64>,
+    usual_round_trip: UsualRoundTrip,
+    tail: Tail,
 }
 
 pub(crate) struct Sender {
     /// The volume comes first, then the copies.
     streams: BTreeMap<Target, Stream>,
-    under_way: BTreeMap<u64, UnderWay>,
+    /// `None` once it has been sent.
+    under_way: BTreeMap<u64, Option<Batch>>,
     batches: u64,
     by_hash: bool,
     echo: Echo,
-    pub(crate) pacer: Pacer,
+    pacer: Pacer,
+}
+
+fn version_of(versions: &Versions, target: Target) -> Option<VersionId> {
+    match target {
+        Target::Volume => Some(versions.volume()),
+        Target::Copy(id) => Some(versions.fillable_copy(id.into())?.version()),
+    }
 }
 
 impl Sender {
-    pub(crate) fn new(local: &Local, owed: BlockSet, urgent: BlockSet, by_hash: bool) -> Sender {
-        let mut stream = Stream::default();
-        stream.owed = owed;
-        stream.start(urgent);
-        let streams = BTreeMap::from([(Target::Volume, stream)]);
-        let (echo, pacer) = (Echo::default(), Pacer::new(local.now, &local.tail));
-        Sender { streams, under_way: BTreeMap::new(), batches: 0, by_hash, echo, pacer }
-    }
-
-    /// A mirrored write will bring the peer these blocks.
-    pub(crate) fn overwritten(&mut self, blocks: Range<u32>) {
-        self.pacer.write_started();
-        if let Some(stream) = self.streams.get_mut(&Target::Volume)
-            && stream.owed.intersects(blocks.clone())
-        {
-            stream.spared.insert_range(blocks);
+    /// `feeds`: the peer is to have a replica of this node's volume.
+    pub(crate) fn new(now: Duration, pacing: &Pacing, feeds: bool) -> Sender {
+        Sender {
+            streams: feeds.then(|| (Target::Volume, Stream::default())).into_iter().collect(),
+            under_way: BTreeMap::new(),
+            batches: 0,
+            by_hash: false,
+            echo: Echo::default(),
+            pacer: Pacer::new(now, &pacing.tail),
         }
     }
 
-    /// The peer asks for these blocks of a copy. Sending starts after the `last` slice of them.
+    pub(crate) fn clients_are_writing(&self, now: Duration) -> bool {
+        self.pacer.clients_are_writing(now)
+    }
+
+    /// A mirrored write has begun. If it is from this node's feed, it brings the peer these blocks.
+    pub(crate) fn write_started(&mut self, overwritten: Option<Range<u32>>) {
+        self.pacer.write_started();
+        if let Some((stream, blocks)) = self.streams.get_mut(&Target::Volume).zip(overwritten) {
+            stream.spare(blocks);
+        }
+    }
+
+    pub(crate) fn write_took(
+        &mut self,
+        now: Duration,
+        pacing: &mut Pacing,
+        latency: Duration,
+        is_level: bool,
+    ) {
+        self.pacer.write_took(now, latency);
+        if is_level {
+            pacing.tail.learn(latency);
+        } else if self.has_work() {
+            self.pacer.judge_write(latency, &mut pacing.tail);
+        }
+    }
+
+    /// The peer is sending a resync of its own, which has to fit in the same allowance.
+    pub(crate) fn batch_received(&mut self, now: Duration) {
+        self.pacer.batch_received(now);
+    }
+
+    /// `own_first`: some of the blocks claimed are only old ones that the peer has overwritten. What
+    /// this side wrote exists on one disk only, and goes before those.
     pub(crate) fn claim(
         &mut self,
-        local: &Local,
-        copy: CopyId,
-        blocks: &BlockSet,
-        last: bool,
-    ) -> Result<(), LinkLoss> {
-        require(local.is_in_volume(blocks))?;
-        let Some(copy) = local.ledger.copy(copy) else { return Ok(()) };
-        let stream = self.streams.entry(Target::Copy(copy.listing.id)).or_default();
-        stream.owed.union_with(blocks);
-        if last {
-            // The loser's own blocks exist on one disk only, so they go before their surroundings.
-            stream.start(
-                copy.image.map(|image| local.set(Set::Own(image)).clone()).unwrap_or_default(),
-            );
-        }
-        Ok(())
-    }
-
-    /// A client of the peer is waiting for these, so they go at once and unpaced.
-    pub(crate) fn hurry(
-        &mut self,
-        local: &mut Local,
-        reader: &mut Reader,
+        versions: &Versions,
+        out: &mut Out,
         target: Target,
-        mut wanted: BlockSet,
+        blocks: BlockSet,
+        own_first: bool,
+        is_last: bool,
     ) -> Result<(), LinkLoss> {
-        require(local.is_in_volume(&wanted) && wanted.len() <= MAX_REQUEST_BLOCKS as u64)?;
-        match self.streams.get_mut(&target) {
-            Some(stream) => {
-                // What was spared is on its way already, in a write or in an earlier answer.
-                wanted.subtract(&stream.spared);
-                stream.spared.union_with(&wanted);
+        require(versions.is_in_volume(&blocks))?;
+        if matches!(target, Target::Copy(id) if versions.catalogue().get(id.into()).is_some()) {
+            self.streams.entry(target).or_default();
+        }
+        let (none, version) = (BlockSet::new(), version_of(versions, target).filter(|_| own_first));
+        let urgent = version.map_or(&none, |version| versions.set(Set::Changed(version)));
+        if let Some(stream) = self.streams.get_mut(&target) {
+            stream.claim(blocks, urgent, is_last);
+            if is_last && target == Target::Volume {
+                out.notice(Notice::Sending { blocks: stream.claimed_blocks() });
             }
-            None if target == Target::Volume => return Ok(()),
-            None => {}
         }
-        let mut picked = Picked::default();
-        match local.view_of(target) {
-            Some(view) => wanted.ranges().for_each(|run| picked.add(local.contents(), view, run)),
-            None => picked.unavailable = wanted,
-        }
-        self.start(local, reader, target, picked, Lane::Control);
         Ok(())
     }
 
-    /// The batches that count against the window, if there are more to send.
-    fn in_bulk(&self) -> Option<usize> {
-        let in_bulk = || self.under_way.values().filter(|batch| batch.lane == Lane::Bulk).count();
-        self.streams.values().any(Stream::has_work).then(in_bulk)
+    /// The volume's blocks go as hashes first.
+    pub(crate) fn compare_hashes(&mut self) {
+        self.by_hash = true;
     }
 
-    pub(crate) fn deadline(&self, local: &Local) -> Option<Duration> {
-        let in_bulk = self.in_bulk().filter(|_| !local.share.resync_waits)?;
-        self.pacer.next_batch(local.now, in_bulk, local.resync_limit)
+    /// The peer's replica is whole, so the memory can go.
+    pub(crate) fn finish_volume(&mut self) {
+        self.streams.remove(&Target::Volume);
+    }
+
+    fn has_work(&self) -> bool {
+        self.streams.values().any(Stream::has_work)
+    }
+
+    pub(crate) fn deadline(&self, out: &Out, pacing: &Pacing) -> Option<Duration> {
+        (self.has_work() && !out.share.resync_waits).then_some(())?;
+        self.pacer.next_batch(out.now, self.under_way.len(), pacing.limit)
     }
 
     /// Starts one batch, or sorts one slice, so that clients get their turn before the next.
-    pub(crate) fn poll(&mut self, local: &mut Local, reader: &mut Reader) {
-        let in_bulk = self.in_bulk();
-        let is_held = local.share.resync_waits || local.resync_limit == Some(0);
-        if self.echo.start(local.now, in_bulk.is_some() && !is_held) {
-            local.send(Lane::Control, ResyncMessage::Ping);
+    pub(crate) fn poll(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        reader: &mut Reader,
+        pacing: &mut Pacing,
+    ) {
+        self.streams.retain(|_, stream| !stream.is_finished());
+        let is_held = out.share.resync_waits || pacing.limit == Some(0);
+        if self.echo.start(out.now, self.has_work() && !is_held) {
+            out.send(Lane::Control, ResyncMessage::Ping);
         }
-        let Some(in_bulk) = in_bulk else { return };
-        self.pacer.adjust(local.now, in_bulk, &mut local.tail);
-        if self.deadline(local).is_none_or(|due| local.now < due) {
+        if !self.has_work() {
+            return;
+        }
+        self.pacer.adjust(out.now, self.under_way.len(), &mut pacing.tail);
+        if self.deadline(out, pacing).is_none_or(|due| out.now < due) {
             return;
         }
         let Some((&target, stream)) = self.streams.iter_mut().find(|(_, s)| s.has_work()) else {
             return;
         };
-        let most = self.pacer.batch_blocks(local.now).min(local.config.resync_batch_blocks);
-        let picked = match local.view_of(target) {
-            Some(view) => stream.pick(local.contents(), view, most),
-            None => stream.pick_unavailable(),
+        let most = self.pacer.batch_blocks(out.now).min(versions.config().resync_batch_blocks);
+        let picked = match version_of(versions, target) {
+            Some(version) => stream.pick(versions.contents(), version, most),
+            None => stream.pick_unknown(),
         };
-        self.pacer.started(local.now, picked.entries.len(), local.resync_limit);
-        local.share.resync_bytes += (picked.entries.len() * BLOCK_BYTES) as u64;
-        self.start(local, reader, target, picked, Lane::Bulk);
-    }
-
-    fn start(
-        &mut self,
-        local: &mut Local,
-        reader: &mut Reader,
-        target: Target,
-        picked: Picked,
-        lane: Lane,
-    ) {
-        if picked.is_empty() {
-            return;
+        self.pacer.started(out.now, picked.entries.len(), pacing.limit);
+        out.share.resync_bytes += (picked.entries.len() * BLOCK_BYTES) as u64;
+        if !picked.is_empty() {
+            self.batches += 1;
+            let (id, Picked { entries, zeros, unknown }) = (self.batches, picked);
+            let batch = Batch { id, target, data: Vec::new(), zeros, lost: Vec::new(), unknown };
+            self.under_way.insert(id, Some(batch));
+            reader.start(versions, entries, Job::Session(out.link, SessionJob::Batch(id)));
         }
-        self.batches += 1;
-        let (id, Picked { entries, zeros, unavailable }) = (self.batches, picked);
-        let batch = Some(Batch {
-            id,
-            target,
-            data: Vec::new(),
-            zeros,
-            unavailable,
-            unread: BlockSet::new(),
-        });
-        self.under_way.insert(id, UnderWay { batch, lane });
-        reader.start(local, entries, Job::Session(local.link, SessionJob::Batch(id)));
     }
 
     /// The disk has read a batch. After an old disk, its hashes go first, and [`Self::wanted`]
     /// follows.
-    pub(crate) fn batch_read(&mut self, local: &mut Local, id: u64, blocks: Vec<Block>) {
-        let Some(UnderWay { batch: Some(batch), lane }) = self.under_way.get_mut(&id) else {
-            return;
-        };
+    pub(crate) fn batch_read(&mut self, out: &mut Out, id: u64, blocks: Vec<Block>) {
+        let Some(Some(batch)) = self.under_way.get_mut(&id) else { return };
         for block in blocks {
             match block.data {
                 Some(data) => batch.data.push((block.number, data)),
-                None => batch.unread.insert(block.number),
+                None => batch.lost.push((block.number, block.entry.checksum)),
             }
         }
-        batch.unavailable.union_with(&batch.unread);
         if self.by_hash && batch.target == Target::Volume && !batch.data.is_empty() {
             let hashes: Vec<_> =
                 batch.data.iter().map(|(block, data)| (*block, hash(data))).collect();
-            local.counters.resync_bytes_sent_total +=
+            out.counters.resync_bytes_sent_total +=
                 (hashes.len() * size_of::<(u32, Hash)>()) as u64;
-            local.send(*lane, ResyncMessage::Hashes { batch: id, hashes });
+            out.send(Lane::Bulk, ResyncMessage::Hashes { batch: id, hashes });
         } else {
-            self.send(local, id);
+            self.send(out, id);
         }
     }
 
     /// Sends those blocks of a batch whose hashes differed.
     pub(crate) fn wanted(
         &mut self,
-        local: &mut Local,
+        out: &mut Out,
         id: u64,
         blocks: &BlockSet,
     ) -> Result<(), LinkLoss> {
-        let batch = self.under_way.get_mut(&id).and_then(|under_way| under_way.batch.as_mut());
+        let batch = self.under_way.get_mut(&id).and_then(Option::as_mut);
         batch.ok_or(LinkLoss::BadMessage)?.data.retain(|(block, _)| blocks.contains(*block));
-        self.send(local, id);
+        self.send(out, id);
         Ok(())
     }
 
-    fn send(&mut self, local: &mut Local, id: u64) {
-        let under_way = self.under_way.get_mut(&id).expect("the caller saw it");
-        let batch = under_way.batch.take().expect("the caller saw it");
+    fn send(&mut self, out: &mut Out, id: u64) {
+        let batch = self.under_way.get_mut(&id).and_then(Option::take).expect("the caller saw it");
         let counter = match batch.target {
-            Target::Volume => &mut local.counters.resync_bytes_sent_total,
-            Target::Copy(_) => &mut local.counters.copy_bytes_sent_total,
+            Target::Volume => &mut out.counters.resync_bytes_sent_total,
+            Target::Copy(_) => &mut out.counters.copy_bytes_sent_total,
         };
         *counter += (batch.data.len() * BLOCK_BYTES) as u64;
-        local.send(under_way.lane, ResyncMessage::Batch(Box::new(batch)));
+        out.send(Lane::Bulk, ResyncMessage::Batch(Box::new(batch)));
     }
 
-    pub(crate) fn write_took(&mut self, local: &mut Local, latency: Duration, is_level: bool) {
-        self.pacer.write_took(local.now, latency);
-        if is_level {
-            local.tail.learn(latency);
-        } else if self.streams.values().any(Stream::has_work) {
-            self.pacer.judge_write(latency, &mut local.tail);
-        }
-    }
-
-    pub(crate) fn echoed(&mut self, local: &mut Local, is_level: bool) -> Result<(), LinkLoss> {
+    pub(crate) fn echoed(
+        &mut self,
+        now: Duration,
+        pacing: &mut Pacing,
+        is_level: bool,
+    ) -> Result<(), LinkLoss> {
         let traffic = match (is_level, self.pacer.stands_aside()) {
             (true, _) => Traffic::Level,
             (false, true) => Traffic::Aside,
             (false, false) => Traffic::Resync,
         };
-        let met_a_queue = self.echo.finish(local.now, &mut local.usual_round_trip, traffic);
+        let met_a_queue = self.echo.finish(now, &mut pacing.usual_round_trip, traffic);
         self.pacer.echoed(met_a_queue.ok_or(LinkLoss::BadMessage)?);
         Ok(())
     }
@@ -231,11 +236,6 @@ impl Sender {
         if held_back {
             self.pacer.peer_held_back();
         }
-        require(self.under_way.remove(&id).is_some_and(|under_way| under_way.batch.is_none()))
-    }
-
-    /// The pair is level, so the memory can go.
-    pub(crate) fn finish(&mut self) {
-        self.streams.clear();
+        require(matches!(self.under_way.remove(&id), Some(None)))
     }
 }

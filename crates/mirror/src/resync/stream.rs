@@ -1,10 +1,10 @@
-//! The order in which one view's blocks are sent: the urgent ones first, and within each kind in
+//! The order in which one version's blocks are sent: the urgent ones first, and within each kind in
 //! the order of their slots, so that the disk reads long runs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use twinvol_store::{BlockSet, Contents, Entry, Place, Set, View};
+use twinvol_store::{BlockSet, Contents, Entry, Place, Set, VersionId};
 
 /// Blocks are sorted roughly into buckets of 4 MiB of slots, and exactly only when their turn comes.
 const BUCKET_SLOTS: u32 = 1024;
@@ -20,34 +20,35 @@ const SLICE_BLOCKS: u64 = 1 << 18;
 pub(super) struct Picked {
     pub(super) entries: Vec<(u32, Entry)>,
     pub(super) zeros: BlockSet,
-    pub(super) unavailable: BlockSet,
+    /// Only a copy can have any.
+    pub(super) unknown: BlockSet,
 }
 
 impl Picked {
-    pub(super) fn add(&mut self, contents: &Contents, view: View, blocks: Range<u32>) {
+    fn add(&mut self, contents: &Contents, version: VersionId, blocks: Range<u32>) {
+        let missing = contents.set(Set::Missing(version));
         if blocks.len() == 1 {
-            return match contents.place(view, blocks.start) {
+            return match contents.place(version, blocks.start) {
+                _ if missing.contains(blocks.start) => self.unknown.insert(blocks.start),
                 Place::Slot(entry) => self.entries.push((blocks.start, entry)),
                 Place::Zero => self.zeros.insert(blocks.start),
-                Place::Missing | Place::Lost => self.unavailable.insert(blocks.start),
+                Place::Unknown => self.unknown.insert(blocks.start),
             };
         }
-        let mut unavailable = contents.set(Set::Missing(view)).within(blocks.clone());
-        if let View::Image(image) = view {
-            unavailable.union_with(&contents.set(Set::Lost(image)).within(blocks.clone()));
-        }
-        let (from, mut next) = (self.entries.len(), blocks.start);
-        contents.slots_in(view, blocks.clone(), &mut self.entries);
-        for &(block, _) in &self.entries[from..] {
+        let unknown = contents.set(Set::Unknown(version)).within(blocks.clone());
+        let unknown = unknown.union(&missing.within(blocks.clone()));
+        let mut next = blocks.start;
+        for (block, entry) in contents.slots_in(version, blocks.clone()) {
             self.zeros.insert_range(std::mem::replace(&mut next, block + 1)..block);
+            self.entries.extend((!unknown.contains(block)).then_some((block, entry)));
         }
         self.zeros.insert_range(next..blocks.end);
-        self.zeros.subtract(&unavailable);
-        self.unavailable.union_with(&unavailable);
+        self.zeros.subtract(&unknown);
+        self.unknown.union_with(&unknown);
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.zeros.is_empty() && self.unavailable.is_empty()
+        self.entries.is_empty() && self.zeros.is_empty() && self.unknown.is_empty()
     }
 }
 
@@ -58,12 +59,13 @@ type Sorted = [u8; 6];
 #[derive(Default)]
 pub(super) struct Stream {
     /// Sent blocks stay in it: taking each out of a large set costs as much as encrypting it.
-    pub(super) owed: BlockSet,
-    /// Owed, but since overwritten, or sent out of turn.
-    pub(super) spared: BlockSet,
-    urgent: BlockSet,
-    /// What is left to sort of the urgent blocks, then of all.
-    unsorted: VecDeque<BlockSet>,
+    claimed: BlockSet,
+    /// The whole claim has arrived.
+    has_started: bool,
+    /// Overwritten since the feed's start.
+    spared: BlockSet,
+    /// What is left to sort of the urgent blocks, and of the others.
+    unsorted: [BlockSet; 2],
     buckets: BTreeMap<u32, Vec<Sorted>>,
     sorted_blocks: usize,
     sending: bool,
@@ -72,30 +74,47 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub(super) fn start(&mut self, urgent: BlockSet) {
-        if !self.owed.is_empty() {
-            self.unsorted = VecDeque::from([urgent.clone(), self.owed.clone()]);
-            self.urgent = urgent;
+    /// Takes a slice of the receiver's claim. Those of its blocks that are `urgent` go first.
+    pub(super) fn claim(&mut self, blocks: BlockSet, urgent: &BlockSet, is_last: bool) {
+        let urgent = blocks.intersection(urgent);
+        self.claimed.union_with(&blocks);
+        self.unsorted[0].union_with(&urgent);
+        self.unsorted[1].union_with(&blocks.without(&urgent));
+        self.has_started = is_last;
+    }
+
+    pub(super) fn claimed_blocks(&self) -> u64 {
+        self.claimed.len()
+    }
+
+    /// A mirrored write will bring the receiver these blocks.
+    pub(super) fn spare(&mut self, blocks: Range<u32>) {
+        if !self.has_started || self.claimed.intersects(blocks.clone()) {
+            self.spared.insert_range(blocks);
         }
     }
 
     pub(super) fn has_work(&self) -> bool {
-        self.sending || !self.unsorted.is_empty()
+        self.has_started && (self.sending || self.unsorted.iter().any(|left| !left.is_empty()))
     }
 
-    /// For a view that this node does not have.
-    pub(super) fn pick_unavailable(&mut self) -> Picked {
-        let unavailable = self.owed.take_front(1);
-        if self.owed.is_empty() {
-            *self = Stream::default();
+    pub(super) fn is_finished(&self) -> bool {
+        self.has_started && !self.has_work()
+    }
+
+    /// For a copy that this node does not have.
+    pub(super) fn pick_unknown(&mut self) -> Picked {
+        let unknown = self.claimed.take_front(1);
+        if self.claimed.is_empty() {
+            *self = Stream { has_started: true, ..Stream::default() };
         }
-        Picked { unavailable, ..Picked::default() }
+        Picked { unknown, ..Picked::default() }
     }
 
     /// Does one slice of work, which may yield nothing to send yet.
-    pub(super) fn pick(&mut self, contents: &Contents, view: View, most: usize) -> Picked {
+    pub(super) fn pick(&mut self, contents: &Contents, version: VersionId, most: usize) -> Picked {
         if !self.sending {
-            return self.sort_slice(contents, view);
+            return self.sort_slice(contents, version);
         }
         let mut picked = Picked::default();
         for _ in 0..most {
@@ -110,22 +129,23 @@ impl Stream {
             let [_, _, block @ ..] = self.next.pop().expect("no bucket is empty");
             let block = u32::from_be_bytes(block);
             if !self.spared.contains(block) {
-                picked.add(contents, view, block..block + 1);
+                picked.add(contents, version, block..block + 1);
             }
         }
         picked
     }
 
     /// Blocks without data need no disk, so they are returned at once.
-    fn sort_slice(&mut self, contents: &Contents, view: View) -> Picked {
+    fn sort_slice(&mut self, contents: &Contents, version: VersionId) -> Picked {
         let mut picked = Picked::default();
-        let in_urgent_pass = self.unsorted.len() > 1;
-        let Some(unsorted) = self.unsorted.front_mut() else { return picked };
+        let Some(unsorted) = self.unsorted.iter_mut().find(|left| !left.is_empty()) else {
+            return picked;
+        };
         let (mut lookups, mut end) = (0, 0);
         'slice: for run in unsorted.ranges() {
             for start in run.clone().step_by(RUN_BLOCKS as usize) {
                 end = run.end.min(start + RUN_BLOCKS);
-                picked.add(contents, view, start..end);
+                picked.add(contents, version, start..end);
                 lookups += 1;
                 if lookups.max(picked.entries.len()) >= SLICE_LOOKUPS
                     || picked.zeros.len() >= SLICE_BLOCKS
@@ -136,29 +156,14 @@ impl Stream {
         }
         unsorted.remove_range(unsorted.first().unwrap_or(0)..end);
         for (block, entry) in picked.entries.drain(..) {
-            let is_due = if in_urgent_pass {
-                self.owed.contains(block)
-            } else {
-                !self.urgent.contains(block)
-            };
-            if is_due {
-                let [_, _, high, low] = (entry.slot() % BUCKET_SLOTS).to_be_bytes();
-                let [a, b, c, d] = block.to_be_bytes();
-                let bucket = self.buckets.entry(entry.slot() / BUCKET_SLOTS).or_default();
-                bucket.push([high, low, a, b, c, d]);
-                self.sorted_blocks += 1;
-            }
+            let [_, _, high, low] = (entry.slot.index() % BUCKET_SLOTS).to_be_bytes();
+            let [a, b, c, d] = block.to_be_bytes();
+            let bucket = self.buckets.entry(entry.slot.index() / BUCKET_SLOTS).or_default();
+            bucket.push([high, low, a, b, c, d]);
+            self.sorted_blocks += 1;
         }
-        let finished = self.unsorted.pop_front_if(|unsorted| unsorted.is_empty()).is_some();
-        self.sending = finished || self.sorted_blocks >= MAX_SORTED_BLOCKS;
-        for set in [&mut picked.zeros, &mut picked.unavailable] {
-            if in_urgent_pass {
-                *set = set.intersection(&self.owed);
-            } else {
-                set.subtract(&self.urgent);
-            }
-            set.subtract(&self.spared);
-        }
+        self.sending = unsorted.is_empty() || self.sorted_blocks >= MAX_SORTED_BLOCKS;
+        picked.zeros.subtract(&self.spared);
         picked
     }
 }

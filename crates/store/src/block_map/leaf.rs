@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::mpsc;
 
-use super::Entry;
+use super::{Entry, Slot};
 
 /// An `Option<Entry>`, the same in memory and in a snapshot.
 pub(super) type Packed = [u8; 8];
@@ -16,11 +16,11 @@ pub(super) type Packed = [u8; 8];
 pub(super) type Keyed = [u8; 10];
 
 pub(super) fn pack(entry: Option<Entry>) -> Packed {
-    entry.map_or(0, |e| u64::from(e.slot()) | u64::from(e.checksum) << 32).to_le_bytes()
+    entry.map_or(0, |e| u64::from(e.slot.index()) | u64::from(e.checksum) << 32).to_le_bytes()
 }
 
 pub(super) fn unpack([a, b, c, d, checksum @ ..]: Packed) -> Option<Entry> {
-    let slot = NonZeroU32::new(u32::from_le_bytes([a, b, c, d]))?;
+    let slot = Slot(NonZeroU32::new(u32::from_le_bytes([a, b, c, d]))?);
     Some(Entry { slot, checksum: u32::from_le_bytes(checksum) })
 }
 

@@ -1,30 +1,50 @@
 //! Which slot holds each block: 10 bytes a block while sparse, 8 once dense.
 
-mod exchange;
 mod leaf;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::leaf::Tables;
 use self::leaf::{LEAF_BLOCKS, Leaf};
 
+/// A place for one block in the `blocks` file. Never zero, because the superblocks come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slot(pub(crate) NonZeroU32);
+
+impl Slot {
+    pub(crate) fn at(index: u32) -> Slot {
+        Slot(NonZeroU32::new(index).expect("slots follow the superblocks"))
+    }
+
+    /// Reading in this order suits the disk.
+    pub fn index(self) -> u32 {
+        self.0.get()
+    }
+
+    pub(crate) fn offset(self) -> u64 {
+        crate::offset_of(self.index())
+    }
+}
+
 /// Where a block's data is, and what it must look like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    /// Never zero, because the file starts with the superblocks.
-    pub(crate) slot: NonZeroU32,
+    pub slot: Slot,
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
 }
 
 impl Entry {
-    /// Reading in this order suits the disk.
-    pub fn slot(self) -> u32 {
-        self.slot.get()
+    /// In a layer: zeros. No data is ever in that slot, which is a superblock's.
+    pub(crate) const BLANK: Entry = Entry { slot: Slot(NonZeroU32::MIN), checksum: 0 };
+
+    pub(crate) fn unless_blank(self) -> Option<Entry> {
+        (self != Entry::BLANK).then_some(self)
     }
 }
 
@@ -32,7 +52,7 @@ const GROUP_LEAVES: u32 = u64::BITS;
 
 /// Neighbouring leaves. Only those that were ever written take room, so that a few blocks
 /// scattered over a large volume cost what a few blocks do.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Group {
     /// A bit for each of `leaves`.
     present: u64,
@@ -72,7 +92,7 @@ struct Scan {
 
 #[derive(Default)]
 pub(crate) struct BlockMap {
-    groups: Vec<Group>,
+    groups: Vec<Option<Arc<Group>>>,
     scan: Option<Scan>,
 }
 
@@ -81,6 +101,11 @@ fn key_in_leaf(block: u32) -> usize {
 }
 
 impl BlockMap {
+    /// A map with the same entries. The two share each group until one of them changes it.
+    pub(crate) fn share(&self) -> BlockMap {
+        BlockMap { groups: self.groups.clone(), scan: None }
+    }
+
     pub(crate) fn get(&self, block: u32) -> Option<Entry> {
         self.leaf(block / LEAF_BLOCKS)?.get(key_in_leaf(block))
     }
@@ -109,20 +134,22 @@ impl BlockMap {
         }
     }
 
-    /// The entries at and after `from`, whole leaves at a time, until there are `enough`.
-    /// Returns the block to go on from, or `None` at the end.
-    pub(crate) fn page(
-        &self,
-        from: u32,
-        enough: usize,
-        out: &mut Vec<(u32, Entry)>,
-    ) -> Option<u32> {
-        let mut from = from;
-        while out.len() < enough {
+    /// The block before which there are `enough` entries from `from` on, or `None` if there are no
+    /// more than that in all. It stops early where the leaves hold little.
+    pub(crate) fn end_of_page(&self, mut from: u32, enough: usize) -> Option<u32> {
+        const MAX_LEAVES: usize = 1024;
+        let (mut seen, mut end) = (0, None);
+        for _ in 0..MAX_LEAVES {
             let (index, _) = self.first_leaf(from / LEAF_BLOCKS..u32::MAX)?;
-            let end = (index + 1) * LEAF_BLOCKS;
-            self.visit(from.max(index * LEAF_BLOCKS)..end, |block, entry| out.push((block, entry)));
-            from = end;
+            let blocks = from.max(index * LEAF_BLOCKS)..(index + 1) * LEAF_BLOCKS;
+            from = blocks.end;
+            self.visit(blocks, |block, _| {
+                end = end.or((seen == enough).then_some(block));
+                seen += 1;
+            });
+            if end.is_some() {
+                return end;
+            }
         }
         Some(from)
     }
@@ -212,21 +239,25 @@ impl BlockMap {
     }
 
     fn leaf(&self, index: u32) -> Option<&Leaf> {
-        self.groups.get((index / GROUP_LEAVES) as usize)?.leaf(index % GROUP_LEAVES)
+        self.groups.get((index / GROUP_LEAVES) as usize)?.as_ref()?.leaf(index % GROUP_LEAVES)
     }
 
     fn leaf_mut(&mut self, index: u32) -> &mut Leaf {
         let group = (index / GROUP_LEAVES) as usize;
         if self.groups.len() <= group {
-            self.groups.resize_with(group + 1, Group::default);
+            self.groups.resize(group + 1, None);
         }
-        self.groups[group].leaf_mut(index % GROUP_LEAVES)
+        Arc::make_mut(self.groups[group].get_or_insert_default()).leaf_mut(index % GROUP_LEAVES)
     }
 
     fn first_leaf(&self, mut among: Range<u32>) -> Option<(u32, &Leaf)> {
         while !among.is_empty() {
             let group = self.groups.get((among.start / GROUP_LEAVES) as usize)?;
             let place = among.start % GROUP_LEAVES;
+            let Some(group) = group else {
+                among.start += GROUP_LEAVES - place;
+                continue;
+            };
             match group.leaf(place) {
                 Some(leaf) if leaf.is_empty() => among.start += 1,
                 Some(leaf) => return Some((among.start, leaf)),
@@ -256,7 +287,8 @@ mod tests {
         let (mut map, mut model) = (BlockMap::default(), BTreeMap::new());
         let mut change = |map: &mut BlockMap, model: &mut BTreeMap<u32, Entry>| {
             let block = if rng.bool() { rng.u32(4000..8300) } else { rng.u32(..300) << 21 };
-            let entry = NonZeroU32::new(rng.u32(..8)).map(|slot| Entry { slot, checksum: block });
+            let entry = NonZeroU32::new(rng.u32(..8))
+                .map(|slot| Entry { slot: Slot(slot), checksum: block });
             let old = match entry {
                 Some(entry) => model.insert(block, entry),
                 None => model.remove(&block),

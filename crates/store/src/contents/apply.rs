@@ -2,150 +2,229 @@
 
 use std::ops::Range;
 
-use super::{ALL_BLOCKS, Contents, Image, Keeps, set_in};
+use super::{ALL_BLOCKS, Contents};
 use crate::block_map::BlockMap;
-use crate::{BlockSet, Entry, Mark, Record, Set, SetOp, View};
+use crate::{BlockSet, Entry, Mark, Record, Set, SetOp, VersionId};
 
 impl Contents {
+    /// Whether the record names only versions that it may.
+    pub(crate) fn accepts(&self, record: &Record) -> bool {
+        let is_layer = |version| self.layers.contains_key(version);
+        match record {
+            Record::Put { version, entry, .. } | Record::PutLost { version, entry, .. } => {
+                is_layer(version) && *entry != Entry::BLANK
+            }
+            Record::Zero { version, .. }
+            | Record::Branch(version)
+            | Record::Excerpt { from: version, .. } => is_layer(version),
+            Record::Share { from, to, .. } | Record::MarkDifferences { of: to, from } => {
+                is_layer(from) && is_layer(to)
+            }
+            Record::Switch(version) => is_layer(version) && !self.is_shrunk(*version),
+            Record::Shrink(version) => is_layer(version) && *version != self.volume(),
+            Record::Drop(version) => self.has(*version) && *version != self.volume(),
+            Record::Clear
+            | Record::Edit { .. }
+            | Record::Combine { .. }
+            | Record::Note { .. }
+            | Record::Append { .. } => true,
+        }
+    }
+
+    /// The record is one that [`Self::accepts`].
     pub(crate) fn apply(&mut self, record: &Record) {
         match record {
-            &Record::Put { block, entry, mark } => {
-                let view = self.mark(block..block + 1, mark);
-                self.replace(view, block, Some(entry));
+            &Record::Put { version, block, entry, mark } => {
+                self.mark(version, block..block + 1, mark);
+                self.replace(version, block, Some(entry));
             }
-            Record::Zero { blocks, mark } => {
-                self.note_zeroed(blocks, *mark);
-                blocks.ranges().for_each(|run| self.zero(run, *mark));
+            &Record::PutLost { version, block, entry } => {
+                self.apply(&Record::Put { version, block, entry, mark: Mark::Fetched });
+                self.set_mut(Set::Lost(version)).insert(block);
             }
-            Record::NextWrite => self.scalars.last_write += 1,
-            &Record::Confirm(number) => {
-                let scalars = &mut self.scalars;
-                scalars.confirmed = number.min(scalars.last_write);
-                let confirmed = scalars.unconfirmed.partition_point(|(write, _)| *write <= number);
-                scalars.unconfirmed.drain(..confirmed);
-            }
-            Record::DoubtUnconfirmed => {
-                for (_, blocks) in std::mem::take(&mut self.scalars.unconfirmed) {
-                    self.set_mut(Set::Doubt).insert_range(blocks);
+            &Record::Zero { version, ref blocks, mark } => {
+                for run in blocks.ranges() {
+                    self.mark(version, run.clone(), mark);
+                    for (block, _) in self.entries(version, run) {
+                        self.replace(version, block, None);
+                    }
                 }
             }
-            &Record::Renumber { last_write, confirmed } => {
-                (self.scalars.last_write, self.scalars.confirmed) = (last_write, confirmed);
+            Record::Share { from, to, blocks } => self.share(*from, *to, blocks),
+            &Record::Branch(from) => {
+                let version = self.add_layer(self.layers[&from].share());
+                for set in Set::ENDED_BY_WRITES {
+                    *self.set_mut(set(version)) = self.set(set(from)).clone();
+                }
+            }
+            Record::Excerpt { from, blocks } => self.excerpt(*from, blocks),
+            &Record::Switch(version) => (self.scalars.volume, self.unfolded) = (version, Some(0)),
+            &Record::Drop(version) => self.drop_version(version),
+            &Record::Shrink(version) => self.shrink(version),
+            Record::Clear => {
+                Vec::from_iter(self.layers.keys().copied()).into_iter().for_each(|version| {
+                    self.drop_version(version);
+                });
+                self.discarded.push((std::mem::take(&mut self.home), 0));
+                (self.scalars.volume, self.unfolded) = (self.add_layer(BlockMap::default()), None);
             }
             Record::Edit { set, op, blocks } => self.combine(*set, *op, blocks),
             &Record::Combine { set, op, with } => self.combine(set, op, &self.set(with).clone()),
-            Record::Freeze => self.freeze(),
-            &Record::GoBack(image) => self.go_back(image),
-            Record::Excerpt(blocks) => {
-                self.scalars.images_made += 1;
-                let (id, mut kept) = (self.newest_image(), BlockMap::default());
-                for run in blocks.ranges() {
-                    self.volume.visit(run, |block, entry| _ = kept.set(block, Some(entry)));
-                }
-                self.images.insert(id, Image { kept, keeps: Keeps::Excerpt });
-                *self.set_mut(Set::Own(id)) = blocks.clone();
+            &Record::MarkDifferences { of, from } => {
+                self.combine(
+                    Set::Changed(of),
+                    SetOp::Union,
+                    &self.differences(of, from, ALL_BLOCKS),
+                );
             }
-            &Record::Drop(id) => {
-                self.images.entry(id).and_modify(|image| image.keeps = Keeps::Nothing(0));
-                self.sets.remove(&Set::Missing(View::Image(id)));
-                for set in [Set::Own, Set::Lost, Set::Blank, Set::Unread, Set::Zeroed] {
-                    self.sets.remove(&set(id));
-                }
+            Record::Note { key, bytes } if bytes.is_empty() => _ = self.scalars.notes.remove(key),
+            Record::Note { key, bytes } => _ = self.scalars.notes.insert(*key, bytes.to_vec()),
+            Record::Append { key, bytes } => {
+                self.scalars.notes.entry(*key).or_default().extend_from_slice(bytes);
             }
-            &Record::GiveUpSurroundings(id) => self.give_up_surroundings(id),
-            &Record::Revert { image, changed } => {
-                let replaced = self.replaced(image, ALL_BLOCKS);
-                for block in replaced.iter() {
-                    let entry = self.kept(View::Image(image)).and_then(|kept| kept.get(block));
-                    self.replace(View::Volume, block, entry);
-                }
-                *self.set_mut(changed) = replaced;
-            }
-            Record::Ledger(ledger) => self.scalars.ledger = ledger.clone(),
         }
     }
 
-    /// Marks the blocks, which are then no longer missing. Returns the view that the write goes to.
-    fn mark(&mut self, blocks: Range<u32>, mark: Mark) -> View {
-        let view = match mark {
-            Mark::Mirrored => {
-                self.scalars.unconfirmed.push_back((self.scalars.last_write, blocks.clone()));
-                View::Volume
+    fn mark(&mut self, version: VersionId, blocks: Range<u32>, mark: Mark) {
+        if matches!(mark, Mark::Changed | Mark::Alone) {
+            self.set_mut(Set::Changed(version)).insert_range(blocks.clone());
+        }
+        if mark == Mark::Alone {
+            self.set_mut(Set::Unsent).insert_range(blocks.clone());
+        }
+        for set in Set::ENDED_BY_WRITES {
+            if let Some(set) = self.sets.get_mut(&set(version)).filter(|set| !set.is_empty()) {
+                set.remove_range(blocks.clone());
             }
-            Mark::Alone => {
-                self.set_mut(Set::Changed).insert_range(blocks.clone());
-                View::Volume
-            }
-            Mark::Resync(view) => view,
-        };
-        self.sets.entry(Set::Missing(view)).and_modify(|missing| missing.remove_range(blocks));
-        view
+        }
     }
 
-    /// Not in [`Set::Blank`], since going back takes time for each block of that, and one trim of
-    /// free space can cover most of the volume.
-    fn note_zeroed(&mut self, blocks: &BlockSet, mark: Mark) {
-        if matches!(mark, Mark::Resync(View::Image(_))) {
+    fn replace(&mut self, version: VersionId, block: u32, entry: Option<Entry>) {
+        if version != self.volume() {
+            return self.replace_in_layer(version, block, Some(entry.unwrap_or(Entry::BLANK)));
+        }
+        let giving_up: Vec<_> = (self.scalars.shrunk.iter().copied())
+            .filter(|&shrunk| {
+                let shared =
+                    self.entry(shrunk, block).filter(|&it| Some(it) == self.entry(version, block));
+                shared.is_some() && !self.set(Set::Changed(shrunk)).contains(block)
+            })
+            .collect();
+        self.replace_at_home(block, entry);
+        if self.unfolded.is_some() {
+            self.replace_in_layer(version, block, None);
+        }
+        for shrunk in giving_up {
+            self.set_mut(Set::Unknown(shrunk)).insert(block);
+            self.replace_in_layer(shrunk, block, None);
+        }
+    }
+
+    /// `None` lets the home show through.
+    fn replace_in_layer(&mut self, version: VersionId, block: u32, own: Option<Entry>) {
+        let layer = self.layers.get_mut(&version).expect("the record was accepted");
+        if own.is_some() || layer.get(block).is_some() {
+            let old = layer.set(block, own);
+            self.free_if_unused(block, old);
+        }
+    }
+
+    /// Each layer but the volume's goes on seeing what it saw.
+    pub(super) fn replace_at_home(&mut self, block: u32, entry: Option<Entry>) {
+        let old = self.home.set(block, entry);
+        if old == entry {
             return;
         }
-        let owed = self.set(Set::Missing(View::Volume)).intersection(blocks);
-        if !owed.is_empty() {
-            for id in Vec::from_iter(self.images_that_follow()) {
-                self.set_mut(Set::Zeroed(id)).union_with(&owed);
+        for (_, layer) in self.layers.iter_mut().filter(|(id, _)| **id != self.scalars.volume) {
+            match layer.get(block) {
+                None => _ = layer.set(block, Some(old.unwrap_or(Entry::BLANK))),
+                Some(own) if own.unless_blank() == entry => _ = layer.set(block, None),
+                Some(_) => {}
             }
-        }
-    }
-
-    fn zero(&mut self, blocks: Range<u32>, mark: Mark) {
-        let view = self.mark(blocks.clone(), mark);
-        let mut mapped = Vec::new();
-        let map = self.kept(view).unwrap_or(&self.volume);
-        map.visit(blocks.clone(), |block, _| mapped.push(block));
-        mapped.into_iter().for_each(|block| self.replace(view, block, None));
-        if let View::Image(id) = view {
-            self.set_mut(Set::Blank(id)).insert_range(blocks);
-        }
-    }
-
-    pub(super) fn replace(&mut self, view: View, block: u32, entry: Option<Entry>) {
-        let Some(map) = self.map_mut(view) else { return };
-        let old = map.set(block, entry);
-        match view {
-            View::Volume => self.keep_for_images(block, old),
-            View::Image(id) => _ = self.set_mut(Set::Blank(id)).remove(block),
         }
         self.free_if_unused(block, old);
     }
 
-    /// The volume's entry `old` has been replaced. Each image that still shared it keeps it now.
-    pub(super) fn keep_for_images(&mut self, block: u32, old: Option<Entry>) {
-        for (&id, image) in &mut self.images {
-            let is_in = |set| set_in(&self.sets, set).contains(block);
-            if matches!(image.keeps, Keeps::Nothing(_) | Keeps::Excerpt)
-                || [Set::Missing(View::Image(id)), Set::Lost(id), Set::Blank(id)]
-                    .into_iter()
-                    .any(is_in)
-                || image.kept.get(block).is_some()
-            {
-                continue;
-            }
-            if old.is_none() {
-                self.sets.entry(Set::Blank(id)).or_default().insert(block);
-            } else if image.keeps == Keeps::Everything || is_in(Set::Own(id)) {
-                image.kept.set(block, old);
-            } else {
-                self.sets.entry(Set::Lost(id)).or_default().insert(block);
-            }
-        }
-    }
-
     pub(super) fn free_if_unused(&mut self, block: u32, old: Option<Entry>) {
-        if let Some(old) = old.filter(|&old| !self.refers_to(block, old)) {
-            self.freed.push(old.slot());
+        let old = old.and_then(Entry::unless_blank);
+        self.freed.extend(old.filter(|&old| !self.refers_to(block, old)).map(|old| old.slot));
+    }
+
+    fn share(&mut self, from: VersionId, to: VersionId, blocks: &BlockSet) {
+        for run in blocks.ranges() {
+            self.mark(to, run.clone(), Mark::Fetched);
+            if run.len() == 1 {
+                self.share_block(from, to, run.start);
+            } else {
+                let differing = self.differences(from, to, run);
+                differing.iter().for_each(|block| self.share_block(from, to, block));
+            }
+        }
+        for set in Set::ENDED_BY_WRITES {
+            let shared = self.set(set(from)).intersection(blocks);
+            if !shared.is_empty() {
+                self.set_mut(set(to)).union_with(&shared);
+            }
         }
     }
 
-    pub(super) fn combine(&mut self, set: Set, op: SetOp, with: &BlockSet) {
+    fn share_block(&mut self, from: VersionId, to: VersionId, block: u32) {
+        let entry = self.entry(from, block);
+        if entry != self.entry(to, block) {
+            self.replace(to, block, entry);
+        }
+    }
+
+    fn new_version(&mut self) -> VersionId {
+        self.scalars.newest.0 += 1;
+        self.scalars.newest
+    }
+
+    fn add_layer(&mut self, layer: BlockMap) -> VersionId {
+        let version = self.new_version();
+        self.layers.insert(version, layer);
+        version
+    }
+
+    fn excerpt(&mut self, from: VersionId, blocks: &BlockSet) {
+        let version = self.new_version();
+        self.scalars.excerpts.insert(version);
+        for run in blocks.ranges() {
+            for (block, entry) in self.entries(from, run) {
+                self.scalars.excerpted.insert((block, version), entry);
+            }
+        }
+        *self.set_mut(Set::Changed(version)) = blocks.clone();
+    }
+
+    fn drop_version(&mut self, version: VersionId) {
+        self.discarded.extend(self.layers.remove(&version).map(|layer| (layer, 0)));
+        self.scalars.shrunk.remove(&version);
+        if self.scalars.excerpts.remove(&version) {
+            let own = self.scalars.excerpted.extract_if(.., |(_, of), _| *of == version);
+            for ((block, _), entry) in Vec::from_iter(own) {
+                self.free_if_unused(block, Some(entry));
+            }
+        }
+        self.sets.remove(&Set::Changed(version));
+        Set::ENDED_BY_WRITES.iter().for_each(|set| _ = self.sets.remove(&set(version)));
+    }
+
+    fn shrink(&mut self, version: VersionId) {
+        self.scalars.shrunk.insert(version);
+        let (volume, changed) = (self.volume(), self.set(Set::Changed(version)).clone());
+        let mut given_up = self.set(Set::Missing(version)).clone().without(&changed);
+        self.set_mut(Set::Missing(version)).subtract(&given_up);
+        for block in self.differences(version, volume, ALL_BLOCKS).without(&changed).iter() {
+            if self.entry(version, block).is_some() {
+                given_up.insert(block);
+                self.share_block(volume, version, block);
+            }
+        }
+        self.set_mut(Set::Unknown(version)).union_with(&given_up);
+    }
+
+    fn combine(&mut self, set: Set, op: SetOp, with: &BlockSet) {
         let set = self.set_mut(set);
         match op {
             SetOp::Assign => *set = with.clone(),
@@ -153,12 +232,5 @@ impl Contents {
             SetOp::Subtract => set.subtract(with),
             SetOp::Intersect => *set = set.intersection(with),
         }
-    }
-
-    pub(super) fn freeze(&mut self) {
-        self.scalars.images_made += 1;
-        let id = self.newest_image();
-        self.images.insert(id, Image { kept: BlockMap::default(), keeps: Keeps::Everything });
-        *self.set_mut(Set::Lost(id)) = self.set(Set::Missing(View::Volume)).clone();
     }
 }

@@ -1,5 +1,9 @@
 //! Every change to a store's contents. The same code applies a record live and at recovery.
 //!
+//! These are the store's whole interface for versions. Each says what a version holds afterwards,
+//! and nothing of how that is laid out. None takes longer for a larger volume or for versions that
+//! differ more, except `Shrink` and `MarkDifferences`.
+//!
 //! Records are stored with `postcard`, so variants may be added at the end but never reordered.
 
 use bytes::Bytes;
@@ -7,59 +11,50 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlockSet, Entry};
 
-/// Names a frozen image within one store. Never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ImageId(pub u64);
+/// Names a version within one store. Never used twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VersionId(pub u64);
 
-/// A version of the volume that can be read: the present one, or a frozen image.
+/// Names a note: a kind and a number, both of the owner's choosing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum View {
-    Volume,
-    Image(ImageId),
-}
+pub struct NoteKey(pub u8, pub u64);
 
-/// Why a block is written, which decides how it is marked.
+/// The sets that a written block joins, in the very record that writes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
-    /// By a client, on both nodes. It stays unconfirmed until the peer has it.
-    Mirrored,
-    /// By a client, without the peer. It joins [`Set::Changed`].
+    /// None: it is a client's write to both volumes.
+    Common,
+    /// [`Set::Changed`].
+    Changed,
+    /// [`Set::Changed`] and [`Set::Unsent`].
     Alone,
-    /// From the peer, because this view was missing it.
-    Resync(View),
+    /// None, and no client waits for it.
+    Fetched,
 }
 
-/// The persistent sets of blocks.
+/// The persistent sets of blocks. A version's sets go when it does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Set {
-    /// Written alone since the last shared generation. Only this means "this side wrote".
-    Changed,
-    /// May differ from the peer, though not by a lone write. Mostly, it was in flight at a cut or
-    /// crash.
-    Doubt,
-    /// Written by the peer, and given up by going back to the last whole image.
-    Forgone,
-    /// Owed by the peer. Any write takes its block out.
-    Missing(View),
-    /// What the volume's four sets were before an adoption that is not yet settled.
-    SealedChanged,
-    SealedDoubt,
-    SealedForgone,
-    SealedMissing,
-    /// Saved ahead of an adoption, which makes them the missing set and a copy's own blocks.
-    StagedMissing,
-    StagedOwn,
-    /// The blocks that an image exists to keep. It never gives them up.
-    Own(ImageId),
-    /// Blocks that an image has no content for, and never will.
-    Lost(ImageId),
-    /// Blocks that are zeros in an image, though the volume has moved on.
-    Blank(ImageId),
-    /// Lost blocks that the peer has, but failed to read. They are worth asking for again.
-    Unread(ImageId),
-    /// Missing blocks that zeros have filled since an image was made. Where nothing was stored,
-    /// they replaced no entry, and yet going back to the image undoes them.
-    Zeroed(ImageId),
+    /// What this version's side wrote since the common version.
+    Changed(VersionId),
+    /// Blocks that have yet to arrive, and hold older data meanwhile. Any write takes its block out.
+    Missing(VersionId),
+    /// Blocks that cannot be read, since what they hold is not this version's. Any write takes its
+    /// block out.
+    Unknown(VersionId),
+    /// Blocks whose checksum is known, but whose data no disk could read when last asked. Any write
+    /// takes its block out.
+    Lost(VersionId),
+    /// What the peer has yet to hear of.
+    Unsent,
+    /// A large set on its way in, a slice at a time.
+    Staged,
+}
+
+impl Set {
+    /// What becomes untrue of a block when it is written.
+    pub(crate) const ENDED_BY_WRITES: [fn(VersionId) -> Set; 3] =
+        [Set::Missing, Set::Unknown, Set::Lost];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,25 +69,45 @@ pub enum SetOp {
 pub enum Record {
     /// Made only by [`Store::write`](crate::Store::write), which supplies the slot.
     Put {
+        version: VersionId,
         block: u32,
         entry: Entry,
         mark: Mark,
     },
+    /// Made only by [`Store::write_lost`](crate::Store::write_lost). The slot is not written.
+    PutLost {
+        version: VersionId,
+        block: u32,
+        entry: Entry,
+    },
     Zero {
+        version: VersionId,
         blocks: BlockSet,
         mark: Mark,
     },
-    /// The mirrored blocks that follow belong to the next write in the pair's order.
-    NextWrite,
-    /// The peer has every write up to this number.
-    Confirm(u64),
-    /// Moves what the peer has not confirmed into [`Set::Doubt`].
-    DoubtUnconfirmed,
-    /// Sets the count of mirrored writes, which starts again in each shared generation.
-    Renumber {
-        last_write: u64,
-        confirmed: u64,
+    /// `to` takes what `from` has in these blocks. No data is copied.
+    Share {
+        from: VersionId,
+        to: VersionId,
+        blocks: BlockSet,
     },
+    /// Makes a version with the same blocks as this one, and none of them changed.
+    Branch(VersionId),
+    /// Makes a version of only these blocks, which are its changed ones. It has zeros everywhere
+    /// else and cannot be written, so it never grows.
+    Excerpt {
+        from: VersionId,
+        blocks: BlockSet,
+    },
+    /// This version is now the volume. The one that was stays until it is dropped.
+    Switch(VersionId),
+    /// The version is gone at once, and its slots are freed a slice at a time. Never the volume.
+    Drop(VersionId),
+    /// From now on the version holds no slot of its own but for its changed blocks. What it gives
+    /// up becomes unknown. This makes room on a full disk.
+    Shrink(VersionId),
+    /// Drops every version but the excerpts, and makes a new volume of zeros.
+    Clear,
     Edit {
         set: Set,
         op: SetOp,
@@ -103,24 +118,19 @@ pub enum Record {
         op: SetOp,
         with: Set,
     },
-    /// Makes an image of the volume. What the volume is missing is lost to it.
-    Freeze,
-    /// The image is gone at once, and its slots are freed a slice at a time.
-    Drop(ImageId),
-    /// From now on the image keeps only its own blocks, to make room on a full disk.
-    GiveUpSurroundings(ImageId),
-    /// The volume becomes the image again. The blocks that this changes are put in `changed`.
-    /// Only found in old logs: it works block by block, and [`Record::GoBack`] has replaced it.
-    Revert {
-        image: ImageId,
-        changed: Set,
+    /// The blocks in which `of` differs from `from` join its changed ones.
+    MarkDifferences {
+        of: VersionId,
+        from: VersionId,
     },
-    /// The owner's own state, which means nothing to the store.
-    Ledger(Bytes),
-    /// Makes an image of only these blocks, which are its own. It has zeros everywhere else, so
-    /// it never grows.
-    Excerpt(BlockSet),
-    /// Makes an image of the volume, as `Freeze` does, and then the volume becomes this older image
-    /// again. The blocks that this changes are the new image's own.
-    GoBack(ImageId),
+    /// The owner's own state, which means nothing to the store. An empty note is removed.
+    Note {
+        key: NoteKey,
+        bytes: Bytes,
+    },
+    /// Adds to the end of a note.
+    Append {
+        key: NoteKey,
+        bytes: Bytes,
+    },
 }

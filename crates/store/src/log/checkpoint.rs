@@ -10,11 +10,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::contents::Layers;
 use crate::disk::Op;
 use crate::format::{self, Checkpoint, Part, Superblock};
 use crate::io::{Io, Purpose};
 use crate::log::commit::{Commit, Commits};
-use crate::{BlockSet, Contents, Record, Set, SetOp, Ticket, Tuning, View};
+use crate::{BlockSet, Contents, Record, Set, SetOp, Ticket, Tuning};
 
 /// About a million writes, which take a second to replay: each one misses the cache many times.
 const QUICK_JOURNAL_BYTES: u64 = 16 << 20;
@@ -38,10 +39,9 @@ struct Snapshot {
     checkpoint: Checkpoint,
     /// It shows the contents as of this commit.
     as_of: Ticket,
-    maps_left: Vec<View>,
     sets_left: Vec<(Set, BlockSet)>,
-    /// The next frame is a dropped image's.
-    sets_wait: bool,
+    layers_left: Layers,
+    home_left: bool,
     /// Durable records since `as_of`, which start its journal, in pieces of about `frame_bytes`.
     records: VecDeque<Vec<u8>>,
     /// The pieces that had piled up when the maps were done. They too go a frame at a time.
@@ -130,16 +130,16 @@ impl Checkpoints {
             Some(_) => {}
             // With nothing in the open batch, the contents are exactly those of a commit.
             None if commits.open.is_empty() && wants_snapshot => {
-                let (head, maps_left, sets_left) = contents.begin_snapshot();
+                let (head, layers_left, sets_left) = contents.begin_snapshot();
                 let number = self.superblock.checkpoint.number + 1;
                 let mut checkpoint = Checkpoint { number, ..Checkpoint::default() };
                 io.submit(Purpose::Snapshot, checkpoint.append(store_id, &Part::Head(head), &[]));
                 self.snapshot = Some(Snapshot {
                     checkpoint,
                     as_of: commits.ticket(),
-                    maps_left,
                     sets_left,
-                    sets_wait: false,
+                    layers_left,
+                    home_left: true,
                     records: VecDeque::new(),
                     backlog: 0,
                     frame_bytes: tuning.snapshot_frame_bytes,
@@ -256,58 +256,43 @@ impl Checkpoints {
         self.snapshot.take_if(|snapshot| snapshot.is_abandoned);
     }
 
-    /// Millions of entries are about to change, and a scan would have to remember each. It is
-    /// cheaper to start the snapshot again, unless it is the only way out of a full journal.
+    /// The home is about to be replaced, so a scan of it cannot go on.
     pub(crate) fn make_way(&mut self, contents: &mut Contents) {
-        if let Some(snapshot) = &mut self.snapshot
-            && !snapshot.maps_left.is_empty()
-            && self.refused.is_none()
-        {
-            snapshot.end_scans(contents);
+        if let Some(snapshot) = self.snapshot.as_mut().filter(|snapshot| snapshot.home_left) {
+            contents.home_mut().end_scan();
             snapshot.is_abandoned = true;
             self.snapshot.take_if(|snapshot| snapshot.next_frame.is_some());
         }
     }
 
     pub(crate) fn snapshot_found_no_space(&mut self, now: Duration, contents: &mut Contents) {
-        self.snapshot.take().expect("a frame was outstanding").end_scans(contents);
+        self.snapshot = None;
+        contents.home_mut().end_scan();
         self.next_snapshot = now + 4 * RETRY_AFTER;
     }
 }
 
 impl Snapshot {
     fn is_written(&self) -> bool {
-        self.maps_left.is_empty() && self.backlog == 0 && self.next_frame.is_some()
+        !self.home_left && self.backlog == 0 && self.next_frame.is_some()
     }
 
-    fn end_scans(&mut self, contents: &mut Contents) {
-        for view in self.maps_left.drain(..) {
-            contents.map_mut(view).expect("a map outlives its scan").end_scan();
-        }
-    }
-
-    /// The sets go first: until a chunk is saved, a write to it makes a second copy in memory.
-    /// Only an image that has been dropped goes before them, since it holds its slots until then.
+    /// The sets and the layers go first: until a part of those is saved, a write to it makes a second
+    /// copy in memory.
     fn advance(&mut self, now: Duration, store_id: u64, contents: &mut Contents, io: &mut Io) {
-        let is_dropped = |view: &View| contents.is_dropped(*view);
-        // A frame holds one part, so the order changes only between frames.
-        if self.body.is_empty() {
-            let dropped = self.maps_left.iter().rposition(is_dropped);
-            if let Some(at) = dropped {
-                self.maps_left[at..].rotate_left(1);
-            }
-            self.sets_wait = dropped.is_some();
-        }
-        let next_set = self.sets_left.last_mut().filter(|_| !self.sets_wait);
-        let (part, is_last) = if let Some((set, left)) = next_set {
+        let (part, is_last) = if let Some((set, left)) = self.sets_left.last_mut() {
             let blocks = left.take_front(SLICE_BLOCKS);
             format::encode(&Record::Edit { set: *set, op: SetOp::Union, blocks }, &mut self.body);
             self.sets_left.pop_if(|(_, left)| left.is_empty());
             (Part::Records, self.sets_left.is_empty())
-        } else if let Some(&view) = self.maps_left.last() {
-            let map = contents.map_mut(view).expect("a map outlives its scan");
-            map.scan_leaves(self.frame_bytes, &mut self.body);
-            (Part::Leaves(view), self.maps_left.pop_if(|_| !map.is_scanning()).is_some())
+        } else if let Some((version, layer)) = self.layers_left.last_mut() {
+            layer.scan_leaves(self.frame_bytes, &mut self.body);
+            let part = Part::Leaves(Some(*version));
+            (part, self.layers_left.pop_if(|(_, layer)| !layer.is_scanning()).is_some())
+        } else if self.home_left {
+            contents.home_mut().scan_leaves(self.frame_bytes, &mut self.body);
+            self.home_left = contents.home_mut().is_scanning();
+            (Part::Leaves(None), !self.home_left)
         } else if self.backlog > 0 {
             self.backlog -= 1;
             self.body = self.records.pop_front().expect("the backlog counts pieces");
@@ -322,7 +307,7 @@ impl Snapshot {
         self.next_frame = None;
         io.submit(Purpose::Snapshot, self.checkpoint.append(store_id, &part, &self.body));
         self.body.clear();
-        if matches!(part, Part::Leaves(_)) && self.maps_left.is_empty() {
+        if matches!(part, Part::Leaves(None)) && !self.home_left {
             self.checkpoint.snapshot_bytes = self.checkpoint.bytes;
             self.backlog = self.records.len().saturating_sub(1);
         }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use crate::disk::{File, Op};
 use crate::format::{self, CommitHead, Position, RING_START, Superblock};
 use crate::io::{Io, Purpose};
-use crate::{BLOCK_BYTES, offset_of};
+use crate::{BLOCK_BYTES, Slot, offset_of};
 
 /// Numbers a commit, since the store was opened. Work that must wait for the disk keeps one, and
 /// goes on once [`Store::durable`](crate::Store::durable) has reached it.
@@ -30,11 +30,11 @@ const FRAME_SLACK_BYTES: usize = 128;
 pub(crate) struct Batch {
     pub(crate) records: Vec<u8>,
     /// The slots to write, whose data is in `unwritten`.
-    slots: Vec<u32>,
+    slots: Vec<Slot>,
     /// How many of them are not resync.
     pub(crate) client_blocks: usize,
     /// The slots that its records leave unused.
-    pub(crate) freed: Vec<u32>,
+    pub(crate) freed: Vec<Slot>,
     /// Something waits for it. Otherwise it can ride along with the next one.
     pub(crate) urgent: bool,
 }
@@ -62,14 +62,14 @@ pub(crate) struct Commits {
     /// The open batch is waiting for the journal to make room in the ring.
     pub(crate) wants_ring: bool,
     /// Data that a read cannot yet get from the disk.
-    unwritten: BTreeMap<u32, Bytes>,
+    unwritten: BTreeMap<Slot, Bytes>,
     /// The last commit that was sent to the disk.
     closed: Ticket,
     end: Position,
     pub(crate) durable: Ticket,
     pub(crate) durable_end: Position,
     /// Durable commits that recovery would still check, with the slots that they freed.
-    unvouched: VecDeque<(Ticket, Vec<u32>)>,
+    unvouched: VecDeque<(Ticket, Vec<Slot>)>,
     boot: u64,
     /// A moving average of the blocks in a commit, times 16.
     recent_blocks: usize,
@@ -115,7 +115,7 @@ impl Commits {
         self.unwritten.len()
     }
 
-    pub(crate) fn unwritten(&self, slot: u32) -> Option<&Bytes> {
+    pub(crate) fn unwritten(&self, slot: Slot) -> Option<&Bytes> {
         self.unwritten.get(&slot)
     }
 
@@ -136,7 +136,7 @@ impl Commits {
             || self.unvouched.iter().any(|(_, freed)| !freed.is_empty())
     }
 
-    pub(crate) fn add_data(&mut self, slot: u32, data: Bytes) {
+    pub(crate) fn add_data(&mut self, slot: Slot, data: Bytes) {
         self.open.slots.push(slot);
         self.unwritten.insert(slot, data);
     }
@@ -160,9 +160,12 @@ impl Commits {
             let op = Op::Write { file: File::Blocks, offset: offset_of(block), parts };
             io.submit(Purpose::CommitWrite(ticket), op);
         };
-        for run in batch.slots.chunk_by(|a, b| a + 1 == *b) {
+        for run in batch.slots.chunk_by(|a, b| a.index() + 1 == b.index()) {
             for run in run.chunks(MAX_RUN_BLOCKS) {
-                write(run[0], run.iter().map(|slot| self.unwritten[slot].clone()).collect());
+                write(
+                    run[0].index(),
+                    run.iter().map(|slot| self.unwritten[slot].clone()).collect(),
+                );
             }
         }
 
@@ -204,7 +207,7 @@ impl Commits {
         &mut self,
         through: Ticket,
         mut journal: impl FnMut(&Commit),
-        mut retire: impl FnMut(Vec<u32>),
+        mut retire: impl FnMut(Vec<Slot>),
     ) {
         self.syncing = false;
         while let Some(commit) = self.in_flight.pop_front_if(|commit| commit.ticket <= through) {

@@ -13,9 +13,10 @@ use crate::disk::{Disk, DiskError, File, Op};
 use crate::format::{
     self, Checkpoint, CommitHead, Part, Position, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
 };
+use crate::slots::read::read_now;
 use crate::slots::{Slots, space};
 use crate::{
-    BLOCK_BYTES, Block, Contents, MAX_VOLUME_BYTES, Record, Store, Tuning, offset_of, zeros,
+    BLOCK_BYTES, Contents, MAX_VOLUME_BYTES, NoteKey, Record, Store, Tuning, offset_of, zeros,
 };
 
 /// No honest count gets this far, and one that starts below it never overflows.
@@ -25,7 +26,10 @@ pub(crate) const MAX_COUNT: u64 = 1 << 62;
 pub enum OpenError {
     #[error("cannot use the store: {0}; check the disk")]
     Disk(#[from] DiskError),
-    #[error("the store has format {0}, and this program reads format {VERSION}; upgrade twinvol")]
+    #[error(
+        "the store is intact, but has format {0}, and this program reads format {VERSION}; use the \
+         release of twinvol that made it, whose `twinvol export` can also move its data"
+    )]
     Version(u32),
     #[error(
         "the store's {0} is damaged; keep these files, since they may hold writes that the other \
@@ -36,11 +40,11 @@ pub enum OpenError {
     Size,
 }
 
-/// Formats three empty files.
+/// Formats three empty files as a volume of zeros, with one note.
 pub fn create(
     disk: &mut dyn Disk,
     volume_bytes: u64,
-    ledger: Bytes,
+    note: (NoteKey, Bytes),
     tuning: &Tuning,
     store_id: u64,
 ) -> Result<(), OpenError> {
@@ -56,7 +60,7 @@ pub fn create(
     disk.run(Op::Write { file: File::Blocks, offset: 0, parts })?;
 
     let mut contents = Contents::default();
-    contents.apply(&Record::Ledger(ledger));
+    contents.apply(&Record::Note { key: note.0, bytes: note.1 });
     let mut checkpoint = Checkpoint::default();
     disk.run(checkpoint.append(store_id, &Part::Head(contents.begin_snapshot().0), &[]))?;
     checkpoint.snapshot_bytes = checkpoint.bytes;
@@ -104,7 +108,7 @@ pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
         unjournaled: Vec::new(),
     };
     recovered.replay_ring(disk)?;
-    recovered.contents.forget_dropped();
+    recovered.contents.finish_recovery();
     Ok(recovered)
 }
 
@@ -154,7 +158,7 @@ impl Recovered {
             if self.end.block >= synced && !data_is_intact(disk, &records)? {
                 break;
             }
-            records.iter().for_each(|record| self.contents.apply(record));
+            replay(&mut self.contents, &records).ok_or(OpenError::Damaged("commit log"))?;
             self.unjournaled.extend_from_slice(&body);
             self.end = Position { block: self.end.block + blocks, hash };
             self.commits += 1;
@@ -246,8 +250,12 @@ fn load(
     match part {
         Part::Head(head) if !head.is_sound(volume_blocks) => return None,
         Part::Head(head) => *contents = Some(Contents::from_head(head)),
-        Part::Leaves(view) => {
-            let map = contents.as_mut()?.map_mut(view)?;
+        Part::Leaves(version) => {
+            let contents = contents.as_mut()?;
+            let map = match version {
+                Some(version) => contents.layer_mut(version)?,
+                None => contents.home_mut(),
+            };
             while !body.is_empty() {
                 let ((index, leaf), rest) = postcard::take_from_bytes(body).ok()?;
                 map.load_leaf(index, leaf, volume_blocks, tables).then_some(())?;
@@ -258,22 +266,22 @@ fn load(
             let contents = contents.as_mut()?;
             let mut records = records(body, volume_blocks).peekable();
             while records.peek().is_some() {
-                replay(contents, &records.by_ref().take(64).collect::<Option<Vec<_>>>()?);
+                replay(contents, &records.by_ref().take(64).collect::<Option<Vec<_>>>()?)?;
             }
-            contents.forget_dropped();
+            contents.forget_freed();
         }
     }
     Some(())
 }
 
 /// Nearly all the time goes on cache misses. In a loop of mere lookups, many overlap.
-fn replay(contents: &mut Contents, records: &[Record]) {
+fn replay(contents: &mut Contents, records: &[Record]) -> Option<()> {
     for record in records {
-        if let &Record::Put { block, .. } = record {
-            std::hint::black_box(contents.underlying(block));
+        if let &Record::Put { version, block, .. } = record {
+            std::hint::black_box(contents.entry(version, block));
         }
     }
-    records.iter().for_each(|record| contents.apply(record));
+    records.iter().try_for_each(|record| contents.accepts(record).then(|| contents.apply(record)))
 }
 
 /// Yields `None` for a record that cannot be decoded, or that no store would have logged.
@@ -283,11 +291,13 @@ fn records(mut body: &[u8], volume_blocks: u32) -> impl Iterator<Item = Option<R
             let (record, rest) = postcard::take_from_bytes(std::mem::take(&mut body)).ok()?;
             body = rest;
             let is_sound = match &record {
-                Record::Put { block, .. } => *block < volume_blocks,
+                Record::Put { block, .. } | Record::PutLost { block, .. } => *block < volume_blocks,
                 Record::Zero { blocks, .. }
+                | Record::Share { blocks, .. }
                 | Record::Edit { blocks, .. }
-                | Record::Excerpt(blocks) => blocks.last().is_none_or(|last| last < volume_blocks),
-                Record::Renumber { last_write, .. } => *last_write < MAX_COUNT,
+                | Record::Excerpt { blocks, .. } => {
+                    blocks.last().is_none_or(|last| last < volume_blocks)
+                }
                 _ => true,
             };
             is_sound.then_some(record)
@@ -300,10 +310,7 @@ fn data_is_intact(disk: &mut dyn Disk, records: &[Record]) -> Result<bool, OpenE
         Record::Put { block, entry, .. } => Some((block, entry)),
         _ => None,
     });
-    let (mut blocks, reads) = Block::plan_reads(entries.collect(), |_| None);
-    for (indexes, first_slot, op) in reads {
-        let slots = disk.run(op)?;
-        blocks[indexes].iter_mut().for_each(|block| block.fill_from(&slots, first_slot));
-    }
-    Ok(blocks.iter().all(|block| block.data.is_some()))
+    // A commit that cannot be read may well be whole, so it must not be dropped as torn.
+    let (blocks, error) = read_now(disk, entries.collect());
+    error.map_or(Ok(blocks.iter().all(|block| block.data.is_some())), |error| Err(error.into()))
 }

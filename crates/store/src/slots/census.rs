@@ -9,7 +9,6 @@ use std::sync::Mutex;
 use roaring::RoaringBitmap;
 
 use crate::Contents;
-use crate::block_map::BlockMap;
 
 /// A bitmap of 512 KiB.
 const REGION_SLOTS: u32 = 1 << 22;
@@ -52,18 +51,13 @@ impl Census {
             self.regions[region].lock().expect("no other thread has failed").tick_off(queue);
         };
         for blocks in turns {
-            for (index, map) in contents.maps().enumerate() {
-                map.visit(blocks.clone(), |block, entry| {
-                    let shares = |earlier: &BlockMap| earlier.get(block) == Some(entry);
-                    if index == 0 || !contents.maps().take(index).any(shares) {
-                        let region = (entry.slot() / REGION_SLOTS) as usize;
-                        queues[region].push(entry.slot() % REGION_SLOTS);
-                        if queues[region].len() == QUEUE_SLOTS {
-                            tick_off(region, &mut queues[region]);
-                        }
-                    }
-                });
-            }
+            contents.visit_slots(blocks, |slot| {
+                let region = (slot.index() / REGION_SLOTS) as usize;
+                queues[region].push(slot.index() % REGION_SLOTS);
+                if queues[region].len() == QUEUE_SLOTS {
+                    tick_off(region, &mut queues[region]);
+                }
+            });
         }
         queues.iter_mut().enumerate().for_each(|(region, queue)| tick_off(region, queue));
     }
@@ -105,13 +99,18 @@ impl Region {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Entry, Mark, Record};
+    use crate::{Entry, Mark, Record, Slot};
 
     fn census(slots: impl IntoIterator<Item = u32>) -> Option<(RoaringBitmap, Option<u32>)> {
         let mut contents = Contents::default();
         for (block, slot) in (0..).step_by(1000).zip(slots) {
-            let entry = Entry { slot: slot.try_into().unwrap(), checksum: 0 };
-            contents.apply(&Record::Put { block, entry, mark: Mark::Alone });
+            let entry = Entry { slot: Slot::at(slot), checksum: 0 };
+            contents.apply(&Record::Put {
+                version: contents.volume(),
+                block,
+                entry,
+                mark: Mark::Alone,
+            });
         }
         Census::of(&contents, 3).finish(10..u32::MAX)
     }

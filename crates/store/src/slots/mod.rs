@@ -10,13 +10,12 @@ pub(crate) mod read;
 pub(crate) mod space;
 
 use std::collections::VecDeque;
-use std::num::NonZeroU32;
 use std::ops::Range;
 
 use roaring::RoaringBitmap;
 
 use self::census::Census;
-use crate::{Contents, ReadId};
+use crate::{Contents, ReadId, Slot};
 
 pub(crate) struct Slots {
     /// *Warm* slots: free, and written before, so that writing them changes no file metadata.
@@ -28,7 +27,7 @@ pub(crate) struct Slots {
     /// sync commit file metadata too.
     cold: Range<u32>,
     /// Past rule 1, and waiting for the reads before this one.
-    behind_reads: VecDeque<(ReadId, Vec<u32>)>,
+    behind_reads: VecDeque<(ReadId, Vec<Slot>)>,
     pub(crate) used: u32,
 }
 
@@ -92,13 +91,12 @@ impl Slots {
         !self.behind_reads.is_empty()
     }
 
-    pub(crate) fn allocate(&mut self) -> NonZeroU32 {
+    pub(crate) fn allocate(&mut self) -> Slot {
         if self.run.is_empty() {
             self.take_run();
         }
         self.used += 1;
-        let slot = self.run.next().and_then(NonZeroU32::new);
-        slot.expect("the caller checked for room")
+        Slot::at(self.run.next().expect("the caller checked for room"))
     }
 
     fn take_run(&mut self) {
@@ -134,7 +132,7 @@ impl Slots {
     }
 
     /// Rule 1 holds for `slots`. `next_read` is the first read that cannot know of them.
-    pub(crate) fn retire(&mut self, slots: Vec<u32>, next_read: ReadId) {
+    pub(crate) fn retire(&mut self, slots: Vec<Slot>, next_read: ReadId) {
         if !slots.is_empty() {
             self.behind_reads.push_back((next_read, slots));
         }
@@ -146,7 +144,7 @@ impl Slots {
             self.behind_reads.pop_front_if(|(read, _)| *read <= oldest_read)
         {
             self.used -= count(slots.len());
-            self.add_warm(slots);
+            self.add_warm(slots.into_iter().map(Slot::index));
         }
     }
 }

@@ -1,14 +1,14 @@
 //! Reading slots. Every block is checked against its entry, and damage is never returned as data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::disk::{File, Op, Outcome};
+use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::io::{Io, Purpose};
 use crate::log::commit::Commits;
-use crate::{BLOCK_BYTES, Entry, checksum, offset_of};
+use crate::{BLOCK_BYTES, Entry, Slot, checksum};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReadId(u64);
@@ -25,9 +25,6 @@ pub struct Block {
 const MAX_GAP_SLOTS: u32 = 3;
 const MAX_RUN_BLOCKS: usize = 256;
 
-/// The indexes of the blocks that it covers, its first slot, and the operation.
-type PlannedRead = (Range<usize>, u32, Op);
-
 struct Read {
     /// In the order of their slots.
     blocks: Vec<Block>,
@@ -41,41 +38,64 @@ pub(crate) struct Reads {
     pub(crate) finished: Vec<(ReadId, Vec<Block>)>,
 }
 
-impl Block {
-    /// Takes this block's data out of `slots`, the contents of the file from `first_slot` on.
-    pub fn fill_from(&mut self, slots: &Bytes, first_slot: u32) {
-        let start = (self.entry.slot() - first_slot) as usize * BLOCK_BYTES;
-        let data = slots.slice(start..start + BLOCK_BYTES);
-        self.data = (checksum(self.number, &data) == self.entry.checksum).then_some(data);
+/// Sorts `entries` by slot, and returns them with the runs that can each be read in one operation.
+/// `at_hand` supplies data that needs none.
+fn plan(
+    entries: Vec<(u32, Entry)>,
+    at_hand: impl Fn(Slot) -> Option<Bytes>,
+) -> (Vec<Block>, Vec<Range<usize>>) {
+    let block = |(number, entry): (u32, Entry)| Block { number, entry, data: at_hand(entry.slot) };
+    let mut blocks: Vec<_> = entries.into_iter().map(block).collect();
+    blocks.sort_unstable_by_key(|block| block.entry.slot);
+    let near = |a: &Block, b: &Block| {
+        a.data.is_none()
+            && b.data.is_none()
+            && b.entry.slot.index() - a.entry.slot.index() <= MAX_GAP_SLOTS + 1
+    };
+    let (mut runs, mut index) = (Vec::new(), 0);
+    for run in blocks.chunk_by(near).flat_map(|run| run.chunks(MAX_RUN_BLOCKS)) {
+        runs.extend(run[0].data.is_none().then_some(index..index + run.len()));
+        index += run.len();
     }
+    (blocks, runs)
+}
 
-    /// Sorts `entries` by slot, and returns them with the reads that cover them. `at_hand`
-    /// supplies data that needs none.
-    pub fn plan_reads(
-        entries: Vec<(u32, Entry)>,
-        at_hand: impl Fn(u32) -> Option<Bytes>,
-    ) -> (Vec<Block>, Vec<PlannedRead>) {
-        let block =
-            |(number, entry): (u32, Entry)| Block { number, entry, data: at_hand(entry.slot()) };
-        let mut blocks: Vec<_> = entries.into_iter().map(block).collect();
-        blocks.sort_unstable_by_key(|block| block.entry.slot());
-        let near = |a: &Block, b: &Block| {
-            a.data.is_none()
-                && b.data.is_none()
-                && b.entry.slot() - a.entry.slot() <= MAX_GAP_SLOTS + 1
-        };
-        let (mut reads, mut index) = (Vec::new(), 0);
-        for run in blocks.chunk_by(near).flat_map(|run| run.chunks(MAX_RUN_BLOCKS)) {
-            if run[0].data.is_none() {
-                let (first, last) = (run[0].entry.slot(), run[run.len() - 1].entry.slot());
-                let bytes = (last - first + 1) as usize * BLOCK_BYTES;
-                let op = Op::Read { file: File::Blocks, offset: offset_of(first), bytes };
-                reads.push((index..index + run.len(), first, op));
-            }
-            index += run.len();
-        }
-        (blocks, reads)
+fn op_for(run: &[Block]) -> Op {
+    let (first, last) = (run[0].entry.slot, run[run.len() - 1].entry.slot);
+    let bytes = (last.index() - first.index() + 1) as usize * BLOCK_BYTES;
+    Op::Read { file: File::Blocks, offset: first.offset(), bytes }
+}
+
+/// Takes the outcome of reading a run. One bad sector fails a whole operation, so the blocks of a
+/// run that failed are returned, to be read one by one.
+fn fill(blocks: &mut [Block], run: Range<usize>, outcome: &Outcome) -> Vec<Range<usize>> {
+    let Ok(slots) = outcome else {
+        return run.clone().filter(|_| run.len() > 1).map(|index| index..index + 1).collect();
+    };
+    let first = blocks[run.start].entry.slot.index();
+    for block in &mut blocks[run] {
+        let start = (block.entry.slot.index() - first) as usize * BLOCK_BYTES;
+        let data = slots.slice(start..start + BLOCK_BYTES);
+        block.data = (checksum(block.number, &data) == block.entry.checksum).then_some(data);
     }
+    Vec::new()
+}
+
+/// Reads from a store that is not running. Returns the blocks in the order of their numbers, and
+/// the disk's error if it failed to read one.
+pub fn read_now(
+    disk: &mut dyn Disk,
+    entries: Vec<(u32, Entry)>,
+) -> (Vec<Block>, Option<DiskError>) {
+    let ((mut blocks, runs), mut error) = (plan(entries, |_| None), None);
+    let mut runs = VecDeque::from(runs);
+    while let Some(run) = runs.pop_front() {
+        let outcome = disk.run(op_for(&blocks[run.clone()]));
+        runs.extend(fill(&mut blocks, run.clone(), &outcome));
+        error = error.or(outcome.err().filter(|_| run.len() == 1));
+    }
+    blocks.sort_unstable_by_key(|block| block.number);
+    (blocks, error)
 }
 
 impl Reads {
@@ -97,29 +117,32 @@ impl Reads {
         commits: &Commits,
         io: &mut Io,
     ) -> ReadId {
-        let (blocks, reads) = Block::plan_reads(entries, |slot| commits.unwritten(slot).cloned());
-        let id = self.register(Read { blocks, ops_left: reads.len() });
-        if reads.is_empty() {
-            self.finish(id);
-        }
-        for (indexes, first_slot, op) in reads {
-            io.submit(Purpose::Read { id, indexes, first_slot }, op);
-        }
+        let (blocks, runs) = plan(entries, |slot| commits.unwritten(slot).cloned());
+        let id = self.register(Read { blocks, ops_left: 0 });
+        self.issue(id, runs, io);
         id
     }
 
     pub(crate) fn complete(
         &mut self,
         id: ReadId,
-        indexes: Range<usize>,
-        first_slot: u32,
-        outcome: Outcome,
+        run: Range<usize>,
+        outcome: &Outcome,
+        io: &mut Io,
     ) {
         let read = self.pending.get_mut(&id).expect("a read is pending until its last operation");
-        if let Ok(slots) = outcome {
-            read.blocks[indexes].iter_mut().for_each(|block| block.fill_from(&slots, first_slot));
-        }
         read.ops_left -= 1;
+        let again = fill(&mut read.blocks, run, outcome);
+        self.issue(id, again, io);
+    }
+
+    fn issue(&mut self, id: ReadId, runs: Vec<Range<usize>>, io: &mut Io) {
+        let read = self.pending.get_mut(&id).expect("the caller saw it");
+        read.ops_left += runs.len();
+        for indexes in runs {
+            let op = op_for(&read.blocks[indexes.clone()]);
+            io.submit(Purpose::Read { id, indexes }, op);
+        }
         if read.ops_left == 0 {
             self.finish(id);
         }

@@ -1,0 +1,169 @@
+//! A write as a client gives it, and as the store takes it. Both forms cross the link.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinvol_store::{BLOCK_BYTES, Mark, Record, Store, VersionId, offset_of};
+
+use crate::api::MAX_REQUEST_BYTES;
+
+/// The blocks that a range of bytes touches. The range is inside the volume.
+pub(crate) fn blocks_of(offset: u64, length: u64) -> Range<u32> {
+    let number = |block| u32::try_from(block).expect("the range was checked");
+    number(offset / BLOCK_BYTES as u64)..number((offset + length).div_ceil(BLOCK_BYTES as u64))
+}
+
+/// A client's write: any bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub(crate) offset: u64,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Data(Bytes),
+    Zeros(u32),
+}
+
+/// The same write in whole blocks, which is how it is applied, and so how both nodes end the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Change {
+    first_block: u32,
+    pieces: Vec<Body>,
+}
+
+impl Body {
+    fn length(&self) -> usize {
+        match self {
+            Body::Data(data) => data.len(),
+            Body::Zeros(length) => *length as usize,
+        }
+    }
+
+    fn data_bytes(&self) -> usize {
+        if let Body::Data(data) = self { data.len() } else { 0 }
+    }
+
+    pub(crate) fn data_mut(&mut self) -> Option<&mut Bytes> {
+        if let Body::Data(data) = self { Some(data) } else { None }
+    }
+
+    fn slice(&self, range: Range<usize>) -> Body {
+        match self {
+            Body::Data(data) => Body::Data(data.slice(range)),
+            Body::Zeros(_) => Body::Zeros(u32::try_from(range.len()).expect("a part of a u32")),
+        }
+    }
+}
+
+impl Span {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.body.length() == 0
+    }
+
+    pub(crate) fn fits(&self, volume_blocks: u32) -> bool {
+        let end = self.offset.checked_add(self.body.length() as u64);
+        self.body.data_bytes() <= MAX_REQUEST_BYTES
+            && end.is_some_and(|end| end <= offset_of(volume_blocks))
+    }
+
+    pub(crate) fn blocks(&self) -> Range<u32> {
+        blocks_of(self.offset, self.body.length() as u64)
+    }
+
+    /// The part of the body that falls into `block`, and where in the block it starts.
+    fn part_in(&self, block: u32) -> (Range<usize>, usize) {
+        let distance =
+            |from: u64, to: u64| usize::try_from(to.saturating_sub(from)).unwrap_or(usize::MAX);
+        let end = distance(self.offset, offset_of(block + 1)).min(self.body.length());
+        (distance(self.offset, offset_of(block))..end, distance(offset_of(block), self.offset))
+    }
+
+    /// The blocks, at most two, that it covers only in part.
+    pub(crate) fn edges(&self) -> impl Iterator<Item = u32> + '_ {
+        let blocks = self.blocks();
+        let last = (blocks.len() > 1).then(|| blocks.end - 1);
+        [blocks.start]
+            .into_iter()
+            .chain(last)
+            .filter(|&block| self.part_in(block).0.len() < BLOCK_BYTES)
+    }
+
+    pub(crate) fn slots_needed(&self) -> usize {
+        match self.body {
+            Body::Data(_) => self.blocks().len(),
+            Body::Zeros(_) => self.edges().count(),
+        }
+    }
+
+    /// `edges` holds what each of [`Self::edges`] contains now; `None` stands for zeros.
+    pub(crate) fn expand(&self, edges: &[(u32, Option<Bytes>)]) -> Change {
+        let first_block = self.blocks().start;
+        let (mut pieces, mut done) = (Vec::with_capacity(1 + edges.len()), 0);
+        for (block, old) in edges {
+            let (part, at) = self.part_in(*block);
+            if part.start > done {
+                pieces.push(self.body.slice(done..part.start));
+            }
+            let mut data = old.as_ref().map_or_else(|| vec![0; BLOCK_BYTES], |old| old.to_vec());
+            match &self.body {
+                Body::Data(new) => data[at..at + part.len()].copy_from_slice(&new[part.clone()]),
+                Body::Zeros(_) => data[at..at + part.len()].fill(0),
+            }
+            pieces.push(Body::Data(data.into()));
+            done = part.end;
+        }
+        if done < self.body.length() {
+            pieces.push(self.body.slice(done..self.body.length()));
+        }
+        Change { first_block, pieces }
+    }
+}
+
+impl Change {
+    fn block_count(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.length() / BLOCK_BYTES).sum()
+    }
+
+    pub(crate) fn is_valid(&self, volume_blocks: u32) -> bool {
+        (1..=3).contains(&self.pieces.len())
+            && self
+                .pieces
+                .iter()
+                .all(|piece| piece.length() > 0 && piece.length() % BLOCK_BYTES == 0)
+            && self.first_block as usize + self.block_count() <= volume_blocks as usize
+    }
+
+    pub(crate) fn blocks(&self) -> Range<u32> {
+        self.first_block..self.first_block + u32::try_from(self.block_count()).expect("it is valid")
+    }
+
+    pub(crate) fn data_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        self.pieces.iter_mut().filter_map(Body::data_mut)
+    }
+
+    pub(crate) fn data_blocks(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.data_bytes() / BLOCK_BYTES).sum()
+    }
+
+    /// The caller has found room for [`Self::data_blocks`].
+    pub(crate) fn apply(&self, version: VersionId, mark: Mark, store: &mut Store) {
+        let mut block = self.first_block;
+        for piece in &self.pieces {
+            let end = block + u32::try_from(piece.length() / BLOCK_BYTES).expect("it is valid");
+            match piece {
+                Body::Zeros(_) => {
+                    store.log(Record::Zero { version, blocks: (block..end).into(), mark })
+                }
+                Body::Data(data) => {
+                    for (block, at) in (block..end).zip((0..).step_by(BLOCK_BYTES)) {
+                        store.write(version, block, data.slice(at..at + BLOCK_BYTES), mark);
+                    }
+                }
+            }
+            block = end;
+        }
+    }
+}

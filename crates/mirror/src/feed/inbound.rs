@@ -1,0 +1,214 @@
+//! The follower's end of a feed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use twinvol_store::{BlockSet, Room, Set, Ticket};
+
+use super::syncing::Syncing;
+use crate::api::{Lane, LinkLoss};
+use crate::change::Change;
+use crate::history::{Generation, GenerationId};
+use crate::meeting::Met;
+use crate::out::Out;
+use crate::verdict::{Basis, basis};
+use crate::versions::{Destination, Fillable, MAX_DOUBT, Scratch, Versions};
+use crate::wire::{FeedMessage, Start, require};
+
+pub(crate) struct Inbound {
+    /// What will be the replica, if there is none yet.
+    new: Option<Scratch>,
+    by_hash: bool,
+    /// Where marks prove nothing: the block from which those with data have yet to be listed.
+    unlisted: Option<u32>,
+    /// From the start on: those of the leader's clients, and of ours.
+    generations: Option<[Generation; 2]>,
+    applied: u64,
+    syncing: Syncing,
+    /// How many writes the leader's disk has.
+    committed: u64,
+    /// The numbers of the writes in the volume that it may not have.
+    unconfirmed: VecDeque<u64>,
+    is_handed_over: bool,
+    /// The commit that made the replica whole.
+    whole_at: Option<Ticket>,
+    has_switched: bool,
+}
+
+impl Inbound {
+    pub(crate) fn new(versions: &mut Versions, met: &Met) -> Inbound {
+        let all_data = basis(&met.theirs, &met.ours) == Basis::AllData;
+        Inbound {
+            new: versions.replica().is_none().then(|| versions.branch_for_replica(&met.peers_tip)),
+            by_hash: all_data && !versions.ledger().empty,
+            unlisted: all_data.then_some(0),
+            generations: None,
+            applied: 0,
+            syncing: Syncing::default(),
+            committed: 0,
+            unconfirmed: VecDeque::new(),
+            is_handed_over: false,
+            whole_at: None,
+            has_switched: false,
+        }
+    }
+
+    pub(crate) fn has_started(&self) -> bool {
+        self.generations.is_some()
+    }
+
+    pub(crate) fn has_switched(&self) -> bool {
+        self.has_switched
+    }
+
+    pub(crate) fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    pub(crate) fn generations(&self) -> impl Iterator<Item = GenerationId> {
+        self.generations.iter().flatten().map(|generation| generation.id)
+    }
+
+    /// This node's disk has all of the leader's volume.
+    pub(crate) fn is_whole(&self, versions: &Versions) -> bool {
+        self.whole_at.is_some_and(|ticket| versions.is_durable(ticket))
+    }
+
+    /// The leader must have dropped its marks first. If it then crashed, they would otherwise say
+    /// that it wrote blocks which both volumes have.
+    pub(crate) fn can_switch(&self) -> bool {
+        self.whole_at.is_some() && self.is_handed_over && !self.has_switched
+    }
+
+    /// The caller has switched to the replica, or to a version made from it.
+    pub(crate) fn switched(&mut self) {
+        assert!(self.can_switch());
+        self.has_switched = true;
+    }
+
+    fn target(&self, versions: &Versions) -> Option<Fillable> {
+        self.new.as_ref().map(Scratch::fillable).or(versions.fillable_replica())
+    }
+
+    pub(crate) fn missing_blocks(&self, versions: &Versions) -> u64 {
+        self.target(versions).map_or(0, |it| versions.set(Set::Missing(it.version())).len())
+    }
+
+    /// Lists a slice of this side's blocks with data. Until that is done, nothing that the leader
+    /// sends may be taken in.
+    pub(crate) fn list(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+    ) -> Result<bool, LinkLoss> {
+        let (Some(from), Some(target)) = (self.unlisted, self.target(versions)) else {
+            return Ok(true);
+        };
+        match versions.room(0) {
+            Room::Yes => out.goes_on = true,
+            Room::Later => return Ok(false),
+            Room::No => return Err(LinkLoss::DiskFull),
+        }
+        let blocks;
+        (blocks, self.unlisted) = versions.blocks_with_data(target.version(), from);
+        versions.add_missing(target, blocks);
+        Ok(self.unlisted.is_none())
+    }
+
+    pub(crate) fn take_marks(
+        &self,
+        versions: &mut Versions,
+        out: &mut Out,
+        missing: BlockSet,
+        changed: BlockSet,
+    ) -> Result<(), LinkLoss> {
+        require(
+            !self.has_started()
+                && versions.is_in_volume(&missing)
+                && versions.is_in_volume(&changed),
+        )?;
+        versions.add_missing(self.target(versions).expect("it has one until it switches"), missing);
+        versions.stage(changed);
+        out.send(Lane::Control, FeedMessage::MarksReceived);
+        Ok(())
+    }
+
+    pub(crate) fn start(&mut self, versions: &mut Versions, start: &Start) -> Result<(), LinkLoss> {
+        let (tip, generations) =
+            (start.tip.checked()?, [start.leaders.checked()?, start.followers.checked()?]);
+        let doubt = start.doubt.iter().map(|write| write.checked(versions.volume_blocks()));
+        let doubt = doubt.collect::<Result<Vec<_>, _>>()?;
+        for generation in &start.generations {
+            versions.learn(&generation.checked()?);
+        }
+        let history = versions.history();
+        require(
+            !self.has_started()
+                && doubt.len() <= MAX_DOUBT
+                && versions.ledger().lineage.is_none_or(|lineage| lineage == start.lineage)
+                && generations[0].id != generations[1].id
+                && generations.iter().all(|it| history.get(it.id).is_none())
+                && versions.replica_tip().is_none_or(|old| history.contains(&tip, old)),
+        )?;
+        versions.join(start.lineage);
+        versions.start_replica(self.new.take(), tip, doubt, self.by_hash);
+        self.syncing.logged(versions, 0);
+        self.generations = Some(generations);
+        Ok(())
+    }
+
+    /// Applies the feed's next write, for which there is room. `is_ours`: this node forwarded it.
+    /// Returns its number and blocks if it went into the volume.
+    pub(crate) fn apply(
+        &mut self,
+        versions: &mut Versions,
+        change: &Change,
+        is_ours: bool,
+    ) -> Result<Option<(u64, Range<u32>)>, LinkLoss> {
+        let generation =
+            &self.generations.as_ref().ok_or(LinkLoss::BadMessage)?[usize::from(is_ours)];
+        let to = match (self.has_switched, is_ours) {
+            (true, _) => Destination::BothVolumes,
+            (false, true) => Destination::Through,
+            (false, false) => Destination::Replica,
+        };
+        versions.write_mirrored(change, generation, to);
+        self.applied += 1;
+        self.syncing.logged(versions, self.applied);
+        if to == Destination::Replica {
+            return Ok(None);
+        }
+        self.unconfirmed.push_back(self.applied);
+        Ok(Some((self.applied, change.blocks())))
+    }
+
+    pub(crate) fn receive(&mut self, message: FeedMessage) {
+        match message {
+            FeedMessage::Committed(count) => self.committed = self.committed.max(count),
+            FeedMessage::HandedOver => self.is_handed_over = true,
+            FeedMessage::MarksReceived | FeedMessage::Durable(_) | FeedMessage::Switched => {
+                unreachable!("those are for the leader")
+            }
+        }
+    }
+
+    /// Notes what the leader's disk has, and tells it what this one has.
+    pub(crate) fn confirm(&mut self, versions: &mut Versions, out: &mut Out) {
+        let confirmed = self.unconfirmed.partition_point(|&number| number <= self.committed);
+        self.unconfirmed.drain(..confirmed);
+        versions.confirm(confirmed);
+        if self.has_started() && self.whole_at.is_none() && versions.replica_is_whole() {
+            self.whole_at = Some(versions.ticket());
+        }
+        if let Some(count) = self.syncing.take_durable(versions) {
+            out.send(Lane::Control, FeedMessage::Durable(count));
+        }
+    }
+
+    pub(crate) fn end(self, versions: &mut Versions) {
+        if !self.has_started() {
+            versions.unstage();
+        }
+        self.new.into_iter().for_each(|scratch| versions.discard(scratch));
+    }
+}

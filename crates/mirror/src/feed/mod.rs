@@ -1,0 +1,25 @@
+//! A *feed* carries one node's volume to the other. The sender *leads*, and the receiver *follows*.
+//!
+//! ```text
+//! leader                                  follower
+//!   ── Marks, in slices ─────────────────►  notes what it is missing      lone writes go on
+//!   ── Start ────────────────────────────►  its replica now has a tip
+//!   ── Write, Write ... ─────────────────►  into the replica              and the resync beside them
+//!   ◄──────────────────────── Durable ───
+//!   ── HandedOver ───────────────────────►  switches, once it is whole
+//!   ◄─────────────────────── Switched ───
+//!   ── Write, Write ... ─────────────────►  into the volume               this is `connected`
+//! ```
+//!
+//! A diverged pair has a feed each way, and neither follower switches.
+//!
+//! Until the switch, the leader sends a write only once it is durable there. So a replica is never
+//! ahead of its source, and a crash of the source leaves nothing in it to account for. After the
+//! switch both disks work at once, and a write through either node costs one round trip and one sync.
+
+mod inbound;
+mod outbound;
+mod syncing;
+
+pub(crate) use self::inbound::Inbound;
+pub(crate) use self::outbound::Outbound;

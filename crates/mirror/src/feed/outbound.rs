@@ -1,0 +1,329 @@
+//! The leader's end of a feed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use twinvol_store::{BlockSet, Room, Set, Ticket};
+
+use super::syncing::Syncing;
+use crate::api::{Lane, LinkLoss, Notice};
+use crate::change::Change;
+use crate::history::{Generation, GenerationId, Tip};
+use crate::meeting::Met;
+use crate::out::Out;
+use crate::verdict::{Basis, Verdict, basis};
+use crate::versions::{Destination, Versions};
+use crate::wire::{FeedMessage, Ordered, Start, require};
+
+/// Slices on their way. A bound keeps heartbeats from queueing behind them.
+const MAX_UNACKNOWLEDGED: u32 = 8;
+/// Lone writes add marks while the others cross. After this many rounds the rest go all at once.
+const MAX_ROUNDS: u32 = 3;
+
+/// The marks that have yet to be sent.
+struct Marks {
+    basis: Basis,
+    missing: BlockSet,
+    changed: BlockSet,
+    /// Of the lone writes since this round began.
+    fresh: BlockSet,
+    /// Where marks prove nothing: the block from which those with data have yet to be listed.
+    unlisted: Option<u32>,
+    /// Blocks with data count as changed: for the peer alone, or on this disk too.
+    all_changed: bool,
+    is_diverged: bool,
+    unacknowledged: u32,
+    rounds: u32,
+    peers_tip: Tip,
+}
+
+struct Mirroring {
+    start: Tip,
+    leaders: Generation,
+    followers: Generation,
+    written: u64,
+    /// `None` until the follower's disk has the start.
+    confirmed: Option<u64>,
+    /// The commit that drops the marks, until the follower has been told.
+    handing_over: Option<Ticket>,
+    /// The follower has switched.
+    is_level: bool,
+}
+
+enum Stage {
+    Marks(Box<Marks>),
+    Mirroring(Box<Mirroring>),
+}
+
+pub(crate) struct Outbound {
+    stage: Stage,
+    /// In order, each waiting for a commit.
+    queue: VecDeque<(Ticket, Ordered)>,
+    has_started: bool,
+    syncing: Syncing,
+    /// The blocks of the mirrored writes since [`Self::take_written`].
+    written: Vec<Range<u32>>,
+}
+
+impl Outbound {
+    pub(crate) fn new(versions: &Versions, met: &Met) -> Outbound {
+        let basis = basis(&met.ours, &met.theirs);
+        let peers_replica = met.peers_replica.as_ref().filter(|_| met.theirs.has_replica);
+        let in_flight = versions.doubt_beyond(peers_replica.unwrap_or(&met.peers_tip));
+        let missing = match basis {
+            Basis::Unsent => in_flight.union(versions.set(Set::Unsent)),
+            Basis::Changed | Basis::AllData => in_flight,
+        };
+        let all_changed = !met.ours.changed_covers_volume;
+        let marks = Marks {
+            basis,
+            missing,
+            changed: versions.changed().clone(),
+            fresh: BlockSet::new(),
+            unlisted: (basis == Basis::AllData || all_changed).then_some(0),
+            all_changed,
+            is_diverged: matches!(met.verdict, Verdict::Diverged(_)),
+            unacknowledged: 0,
+            rounds: 0,
+            peers_tip: met.peers_tip.clone(),
+        };
+        Outbound {
+            stage: Stage::Marks(Box::new(marks)),
+            queue: VecDeque::new(),
+            has_started: false,
+            syncing: Syncing::default(),
+            written: Vec::new(),
+        }
+    }
+
+    fn mirroring(&self) -> Option<&Mirroring> {
+        if let Stage::Mirroring(mirroring) = &self.stage { Some(mirroring) } else { None }
+    }
+
+    /// New writes go to the follower.
+    pub(crate) fn is_mirroring(&self) -> bool {
+        self.mirroring().is_some()
+    }
+
+    /// Every lone write has been acknowledged, too, and the follower has been told to start.
+    pub(crate) fn has_started(&self) -> bool {
+        self.has_started
+    }
+
+    pub(crate) fn is_level(&self) -> bool {
+        self.mirroring().is_some_and(|it| it.is_level)
+    }
+
+    /// How many writes the follower's disk has.
+    pub(crate) fn confirmed(&self) -> u64 {
+        self.mirroring().and_then(|it| it.confirmed).unwrap_or(0)
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        self.mirroring().is_some_and(|it| it.confirmed == Some(it.written)) && self.queue.is_empty()
+    }
+
+    pub(crate) fn generations(&self) -> impl Iterator<Item = GenerationId> {
+        self.mirroring().into_iter().flat_map(|it| [it.leaders.id, it.followers.id])
+    }
+
+    pub(crate) fn take_written(&mut self) -> impl Iterator<Item = Range<u32>> + '_ {
+        self.written.drain(..)
+    }
+
+    pub(crate) fn wrote_alone(&mut self, blocks: Range<u32>) {
+        let Stage::Marks(marks) = &mut self.stage else {
+            unreachable!("nothing is written alone while mirroring")
+        };
+        marks.fresh.insert_range(blocks);
+    }
+
+    /// Applies the feed's next write, and returns its number. `token`: the follower forwarded it.
+    pub(crate) fn mirror(
+        &mut self,
+        versions: &mut Versions,
+        change: Change,
+        token: Option<u64>,
+        follower_has_data: bool,
+    ) -> u64 {
+        let Stage::Mirroring(it) = &mut self.stage else {
+            unreachable!("the caller saw that it mirrors")
+        };
+        let generation = if token.is_some() { &it.followers } else { &it.leaders };
+        let to = if it.is_level || token.is_some() {
+            Destination::BothVolumes
+        } else {
+            Destination::Volume
+        };
+        versions.write_mirrored(&change, generation, to);
+        it.written += 1;
+        self.syncing.logged(versions, it.written);
+        self.written.push(change.blocks());
+        let after = if it.is_level { Ticket::default() } else { versions.ticket() };
+        let change = (!follower_has_data).then_some(change);
+        self.queue.push_back((after, Ordered::Write { token, change }));
+        it.written
+    }
+
+    /// Sends a message after all the writes so far, and before any other.
+    pub(crate) fn send_in_order(&mut self, message: Ordered) {
+        self.queue.push_back((Ticket::default(), message));
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        versions: &mut Versions,
+        message: FeedMessage,
+    ) -> Result<(), LinkLoss> {
+        match (message, &mut self.stage) {
+            (FeedMessage::MarksReceived, Stage::Marks(marks)) => {
+                marks.unacknowledged = marks.unacknowledged.saturating_sub(1);
+            }
+            (FeedMessage::MarksReceived, Stage::Mirroring(_)) => {}
+            (FeedMessage::Durable(count), Stage::Mirroring(it)) => {
+                require(
+                    self.has_started && (it.confirmed.unwrap_or(0)..=it.written).contains(&count),
+                )?;
+                let before = it.confirmed.replace(count);
+                if before.is_none() {
+                    versions.hand_over(&it.start);
+                    it.handing_over = Some(versions.ticket());
+                }
+                versions.confirm(
+                    usize::try_from(count - before.unwrap_or(0)).expect("they are in memory"),
+                );
+            }
+            (FeedMessage::Switched, _) => {
+                self.follower_switched()?;
+                versions.peer_switched();
+            }
+            _ => return Err(LinkLoss::BadMessage),
+        }
+        Ok(())
+    }
+
+    /// The follower's volume is now this one, as far as it has confirmed.
+    pub(crate) fn follower_switched(&mut self) -> Result<(), LinkLoss> {
+        let Stage::Mirroring(it) = &mut self.stage else { return Err(LinkLoss::BadMessage) };
+        require(it.confirmed.is_some() && !it.is_level)?;
+        it.is_level = true;
+        Ok(())
+    }
+
+    /// Sends a slice of the marks, or starts mirroring after the last.
+    pub(crate) fn send_marks(&mut self, versions: &mut Versions, out: &mut Out) {
+        let Stage::Marks(marks) = &mut self.stage else { return };
+        let slice_blocks = versions.config().slice_blocks;
+        if marks.is_empty()
+            && marks.unacknowledged == 0
+            && marks.fresh.len() > slice_blocks
+            && marks.rounds < MAX_ROUNDS
+        {
+            marks.rounds += 1;
+            marks.next_round();
+        }
+        if !marks.is_empty() {
+            if marks.unacknowledged < MAX_UNACKNOWLEDGED && marks.list(versions) {
+                marks.send(out, slice_blocks);
+                out.goes_on = true;
+            }
+        } else if marks.unacknowledged == 0 {
+            marks.next_round();
+            marks.send(out, u64::MAX);
+            let common = versions.history().common(versions.tip(), &marks.peers_tip);
+            self.start(versions, common);
+        }
+    }
+
+    fn start(&mut self, versions: &mut Versions, common: Tip) {
+        let leaders = versions.new_generation(versions.next_parents(), false);
+        // A follower that is behind takes these writes into its volume, so they must not imply any
+        // that it lacks.
+        let followers = versions.new_generation(common, false);
+        let tip = versions.tip().clone();
+        let start = Start {
+            lineage: versions
+                .ledger()
+                .lineage
+                .expect("a leader has founded the volume, or joined it"),
+            generations: tip
+                .stamps()
+                .filter_map(|it| versions.history().get(it.generation))
+                .map(Into::into)
+                .collect(),
+            tip: (&tip).into(),
+            doubt: versions.doubt().iter().map(Into::into).collect(),
+            leaders: (&leaders).into(),
+            followers: (&followers).into(),
+        };
+        self.queue.push_back((versions.ticket(), Ordered::Start(Box::new(start))));
+        self.stage = Stage::Mirroring(Box::new(Mirroring {
+            start: tip,
+            leaders,
+            followers,
+            written: 0,
+            confirmed: None,
+            handing_over: None,
+            is_level: false,
+        }));
+    }
+
+    /// Sends what no longer waits for the disk.
+    pub(crate) fn flush(&mut self, versions: &Versions, out: &mut Out) {
+        while let Some((_, message)) =
+            self.queue.pop_front_if(|(after, _)| versions.is_durable(*after))
+        {
+            if matches!(message, Ordered::Start(_)) {
+                self.has_started = true;
+                out.notice(Notice::Mirroring);
+            }
+            out.send(Lane::Writes, message);
+        }
+        if let Some(count) = self.syncing.take_durable(versions) {
+            out.send(Lane::Control, FeedMessage::Committed(count));
+        }
+        if let Stage::Mirroring(it) = &mut self.stage
+            && it.handing_over.take_if(|ticket| versions.is_durable(*ticket)).is_some()
+        {
+            out.send(Lane::Control, FeedMessage::HandedOver);
+        }
+    }
+}
+
+impl Marks {
+    fn is_empty(&self) -> bool {
+        self.missing.is_empty() && self.changed.is_empty() && self.unlisted.is_none()
+    }
+
+    fn next_round(&mut self) {
+        self.changed = std::mem::take(&mut self.fresh);
+        if self.basis == Basis::Unsent {
+            self.missing = self.changed.clone();
+        }
+    }
+
+    /// Lists a slice of the blocks with data. False if that has to wait for room in the log.
+    fn list(&mut self, versions: &mut Versions) -> bool {
+        let Some(from) = self.unlisted else { return true };
+        let is_kept = self.all_changed && self.is_diverged;
+        // A disk that cannot even log will soon say so, and end the link.
+        if is_kept && versions.room(0) != Room::Yes {
+            return false;
+        }
+        let blocks;
+        (blocks, self.unlisted) = versions.blocks_with_data(versions.volume(), from);
+        if self.all_changed { &mut self.changed } else { &mut self.missing }.union_with(&blocks);
+        if is_kept {
+            versions.count_as_changed(blocks);
+        }
+        true
+    }
+
+    fn send(&mut self, out: &mut Out, most_blocks: u64) {
+        let (missing, changed) =
+            (self.missing.take_front(most_blocks), self.changed.take_front(most_blocks));
+        let changed_is_missing = self.basis != Basis::Unsent;
+        out.send(Lane::Writes, Ordered::Marks { missing, changed, changed_is_missing });
+        self.unacknowledged += 1;
+    }
+}

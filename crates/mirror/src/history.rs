@@ -1,0 +1,255 @@
+//! Which writes a version has.
+//!
+//! Every write belongs to a *generation*, and is numbered in it. A generation names the writes that
+//! came before it, so a few [`Stamp`]s, a version's [`Tip`], stand for all of its writes. Two
+//! versions with the same writes hold the same data.
+//!
+//! A generation is an unchanging fact, whoever made it, so a node learns its peer's freely. To
+//! forget one is safe too: less can then be proved, never more.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+/// No honest number gets this far, and one that starts below it never overflows.
+const MAX_NUMBER: u64 = 1 << 62;
+/// An honest tip has a handful.
+const MAX_STAMPS: usize = 64;
+
+/// They sort by depth, so a generation comes after all that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct GenerationId {
+    pub(crate) depth: u64,
+    pub(crate) random: u64,
+}
+
+impl fmt::Display for GenerationId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.random)
+    }
+}
+
+/// One write. In a tip, it stands for that write and all that came before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub(crate) generation: GenerationId,
+    /// From 1.
+    pub(crate) count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tip(BTreeMap<GenerationId, u64>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Generation {
+    pub(crate) id: GenerationId,
+    /// Every version that has a write of this generation has these.
+    pub(crate) parents: Tip,
+    /// The node that wrote alone in it, unless its writes were mirrored.
+    pub(crate) node: Option<String>,
+    pub(crate) began_unix_seconds: u64,
+}
+
+impl Tip {
+    pub(crate) fn stamps(&self) -> impl DoubleEndedIterator<Item = Stamp> + '_ {
+        self.0.iter().map(|(&generation, &count)| Stamp { generation, count })
+    }
+
+    pub(crate) fn add(&mut self, stamp: Stamp) {
+        let count = self.0.entry(stamp.generation).or_default();
+        *count = stamp.count.max(*count);
+    }
+
+    pub(crate) fn union(&self, other: &Tip) -> Tip {
+        self.stamps().chain(other.stamps()).collect()
+    }
+
+    pub(crate) fn newest(&self) -> Option<GenerationId> {
+        self.0.keys().next_back().copied()
+    }
+
+    /// The depth of a generation that comes after it.
+    pub(crate) fn next_depth(&self) -> u64 {
+        self.newest().map_or(0, |newest| newest.depth + 1)
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        let is_sound =
+            |s: Stamp| s.generation.depth < MAX_NUMBER && (1..MAX_NUMBER).contains(&s.count);
+        self.0.len() <= MAX_STAMPS && self.stamps().all(is_sound)
+    }
+}
+
+impl FromIterator<Stamp> for Tip {
+    fn from_iter<I: IntoIterator<Item = Stamp>>(stamps: I) -> Tip {
+        let mut tip = Tip::default();
+        stamps.into_iter().for_each(|stamp| tip.add(stamp));
+        tip
+    }
+}
+
+impl Generation {
+    pub(crate) fn is_sound(&self) -> bool {
+        self.parents.is_sound()
+            && (self.parents.next_depth()..MAX_NUMBER).contains(&self.id.depth)
+            && self.node.as_ref().is_none_or(|node| node.len() < 256)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct History(BTreeMap<GenerationId, Generation>);
+
+impl History {
+    pub(crate) fn get(&self, id: GenerationId) -> Option<&Generation> {
+        self.0.get(&id)
+    }
+
+    pub(crate) fn generations(&self) -> impl Iterator<Item = &Generation> {
+        self.0.values()
+    }
+
+    pub(crate) fn next_depth(&self) -> u64 {
+        self.0.keys().next_back().map_or(0, |newest| newest.depth + 1)
+    }
+
+    /// Whether the generation is new, and recent enough to be among the `most` that are kept.
+    pub(crate) fn wants(&self, id: GenerationId, most: usize) -> bool {
+        let is_too_old = self.0.len() >= most && self.0.keys().next().is_some_and(|&it| id < it);
+        !is_too_old && !self.0.contains_key(&id)
+    }
+
+    /// Returns the generation that is forgotten to make room, if any.
+    pub(crate) fn insert(&mut self, generation: Generation, most: usize) -> Option<GenerationId> {
+        self.0.insert(generation.id, generation);
+        (self.0.len() > most).then(|| self.0.pop_first()).flatten().map(|(id, _)| id)
+    }
+
+    fn add_parents(&self, id: GenerationId, to: &mut Tip) {
+        let parents = self.get(id).into_iter().flat_map(|generation| generation.parents.stamps());
+        parents.for_each(|stamp| to.add(stamp));
+    }
+
+    /// Goes back from `ours`, newest first, until it meets `theirs`. Yields each generation's last
+    /// write in `ours`, and how many of that generation's `theirs` has.
+    fn walk(&self, ours: &Tip, theirs: &Tip) -> impl Iterator<Item = (Stamp, u64)> + use<'_> {
+        let (mut ours, mut theirs) = (ours.clone(), theirs.clone());
+        std::iter::from_fn(move || {
+            let (generation, count) = ours.0.pop_last()?;
+            while let Some(newer) = theirs.newest().filter(|&newest| newest > generation) {
+                theirs.0.remove(&newer);
+                self.add_parents(newer, &mut theirs);
+            }
+            let shared = theirs.0.get(&generation).copied().unwrap_or(0);
+            if shared == 0 {
+                self.add_parents(generation, &mut ours);
+            }
+            Some((Stamp { generation, count }, shared))
+        })
+    }
+
+    /// The writes of `ours` that cannot be shown to be in `theirs`, newest generation first.
+    pub(crate) fn beyond(
+        &self,
+        ours: &Tip,
+        theirs: &Tip,
+    ) -> impl Iterator<Item = (GenerationId, RangeInclusive<u64>)> + use<'_> {
+        let beyond = self.walk(ours, theirs).filter(|(last, shared)| last.count > *shared);
+        beyond.map(|(last, shared)| (last.generation, shared + 1..=last.count))
+    }
+
+    /// Whether `whole` provably has every write of `part`.
+    pub(crate) fn contains(&self, whole: &Tip, part: &Tip) -> bool {
+        self.beyond(part, whole).next().is_none()
+    }
+
+    pub(crate) fn has(&self, tip: &Tip, write: Stamp) -> bool {
+        self.contains(tip, &Tip::from_iter([write]))
+    }
+
+    /// The writes that both have.
+    pub(crate) fn common(&self, a: &Tip, b: &Tip) -> Tip {
+        let shared = self.walk(a, b).filter(|(_, shared)| *shared > 0);
+        self.shortened(
+            &shared.map(|(last, shared)| Stamp { count: last.count.min(shared), ..last }).collect(),
+        )
+    }
+
+    /// The same writes, without the stamps that later ones stand for.
+    pub(crate) fn shortened(&self, tip: &Tip) -> Tip {
+        let mut short = Tip::default();
+        for stamp in tip.stamps().rev() {
+            if !self.has(&short, stamp) {
+                short.add(stamp);
+            }
+        }
+        short
+    }
+
+    /// The generations that a version has writes of, newest first, each with how many.
+    pub(crate) fn line(&self, tip: &Tip) -> impl Iterator<Item = (&Generation, u64)> + use<'_> {
+        let stamps = self.walk(tip, &Tip::default());
+        stamps.filter_map(|(last, _)| Some((self.get(last.generation)?, last.count)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Versions that branch, write and merge at random, each with the plain set of its writes.
+    fn versions(seed: u64, most: usize) -> (History, Vec<(Tip, BTreeSet<(u64, u64)>)>) {
+        let (mut rng, mut history) = (fastrand::Rng::with_seed(seed), History::default());
+        let mut versions = vec![(Tip::default(), BTreeSet::new())];
+        for random in 0..30 {
+            let [(a, a_writes), (b, b_writes)] =
+                [(); 2].map(|()| rng.choice(&versions).unwrap().clone());
+            let (mut tip, mut writes) =
+                if rng.u8(..4) == 0 { (a.union(&b), &a_writes | &b_writes) } else { (a, a_writes) };
+            let id = GenerationId { depth: tip.next_depth(), random };
+            let parents = tip.clone();
+            history.insert(Generation { id, parents, node: None, began_unix_seconds: 0 }, most);
+            for count in 1..=rng.u64(1..4) {
+                tip.add(Stamp { generation: id, count });
+                writes.insert((random, count));
+                versions.push((history.shortened(&tip), writes.clone()));
+            }
+        }
+        (history, versions)
+    }
+
+    #[test]
+    fn tips_agree_with_plain_sets_of_writes() {
+        for (history, versions) in (0..20).map(|seed| versions(seed, 100)) {
+            for ((a, a_writes), (b, b_writes)) in
+                versions.iter().flat_map(|a| versions.iter().map(move |b| (a, b)))
+            {
+                let writes_beyond = |tip, other| {
+                    let runs = history.beyond(tip, other);
+                    BTreeSet::from_iter(
+                        runs.flat_map(|(id, counts)| counts.map(move |count| (id.random, count))),
+                    )
+                };
+                assert_eq!(writes_beyond(a, b), a_writes - b_writes);
+                assert_eq!(
+                    writes_beyond(&history.common(a, b), &Tip::default()),
+                    a_writes & b_writes
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn forgetting_generations_never_proves_more() {
+        for (history, versions) in (0..20).map(|seed| versions(seed, 8)) {
+            for ((a, a_writes), (b, b_writes)) in
+                versions.iter().flat_map(|a| versions.iter().map(move |b| (a, b)))
+            {
+                assert!(!history.contains(a, b) || b_writes.is_subset(a_writes));
+            }
+        }
+    }
+}

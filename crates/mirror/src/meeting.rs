@@ -1,0 +1,216 @@
+//! A *meeting*: from a new link to a verdict. No block crosses the link before that.
+//!
+//! Each node says `Hello`, with its history. From the peer's, it finds out what became of the writes
+//! that it had in flight, and whether it has any that the peer lacks. It says that in its
+//! `Standing`, and both then judge the same two standings.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use twinvol_store::Ticket;
+
+use crate::api::{CopyId, Lane, LinkLoss, Rule, plain};
+use crate::history::{GenerationId, Tip};
+use crate::out::Out;
+use crate::verdict::{Verdict, judge, mismatch};
+use crate::versions::{MAX_COPIES_EVER, PeerView, Versions};
+use crate::wire::{DiskState, FirstWrite, Hello, Message, Standing, require, twins};
+
+pub(crate) struct Meeting {
+    ours: Hello,
+    /// The peer settles by our hello, so that waits for this commit.
+    hello_at: Option<Ticket>,
+    theirs: Option<Box<Hello>>,
+    standing: Option<Standing>,
+    began: Duration,
+}
+
+/// What a node says of itself besides what is on its disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Circumstances {
+    pub(crate) has_clients: bool,
+    pub(crate) resync_limit: Option<u64>,
+}
+
+pub(crate) enum Outcome {
+    Strangers(Rule),
+    Pair(Box<Met>),
+}
+
+/// What a meeting with the other half of this pair has found.
+pub(crate) struct Met {
+    pub(crate) verdict: Verdict,
+    /// Our name sorts first.
+    pub(crate) is_first: bool,
+    pub(crate) ours: Standing,
+    pub(crate) theirs: Standing,
+    pub(crate) peer: String,
+    /// As of its hello.
+    pub(crate) peers_tip: Tip,
+    pub(crate) peers_replica: Option<Tip>,
+    /// The copies that one hello or the other has named.
+    pub(crate) listed: BTreeSet<CopyId>,
+    /// The peer's releases, which this node has now carried out.
+    pub(crate) released: Vec<CopyId>,
+}
+
+impl Meeting {
+    pub(crate) fn new(
+        versions: &Versions,
+        disk: DiskState,
+        witnessed: &[GenerationId],
+        now: Duration,
+    ) -> Meeting {
+        let (ledger, catalogue) = (versions.ledger(), versions.catalogue());
+        let copies =
+            catalogue.copies().iter().map(|copy| ((&copy.listing).into(), copy.version.is_some()));
+        let releases = catalogue.releases().iter().cloned();
+        let ours = Hello {
+            volume: ledger.identity.volume.clone(),
+            node: ledger.identity.node.clone(),
+            size_bytes: ledger.identity.size_bytes,
+            disk_id: ledger.disk_id,
+            lineage: ledger.lineage,
+            disk,
+            generations: versions.history().generations().map(Into::into).collect(),
+            tip: versions.tip().into(),
+            replica: versions.replica_tip().map(Into::into),
+            witnessed: witnessed.iter().map(|&id| id.into()).collect(),
+            copies: copies.collect(),
+            releases: releases.map(|(id, asker)| (id.into(), asker.map(Into::into))).collect(),
+        };
+        let hello_at =
+            Some(if disk == DiskState::Out { Ticket::default() } else { versions.ticket() });
+        Meeting { ours, hello_at, theirs: None, standing: None, began: now }
+    }
+
+    /// A first lone write can make a divergence, so it waits for the verdict. A side that has
+    /// written alone already has nothing to wait for.
+    pub(crate) fn may_write_alone(&self, versions: &Versions) -> bool {
+        self.standing.map_or(!versions.changed().is_empty(), |standing| standing.wrote.is_some())
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        message: Message,
+        versions: &mut Versions,
+        out: &mut Out,
+        us: Circumstances,
+    ) -> Result<Option<Outcome>, LinkLoss> {
+        match (message, &self.theirs, self.standing) {
+            (Message::Hello(hello), None, _) => {
+                self.theirs = Some(hello);
+                self.poll(versions, out, us)
+            }
+            (Message::Standing(theirs), Some(hello), Some(ours)) => {
+                require(theirs.disk == hello.disk && theirs.is_new == hello.lineage.is_none())?;
+                let is_first = self.ours.node < hello.node;
+                let mut listed = BTreeSet::new();
+                for (listing, _) in self.ours.copies.iter().chain(self.lists_from(hello).0) {
+                    listed.insert(listing.checked()?.id);
+                }
+                Ok(Some(Outcome::Pair(Box::new(Met {
+                    verdict: judge(&ours, &theirs, is_first),
+                    is_first,
+                    ours,
+                    theirs,
+                    peer: plain(&hello.node),
+                    peers_tip: hello.tip.checked()?,
+                    peers_replica: hello.replica.as_ref().map(twins::Tip::checked).transpose()?,
+                    listed,
+                    released: self.lists_from(hello).1.iter().map(|&(id, _)| id.into()).collect(),
+                }))))
+            }
+            _ => Err(LinkLoss::BadMessage),
+        }
+    }
+
+    pub(crate) fn poll(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        us: Circumstances,
+    ) -> Result<Option<Outcome>, LinkLoss> {
+        // A peer with a hung disk says so by itself. This is for whatever else might stop it.
+        if out.now > self.began + 2 * versions.config().disk_timeout {
+            return Err(LinkLoss::Stuck);
+        }
+        if self.hello_at.take_if(|ticket| versions.is_durable(*ticket)).is_some() {
+            out.send(Lane::Control, Message::Hello(Box::new(self.ours.clone())));
+        }
+        let (None, Some(theirs), None) = (self.hello_at, &self.theirs, self.standing) else {
+            return Ok(None);
+        };
+        if let Some(rule) = mismatch(&self.ours, theirs) {
+            return Ok(Some(Outcome::Strangers(rule)));
+        }
+        let standing = self.settle(theirs, versions, us)?;
+        out.send(Lane::Control, Message::Standing(standing));
+        self.standing = Some(standing);
+        Ok(None)
+    }
+
+    /// What a disk that is out says may not be durable, and it can record nothing that it is told.
+    fn both_have_disks(&self, theirs: &Hello) -> bool {
+        self.ours.disk != DiskState::Out && theirs.disk != DiskState::Out
+    }
+
+    /// The peer's copies and releases, if they count.
+    #[expect(clippy::type_complexity, reason = "they are the hello's")]
+    fn lists_from<'a>(
+        &self,
+        theirs: &'a Hello,
+    ) -> (&'a [(twins::Listing, bool)], &'a [(twins::CopyId, Option<twins::Asker>)]) {
+        if self.both_have_disks(theirs) { (&theirs.copies, &theirs.releases) } else { (&[], &[]) }
+    }
+
+    fn settle(
+        &self,
+        theirs: &Hello,
+        versions: &mut Versions,
+        us: Circumstances,
+    ) -> Result<Standing, LinkLoss> {
+        let tip = theirs.tip.checked()?;
+        let replica = theirs.replica.as_ref().map(twins::Tip::checked).transpose()?;
+        let witnessed: Vec<_> = theirs.witnessed.iter().map(|&id| id.into()).collect();
+        let peer = PeerView { tip: &tip, replica: replica.as_ref(), witnessed: &witnessed };
+        // Newest first, so that none is saved only to be forgotten.
+        for generation in theirs.generations.iter().rev() {
+            versions.learn(&generation.checked()?);
+        }
+        let (copies, releases) = self.lists_from(theirs);
+        for (id, asker) in releases {
+            versions.release((*id).into(), asker.clone().map(Into::into));
+        }
+        for (listing, is_there) in copies {
+            require(versions.catalogue().copies().len() <= 2 * MAX_COPIES_EVER)?;
+            versions.learn_copy(listing.checked()?, *is_there);
+        }
+        if self.both_have_disks(theirs) {
+            versions.settle(&peer);
+            versions.leave_replica_unless_within(&tip);
+            versions.set_peer(&plain(&theirs.node));
+        }
+
+        let first_write = |id: GenerationId| FirstWrite {
+            // The ids are random, so half of one will do.
+            generation: (id.random >> 32) as u32,
+            unix_seconds: versions.history().get(id).map(|it| it.began_unix_seconds),
+        };
+        Ok(Standing {
+            disk: self.ours.disk,
+            is_new: self.ours.lineage.is_none(),
+            outdated: versions.ledger().outdated,
+            wrote: versions.first_own_write(&peer).map(first_write),
+            has_more: !versions.history().contains(&tip, versions.tip()),
+            changed_covers_volume: versions.changed_covers(&tip),
+            changed_covers_replica: peer.replica.is_some_and(|tip| versions.changed_covers(tip)),
+            unsent_covers_replica: peer.replica.is_some_and(|tip| versions.unsent_covers(tip)),
+            has_replica: versions.replica().is_some(),
+            has_clients: us.has_clients,
+            auto_merge: versions.config().auto_merge,
+            changed_blocks: versions.changed().len(),
+            resync_limit: us.resync_limit,
+        })
+    }
+}

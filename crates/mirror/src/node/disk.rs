@@ -1,0 +1,133 @@
+//! A disk that fails, hangs or fills up, and one that takes its place.
+//!
+//! A node has told its peer what its disk can do. So whenever that changes, it drops the link and
+//! they meet again, and its clients wait meanwhile.
+
+use std::time::Duration;
+
+use twinvol_store::OpenError;
+use twinvol_store::disk::Disk;
+
+use super::state::{DiskHealth, Node};
+use crate::api::{Config, LinkLoss, Notice, Refusal, RequestError};
+use crate::reader::Reader;
+use crate::scrub::Scrub;
+use crate::versions::Versions;
+
+/// A recovered store, for [`Node::attach`].
+pub struct Opened(Box<Versions>);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AttachError {
+    #[error(
+        "this node's disk has not failed, so there is nothing to replace; see `twinvol status`"
+    )]
+    DiskWorks,
+    #[error("that disk belongs to another node or volume; attach this node's, or an empty one")]
+    OtherIdentity,
+}
+
+impl Opened {
+    /// It blocks, so a running node's driver calls it on another thread.
+    pub fn open(disk: &mut dyn Disk, config: &Config) -> Result<Opened, OpenError> {
+        // It draws no random number before it takes over the node's.
+        Ok(Opened(Box::new(Versions::open(disk, config.clone(), 0)?)))
+    }
+}
+
+impl Node {
+    pub fn may_attach(&self) -> bool {
+        matches!(self.disk, DiskHealth::Failed | DiskHealth::Hung) && self.stopping.is_none()
+    }
+
+    /// Takes another store in place of one whose disk has failed or hangs. Clients and their requests
+    /// stay. The driver must deliver no outcome of the old disk's operations after this.
+    pub fn attach(&mut self, now: Duration, Opened(new): Opened) -> Result<(), AttachError> {
+        self.set_clock(now);
+        if !self.may_attach() {
+            return Err(AttachError::DiskWorks);
+        }
+        if new.ledger().identity != *self.identity() {
+            return Err(AttachError::OtherIdentity);
+        }
+        self.lose_link(LinkLoss::MeetAgain);
+        let parts = &mut self.parts;
+        let old = std::mem::replace(&mut parts.versions, *new);
+        parts.versions.succeed(old);
+        parts.writes.forget_disk(&mut parts.out);
+        parts.reads.restart();
+        (parts.reader, self.scrub) = (Reader::default(), Scrub::new());
+        self.deferred
+            .drain(..)
+            .for_each(|(_, id, _)| parts.out.answer(id, Err(Refusal::NotServing)));
+        self.frozen.clear();
+        // A disk that was put back may be a backup, whatever this process has seen.
+        self.memory.witnessed.clear();
+        self.memory.peer_missing_blocks = None;
+        (self.disk, parts.out.goes_on) = (DiskHealth::Good, true);
+        self.look_for_peer();
+        Ok(())
+    }
+
+    fn diagnose(&self) -> DiskHealth {
+        let (versions, now) = (&self.parts.versions, self.parts.out.now);
+        let store = versions.store();
+        // The writes that were failed are in the store all the same, and none may be read until
+        // it is durable.
+        let is_catching_up = self.disk == DiskHealth::Blocked && store.durable() < store.ticket();
+        if store.failure().is_some() {
+            DiskHealth::Failed
+        } else if store.blocked_by().is_some() || is_catching_up {
+            DiskHealth::Blocked
+        } else if store.stalled_for(now) > versions.config().disk_timeout {
+            DiskHealth::Hung
+        } else if self.disk != DiskHealth::Good && versions.is_full() && store.is_short_of_space() {
+            DiskHealth::TooFullToMirror
+        } else {
+            DiskHealth::Good
+        }
+    }
+
+    pub(super) fn check_disk(&mut self) {
+        let health = self.diagnose();
+        self.parts.versions.check_room(health == DiskHealth::Blocked);
+        let before = std::mem::replace(&mut self.disk, health);
+        if health == before {
+            return;
+        }
+        let (store, out) = (self.parts.versions.store(), &mut self.parts.out);
+        let (cause, error) = match health {
+            DiskHealth::Failed => {
+                out.notice(Notice::DiskFailed {
+                    error: store.failure().map(ToString::to_string).unwrap_or_default(),
+                });
+                (LinkLoss::DiskFailed, Some(RequestError::DiskFailed))
+            }
+            DiskHealth::Blocked => {
+                store
+                    .blocked_by()
+                    .into_iter()
+                    .for_each(|operation| out.notice(Notice::DiskBlocked { operation }));
+                (LinkLoss::DiskFull, Some(RequestError::NoSpace))
+            }
+            DiskHealth::Hung => {
+                self.timers.woke_at = out.now;
+                (LinkLoss::DiskHung, None)
+            }
+            DiskHealth::Good | DiskHealth::TooFullToMirror => (LinkLoss::MeetAgain, None),
+        };
+        let had_link = out.link.is_some();
+        if health.state() != before.state() {
+            self.lose_link(cause);
+            // The peer may serve for a disk that is out, and may have gone on without one that was.
+            if had_link || before.is_out() {
+                self.look_for_peer();
+            }
+            self.parts.reads.restart();
+        }
+        // Mirrored writes are queued again by now. These were made alone, and may never be durable.
+        if let Some(error) = error {
+            self.parts.writes.fail_applied(&mut self.parts.out, error);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What a node consists of.
+
+use std::time::Duration;
+
+use twinvol_store::Ticket;
+
+use crate::api::{Answer, CommandId, Rule};
+use crate::history::GenerationId;
+use crate::meeting::Meeting;
+use crate::parts::Parts;
+use crate::scrub::Scrub;
+use crate::session::Session;
+use crate::versions::Scratch;
+use crate::wire::DiskState;
+
+/// A link starts a meeting, and its verdict starts a session. Losing the link ends either.
+pub(super) enum Phase {
+    Alone,
+    Meeting(Box<Meeting>),
+    /// The link leads to a node that is not the other half of this pair.
+    Strangers(Rule),
+    Session(Box<Session>),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum DiskHealth {
+    #[default]
+    Good,
+    /// There was no room for a mirrored write, and the store is still short of it.
+    TooFullToMirror,
+    /// A commit waits for room.
+    Blocked,
+    Hung,
+    Failed,
+}
+
+/// One half of a pair.
+pub struct Node {
+    pub(super) parts: Parts,
+    pub(super) phase: Phase,
+    pub(super) disk: DiskHealth,
+    pub(super) timers: Timers,
+    pub(super) memory: Memory,
+    pub(super) scrub: Scrub,
+    /// A version for each freeze that has not been thawed, by its number.
+    pub(super) frozen: Vec<(u64, Scratch)>,
+    /// Answers that wait for a commit.
+    pub(super) deferred: Vec<(Ticket, CommandId, Answer)>,
+    /// The `Stop` commands that have no answer yet.
+    pub(super) stopping: Option<Vec<CommandId>>,
+}
+
+#[derive(Default)]
+pub(super) struct Timers {
+    /// When the driver last called. A long gap means that the process was paused.
+    pub(super) last_run: Option<Duration>,
+    pub(super) last_heard: Duration,
+    pub(super) next_heartbeat: Duration,
+    /// The peer may have gone on without this node. So it holds its clients' requests until it has
+    /// met the peer, or this time has come.
+    pub(super) looking_until: Option<Duration>,
+    /// A first lone write waits until then, in case the peer is back at once.
+    pub(super) grace_until: Duration,
+    /// When this node last stood still for so long that its clients may have given up.
+    pub(super) woke_at: Duration,
+}
+
+/// What this process remembers, and its disk does not.
+#[derive(Default)]
+pub(super) struct Memory {
+    /// The latest generations in which it has mirrored.
+    pub(super) witnessed: Vec<GenerationId>,
+    pub(super) last_rule: Option<Rule>,
+    /// What the peer had yet to fetch of this volume.
+    pub(super) peer_missing_blocks: Option<u64>,
+    pub(super) freezes: u64,
+}
+
+impl DiskHealth {
+    pub(super) fn state(self) -> DiskState {
+        match self {
+            DiskHealth::Good => DiskState::Working,
+            DiskHealth::TooFullToMirror => DiskState::Full,
+            DiskHealth::Blocked | DiskHealth::Hung | DiskHealth::Failed => DiskState::Out,
+        }
+    }
+
+    pub(super) fn is_out(self) -> bool {
+        self.state() == DiskState::Out
+    }
+}
+
+impl Phase {
+    pub(super) fn session(&self) -> Option<&Session> {
+        if let Phase::Session(session) = self { Some(session) } else { None }
+    }
+
+    /// The link leads to the other half of this pair, and that can read its disk.
+    pub(super) fn peer_has_disk(&self) -> bool {
+        self.session().is_some_and(Session::peer_has_disk)
+    }
+}
+
+impl Node {
+    pub(super) fn heartbeat(&self) -> Duration {
+        const HEARTBEATS_PER_TIMEOUT: u32 = 7;
+        self.parts.versions.config().link_timeout / HEARTBEATS_PER_TIMEOUT
+    }
+
+    pub(super) fn look_for_peer(&mut self) {
+        self.timers.looking_until =
+            Some(self.parts.out.now + self.parts.versions.config().peer_search);
+    }
+}

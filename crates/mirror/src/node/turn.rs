@@ -1,0 +1,232 @@
+//! What the driver calls.
+
+use std::time::Duration;
+
+use twinvol_store::disk::Disk;
+use twinvol_store::{OpenError, Tuning};
+
+use super::state::{DiskHealth, Memory, Node, Phase, Timers};
+use crate::api::{
+    Act, Anchor, Config, Deed, Effect, Event, Identity, Lane, LinkLoss, RequestError, Share,
+    Witness,
+};
+use crate::parts::Parts;
+use crate::reader::{Finished, Job};
+use crate::requests::Caller;
+use crate::scrub::Scrub;
+use crate::versions::Versions;
+use crate::wire::Message;
+
+impl Node {
+    /// Formats three empty files as a new node.
+    pub fn create(
+        disk: &mut dyn Disk,
+        identity: &Identity,
+        tuning: &Tuning,
+        seed: u64,
+    ) -> Result<(), OpenError> {
+        Versions::create(disk, identity, tuning, seed)
+    }
+
+    /// Recovers the store. Whatever the node was doing, it starts as separated.
+    pub fn open(disk: &mut dyn Disk, config: Config, seed: u64) -> Result<Node, OpenError> {
+        let mut versions = Versions::open(disk, config, seed)?;
+        let [changed_blocks, in_flight_blocks, missing_blocks] = versions.counts();
+        versions.audit(Act::Start { changed_blocks, in_flight_blocks, missing_blocks });
+        Ok(Node {
+            parts: Parts::new(versions),
+            phase: Phase::Alone,
+            disk: DiskHealth::Good,
+            timers: Timers::default(),
+            memory: Memory::default(),
+            scrub: Scrub::new(),
+            frozen: Vec::new(),
+            deferred: Vec::new(),
+            stopping: None,
+        })
+    }
+
+    /// Cheap. Its effects come from the next [`Self::poll`].
+    pub fn handle(&mut self, now: Duration, event: Event) {
+        self.set_clock(now);
+        match event {
+            Event::Request { id, client, sent_after, request } => {
+                self.request(Caller { id, client, sent_after }, request)
+            }
+            Event::ClientGone(client) => self.drop_client(client, RequestError::Abandoned),
+            Event::Command { id, command } => self.command(id, command, None),
+            Event::Order { id, command, mut asker } => {
+                asker.node = self.identity().node.clone();
+                self.command(id, command, Some(*asker));
+            }
+            Event::Clients(clients) => self.parts.clients = clients,
+            Event::Disk { id, outcome } => self.parts.versions.complete(id, outcome),
+            Event::LinkUp(link) if self.wants_link() => self.link_up(link),
+            Event::LinkUp(link) => self.parts.out.effects.push(Effect::DropLink(link)),
+            Event::LinkDown(link) | Event::Heard(link) | Event::Message { link, .. }
+                if Some(link) != self.parts.out.link => {}
+            Event::LinkDown(_) => self.lose_link(LinkLoss::Closed),
+            Event::Heard(_) => self.timers.last_heard = now,
+            Event::Message { bytes, .. } => {
+                self.timers.last_heard = now;
+                let result = Message::decode(&bytes).and_then(|message| self.receive(message));
+                result.unwrap_or_else(|cause| self.lose_link(cause));
+            }
+        }
+    }
+
+    /// Does all that can be done now, and appends what the driver must do to `effects`.
+    pub fn poll(&mut self, now: Duration, effects: &mut Vec<Effect>) {
+        self.set_clock(now);
+        self.parts.out.goes_on = false;
+        self.check_disk();
+        if now >= self.timers.last_heard + self.parts.versions.config().link_timeout {
+            self.lose_link(LinkLoss::Silent);
+        }
+        self.deliver_reads();
+        self.serve_peer().unwrap_or_else(|cause| self.lose_link(cause));
+        self.serve_clients();
+        self.background();
+        self.finish_commands();
+        let Parts { versions, out, .. } = &mut self.parts;
+        effects.extend(versions.take_notices().map(Effect::Notice));
+        effects.append(&mut out.effects);
+        effects.extend(versions.poll().map(|(id, op)| Effect::Disk { id, op }));
+    }
+
+    /// Cheap, and never needed: the next [`Self::poll`] would do the same. A driver that calls it
+    /// after each [`Event::Disk`] does not leave a written commit waiting for the rest of its turn.
+    pub fn start_sync(&mut self, effects: &mut Vec<Effect>) {
+        effects.extend(self.parts.versions.start_sync().map(|(id, op)| Effect::Disk { id, op }));
+    }
+
+    /// When [`Self::poll`] must next be called, if no event comes first.
+    pub fn next_deadline(&self) -> Duration {
+        let (Parts { versions, out, reader, .. }, timers) = (&self.parts, &self.timers);
+        let has_just_failed =
+            versions.store().failure().is_some() && self.disk != DiskHealth::Failed;
+        if timers.last_run.is_none() || out.goes_on || reader.has_finished() || has_just_failed {
+            return out.now;
+        }
+        let waits = [timers.looking_until, Some(timers.grace_until)]
+            .map(|at| at.filter(|&at| at > out.now));
+        let session = self.phase.session().map_or([None; 2], |session| {
+            [
+                session.deadline(&self.parts),
+                self.scrub.deadline(versions, out).filter(|_| session.is_level(versions)),
+            ]
+        });
+        let link = out
+            .link
+            .map(|_| timers.next_heartbeat.min(timers.last_heard + versions.config().link_timeout));
+        let deadlines = waits.into_iter().chain(session).chain([link, versions.store().deadline()]);
+        deadlines.flatten().fold(out.now + self.heartbeat(), Duration::min)
+    }
+
+    /// Fixed when the store was created.
+    pub fn identity(&self) -> &Identity {
+        &self.parts.versions.ledger().identity
+    }
+
+    /// Everything is durable and vouched for.
+    pub fn is_at_rest(&self) -> bool {
+        self.parts.versions.is_at_rest()
+    }
+
+    /// The wall clock may be set while a node runs, and the audit log should follow it.
+    pub fn set_wall_clock(&mut self, now: Duration, unix_time: Duration) {
+        self.parts.versions.set_wall_clock(now, unix_time);
+    }
+
+    /// See [`Share`].
+    pub fn share(&mut self) -> &mut Share {
+        &mut self.parts.out.share
+    }
+
+    /// Whether the driver should try to reach the peer.
+    pub fn wants_link(&self) -> bool {
+        self.parts.out.link.is_none() && self.stopping.is_none()
+    }
+
+    /// Deeds for the audit log, in order. Each is given once in a run, and again in the next run
+    /// unless [`Self::deeds_logged`] was saved: the driver must look for those after the anchor.
+    pub fn take_deeds(&mut self) -> Vec<Deed> {
+        self.parts.versions.take_deeds()
+    }
+
+    /// The oldest `count` deeds that were taken are synced in the log, which reaches `anchor`.
+    /// Saving that costs a commit, so without `save` it waits for the next deed that needs one.
+    pub fn deeds_logged(&mut self, count: usize, anchor: Anchor, save: bool) {
+        self.parts.versions.deeds_logged(count, anchor, save);
+    }
+
+    pub fn witness(&self) -> Witness {
+        self.parts.versions.outbox().witness(self.parts.versions.store().durable())
+    }
+
+    /// A node that has just started, or has not run for so long that its peer has given up on it,
+    /// cannot know whether it is up to date.
+    pub(super) fn set_clock(&mut self, now: Duration) {
+        self.parts.out.now = now;
+        self.parts.versions.set_clock(now);
+        let Some(last) = self.timers.last_run.replace(now) else { return self.look_for_peer() };
+        let link_timeout = self.parts.versions.config().link_timeout;
+        // The peer counts from the last that it heard, which may be well before this gap.
+        if now > last + link_timeout / 2 {
+            self.timers.woke_at = now;
+        }
+        if now > last + link_timeout {
+            self.parts.versions.excuse_stall();
+            self.lose_link(LinkLoss::Paused);
+            // Time in which this process did not run is not time spent looking.
+            if self.timers.looking_until.is_some() || self.timers.grace_until > last {
+                self.look_for_peer();
+            }
+        }
+    }
+
+    /// Hands the blocks that the disk has read to whoever asked for them.
+    fn deliver_reads(&mut self) {
+        let parts = &mut self.parts;
+        let finished = parts.reader.take_finished(
+            &mut parts.versions,
+            &mut parts.out,
+            self.phase.peer_has_disk(),
+        );
+        for Finished { job, blocks, repaired } in finished {
+            match (job, &mut self.phase) {
+                (Job::Client(token), _) => parts.reads.data_read(token, blocks),
+                (Job::Edges(token), _) => parts.writes.edges_read(token, blocks),
+                (Job::Scrub, _) => self.scrub.read(parts.out.now),
+                (Job::Session(link, job), Phase::Session(session)) if link == parts.out.link => {
+                    session.read_finished(parts, job, blocks, repaired);
+                }
+                (Job::Session(..) | Job::Lend(..) | Job::Mend, _) => {}
+            }
+        }
+    }
+
+    /// What is left once clients have been served.
+    fn background(&mut self) {
+        let now = self.parts.out.now;
+        let heartbeat_is_due = now >= self.timers.next_heartbeat;
+        if heartbeat_is_due {
+            self.timers.next_heartbeat = now + self.heartbeat();
+        }
+        let parts = &mut self.parts;
+        if heartbeat_is_due && !self.disk.is_out() && self.stopping.is_none() {
+            parts.versions.expire_doubt_copy();
+        }
+        let Phase::Session(session) = &mut self.phase else {
+            if heartbeat_is_due {
+                parts.out.send(Lane::Control, Message::Heartbeat);
+            }
+            return;
+        };
+        session.send_out(parts, heartbeat_is_due);
+        if session.is_level(&parts.versions) {
+            let is_busy = session.clients_are_writing(now);
+            self.scrub.poll(&mut parts.versions, &mut parts.out, &mut parts.reader, is_busy);
+        }
+    }
+}

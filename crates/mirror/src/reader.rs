@@ -1,0 +1,165 @@
+//! Every read of the store goes through here, so that every reader gets damaged blocks repaired.
+//!
+//! The peer may hold another version of a block. Its data counts only if it has our checksum.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use twinvol_store::{BLOCK_BYTES, Block, Entry, ReadId, checksum};
+
+use crate::api::{Lane, LinkId, LinkLoss, MAX_REQUEST_BLOCKS, Notice};
+use crate::out::Out;
+use crate::versions::Versions;
+use crate::wire::{Hash, RepairMessage, require};
+
+/// Whom a read is for.
+pub(crate) enum Job {
+    /// A client's read, by its token.
+    Client(u64),
+    /// The partly covered blocks of a client's write, by its token.
+    Edges(u64),
+    Scrub,
+    /// Of no use once that link is gone.
+    Session(Option<LinkId>, SessionJob),
+    /// To repair the peer's blocks, by the token that it asked with.
+    Lend(Option<LinkId>, u64),
+    /// Not a read: the store is rewriting a damaged block, and reports that like one.
+    Mend,
+}
+
+pub(crate) enum SessionJob {
+    Batch(u64),
+    /// To compare missing blocks with the peer's hashes. Damage to them is of no interest.
+    Compare {
+        batch: u64,
+        hashes: Vec<(u32, Hash)>,
+    },
+    Verify(u32),
+}
+
+pub(crate) struct Finished {
+    pub(crate) job: Job,
+    pub(crate) blocks: Vec<Block>,
+    pub(crate) repaired: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Reader {
+    jobs: BTreeMap<ReadId, Job>,
+    /// Reads that found damage, and wait for the peer's version.
+    repairing: BTreeMap<u64, Finished>,
+    tokens: u64,
+    finished: Vec<Finished>,
+}
+
+impl Reader {
+    pub(crate) fn start(&mut self, versions: &mut Versions, entries: Vec<(u32, Entry)>, job: Job) {
+        self.jobs.insert(versions.read(entries), job);
+    }
+
+    pub(crate) fn has_finished(&self) -> bool {
+        !self.finished.is_empty()
+    }
+
+    /// `peer_can_help`: the link leads to this node's own peer, and that has a disk.
+    pub(crate) fn take_finished(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        peer_can_help: bool,
+    ) -> Vec<Finished> {
+        for (id, blocks) in versions.finished_reads() {
+            let job = self.jobs.remove(&id).expect("every read starts here");
+            let damaged = blocks.iter().filter(|block| block.data.is_none());
+            let damaged: Vec<_> =
+                damaged.map(|block| (block.number, block.entry.checksum)).collect();
+            let read = Finished { job, blocks, repaired: 0 };
+            match read.job {
+                Job::Mend => {}
+                Job::Lend(link, token) if link == out.link => {
+                    let data = read
+                        .blocks
+                        .into_iter()
+                        .filter_map(|block| Some((block.number, block.data?)));
+                    out.send(Lane::Control, RepairMessage::Found { token, data: data.collect() });
+                }
+                Job::Lend(..) => {}
+                Job::Session(_, SessionJob::Compare { .. }) => self.finished.push(read),
+                _ if damaged.is_empty() => {
+                    versions.note_lost(&read.blocks);
+                    self.finished.push(read);
+                }
+                _ if peer_can_help => {
+                    self.tokens += 1;
+                    out.send(
+                        Lane::Control,
+                        RepairMessage::Ask { token: self.tokens, blocks: damaged },
+                    );
+                    self.repairing.insert(self.tokens, read);
+                }
+                _ => self.mend(versions, out, read, Vec::new()),
+            }
+        }
+        std::mem::take(&mut self.finished)
+    }
+
+    pub(crate) fn receive(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        message: RepairMessage,
+    ) -> Result<(), LinkLoss> {
+        match message {
+            RepairMessage::Ask { token, mut blocks } => {
+                blocks.truncate(MAX_REQUEST_BLOCKS);
+                let find =
+                    |(block, checksum)| Some((block, versions.contents().find(block, checksum)?));
+                let entries = blocks.into_iter().filter_map(find).collect();
+                self.start(versions, entries, Job::Lend(out.link, token));
+            }
+            RepairMessage::Found { token, data } => {
+                require(data.iter().all(|(_, data)| data.len() == BLOCK_BYTES))?;
+                let read = self.repairing.remove(&token).ok_or(LinkLoss::BadMessage)?;
+                self.mend(versions, out, read, data);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn link_lost(&mut self, versions: &mut Versions, out: &mut Out) {
+        for read in std::mem::take(&mut self.repairing).into_values() {
+            self.mend(versions, out, read, Vec::new());
+        }
+    }
+
+    /// Puts what the peer `found` in place of the damaged blocks, for the reader and on the disk.
+    fn mend(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        mut read: Finished,
+        found: Vec<(u32, Bytes)>,
+    ) {
+        const MAX_NOTICES: usize = 4;
+        let mut found: BTreeMap<_, _> = found.into_iter().collect();
+        for (index, block) in
+            read.blocks.iter_mut().filter(|block| block.data.is_none()).enumerate()
+        {
+            let (number, entry) = (block.number, block.entry);
+            block.data =
+                found.remove(&number).filter(|data| checksum(number, data) == entry.checksum);
+            if let Some(id) = versions.repair(block) {
+                self.jobs.insert(id, Job::Mend);
+            }
+            let repaired = block.data.is_some();
+            read.repaired += u64::from(repaired);
+            out.counters.damaged_blocks_total += 1;
+            if index < MAX_NOTICES {
+                out.notice(Notice::Damaged { block: number, repaired });
+            }
+        }
+        versions.note_lost(&read.blocks);
+        out.counters.repaired_blocks_total += read.repaired;
+        self.finished.push(read);
+    }
+}

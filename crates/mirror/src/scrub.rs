@@ -1,0 +1,71 @@
+//! Reading everything slowly, so that damage is found while the peer can still repair it.
+
+use std::time::Duration;
+
+use twinvol_store::{BLOCK_BYTES, VersionId};
+
+use crate::out::Out;
+use crate::reader::{Job, Reader};
+use crate::versions::Versions;
+
+/// Keeps a small volume from being read without end.
+const REST_BETWEEN_PASSES: Duration = Duration::from_secs(60);
+
+pub(crate) struct Scrub {
+    /// `None` for the volume, whichever version that is. It comes first, and then the others.
+    version: Option<VersionId>,
+    next_block: u32,
+    /// `None` while a read is under way.
+    due: Option<Duration>,
+    pause: Duration,
+}
+
+impl Scrub {
+    pub(crate) fn new() -> Scrub {
+        Scrub { version: None, next_block: 0, due: Some(Duration::ZERO), pause: Duration::ZERO }
+    }
+
+    pub(crate) fn deadline(&self, versions: &Versions, out: &Out) -> Option<Duration> {
+        self.due.filter(|_| versions.config().scrub_bytes_per_second > 0 && !out.share.scrub_waits)
+    }
+
+    /// Only while the pair is level.
+    pub(crate) fn poll(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        reader: &mut Reader,
+        clients_are_writing: bool,
+    ) {
+        if self.deadline(versions, out).is_none_or(|due| out.now < due) {
+            return;
+        }
+        // Small sips do not show in the clients' latency, and large ones save an idle node's
+        // wake-ups.
+        let blocks = if clients_are_writing { 4 } else { 128 };
+        let (contents, volume) = (versions.contents(), versions.volume());
+        let (entries, next) =
+            contents.page(self.version.unwrap_or(volume), self.next_block, blocks);
+        // A copy that has given blocks up yields no entries for them, and so would give no pause.
+        let passed = entries.len().max(if next.is_some() { blocks } else { 0 });
+        let bytes = (passed * BLOCK_BYTES) as u64;
+        self.pause =
+            Duration::from_micros(bytes * 1_000_000 / versions.config().scrub_bytes_per_second);
+        self.next_block = next.unwrap_or(0);
+        if next.is_none() {
+            let is_later = |&version: &VersionId| version != volume && Some(version) > self.version;
+            self.version = contents.versions().into_iter().find(is_later);
+            if self.version.is_none() {
+                self.pause += REST_BETWEEN_PASSES;
+            }
+        }
+        self.due = None;
+        out.share.scrub_bytes += (entries.len() * BLOCK_BYTES) as u64;
+        reader.start(versions, entries, Job::Scrub);
+    }
+
+    /// The reader has repaired what it could.
+    pub(crate) fn read(&mut self, now: Duration) {
+        self.due = Some(now + self.pause);
+    }
+}

@@ -1,0 +1,287 @@
+//! Keeping the two nodes' copies the same: listing, releasing and fetching them.
+//!
+//! To fetch one, both nodes branch their volume at the same place among the writes, so the two
+//! branches are equal. The node that has the copy *surveys* where it differs from its branch. The
+//! other's branch is then the copy, but for those blocks, and the resync brings them. A survey that a
+//! cut interrupts starts again.
+
+use std::collections::BTreeSet;
+
+use twinvol_store::{Set, Ticket};
+
+use crate::api::{Answer, Asker, CommandId, CopyId, Lane, LinkLoss, Refusal};
+use crate::feed::Outbound;
+use crate::meeting::Met;
+use crate::out::Out;
+use crate::resync::Receiver;
+use crate::versions::{MAX_COPIES_EVER, Scratch, Versions};
+use crate::wire::{CopiesMessage, Ordered, Survey, Target, require};
+
+/// A copy that this node is fetching.
+struct Wanted {
+    copy: CopyId,
+    /// `None` until the leader has ordered it.
+    branch: Option<Scratch>,
+}
+
+/// A copy that the peer is fetching.
+struct Surveying {
+    copy: CopyId,
+    branch: Scratch,
+    next_block: u32,
+    awaits_peer: bool,
+}
+
+/// News for the peer, once it is durable here.
+enum News {
+    Listed(CopyId),
+    Released(CopyId),
+}
+
+pub(super) struct Copies {
+    /// Those that the peer knows of, or is about to.
+    listed: BTreeSet<CopyId>,
+    news: Vec<(Ticket, News)>,
+    /// Releases, until the peer confirms.
+    asked: Vec<(CopyId, CommandId)>,
+    /// Those that it has confirmed, until that is durable here.
+    confirmed: Vec<(Ticket, CommandId)>,
+    wanted: Option<Wanted>,
+    surveying: Option<Surveying>,
+    claimed: BTreeSet<CopyId>,
+    /// How many copies are whole on the disk, and how many will be after some commit.
+    whole: (usize, Option<(usize, Ticket)>),
+}
+
+impl Copies {
+    pub(super) fn new(versions: &Versions, met: &Met) -> Copies {
+        Copies {
+            listed: met.listed.clone(),
+            news: met.released.iter().map(|&id| (versions.ticket(), News::Released(id))).collect(),
+            asked: Vec::new(),
+            confirmed: Vec::new(),
+            wanted: None,
+            surveying: None,
+            claimed: BTreeSet::new(),
+            whole: (0, None),
+        }
+    }
+
+    /// How many copies are whole on this node's disk.
+    pub(super) fn whole(&mut self, versions: &Versions) -> usize {
+        let copies = versions.catalogue().copies().iter();
+        let now = copies.filter(|copy| copy.missing_blocks(versions.contents()) == 0).count();
+        let (durable, next) = &mut self.whole;
+        if next.is_none_or(|(count, _)| count != now) {
+            *next = Some((now, versions.ticket()));
+        }
+        if now < *durable || next.is_some_and(|(_, ticket)| versions.is_durable(ticket)) {
+            *durable = now;
+        }
+        *durable
+    }
+
+    /// Notes the copies that have been made since the last call.
+    pub(super) fn announce(&mut self, versions: &Versions) {
+        for copy in versions.catalogue().copies() {
+            if self.listed.insert(copy.listing.id) {
+                self.news.push((versions.ticket(), News::Listed(copy.listing.id)));
+            }
+        }
+    }
+
+    pub(super) fn send_due(&mut self, versions: &Versions, out: &mut Out) {
+        for (_, news) in self.news.extract_if(.., |(ticket, _)| versions.is_durable(*ticket)) {
+            let message = match news {
+                News::Listed(id) => versions
+                    .catalogue()
+                    .get(id)
+                    .map(|copy| CopiesMessage::Listed((&copy.listing).into())),
+                News::Released(id) => Some(CopiesMessage::Released(id.into())),
+            };
+            message.into_iter().for_each(|message| out.send(Lane::Control, message));
+        }
+        for (_, command) in
+            self.confirmed.extract_if(.., |(ticket, _)| versions.is_durable(*ticket))
+        {
+            out.answer(command, Ok(Answer::Done));
+        }
+    }
+
+    pub(super) fn release(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        command: CommandId,
+        id: CopyId,
+        asker: Option<Asker>,
+    ) {
+        versions.release_on_both(id, asker.clone());
+        out.send(Lane::Control, CopiesMessage::Release(id.into(), asker.map(Into::into)));
+        self.asked.push((id, command));
+    }
+
+    /// `feed`: this node leads, and the volumes are level.
+    pub(super) fn receive(
+        &mut self,
+        versions: &mut Versions,
+        feed: Option<&mut Outbound>,
+        message: CopiesMessage,
+    ) -> Result<(), LinkLoss> {
+        match message {
+            CopiesMessage::Listed(listing) => {
+                require(versions.catalogue().copies().len() <= 2 * MAX_COPIES_EVER)?;
+                let listing = listing.checked()?;
+                self.listed.insert(listing.id);
+                versions.learn_copy(listing, true);
+            }
+            CopiesMessage::Release(id, asker) => {
+                versions.release(id.into(), asker.map(Into::into));
+                self.news.push((versions.ticket(), News::Released(id.into())));
+            }
+            CopiesMessage::Released(id) => {
+                versions.release_confirmed(id.into());
+                let commands = self.asked.extract_if(.., |(copy, _)| *copy == id.into());
+                self.confirmed.extend(commands.map(|(_, command)| (versions.ticket(), command)));
+            }
+            CopiesMessage::Want(copy) => {
+                feed.ok_or(LinkLoss::BadMessage)?
+                    .send_in_order(Ordered::Branch { copy, for_leader: false });
+                self.branch(versions, copy.into(), false)?;
+            }
+            CopiesMessage::Surveyed => {
+                self.surveying.as_mut().ok_or(LinkLoss::BadMessage)?.awaits_peer = false;
+            }
+        }
+        Ok(())
+    }
+
+    /// At the place among the writes where the peer branches too.
+    pub(super) fn branch(
+        &mut self,
+        versions: &mut Versions,
+        copy: CopyId,
+        is_for_us: bool,
+    ) -> Result<(), LinkLoss> {
+        if is_for_us {
+            let wanted = self.wanted.as_mut().filter(|it| it.copy == copy && it.branch.is_none());
+            wanted.ok_or(LinkLoss::BadMessage)?.branch = Some(versions.branch());
+        } else {
+            require(self.surveying.is_none())?;
+            self.surveying = Some(Surveying {
+                copy,
+                branch: versions.branch(),
+                next_block: 0,
+                awaits_peer: false,
+            });
+        }
+        Ok(())
+    }
+
+    /// The volumes are level. `feed` is there if this node leads.
+    pub(super) fn fetch(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        feed: &mut Option<Outbound>,
+        receiver: &mut Receiver,
+    ) {
+        let lacking = versions
+            .catalogue()
+            .copies()
+            .iter()
+            .filter(|it| it.missing_blocks(versions.contents()) > 0);
+        let lacking: Vec<_> =
+            lacking.map(|copy| (copy.listing.id, copy.version.is_some())).collect();
+        for (copy, is_surveyed) in lacking {
+            if is_surveyed && self.claimed.insert(copy) {
+                receiver.claim(versions, Target::Copy(copy.into()));
+                out.goes_on = true;
+            } else if !is_surveyed && self.wanted.is_none() {
+                self.wanted =
+                    Some(Wanted { copy, branch: feed.is_some().then(|| versions.branch()) });
+                match feed {
+                    Some(feed) => {
+                        feed.send_in_order(Ordered::Branch { copy: copy.into(), for_leader: true })
+                    }
+                    None => out.send(Lane::Control, CopiesMessage::Want(copy.into())),
+                }
+            }
+        }
+        if let Some(survey) = self.survey(versions) {
+            match feed {
+                Some(feed) => feed.send_in_order(survey),
+                None => out.send(Lane::Writes, survey),
+            }
+        }
+    }
+
+    /// The next slice of the survey, if the peer is ready for it.
+    fn survey(&mut self, versions: &mut Versions) -> Option<Ordered> {
+        let surveying = self.surveying.as_mut().filter(|it| !it.awaits_peer)?;
+        let survey = versions.fillable_copy(surveying.copy).map(|copy| {
+            let (copy, branch, contents) =
+                (copy.version(), surveying.branch.version(), versions.contents());
+            let lookups =
+                usize::try_from(versions.config().slice_blocks / 8).unwrap_or(usize::MAX).max(1);
+            let reach =
+                contents.reach_of_differences([copy, branch], surveying.next_block, lookups);
+            let blocks =
+                surveying.next_block..reach.unwrap_or(u32::MAX).min(versions.volume_blocks());
+            (surveying.next_block, surveying.awaits_peer) = (blocks.end, true);
+            let part = |set| contents.set(set).within(blocks.clone());
+            let absent = part(Set::Missing(copy)).union(&part(Set::Unknown(copy)));
+            Survey {
+                differing: contents.differences(copy, branch, blocks.clone()).union(&absent),
+                changed: part(Set::Changed(copy)),
+                is_last: blocks.end == versions.volume_blocks(),
+            }
+        });
+        if let Some(done) = self.surveying.take_if(|_| survey.as_ref().is_none_or(|it| it.is_last))
+        {
+            versions.discard(done.branch);
+        }
+        Some(Ordered::Survey(survey))
+    }
+
+    /// The caller has found room for a large record.
+    pub(super) fn take_survey(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        survey: Option<Survey>,
+    ) -> Result<(), LinkLoss> {
+        let branch = self
+            .wanted
+            .as_ref()
+            .and_then(|it| it.branch.as_ref())
+            .ok_or(LinkLoss::BadMessage)?
+            .fillable();
+        let is_found = survey.is_some();
+        if let Some(Survey { differing, changed, is_last }) = survey {
+            require(versions.is_in_volume(&differing) && versions.is_in_volume(&changed))?;
+            versions.add_missing(branch, differing);
+            versions.add_changed(branch, changed);
+            if !is_last {
+                out.send(Lane::Control, CopiesMessage::Surveyed);
+                return Ok(());
+            }
+        }
+        let Wanted { copy, branch } = self.wanted.take().expect("it was just seen");
+        versions.surveyed(copy, branch.expect("it was just seen"), is_found);
+        Ok(())
+    }
+
+    pub(super) fn end(self, versions: &mut Versions, out: &mut Out) {
+        let branches = self
+            .wanted
+            .and_then(|it| it.branch)
+            .into_iter()
+            .chain(self.surveying.map(|it| it.branch));
+        branches.for_each(|branch| versions.discard(branch));
+        let asked = self.asked.into_iter().map(|(_, command)| command);
+        for command in asked.chain(self.confirmed.into_iter().map(|(_, command)| command)) {
+            out.answer(command, Err(Refusal::Interrupted));
+        }
+    }
+}

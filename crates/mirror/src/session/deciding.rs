@@ -1,0 +1,389 @@
+//! The steps of a decision. `decision` has its state, and a diagram.
+
+use twinvol_store::Room;
+
+use super::decision::{Asked, Decision, Stage};
+use super::state::{Session, send_in_order};
+use crate::api::{
+    Act, Answer, Asker, CommandId, DivergenceId, LinkLoss, LosersClients, Means, Refusal,
+    Resolution,
+};
+use crate::out::Out;
+use crate::parts::Parts;
+use crate::verdict::Verdict;
+use crate::versions::{Union, Versions};
+use crate::wire::{Choice, DecisionMessage, Ordered, require, twins};
+
+fn means(choice: &Choice) -> Means {
+    if choice.automatic { Means::AutoMerge } else { Means::Resolve }
+}
+
+impl Session {
+    pub(crate) fn compare(&mut self, id: CommandId) {
+        self.decisions.asked.push((id, Asked::Compare));
+    }
+
+    pub(crate) fn resolve(
+        &mut self,
+        id: CommandId,
+        resolution: Resolution,
+        shown: Option<DivergenceId>,
+        asker: Option<Asker>,
+    ) {
+        self.decisions.asked.push((id, Asked::Resolve(resolution, shown, asker)));
+    }
+
+    fn tell(&mut self, out: &mut Out, message: DecisionMessage) {
+        send_in_order(&mut self.outbound, out, Ordered::Decision(message));
+    }
+
+    /// Takes whatever steps have become possible.
+    pub(super) fn decide(&mut self, parts: &mut Parts) -> Result<(), LinkLoss> {
+        if !self.is_diverged() || self.has_started() {
+            for (id, asked) in std::mem::take(&mut self.decisions.asked) {
+                self.obey(parts, id, asked)
+                    .unwrap_or_else(|refusal| parts.out.answer(id, Err(refusal)));
+            }
+        }
+        let is_whole = self.inbound.as_ref().is_some_and(|feed| feed.is_whole(&parts.versions));
+        let both_are_whole = is_whole && self.peer_missing_blocks() == Some(0);
+        if self.met.is_first
+            && self.merges_by_itself()
+            && both_are_whole
+            && self.decisions.is_idle()
+        {
+            let choice = Choice {
+                first_wins: true,
+                merge: true,
+                automatic: true,
+                keep_clients: true,
+                disconnect_clients: false,
+                asker: None,
+            };
+            self.order(&mut parts.out, choice, None, false);
+        }
+        let Some(decision) = &mut self.decisions.current else { return Ok(()) };
+        if decision.stage < Stage::Switching(Default::default()) {
+            if is_whole && decision.choice.merge {
+                decision.build(&mut parts.versions, &mut parts.out)?;
+            }
+            if decision.we_win {
+                self.prepare_to_win(parts, is_whole)
+            } else {
+                self.prepare_to_lose(parts, is_whole)
+            }
+        }
+        self.announce_switch(parts);
+        Ok(())
+    }
+
+    fn obey(&mut self, parts: &mut Parts, id: CommandId, asked: Asked) -> Result<(), Refusal> {
+        if !self.is_diverged() {
+            return Err(Refusal::NotDiverged);
+        }
+        let comparison = self.comparison(parts)?;
+        let Asked::Resolve(resolution, shown, asker) = asked else {
+            parts.out.answer(id, Ok(Answer::Compared(Box::new(comparison))));
+            return Ok(());
+        };
+        // A session sees only one divergence, so this still holds when the first node decides.
+        if shown.is_some_and(|shown| shown != comparison.divergence()) {
+            return Err(Refusal::AnotherDivergence);
+        }
+        // Only the loser knows for sure whether it has clients.
+        let winner =
+            comparison.check(&Resolution { clients: LosersClients::Keep, ..resolution })?;
+        if !self.decisions.is_idle() || self.decisions.proposed.is_some() {
+            return Err(Refusal::Busy);
+        }
+        let choice = Choice {
+            first_wins: winner == 0,
+            merge: resolution.merge,
+            automatic: false,
+            keep_clients: resolution.clients == LosersClients::Keep,
+            disconnect_clients: resolution.clients == LosersClients::Disconnect,
+            asker: asker.map(Into::into),
+        };
+        if self.met.is_first {
+            self.order(&mut parts.out, choice, Some(id), false);
+        } else {
+            self.decisions.proposed = Some(id);
+            self.tell(&mut parts.out, DecisionMessage::Propose(Box::new(choice)));
+        }
+        Ok(())
+    }
+
+    /// The first node orders every decision, so two opposite ones cannot both be carried out.
+    fn order(&mut self, out: &mut Out, choice: Choice, command: Option<CommandId>, proposed: bool) {
+        self.tell(out, DecisionMessage::Begin { choice: Box::new(choice.clone()), proposed });
+        self.begin(choice, command);
+    }
+
+    fn begin(&mut self, choice: Choice, command: Option<CommandId>) {
+        self.decisions.begun += 1;
+        self.decisions.current = Some(Decision {
+            we_win: choice.first_wins == self.met.is_first,
+            choice,
+            stage: Stage::Preparing,
+            winners_stage: Stage::Preparing,
+            union: None,
+            command,
+            copy: None,
+            generation: None,
+        });
+    }
+
+    /// Whether this node can take part in what the peer has chosen.
+    fn check(&self, choice: &Choice) -> Result<(), Refusal> {
+        let marks_hold =
+            self.met.ours.changed_covers_volume && self.met.theirs.changed_covers_volume;
+        if !self.is_diverged() {
+            Err(Refusal::NotDiverged)
+        } else if !self.decisions.is_idle() {
+            Err(Refusal::Busy)
+        } else if self.outbound.is_none() || self.inbound.is_none() {
+            Err(Refusal::NoSpace)
+        } else if choice.merge && !marks_hold {
+            Err(Refusal::CannotMerge)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn receive_decision(
+        &mut self,
+        parts: &mut Parts,
+        message: DecisionMessage,
+    ) -> Result<(), LinkLoss> {
+        let (is_first, begun) = (self.met.is_first, self.decisions.begun);
+        match (message, &mut self.decisions.current) {
+            (DecisionMessage::Propose(choice), _) if is_first => match self.check(&choice) {
+                Ok(()) => self.order(&mut parts.out, *choice, None, true),
+                Err(refusal) => self.tell(&mut parts.out, DecisionMessage::Decline(refusal.into())),
+            },
+            (DecisionMessage::Decline(refusal), _) => {
+                let id = self.decisions.proposed.take().ok_or(LinkLoss::BadMessage)?;
+                parts.out.answer(id, Err(refusal.into()));
+            }
+            (DecisionMessage::Begin { choice, proposed }, _) if !is_first => {
+                require(self.check(&choice).is_ok())?;
+                let command = self.decisions.proposed.take_if(|_| proposed);
+                self.begin(*choice, command);
+            }
+            (DecisionMessage::Prepared(number), Some(it)) if number == begun && !it.we_win => {
+                it.winners_stage = it.winners_stage.max(Stage::Prepared);
+            }
+            (DecisionMessage::Held(number), Some(it)) if number == begun && !it.we_win => {
+                it.winners_stage = Stage::Held
+            }
+            // About one that this node has since abandoned.
+            (DecisionMessage::Prepared(_) | DecisionMessage::Held(_), _) => {}
+            (DecisionMessage::Hold, Some(it)) if it.we_win && it.stage == Stage::Prepared => {
+                it.stage = Stage::Holding
+            }
+            (DecisionMessage::Abandoned(refusal), Some(it))
+                if it.we_win && it.stage <= Stage::Held =>
+            {
+                self.decisions.abandon(
+                    &mut parts.versions,
+                    &mut parts.out,
+                    refusal.map(Into::into),
+                );
+            }
+            (DecisionMessage::Switched { copy, generation }, Some(it)) if it.we_win => {
+                self.win(parts, copy.as_deref(), generation.as_deref())?;
+            }
+            (DecisionMessage::Done, Some(it)) if it.stage == Stage::Switched => {
+                if it.choice.merge {
+                    parts.versions.peer_merged();
+                }
+                self.finish(&mut parts.out);
+            }
+            _ => return Err(LinkLoss::BadMessage),
+        }
+        Ok(())
+    }
+
+    /// All of this node's own writes are on both disks, and have been acknowledged.
+    fn is_drained(&self, parts: &Parts) -> bool {
+        self.outbound.as_ref().is_some_and(|feed| feed.is_drained())
+            && !parts.writes.waits_for_peer()
+    }
+
+    fn prepare_to_win(&mut self, parts: &mut Parts, is_whole: bool) {
+        let (is_drained, number) = (self.is_drained(parts), self.decisions.begun);
+        let decision = self.decisions.current.as_mut().expect("the caller saw it");
+        if decision.stage == Stage::Preparing
+            && is_whole
+            && decision.is_nearly_built(&parts.versions)
+        {
+            decision.stage = Stage::Prepared;
+            self.tell(&mut parts.out, DecisionMessage::Prepared(number));
+        } else if decision.stage == Stage::Holding && is_drained {
+            decision.stage = Stage::Held;
+            self.tell(&mut parts.out, DecisionMessage::Held(number));
+        }
+    }
+
+    fn prepare_to_lose(&mut self, parts: &mut Parts, is_whole: bool) {
+        let is_drained = self.is_drained(parts);
+        let can_switch = is_whole && self.inbound.as_ref().is_some_and(|feed| feed.can_switch());
+        let (Parts { versions, out, clients, .. }, decision) =
+            (&mut *parts, self.decisions.current.as_mut());
+        let decision = decision.expect("the caller saw it");
+        let Choice { merge, automatic, keep_clients, disconnect_clients, .. } = decision.choice;
+        if decision.stage == Stage::Holding {
+            decision.finish_building(versions);
+        }
+        let has_clients = *clients > 0 && !keep_clients && !disconnect_clients;
+        let overlaps = decision.union.as_ref().is_some_and(|union| union.overlaps(versions));
+        if has_clients || (automatic && overlaps) {
+            let (node, clients) = (versions.ledger().identity.node.clone(), *clients);
+            let refusal = has_clients.then_some(Refusal::LoserHasClients { node, clients });
+            self.decisions.abandon(versions, out, refusal.clone());
+            return self.tell(out, DecisionMessage::Abandoned(refusal.map(Into::into)));
+        }
+        let is_ready = can_switch
+            && decision.winners_stage >= Stage::Prepared
+            && decision.is_nearly_built(versions);
+        if decision.stage == Stage::Preparing && is_ready {
+            decision.stage = Stage::Holding;
+            if merge {
+                return self.tell(out, DecisionMessage::Hold);
+            }
+        }
+        if decision.stage == Stage::Holding
+            && is_drained
+            && (!merge || decision.winners_stage == Stage::Held)
+        {
+            self.lose(parts);
+        }
+    }
+
+    /// The commit that decides.
+    fn lose(&mut self, parts: &mut Parts) {
+        let (versions, decision) =
+            (&mut parts.versions, self.decisions.current.as_mut().expect("the caller saw it"));
+        decision.copy = match decision.union.take() {
+            Some(union) => {
+                decision.generation = union.generation(versions);
+                union.switch(versions, decision.generation.as_ref(), means(&decision.choice))
+            }
+            None => versions.switch_to_replica(Means::Resolve),
+        };
+        decision.record(versions, &self.met.peer);
+        decision.stage = Stage::Switching(versions.ticket());
+        self.inbound.as_mut().expect("it is whole").switched();
+        (self.outbound, self.met.verdict) = (None, Verdict::Follow(self.met.verdict.rule()));
+        self.sender.finish_volume();
+        parts.reads.caught_up();
+        if !decision.choice.keep_clients {
+            parts.send_clients_away();
+        }
+    }
+
+    /// The loser's switch is durable.
+    fn win(
+        &mut self,
+        parts: &mut Parts,
+        copy: Option<&twins::Listing>,
+        generation: Option<&twins::Generation>,
+    ) -> Result<(), LinkLoss> {
+        let (versions, decision) =
+            (&mut parts.versions, self.decisions.current.as_mut().expect("the caller saw it"));
+        let (listing, generation) = (
+            copy.map(twins::Listing::checked).transpose()?,
+            generation.map(twins::Generation::checked).transpose()?,
+        );
+        require(
+            decision.stage == if decision.choice.merge { Stage::Held } else { Stage::Prepared },
+        )?;
+        decision.finish_building(versions);
+        require(
+            decision.union.as_ref().is_some_and(|union| union.overlaps(versions))
+                == generation.is_some(),
+        )?;
+        self.outbound.as_mut().ok_or(LinkLoss::BadMessage)?.follower_switched()?;
+        decision.copy = listing.as_ref().map(|listing| listing.id);
+        listing.into_iter().for_each(|listing| versions.learn_copy(listing, true));
+        if let Some(union) = decision.union.take() {
+            union.switch(versions, generation.as_ref(), means(&decision.choice));
+            parts.reads.caught_up();
+        } else {
+            versions.peer_switched();
+            versions.leave_replica();
+        }
+        decision.record(versions, &self.met.peer);
+        decision.stage = Stage::Switching(versions.ticket());
+        (self.inbound, self.met.verdict) = (None, Verdict::Lead(self.met.verdict.rule()));
+        Ok(())
+    }
+
+    /// Tells the peer of this node's switch, once that is durable.
+    fn announce_switch(&mut self, parts: &mut Parts) {
+        let Parts { versions, out, .. } = parts;
+        let is_due = |it: &&mut Decision| matches!(it.stage, Stage::Switching(at) if versions.is_durable(at));
+        let Some(decision) = self.decisions.current.as_mut().filter(is_due) else { return };
+        if decision.we_win {
+            self.tell(out, DecisionMessage::Done);
+            return self.finish(out);
+        }
+        decision.stage = Stage::Switched;
+        let copy = decision.copy.and_then(|id| versions.catalogue().get(id));
+        let copy = copy.map(|copy| Box::new((&copy.listing).into()));
+        let generation = decision.generation.as_ref().map(|generation| Box::new(generation.into()));
+        self.tell(out, DecisionMessage::Switched { copy, generation });
+    }
+
+    fn finish(&mut self, out: &mut Out) {
+        let Decision { command, copy, .. } =
+            self.decisions.current.take().expect("the caller saw it");
+        command.into_iter().for_each(|id| out.answer(id, Ok(Answer::Resolved { copy })));
+    }
+}
+
+impl Decision {
+    fn is_nearly_built(&self, versions: &Versions) -> bool {
+        !self.choice.merge
+            || self.union.as_ref().is_some_and(|union| union.is_nearly_built(versions))
+    }
+
+    /// Builds a slice of the merge. The replica is whole.
+    fn build(&mut self, versions: &mut Versions, out: &mut Out) -> Result<(), LinkLoss> {
+        let union = self.union.get_or_insert_with(|| Union::new(versions, self.we_win));
+        if !union.is_nearly_built(versions) {
+            match versions.room(0) {
+                Room::Yes => union.build(versions),
+                Room::Later => return Ok(()),
+                Room::No => return Err(LinkLoss::DiskFull),
+            }
+            out.goes_on = true;
+        }
+        Ok(())
+    }
+
+    /// Writes are held, so little is left.
+    fn finish_building(&mut self, versions: &mut Versions) {
+        while let Some(union) = self.union.as_mut().filter(|union| !union.is_built()) {
+            union.build(versions);
+        }
+    }
+
+    fn record(&self, versions: &mut Versions, peer: &str) {
+        if self.choice.automatic {
+            return;
+        }
+        let (ours, theirs) = (versions.ledger().identity.node.clone(), peer.to_owned());
+        let (winner, loser) = if self.we_win { (ours, theirs) } else { (theirs, ours) };
+        let listing =
+            self.copy.and_then(|id| versions.catalogue().get(id)).map(|copy| &copy.listing);
+        versions.audit(Act::Resolve {
+            asker: self.choice.asker.clone().map(Into::into),
+            winner,
+            loser,
+            merge: self.choice.merge,
+            copy: self.copy.map(|id| id.to_string()),
+            copy_blocks: listing.map_or(0, |listing| listing.changed_blocks),
+        });
+    }
+}

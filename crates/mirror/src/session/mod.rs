@@ -1,0 +1,20 @@
+//! A *session*: from a verdict until the link is lost.
+//!
+//! | Verdict | Feeds | Whose volume serves this node's clients |
+//! |---|---|---|
+//! | Lead | to the peer, if its disk takes writes | ours |
+//! | Follow | from the peer, if our disk takes writes. If not, this node is the peer's *guest* | the peer's, and after the switch both |
+//! | Diverged | one each way, to a disk that has room | ours, until a `decision` |
+//! | Apart, Refuse | none | ours |
+//!
+//! `state` has the session itself, and `peer` what it does with messages and in each turn. `copies`
+//! and `verify` are the work of a pair whose volumes are level.
+
+mod copies;
+mod deciding;
+mod decision;
+mod peer;
+mod state;
+mod verify;
+
+pub(crate) use self::state::Session;

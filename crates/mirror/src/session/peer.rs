@@ -1,0 +1,397 @@
+//! What a session does with the peer's messages, and in each turn.
+
+use std::time::Duration;
+
+use twinvol_store::{Block, Room, Set};
+
+use super::state::Session;
+use super::verify::Verifier;
+use crate::api::{
+    Act, Asker, CommandId, CopyId, Lane, LinkLoss, Means, Notice, Reply, RequestError,
+};
+use crate::change::Change;
+use crate::feed::{Inbound, Outbound};
+use crate::parts::Parts;
+use crate::reader::SessionJob;
+use crate::requests::{Origin, Read, Wants};
+use crate::resync::Receiver;
+use crate::versions::Versions;
+use crate::wire::{
+    ClientMessage, DiskState, FeedMessage, Message, Ordered, Pulse, ResyncMessage, Target, require,
+};
+
+impl Session {
+    pub(crate) fn receive(&mut self, parts: &mut Parts, message: Message) -> Result<(), LinkLoss> {
+        let Parts { versions, out, reader, .. } = parts;
+        let has_feed = self.outbound.is_some() || self.inbound.is_some();
+        let has_disk = self.met.ours.disk != DiskState::Out;
+        match message {
+            Message::Pulse(pulse) => {
+                self.peers_pulse = Some(pulse);
+                if pulse.is_whole {
+                    self.sender.finish_volume();
+                }
+            }
+            Message::Ordered(message) if has_feed => self.inbox.push_back(message),
+            Message::Feed(message) => self.receive_feed(versions, message)?,
+            Message::Client(message) => self.receive_client(parts, message)?,
+            Message::Resync(message) if has_feed => self.receive_resync(parts, message)?,
+            Message::Copies(message) if has_disk => {
+                let feed = self.outbound.as_mut().filter(|feed| feed.is_level());
+                self.copies.receive(versions, feed, message)?;
+            }
+            Message::Repair(message) => reader.receive(versions, out, message)?,
+            Message::Verify(message) if has_feed => {
+                self.verifier.receive(out, self.leads(), message)?
+            }
+            _ => return Err(LinkLoss::BadMessage),
+        }
+        Ok(())
+    }
+
+    fn receive_feed(
+        &mut self,
+        versions: &mut Versions,
+        message: FeedMessage,
+    ) -> Result<(), LinkLoss> {
+        // A decision ends a feed, and these may be the last words on it.
+        match message {
+            FeedMessage::Committed(_) | FeedMessage::HandedOver => {
+                self.inbound.iter_mut().for_each(|feed| feed.receive(message));
+                Ok(())
+            }
+            FeedMessage::Switched if !self.leads() => Err(LinkLoss::BadMessage),
+            _ => self.outbound.as_mut().map_or(Ok(()), |feed| feed.receive(versions, message)),
+        }
+    }
+
+    fn receive_client(
+        &mut self,
+        parts: &mut Parts,
+        message: ClientMessage,
+    ) -> Result<(), LinkLoss> {
+        let Parts { versions, out, writes, reads, .. } = parts;
+        let (token, result) = match message {
+            ClientMessage::Write { token, span, late } => {
+                require(self.leads())?;
+                writes.push(versions, out, Origin::Peer(token), span, late);
+                return Ok(());
+            }
+            ClientMessage::Written { token, result } => {
+                // This node is about to acknowledge a write that its own volume lacks.
+                if result.is_ok() && self.inbound.is_none() && versions.ledger().lineage.is_some() {
+                    versions.set_outdated();
+                }
+                let after = (self.met.ours.disk != DiskState::Out).then(|| versions.ticket());
+                return writes.written(out, token, result.map_err(RequestError::from), after);
+            }
+            ClientMessage::Read { token, export, offset, length, extents } => {
+                let wants = if extents { Wants::Extents } else { Wants::Data };
+                reads.push(
+                    versions,
+                    out,
+                    Read {
+                        origin: Origin::Peer(token),
+                        export: export.into(),
+                        offset,
+                        length,
+                        wants,
+                    },
+                );
+                return Ok(());
+            }
+            ClientMessage::Data { token, parts } => (token, Ok(Reply::Data(parts))),
+            ClientMessage::Extents { token, extents } => {
+                (token, Ok(Reply::Extents(extents.into_iter().map(Into::into).collect())))
+            }
+            ClientMessage::Unread { token, error } => (token, Err(error.into())),
+        };
+        reads.answered(out, token, result, |read| self.may_be_newer(versions, read))
+    }
+
+    /// Whether what the peer has read may be newer than what this node's volume has there. The peer
+    /// answers only once our replica has every write that it saw, or knows that it is missing.
+    fn may_be_newer(&self, versions: &Versions, read: &Read) -> bool {
+        match versions.replica().filter(|_| self.is_mirroring() && read.wants == Wants::Data) {
+            _ if !self.serves_through_peer() => false,
+            None => true,
+            Some(replica) => {
+                versions.set(Set::Missing(replica)).intersects(read.blocks())
+                    || !versions
+                        .contents()
+                        .differences(replica, versions.volume(), read.blocks())
+                        .is_empty()
+            }
+        }
+    }
+
+    fn receive_resync(
+        &mut self,
+        parts: &mut Parts,
+        message: ResyncMessage,
+    ) -> Result<(), LinkLoss> {
+        let Parts { versions, out, reader, pacing, .. } = parts;
+        match message {
+            ResyncMessage::Claim { target, blocks, by_hash, is_last } => {
+                if by_hash {
+                    self.sender.compare_hashes();
+                }
+                let own_first = target != Target::Volume || self.is_diverged();
+                self.sender.claim(versions, out, target, blocks, own_first, is_last)
+            }
+            ResyncMessage::Batch(batch) => {
+                self.sender.batch_received(out.now);
+                self.receiver.receive(out, *batch)
+            }
+            ResyncMessage::Hashes { batch, hashes } => {
+                Receiver::compare(versions, out, reader, batch, hashes)
+            }
+            ResyncMessage::Want { batch, blocks } => self.sender.wanted(out, batch, &blocks),
+            ResyncMessage::Received { batch, held_back } => self.sender.received(batch, held_back),
+            ResyncMessage::Ping => {
+                out.send(Lane::Control, ResyncMessage::Pong);
+                Ok(())
+            }
+            ResyncMessage::Pong => self.sender.echoed(out.now, pacing, self.was_level),
+        }
+    }
+
+    pub(crate) fn read_finished(
+        &mut self,
+        parts: &mut Parts,
+        job: SessionJob,
+        blocks: Vec<Block>,
+        repaired: u64,
+    ) {
+        let Parts { versions, out, .. } = parts;
+        match job {
+            SessionJob::Batch(batch) => self.sender.batch_read(out, batch, blocks),
+            SessionJob::Compare { batch, hashes } => {
+                Receiver::compared(versions, out, batch, &hashes, &blocks)
+            }
+            SessionJob::Verify(start) => {
+                self.verifier.read(out, self.leads(), start, &blocks, repaired)
+            }
+        }
+    }
+
+    /// Acknowledges the writes that both disks have.
+    pub(crate) fn complete_writes(&mut self, parts: &mut Parts) {
+        let Parts { versions, out, writes, pacing, .. } = parts;
+        let on_peer = match (&self.outbound, &self.inbound) {
+            (Some(feed), _) => feed.confirmed(),
+            (None, feed) => feed.as_ref().map_or(0, Inbound::committed),
+        };
+        let now = out.now;
+        writes.complete(versions, out, on_peer, |latency| {
+            self.sender.write_took(now, pacing, latency, self.was_level)
+        });
+    }
+
+    /// Before clients are served: takes in what the peer has sent, and whatever steps follow.
+    pub(crate) fn take_in(&mut self, parts: &mut Parts) -> Result<(), LinkLoss> {
+        self.complete_writes(parts);
+        self.copies.send_due(&parts.versions, &mut parts.out);
+        self.drain_inbox(parts)?;
+        let Parts { versions, out, .. } = parts;
+        self.receiver.poll(versions, out)?;
+        self.inbound.iter_mut().for_each(|feed| feed.confirm(versions, out));
+        self.outbound.iter_mut().for_each(|feed| feed.send_marks(versions, out));
+        self.switch_if_due(parts)?;
+        self.decide(parts)
+    }
+
+    fn drain_inbox(&mut self, parts: &mut Parts) -> Result<(), LinkLoss> {
+        if let Some(feed) = &mut self.inbound
+            && !feed.list(&mut parts.versions, &mut parts.out)?
+        {
+            return Ok(());
+        }
+        while let Some(next) = self.inbox.front_mut() {
+            let mut slots = 0;
+            if let Ordered::Write { token, change } = next {
+                if let Some(token) = *token {
+                    *change = parts.writes.forwarded_change(token, change.take());
+                }
+                let change =
+                    change.as_ref().filter(|it| it.is_valid(parts.versions.volume_blocks()));
+                slots = change.ok_or(LinkLoss::BadMessage)?.data_blocks();
+            }
+            match parts.versions.room(slots) {
+                Room::Yes => {}
+                Room::Later => break,
+                Room::No => return Err(LinkLoss::DiskFull),
+            }
+            let next = self.inbox.pop_front().expect("it was just seen");
+            self.take_ordered(parts, next)?;
+        }
+        Ok(())
+    }
+
+    fn take_ordered(&mut self, parts: &mut Parts, message: Ordered) -> Result<(), LinkLoss> {
+        let Parts { versions, out, reader, .. } = parts;
+        match (message, &mut self.inbound) {
+            (Ordered::Marks { missing, changed, changed_is_missing }, Some(feed)) => {
+                let missing = if changed_is_missing { missing.union(&changed) } else { missing };
+                feed.take_marks(versions, out, missing, changed)?;
+            }
+            (Ordered::Start(start), Some(feed)) => {
+                feed.start(versions, &start)?;
+                self.receiver.claim(versions, Target::Volume);
+                if self.outbound.is_none() {
+                    out.notice(Notice::Mirroring);
+                }
+            }
+            (Ordered::Write { token, change: Some(change) }, _) => {
+                self.follow(parts, token, &change)?
+            }
+            (Ordered::Check(blocks), Some(feed))
+                if feed.has_switched() && blocks.start < blocks.end =>
+            {
+                Verifier::check(versions, out, reader, blocks);
+            }
+            (Ordered::Branch { copy, for_leader }, Some(feed)) if feed.has_switched() => {
+                self.copies.branch(versions, copy.into(), !for_leader)?;
+            }
+            (Ordered::Survey(survey), _) => self.copies.take_survey(versions, out, survey)?,
+            (Ordered::Decision(message), _) => self.receive_decision(parts, message)?,
+            _ => return Err(LinkLoss::BadMessage),
+        }
+        Ok(())
+    }
+
+    fn follow(
+        &mut self,
+        parts: &mut Parts,
+        token: Option<u64>,
+        change: &Change,
+    ) -> Result<(), LinkLoss> {
+        require(self.decisions.written(change.blocks()))?;
+        let feed = self.inbound.as_mut().ok_or(LinkLoss::BadMessage)?;
+        let in_volume = feed.apply(&mut parts.versions, change, token.is_some())?;
+        parts.writes.followed(&parts.versions, parts.out.now, token, in_volume);
+        self.sender.write_started(None);
+        Ok(())
+    }
+
+    /// A follower switches by itself once its replica is whole.
+    fn switch_if_due(&mut self, parts: &mut Parts) -> Result<(), LinkLoss> {
+        let Parts { versions, out, writes, reads, .. } = parts;
+        if self.switching.take_if(|ticket| versions.is_durable(*ticket)).is_some() {
+            out.send(Lane::Control, FeedMessage::Switched);
+        }
+        let follows = self.follows();
+        let Some(feed) = self.inbound.as_mut().filter(|feed| follows && feed.can_switch()) else {
+            return Ok(());
+        };
+        // Once it hears of the switch, the leader forgets which blocks it wrote alone.
+        if writes.has_late() || versions.has_too_many_copies_to_switch() {
+            return Ok(());
+        }
+        require(versions.replica_tip().is_some_and(|tip| versions.is_within(tip)))?;
+        versions.switch_to_replica(Means::Resync);
+        feed.switched();
+        reads.caught_up();
+        self.switching = Some(versions.ticket());
+        Ok(())
+    }
+
+    /// After clients are served: sends their writes, and does the work that none is waiting for.
+    pub(crate) fn send_out(&mut self, parts: &mut Parts, heartbeat_is_due: bool) {
+        self.note_own_writes();
+        let (is_busy, volumes_are_level) =
+            (self.clients_are_writing(parts.out.now), self.volumes_are_level());
+        let Parts { versions, out, reader, pacing, .. } = parts;
+        if self.met.ours.disk != DiskState::Out && self.peer_has_disk() {
+            self.copies.announce(versions);
+            self.copies.send_due(versions, out);
+        }
+        if volumes_are_level {
+            self.copies.fetch(versions, out, &mut self.outbound, &mut self.receiver);
+        }
+        if let Some(feed) = &mut self.outbound {
+            if volumes_are_level {
+                self.verifier.poll(versions, out, reader, feed, is_busy);
+            }
+            feed.flush(versions, out);
+        }
+        if self.is_mirroring() {
+            self.sender.poll(versions, out, reader, pacing);
+        }
+        self.send_pulse(parts, heartbeat_is_due);
+
+        let is_level = self.is_level(&parts.versions);
+        self.total_blocks = self.progress(&parts.versions).1;
+        if is_level && !self.was_level {
+            parts.out.notice(Notice::Level);
+            parts
+                .versions
+                .audit(Act::Level { moved_blocks: std::mem::take(&mut self.total_blocks) });
+        }
+        self.was_level = is_level;
+    }
+
+    pub(super) fn note_own_writes(&mut self) {
+        for blocks in self.outbound.iter_mut().flat_map(Outbound::take_written) {
+            self.decisions.written(blocks.clone());
+            self.sender.write_started(Some(blocks));
+        }
+    }
+
+    fn send_pulse(&mut self, parts: &mut Parts, heartbeat_is_due: bool) {
+        let versions = &parts.versions;
+        let pulse = Pulse {
+            missing_blocks: [
+                if self.is_fed() { self.missing_blocks(versions) } else { 0 },
+                versions.missing_in_copies(),
+            ],
+            has_started: self.inbound.as_ref().is_some_and(Inbound::has_started),
+            is_whole: self.inbound.as_ref().is_some_and(|feed| feed.is_whole(versions)),
+            whole_copies: self.copies.whole(versions),
+            is_short_of_space: versions.store().is_short_of_space(),
+            clients: parts.clients,
+            last_own_write_unix_seconds: versions.ledger().last_own_write_unix_seconds,
+        };
+        let is_news = self
+            .our_pulse
+            .is_none_or(|last| Pulse { missing_blocks: pulse.missing_blocks, ..last } != pulse);
+        if is_news || heartbeat_is_due {
+            parts.out.send(Lane::Control, Message::Pulse(pulse));
+            self.our_pulse = Some(pulse);
+        }
+    }
+
+    pub(crate) fn release(
+        &mut self,
+        parts: &mut Parts,
+        command: CommandId,
+        copy: CopyId,
+        asker: Option<Asker>,
+    ) {
+        self.copies.release(&mut parts.versions, &mut parts.out, command, copy, asker);
+    }
+
+    pub(crate) fn deadline(&self, parts: &Parts) -> Option<Duration> {
+        self.sender.deadline(&parts.out, &parts.pacing).filter(|_| self.is_mirroring())
+    }
+
+    /// The link is lost. Returns how many of our clients' writes were in flight.
+    pub(crate) fn end(mut self, parts: &mut Parts) -> usize {
+        // What both disks are known to have needs no second try.
+        self.complete_writes(parts);
+        let Parts { versions, out, writes, reads, .. } = parts;
+        if let Some(mut feed) = self.inbound.take() {
+            feed.confirm(versions, out);
+            feed.end(versions);
+            versions.interrupt();
+        }
+        if self.outbound.is_some() {
+            versions.interrupt();
+        }
+        self.decisions.end(versions, out);
+        self.copies.end(versions, out);
+        self.verifier.end(out);
+        reads.interrupt(out);
+        writes.interrupt(out)
+    }
+}

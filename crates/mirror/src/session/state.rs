@@ -1,0 +1,294 @@
+//! What a session consists of, and what that means for clients and operators.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use twinvol_store::{BlockSet, Set, Ticket};
+
+use super::copies::Copies;
+use super::decision::Decisions;
+use super::verify::Verifier;
+use crate::api::{CommandId, Comparison, DivergenceId, Lane, Notice, Refusal, Side, State};
+use crate::feed::{Inbound, Outbound};
+use crate::history::GenerationId;
+use crate::meeting::Met;
+use crate::out::Out;
+use crate::parts::Parts;
+use crate::requests::Route;
+use crate::resync::{Receiver, Sender};
+use crate::verdict::Verdict;
+use crate::versions::{MAX_COPIES, Versions};
+use crate::wire::{DiskState, Ordered, Pulse, Standing};
+
+pub(crate) struct Session {
+    /// Its verdict changes with a decision.
+    pub(super) met: Met,
+    pub(super) outbound: Option<Outbound>,
+    pub(super) inbound: Option<Inbound>,
+    /// Received, and waiting for room in the store.
+    pub(super) inbox: VecDeque<Ordered>,
+    /// The commit of this node's switch, until the leader has been told.
+    pub(super) switching: Option<Ticket>,
+    pub(super) sender: Sender,
+    pub(super) receiver: Receiver,
+    pub(super) copies: Copies,
+    pub(super) decisions: Decisions,
+    pub(super) verifier: Verifier,
+    pub(super) our_pulse: Option<Pulse>,
+    pub(super) peers_pulse: Option<Pulse>,
+    /// The most that has been left to move since the pair was last level.
+    pub(super) total_blocks: u64,
+    pub(super) was_level: bool,
+}
+
+/// Sends a message after all the writes that this node has sent, or is about to.
+pub(super) fn send_in_order(outbound: &mut Option<Outbound>, out: &mut Out, message: Ordered) {
+    match outbound {
+        Some(feed) => feed.send_in_order(message),
+        None => out.send(Lane::Writes, message),
+    }
+}
+
+impl Session {
+    /// This node last stood still until `woke_at`.
+    pub(crate) fn new(parts: &mut Parts, met: Met, woke_at: Duration) -> Session {
+        let Parts { versions, out, writes, reads, pacing, .. } = parts;
+        let Met { verdict, ours, theirs, .. } = met;
+        let (leads, follows) =
+            (matches!(verdict, Verdict::Lead(_)), matches!(verdict, Verdict::Follow(_)));
+        let is_diverged = matches!(verdict, Verdict::Diverged(_));
+        let feeds = (leads || is_diverged) && theirs.disk == DiskState::Working;
+        let is_fed = (follows || is_diverged) && ours.disk == DiskState::Working;
+
+        if leads && ours.is_new {
+            versions.found();
+        }
+        if leads && feeds {
+            versions.leave_replica();
+        }
+        // The peer's marks count from a version that this disk has had, and no longer has.
+        let is_old = !theirs.changed_covers_volume || (versions.has_moved() && theirs.has_more);
+        if follows && is_old && !ours.is_new && ours.disk != DiskState::Out {
+            versions.set_outdated();
+        }
+        if follows && !is_fed {
+            out.notice(Notice::ServingThroughPeer);
+        }
+        if !theirs.has_more && (leads || follows) {
+            reads.caught_up();
+        }
+        reads.restart();
+        writes.begin(versions, out.now, woke_at, leads);
+        pacing.limit = pacing.limit.into_iter().chain(theirs.resync_limit).min();
+        Session {
+            outbound: feeds.then(|| Outbound::new(versions, &met)),
+            inbound: is_fed.then(|| Inbound::new(versions, &met)),
+            inbox: VecDeque::new(),
+            switching: None,
+            sender: Sender::new(out.now, pacing, feeds),
+            receiver: Receiver::default(),
+            copies: Copies::new(versions, &met),
+            decisions: Decisions::default(),
+            verifier: Verifier::default(),
+            our_pulse: None,
+            peers_pulse: None,
+            total_blocks: 0,
+            was_level: false,
+            met,
+        }
+    }
+
+    pub(crate) fn met(&self) -> &Met {
+        &self.met
+    }
+
+    pub(crate) fn peer_has_disk(&self) -> bool {
+        self.met.theirs.disk != DiskState::Out
+    }
+
+    pub(super) fn leads(&self) -> bool {
+        matches!(self.met.verdict, Verdict::Lead(_))
+    }
+
+    pub(crate) fn follows(&self) -> bool {
+        matches!(self.met.verdict, Verdict::Follow(_))
+    }
+
+    pub(crate) fn is_diverged(&self) -> bool {
+        matches!(self.met.verdict, Verdict::Diverged(_))
+    }
+
+    /// A feed is bringing this node the peer's volume, or is about to.
+    pub(crate) fn is_fed(&self) -> bool {
+        self.inbound.is_some()
+    }
+
+    /// Every feed that there is has started.
+    pub(super) fn has_started(&self) -> bool {
+        self.outbound.as_ref().is_none_or(Outbound::has_started)
+            && self.inbound.as_ref().is_none_or(Inbound::has_started)
+    }
+
+    pub(crate) fn is_mirroring(&self) -> bool {
+        self.has_started() && (self.outbound.is_some() || self.inbound.is_some())
+    }
+
+    /// The two volumes are one, though copies may still be on their way.
+    pub(super) fn volumes_are_level(&self) -> bool {
+        match (&self.outbound, &self.inbound) {
+            (Some(feed), None) => feed.is_level() && self.decisions.is_idle(),
+            (None, Some(feed)) => {
+                feed.has_switched() && self.switching.is_none() && self.decisions.is_idle()
+            }
+            _ => false,
+        }
+    }
+
+    pub(crate) fn is_level(&self, versions: &Versions) -> bool {
+        let copies = versions.catalogue().copies().len();
+        let has_all =
+            |pulse: Option<Pulse>| pulse.is_some_and(|pulse| pulse.whole_copies >= copies);
+        self.volumes_are_level() && has_all(self.our_pulse) && has_all(self.peers_pulse)
+    }
+
+    pub(super) fn merges_by_itself(&self) -> bool {
+        let Met { ours, theirs, verdict, .. } = self.met;
+        let agree = |node: Standing| {
+            node.auto_merge && node.changed_covers_volume && node.disk == DiskState::Working
+        };
+        matches!(verdict, Verdict::Diverged(_))
+            && agree(ours)
+            && agree(theirs)
+            && !self.decisions.found_overlap
+    }
+
+    pub(crate) fn state(&self, versions: &Versions) -> State {
+        if self.is_diverged() && self.has_started() && !self.merges_by_itself() {
+            State::Diverged
+        } else if self.is_level(versions) {
+            State::Connected
+        } else if self.is_mirroring() {
+            State::Resyncing
+        } else {
+            State::Separated
+        }
+    }
+
+    /// This node's volume is not the one that its clients are served from.
+    pub(crate) fn serves_through_peer(&self) -> bool {
+        self.follows() && self.inbound.as_ref().is_none_or(|feed| !feed.has_switched())
+    }
+
+    /// A follower waits for the start, so that its own volume takes its clients' writes too. One
+    /// that serves nothing alone anyway has no reason to.
+    pub(crate) fn holds_clients(&self, versions: &Versions) -> bool {
+        self.follows()
+            && !self.has_started()
+            && !versions.ledger().outdated
+            && !versions.ledger().empty
+    }
+
+    /// `None` while writes must wait.
+    pub(crate) fn route(&mut self) -> Option<Route<'_>> {
+        let wrote = self.met.ours.wrote.is_some();
+        let peer_has_room = self.peers_pulse.is_none_or(|pulse| !pulse.is_short_of_space);
+        if self.decisions.holds_writes() {
+            return None;
+        }
+        if self.follows() {
+            return Some(Route::Forward);
+        }
+        let Some(feed) = &mut self.outbound else { return Some(Route::Alone(None)) };
+        if feed.is_mirroring() {
+            let yields = peer_has_room && (feed.is_level() || !wrote);
+            Some(Route::Lead { feed, yields })
+        } else {
+            wrote.then_some(Route::Alone(Some(feed)))
+        }
+    }
+
+    pub(crate) fn clients_are_writing(&self, now: Duration) -> bool {
+        self.sender.clients_are_writing(now)
+    }
+
+    /// Those in which this node has seen every write that either node acknowledged.
+    pub(crate) fn generations(&self) -> impl Iterator<Item = GenerationId> {
+        let inbound = self.inbound.iter().flat_map(Inbound::generations);
+        self.outbound.iter().flat_map(Outbound::generations).chain(inbound)
+    }
+
+    /// What this node has yet to fetch of the peer's volume.
+    pub(crate) fn missing_blocks(&self, versions: &Versions) -> u64 {
+        self.inbound
+            .as_ref()
+            .map_or(versions.missing_in_replica(), |feed| feed.missing_blocks(versions))
+    }
+
+    /// What the peer has yet to fetch of this volume, once it knows.
+    pub(crate) fn peer_missing_blocks(&self) -> Option<u64> {
+        let pulse = self.peers_pulse.filter(|pulse| pulse.has_started)?;
+        Some(if pulse.is_whole { 0 } else { pulse.missing_blocks[0].max(1) })
+    }
+
+    /// Left to move, in both directions, and the total that this is part of.
+    pub(crate) fn progress(&self, versions: &Versions) -> (u64, u64) {
+        let peers = self.peers_pulse.into_iter().flat_map(|pulse| pulse.missing_blocks);
+        let left = peers.fold(
+            self.missing_blocks(versions) + versions.missing_in_copies(),
+            u64::saturating_add,
+        );
+        (left, self.total_blocks.max(left))
+    }
+
+    pub(crate) fn verify(&mut self, out: &mut Out, id: CommandId) {
+        self.verifier.start(out, self.leads(), id);
+    }
+
+    /// The divergence as it is now. Both feeds have started.
+    pub(super) fn comparison(&self, parts: &Parts) -> Result<Comparison, Refusal> {
+        let (Met { verdict, is_first, ours, theirs, .. }, versions) = (&self.met, &parts.versions);
+        let replica = versions.replica().filter(|_| self.is_fed()).ok_or(Refusal::NoSpace)?;
+        let pulse = self.peers_pulse.unwrap_or_default();
+        let side = |node: &str, standing: &Standing, clients, changed: &BlockSet, last| Side {
+            node: node.to_owned(),
+            clients,
+            changed: changed.clone(),
+            first_write_unix_seconds: standing.wrote.and_then(|first| first.unix_seconds),
+            last_write_unix_seconds: last,
+        };
+        let ledger = versions.ledger();
+        let mut sides = [
+            side(
+                &ledger.identity.node,
+                ours,
+                parts.clients,
+                versions.changed(),
+                ledger.last_own_write_unix_seconds,
+            ),
+            side(
+                &self.met.peer,
+                theirs,
+                pulse.clients,
+                versions.set(Set::Changed(replica)),
+                pulse.last_own_write_unix_seconds,
+            ),
+        ];
+        let mut missing_blocks = [self.missing_blocks(versions), pulse.missing_blocks[0]];
+        let mut ids = [ours, theirs].map(|node| node.wrote.map_or(0, |first| first.generation));
+        if !is_first {
+            sides.reverse();
+            missing_blocks.reverse();
+            ids.reverse();
+        }
+        let obstacle = if self.outbound.is_none() {
+            Some(Refusal::NoSpace)
+        } else if versions.catalogue().copies().len() >= MAX_COPIES {
+            Some(Refusal::TooManyCopies)
+        } else {
+            (parts.pacing.limit == Some(0) && missing_blocks != [0, 0])
+                .then_some(Refusal::ResyncPaused)
+        };
+        let divergence = DivergenceId(ids[0], ids[1]);
+        Ok(Comparison { rule: verdict.rule(), divergence, sides, missing_blocks, obstacle })
+    }
+}

@@ -1,0 +1,168 @@
+//! Which way data flows. Pure functions, which both nodes evaluate on the same facts.
+//!
+//! Clocks and amounts written decide nothing. A verdict only says what is fetched, and whose volume
+//! clients are served from. It cannot cost a write: a switch checks for itself what it leaves.
+
+use crate::api::Rule;
+use crate::wire::{DiskState, Hello, Standing};
+
+/// As one of the two nodes sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// Both nodes' clients are served from this node's volume.
+    Lead(Rule),
+    /// They are served from the peer's.
+    Follow(Rule),
+    /// Each volume has writes that the other lacks, so an operator must choose.
+    Diverged(Rule),
+    /// The volume that should lead is on a disk that is out. Each node is on its own.
+    Apart(Rule),
+    Refuse(Rule),
+}
+
+/// What tells a replica which blocks it is missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Basis {
+    /// What the replica has not been told of.
+    Unsent,
+    /// What either side wrote since the common version.
+    Changed,
+    /// The marks prove nothing, so it is every block with data on either side.
+    AllData,
+}
+
+impl Verdict {
+    pub(crate) fn rule(self) -> Rule {
+        let (Verdict::Lead(rule)
+        | Verdict::Follow(rule)
+        | Verdict::Diverged(rule)
+        | Verdict::Apart(rule)
+        | Verdict::Refuse(rule)) = self;
+        rule
+    }
+}
+
+/// Why two nodes cannot be a pair, whatever they wrote.
+pub(crate) fn mismatch(a: &Hello, b: &Hello) -> Option<Rule> {
+    if a.volume != b.volume {
+        Some(Rule::OtherVolume)
+    } else if a.size_bytes != b.size_bytes {
+        Some(Rule::OtherSize)
+    } else if a.node == b.node || a.disk_id == b.disk_id {
+        Some(Rule::SameNode)
+    } else if a.lineage.zip(b.lineage).is_some_and(|(a, b)| a != b) {
+        Some(Rule::NoSharedHistory)
+    } else {
+        None
+    }
+}
+
+/// The node with the better claim leads. Only the first reason is about safety. The writer leads
+/// where it can, so that a cut leaves nothing in flight on the other node alone.
+fn claim_to_lead(node: &Standing, is_first: bool) -> impl Ord {
+    let is_current = !node.is_new && !node.outdated;
+    let can_serve = is_current && node.disk != DiskState::Out;
+    (
+        node.wrote.is_some(),
+        can_serve,
+        !node.is_new,
+        node.disk,
+        node.has_more,
+        node.has_clients,
+        is_first,
+    )
+}
+
+/// `is_first`: our name sorts before the peer's.
+pub(crate) fn judge(ours: &Standing, theirs: &Standing, is_first: bool) -> Verdict {
+    let we_lead = claim_to_lead(ours, is_first) > claim_to_lead(theirs, !is_first);
+    let (leader, other) = if we_lead { (ours, theirs) } else { (theirs, ours) };
+    let marks_hold = ours.changed_covers_volume && theirs.changed_covers_volume;
+    let rule = match (leader.wrote.is_some(), other.wrote.is_some()) {
+        (true, true) if marks_hold => Rule::BothWrote,
+        (true, true) => Rule::OldDiskWrote,
+        (false, true) => unreachable!("a node that wrote has the better claim"),
+        (_, false) if leader.is_new => Rule::BothNew,
+        (_, false) if other.is_new => Rule::EmptyDisk,
+        (_, false) if !marks_hold => Rule::OldDisk,
+        (true, false) => Rule::OneWrote,
+        (false, false) => Rule::NeitherWrote,
+    };
+    let both_wrote = other.wrote.is_some();
+    let is_out = |node: &Standing| node.disk == DiskState::Out;
+    if leader.outdated || (both_wrote && other.outdated) {
+        Verdict::Refuse(Rule::NoCurrentSource)
+    } else if is_out(leader) || (both_wrote && is_out(other)) {
+        Verdict::Apart(rule)
+    } else if both_wrote {
+        Verdict::Diverged(rule)
+    } else if we_lead {
+        Verdict::Lead(rule)
+    } else {
+        Verdict::Follow(rule)
+    }
+}
+
+/// For the feed from `source` to `target`. A new replica starts from the target's volume.
+pub(crate) fn basis(source: &Standing, target: &Standing) -> Basis {
+    match target.has_replica {
+        true if source.unsent_covers_replica => Basis::Unsent,
+        true if source.changed_covers_replica => Basis::Changed,
+        false if source.changed_covers_volume && target.changed_covers_volume => Basis::Changed,
+        true | false => Basis::AllData,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::FirstWrite;
+
+    fn every_standing() -> impl Iterator<Item = Standing> + Clone {
+        let disks = [DiskState::Out, DiskState::Full, DiskState::Working];
+        disks.into_iter().flat_map(|disk| {
+            (0..64).map(move |bits: u8| {
+                let bit = |place: u8| bits >> place & 1 == 1;
+                Standing {
+                    disk,
+                    is_new: bit(0),
+                    outdated: bit(1),
+                    wrote: bit(2).then_some(FirstWrite { generation: 0, unix_seconds: None }),
+                    has_more: bit(3),
+                    changed_covers_volume: bit(4),
+                    has_clients: bit(5),
+                    changed_covers_replica: false,
+                    unsent_covers_replica: false,
+                    has_replica: false,
+                    auto_merge: false,
+                    changed_blocks: 0,
+                    resync_limit: None,
+                }
+            })
+        })
+    }
+
+    #[test]
+    fn swapping_the_nodes_mirrors_the_verdict_and_no_writer_follows() {
+        for a in every_standing() {
+            for b in every_standing() {
+                let (verdict, peers) = (judge(&a, &b, true), judge(&b, &a, false));
+                let (leader, follower) = match (verdict, peers) {
+                    (Verdict::Lead(_), Verdict::Follow(_)) => (a, b),
+                    (Verdict::Follow(_), Verdict::Lead(_)) => (b, a),
+                    _ => {
+                        assert!(
+                            verdict == peers
+                                && !matches!(verdict, Verdict::Lead(_) | Verdict::Follow(_))
+                        );
+                        continue;
+                    }
+                };
+                assert_eq!(verdict.rule(), peers.rule());
+                assert!(
+                    follower.wrote.is_none() && !leader.outdated && leader.disk != DiskState::Out
+                );
+            }
+        }
+    }
+}

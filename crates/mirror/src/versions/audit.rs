@@ -1,0 +1,108 @@
+//! The node's end of the audit log. A *deed* is an entry that the log does not have yet, and it
+//! waits in an outbox in the store.
+//!
+//! - A deed that changes the store is saved in the same commit as that change, so after any crash
+//!   the store holds both or neither. It is handed to the driver once that commit is durable.
+//! - Any other deed costs no commit. It is handed over in its turn, and saved with the next that does.
+//! - A deed leaves the outbox only when the driver says that the log has it. Nothing waits for
+//!   that.
+
+use serde::{Deserialize, Serialize};
+use twinvol_store::{Contents, OpenError, Store, Ticket};
+
+use super::notes::{self, AUDIT};
+use crate::api::{Act, Anchor, Deed, Witness};
+
+/// The outbox fills only while the log cannot be written. From this many deeds on, those of a
+/// flap are merely counted; that is about 25 flaps, and 4 KiB each time that it is saved.
+const MAX_ROUTINE: usize = 128;
+/// From here on, this node's operator is refused any decision.
+const MAX_FOR_DECISIONS: usize = 256;
+/// The peer's decisions cannot be refused, but the outbox must fit in the store's ring.
+const MAX_DEEDS: usize = 1024;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Outbox {
+    anchor: Anchor,
+    waiting: Vec<Waiting>,
+    missed: u64,
+    /// So many of the first deeds are with the driver.
+    #[serde(skip)]
+    handed: usize,
+    /// It has changed in a way that the open commit must include.
+    #[serde(skip)]
+    unsaved: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Waiting {
+    deed: Deed,
+    /// It has happened once this is durable.
+    #[serde(skip)]
+    commit: Ticket,
+}
+
+impl Outbox {
+    pub(super) fn load(contents: &Contents) -> Result<Outbox, OpenError> {
+        match contents.note(AUDIT) {
+            [] => Ok(Outbox::default()),
+            bytes => notes::load(bytes),
+        }
+    }
+
+    pub(crate) fn witness(&self, durable: Ticket) -> Witness {
+        let happened = self.waiting.iter().filter(|waiting| waiting.commit <= durable);
+        Witness { anchor: self.anchor, deeds: happened.map(|it| it.deed.clone()).collect() }
+    }
+
+    pub(crate) fn takes_decisions(&self) -> bool {
+        self.waiting.len() < MAX_FOR_DECISIONS
+    }
+
+    /// Call it in the same step as the change that it records, with no poll in between.
+    pub(super) fn push(&mut self, store: &mut Store, deed: Deed) {
+        if self.waiting.len() >= if deed.act.is_grave() { MAX_DEEDS } else { MAX_ROUTINE } {
+            self.missed = self.missed.saturating_add(1);
+            return;
+        }
+        let mut commit = Ticket::default();
+        if deed.act.changes_store() {
+            self.save_soon(store);
+            commit = store.ticket();
+        }
+        self.waiting.push(Waiting { deed, commit });
+    }
+
+    pub(super) fn save_soon(&mut self, store: &mut Store) {
+        self.unsaved = true;
+        store.demand_commit();
+    }
+
+    /// Comes before each poll of the store, so that many deeds at once are saved only once.
+    pub(super) fn flush(&mut self, store: &mut Store) {
+        if std::mem::take(&mut self.unsaved) {
+            notes::save(store, AUDIT, self);
+        }
+    }
+
+    pub(super) fn take(&mut self, store: &Store) -> Vec<Deed> {
+        if store.failure().is_some() {
+            // Whether these happened is for the next start to find out.
+            self.waiting.retain(|waiting| waiting.commit <= store.durable());
+        }
+        let due = self.waiting[self.handed..].iter();
+        let due = due.take_while(|waiting| waiting.commit <= store.durable());
+        let deeds: Vec<_> = due.map(|waiting| waiting.deed.clone()).collect();
+        self.handed += deeds.len();
+        deeds
+    }
+
+    /// Returns an act to record, if deeds were missed and there is now room to say so.
+    pub(super) fn logged(&mut self, count: usize, anchor: Anchor) -> Option<Act> {
+        self.handed -= count;
+        self.waiting.drain(..count);
+        self.anchor = anchor;
+        let has_news = self.missed > 0 && self.waiting.len() < MAX_ROUTINE;
+        has_news.then(|| Act::Missed { entries: std::mem::take(&mut self.missed) })
+    }
+}

@@ -1,0 +1,175 @@
+//! The list of copies, and of releases that the peer has yet to confirm.
+
+use serde::{Deserialize, Serialize};
+use twinvol_store::{Contents, OpenError, Record, Set, Store, VersionId};
+
+use super::notes::{self, COPIES, RELEASES, copy_key};
+use crate::api::{Asker, CopyId, CopyInfo, DoubtCopyInfo};
+use crate::history::Tip;
+
+/// An operator is refused a decision beyond this. Each copy slows overwrites a little.
+pub(crate) const MAX_COPIES: usize = 64;
+/// Crashes and restored disks can take a pair past that, but at this many no switch is made.
+pub(crate) const MAX_COPIES_EVER: usize = 4 * MAX_COPIES;
+/// Over a hundred a day, for as long as they are kept. Beyond it, an ordinary copy is made.
+pub(super) const MAX_DOUBT_COPIES: usize = 4096;
+
+/// What both nodes know about a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    /// Copies are ordered by this and then by id, because clocks cannot be trusted to.
+    pub(crate) ordinal: u64,
+    pub(crate) id: CopyId,
+    pub(crate) node: String,
+    pub(crate) changed_blocks: u64,
+    pub(crate) created_unix_seconds: u64,
+    /// Its writes. `None` if it is partial, since it then is no version that a tip could name.
+    pub(crate) tip: Option<Tip>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Copy {
+    pub(crate) listing: Listing,
+    /// `None` until this node has learnt where it differs from the volume.
+    pub(crate) version: Option<VersionId>,
+    /// The only disk that had it is gone. It stays listed, so that the loss is seen.
+    pub(crate) lost: bool,
+    /// It holds only blocks that were never acknowledged, and is on this node alone.
+    pub(crate) doubt: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Catalogue {
+    /// Both oldest first.
+    copies: Vec<Copy>,
+    doubt_copies: Vec<Copy>,
+    releases: Vec<(CopyId, Option<Asker>)>,
+}
+
+impl Listing {
+    pub(super) fn describe(&self, contents: &Contents, version: Option<VersionId>) -> CopyInfo {
+        let count = |set: fn(VersionId) -> Set| version.map(|it| contents.set(set(it)).len());
+        CopyInfo {
+            id: self.id,
+            node: self.node.clone(),
+            changed_blocks: self.changed_blocks,
+            created_unix_seconds: self.created_unix_seconds,
+            complete: count(Set::Missing) == Some(0),
+            unreadable_blocks: count(Set::Unknown).into_iter().chain(count(Set::Lost)).sum(),
+            partial: self.tip.is_none(),
+            replica: false,
+        }
+    }
+}
+
+impl Copy {
+    /// What this node has yet to fetch of it. Before it has a version, that is a guess.
+    pub(crate) fn missing_blocks(&self, contents: &Contents) -> u64 {
+        match self.version {
+            Some(version) => contents.set(Set::Missing(version)).len(),
+            None if self.lost => 0,
+            None => self.listing.changed_blocks.max(1),
+        }
+    }
+}
+
+impl Catalogue {
+    pub(super) fn load(contents: &Contents) -> Result<Catalogue, OpenError> {
+        let mut all: Vec<Copy> = notes::load_all(contents, COPIES)?;
+        all.sort_by_key(|copy| (copy.listing.ordinal, copy.listing.id));
+        let mut versions = std::collections::BTreeSet::from([contents.volume()]);
+        let is_sound = |copy: &Copy| {
+            copy.listing.tip.as_ref().is_none_or(Tip::is_sound)
+                && copy.version.is_none_or(|version| {
+                    contents.has(version)
+                        && contents.is_excerpt(version) == copy.doubt
+                        && versions.insert(version)
+                })
+        };
+        if !all.iter().all(is_sound) {
+            return Err(notes::DAMAGED);
+        }
+        let (doubt_copies, copies) = all.into_iter().partition(|copy| copy.doubt);
+        Ok(Catalogue { copies, doubt_copies, releases: notes::load_all(contents, RELEASES)? })
+    }
+
+    pub(crate) fn copies(&self) -> &[Copy] {
+        &self.copies
+    }
+
+    pub(crate) fn doubt_copies(&self) -> &[Copy] {
+        &self.doubt_copies
+    }
+
+    pub(crate) fn get(&self, id: CopyId) -> Option<&Copy> {
+        self.copies.iter().chain(&self.doubt_copies).find(|copy| copy.listing.id == id)
+    }
+
+    pub(crate) fn releases(&self) -> &[(CopyId, Option<Asker>)] {
+        &self.releases
+    }
+
+    pub(super) fn next_ordinal(&self, doubt: bool) -> u64 {
+        let list = if doubt { &self.doubt_copies } else { &self.copies };
+        list.last().map_or(0, |copy| copy.listing.ordinal.saturating_add(1))
+    }
+
+    pub(super) fn add(&mut self, store: &mut Store, copy: Copy) {
+        assert!(self.get(copy.listing.id).is_none());
+        notes::save(store, copy_key(COPIES, copy.listing.id), &copy);
+        let list = if copy.doubt { &mut self.doubt_copies } else { &mut self.copies };
+        list.push(copy);
+        list.sort_by_key(|copy| (copy.listing.ordinal, copy.listing.id));
+    }
+
+    pub(super) fn change(&mut self, store: &mut Store, id: CopyId, change: impl FnOnce(&mut Copy)) {
+        if let Some(copy) = self.copies.iter_mut().find(|copy| copy.listing.id == id) {
+            change(copy);
+            notes::save(store, copy_key(COPIES, id), copy);
+        }
+    }
+
+    pub(super) fn remove(&mut self, store: &mut Store, id: CopyId) -> Option<Copy> {
+        let is_it = |copy: &mut Copy| copy.listing.id == id;
+        let copy = self
+            .copies
+            .extract_if(.., is_it)
+            .chain(self.doubt_copies.extract_if(.., is_it))
+            .next()?;
+        notes::remove(store, copy_key(COPIES, id));
+        copy.version.into_iter().for_each(|version| store.log(Record::Drop(version)));
+        Some(copy)
+    }
+
+    /// Until the peer confirms, each meeting repeats the release.
+    pub(super) fn begin_release(&mut self, store: &mut Store, id: CopyId, asker: Option<Asker>) {
+        notes::save(store, copy_key(RELEASES, id), &(id, &asker));
+        self.releases.push((id, asker));
+    }
+
+    pub(super) fn end_release(&mut self, store: &mut Store, id: CopyId) {
+        self.releases.retain(|(released, _)| *released != id);
+        notes::remove(store, copy_key(RELEASES, id));
+    }
+
+    pub(super) fn describe(&self, contents: &Contents, volume_blocks: u32) -> Vec<CopyInfo> {
+        let describe = |copy: &Copy| {
+            let info = copy.listing.describe(contents, copy.version);
+            if copy.lost {
+                CopyInfo { complete: true, unreadable_blocks: volume_blocks.into(), ..info }
+            } else {
+                info
+            }
+        };
+        self.copies.iter().map(describe).collect()
+    }
+
+    pub(crate) fn describe_doubt(&self) -> Vec<DoubtCopyInfo> {
+        let describe = |Copy { listing, .. }: &Copy| DoubtCopyInfo {
+            id: listing.id.to_string(),
+            blocks: listing.changed_blocks,
+            created_unix_seconds: listing.created_unix_seconds,
+        };
+        self.doubt_copies.iter().map(describe).collect()
+    }
+}

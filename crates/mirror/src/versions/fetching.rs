@@ -1,0 +1,199 @@
+//! Rule 1: fetching never touches the volume. What arrives goes into the replica or a copy, so it
+//! needs no agreement and no undo.
+
+use bytes::Bytes;
+use twinvol_store::{Block, BlockSet, Mark, Place, Record, Set, SetOp, VersionId};
+
+use super::progress::{Doubt, Replica};
+use super::state::Versions;
+use crate::api::CopyId;
+use crate::history::Tip;
+
+/// A version that may be filled from the peer. It is never the volume.
+#[derive(Clone, Copy)]
+pub(crate) struct Fillable(VersionId);
+
+/// A branch that nothing on disk names yet, and that holds no write of its own. A crash drops it.
+#[must_use]
+pub(crate) struct Scratch(pub(super) VersionId);
+
+impl Fillable {
+    pub(crate) fn version(self) -> VersionId {
+        self.0
+    }
+}
+
+impl Scratch {
+    pub(crate) fn version(&self) -> VersionId {
+        self.0
+    }
+
+    pub(crate) fn fillable(&self) -> Fillable {
+        Fillable(self.0)
+    }
+}
+
+impl Versions {
+    /// The volume as it is now.
+    pub(crate) fn branch(&mut self) -> Scratch {
+        Scratch(self.store.branch(self.volume()))
+    }
+
+    pub(crate) fn discard(&mut self, scratch: Scratch) {
+        self.store.log(Record::Drop(scratch.0));
+    }
+
+    pub(crate) fn fillable_replica(&self) -> Option<Fillable> {
+        self.replica().map(Fillable)
+    }
+
+    pub(crate) fn fillable_copy(&self, id: CopyId) -> Option<Fillable> {
+        self.catalogue.get(id).filter(|copy| !copy.doubt)?.version.map(Fillable)
+    }
+
+    fn checked(&self, Fillable(version): Fillable) -> VersionId {
+        assert_ne!(version, self.volume(), "rule 1: fetching never touches the volume");
+        version
+    }
+
+    pub(crate) fn replica_tip(&self) -> Option<&Tip> {
+        self.progress.replica.as_ref().map(|replica| &replica.tip)
+    }
+
+    pub(crate) fn replica_is_by_hash(&self) -> bool {
+        self.progress.replica.as_ref().is_some_and(|replica| replica.by_hash)
+    }
+
+    pub(crate) fn missing_in_replica(&self) -> u64 {
+        self.replica().map_or(0, |replica| self.set(Set::Missing(replica)).len())
+    }
+
+    /// The start of a new replica: the volume, without what this side wrote.
+    pub(crate) fn branch_for_replica(&mut self, peers_tip: &Tip) -> Scratch {
+        let scratch = self.branch();
+        let (missing, unknown) = (Set::Missing(scratch.0), Set::Unknown(scratch.0));
+        self.assign(missing, Set::Changed(self.volume()));
+        self.edit(missing, SetOp::Union, self.doubt_beyond(peers_tip));
+        self.assign(unknown, missing);
+        scratch
+    }
+
+    /// A slice of the blocks that hold data, and the block from which to go on.
+    pub(crate) fn blocks_with_data(
+        &self,
+        version: VersionId,
+        from: u32,
+    ) -> (BlockSet, Option<u32>) {
+        let enough = usize::try_from(self.config.slice_blocks).unwrap_or(usize::MAX);
+        let (entries, next) = self.contents().page(version, from, enough);
+        (entries.into_iter().map(|(block, _)| block).collect(), next)
+    }
+
+    /// To be missing more is always true enough, so this needs nothing else in its commit.
+    pub(crate) fn add_missing(&mut self, to: Fillable, blocks: BlockSet) {
+        self.edit(Set::Missing(self.checked(to)), SetOp::Union, blocks);
+    }
+
+    pub(crate) fn add_changed(&mut self, to: Fillable, blocks: BlockSet) {
+        self.edit(Set::Changed(self.checked(to)), SetOp::Union, blocks);
+    }
+
+    /// Adds to what will be the replica's changed blocks, or a merge's overlap.
+    pub(crate) fn stage(&mut self, blocks: BlockSet) {
+        self.edit(Set::Staged, SetOp::Union, blocks);
+    }
+
+    pub(crate) fn unstage(&mut self) {
+        self.clear(Set::Staged);
+    }
+
+    /// All of the peer's marks have arrived. So the replica, which is `new` if there was none, now
+    /// is the version `tip`, but for its missing blocks.
+    pub(crate) fn start_replica(
+        &mut self,
+        new: Option<Scratch>,
+        tip: Tip,
+        doubt: Vec<Doubt>,
+        by_hash: bool,
+    ) {
+        let replica = match (self.progress.replica.take(), new) {
+            (Some(old), None) => {
+                assert!(
+                    self.history.contains(&tip, &old.tip),
+                    "rule 4: a replica only gains writes"
+                );
+                Replica { tip, doubt, by_hash: by_hash || old.by_hash, ..old }
+            }
+            (None, Some(Scratch(version))) => {
+                let (id, created_unix_seconds) = (self.new_copy_id(), self.unix_time().as_secs());
+                Replica { version, tip, doubt, by_hash, id, created_unix_seconds }
+            }
+            _ => unreachable!("a feed branches exactly if there is no replica"),
+        };
+        self.assign(Set::Changed(replica.version), Set::Staged);
+        self.unstage();
+        self.progress.replica = Some(replica);
+        self.save_progress();
+    }
+
+    /// A new disk becomes one of this volume's.
+    pub(crate) fn join(&mut self, lineage: u64) {
+        if self.ledger.lineage.replace(lineage).is_none() {
+            self.ledger.outdated = true;
+            self.save_ledger();
+        }
+    }
+
+    /// Takes a block that is missing, and for which there is room. If no disk can read it, its
+    /// checksum comes instead of its data.
+    pub(crate) fn fill(&mut self, to: Fillable, block: u32, data: Result<Bytes, u32>) {
+        let version = self.checked(to);
+        if self.set(Set::Missing(version)).contains(block) {
+            match data {
+                Ok(data) => self.store.write(version, block, data, Mark::Fetched),
+                Err(checksum) => self.store.write_lost(version, block, checksum),
+            }
+        }
+    }
+
+    pub(crate) fn fill_with_zeros(&mut self, to: Fillable, blocks: &BlockSet) {
+        let version = self.checked(to);
+        let blocks = blocks.intersection(self.set(Set::Missing(version)));
+        if !blocks.is_empty() {
+            self.store.log(Record::Zero { version, blocks, mark: Mark::Fetched });
+        }
+    }
+
+    /// These missing blocks hold the right data already.
+    pub(crate) fn find_right(&mut self, to: Fillable, blocks: BlockSet) {
+        self.edit(Set::Missing(self.checked(to)), SetOp::Subtract, blocks);
+    }
+
+    /// The peer's version of a copy lacks these too.
+    pub(crate) fn give_up_on(&mut self, to: Fillable, blocks: &BlockSet) {
+        let version = self.checked(to);
+        assert_ne!(Some(version), self.replica(), "rule 3: a volume never has holes");
+        let blocks = blocks.intersection(self.set(Set::Missing(version)));
+        self.edit(Set::Unknown(version), SetOp::Union, blocks.clone());
+        self.edit(Set::Missing(version), SetOp::Subtract, blocks);
+    }
+
+    /// Records which of these blocks could not be read, here or on the peer, and which can again.
+    pub(crate) fn note_lost(&mut self, read: &[Block]) {
+        let copies = self.catalogue.copies().iter().filter_map(|copy| copy.version);
+        let versions = copies.chain(self.replica()).chain([self.volume()]);
+        let any_damaged = read.iter().any(|block| block.data.is_none());
+        let concerned = versions.filter(|&it| any_damaged || !self.set(Set::Lost(it)).is_empty());
+        for version in Vec::from_iter(concerned) {
+            for (op, is_lost) in [(SetOp::Union, true), (SetOp::Subtract, false)] {
+                let is_news = |block: &&Block| {
+                    block.data.is_none() == is_lost
+                        && self.set(Set::Lost(version)).contains(block.number) != is_lost
+                        && self.contents().place(version, block.number) == Place::Slot(block.entry)
+                };
+                let blocks = read.iter().filter(is_news).map(|block| block.number).collect();
+                self.edit(Set::Lost(version), op, blocks);
+            }
+        }
+    }
+}

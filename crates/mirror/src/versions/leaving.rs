@@ -1,0 +1,149 @@
+//! Rule 4: a version that is left becomes a copy, unless this node itself proves that every write in
+//! it is in the new one. The proof comes from this node's own history, in the commit that leaves the
+//! version. It is never taken from a verdict or from the peer.
+
+use twinvol_store::{BlockSet, Record, Set, SetOp, VersionId};
+
+use super::catalogue::{Copy, Listing, MAX_DOUBT_COPIES};
+use super::progress::{Doubt, Finding, Replica, blocks_of};
+use super::state::Versions;
+use crate::api::{Act, CopyId, Notice};
+use crate::history::Tip;
+
+/// The volume or the replica, on its way out.
+pub(super) struct Leaving {
+    pub(super) version: VersionId,
+    pub(super) tip: Tip,
+    doubt: Vec<Doubt>,
+    /// Whose writes it holds.
+    node: String,
+    /// The name that it has been listed under, and when it was made.
+    listed_as: Option<(CopyId, u64)>,
+}
+
+/// Every write of this version is in another, or was never acknowledged and has these blocks. Only
+/// [`Versions::prove`] makes one, and nothing but a release drops a version without.
+pub(super) struct Proof {
+    version: VersionId,
+    in_flight: BlockSet,
+    node: String,
+}
+
+impl Versions {
+    pub(super) fn leaving_volume(&self) -> Leaving {
+        assert!(self.progress.tail.iter().all(|write| write.common), "its own feed has drained");
+        Leaving {
+            version: self.volume(),
+            tip: self.progress.tip.clone(),
+            doubt: self.progress.doubt.clone(),
+            node: self.ledger.identity.node.clone(),
+            listed_as: None,
+        }
+    }
+
+    pub(super) fn leaving_replica(&self, replica: Replica) -> Leaving {
+        let Replica { version, tip, doubt, id, created_unix_seconds, .. } = replica;
+        let node = self.ledger.peer.clone().unwrap_or_default();
+        Leaving { version, tip, doubt, node, listed_as: Some((id, created_unix_seconds)) }
+    }
+
+    pub(super) fn prove(&self, old: &Leaving, new: &Tip) -> Option<Proof> {
+        let unacknowledged =
+            old.doubt.iter().filter(|write| write.finding == Finding::Unacknowledged);
+        let dropped = unacknowledged.filter(|write| !self.history.has(new, write.stamp));
+        let in_flight = blocks_of(dropped.clone());
+        let can_be_kept =
+            in_flight.is_empty() || self.catalogue.doubt_copies().len() < MAX_DOUBT_COPIES;
+        let is_proved = can_be_kept && self.first_beyond(&old.tip, new, dropped).is_none();
+        is_proved.then(|| Proof { version: old.version, in_flight, node: old.node.clone() })
+    }
+
+    pub(super) fn keep_in_flight(&mut self, proof: &Proof) {
+        self.make_doubt_copy(proof.version, proof.in_flight.clone(), proof.node.clone());
+    }
+
+    fn drop_proved(&mut self, proof: Proof) {
+        self.keep_in_flight(&proof);
+        self.store.log(Record::Drop(proof.version));
+    }
+
+    /// Leaves `old`, which is no longer the volume or the replica, for the whole version `new`.
+    /// Returns the copy that it has become, if any.
+    pub(super) fn leave(&mut self, old: Leaving, new: &Tip) -> Option<CopyId> {
+        match self.prove(&old, new) {
+            Some(proof) => {
+                self.drop_proved(proof);
+                None
+            }
+            None => Some(self.set_aside(old, new)),
+        }
+    }
+
+    /// Makes it a copy, or this node's version of a copy that has the very same writes.
+    pub(super) fn set_aside(&mut self, old: Leaving, new: &Tip) -> CopyId {
+        let Leaving { version, tip, doubt, node, listed_as } = old;
+        let in_flight = blocks_of(doubt.iter().filter(|write| !self.history.has(new, write.stamp)));
+        self.edit(Set::Changed(version), SetOp::Union, in_flight);
+        let is_whole = self.set(Set::Missing(version)).is_empty();
+        self.clear(Set::Missing(version));
+
+        let is_same =
+            |other: &Tip| self.history.contains(other, &tip) && self.history.contains(&tip, other);
+        let mut unfetched =
+            self.catalogue.copies().iter().filter(|copy| is_whole && copy.version.is_none());
+        if let Some(copy) = unfetched.find(|copy| copy.listing.tip.as_ref().is_some_and(is_same)) {
+            let id = copy.listing.id;
+            self.catalogue
+                .change(&mut self.store, id, |it| (it.version, it.lost) = (Some(version), false));
+            return id;
+        }
+        // A backup of this disk may have made a copy of that name already.
+        let listed_as = listed_as.filter(|&(id, _)| self.is_free(id));
+        let (id, created_unix_seconds) =
+            listed_as.unwrap_or_else(|| (self.new_copy_id(), self.unix_time().as_secs()));
+        let listing = Listing {
+            ordinal: self.catalogue.next_ordinal(false),
+            id,
+            node,
+            changed_blocks: self.set(Set::Changed(version)).len(),
+            created_unix_seconds,
+            tip: is_whole.then_some(tip),
+        };
+        self.list(listing, Some(version));
+        id
+    }
+
+    pub(super) fn make_doubt_copy(&mut self, from: VersionId, blocks: BlockSet, node: String) {
+        if blocks.is_empty() {
+            return;
+        }
+        let (id, changed_blocks) = (self.new_copy_id(), blocks.len());
+        let (ordinal, created_unix_seconds) =
+            (self.catalogue.next_ordinal(true), self.unix_time().as_secs());
+        let listing =
+            Listing { ordinal, id, node, changed_blocks, created_unix_seconds, tip: None };
+        let version = Some(self.store.excerpt(from, blocks));
+        self.catalogue.add(&mut self.store, Copy { listing, version, lost: false, doubt: true });
+        self.audit(Act::DoubtCopy { copy: id.to_string(), copy_blocks: changed_blocks });
+        self.notices.push(Notice::DoubtCopyMade { id: id.to_string(), blocks: changed_blocks });
+    }
+
+    /// Nothing will feed the replica any more. Returns the copy that it has become, if any.
+    pub(crate) fn leave_replica(&mut self) -> Option<CopyId> {
+        let replica = self.progress.replica.take()?;
+        self.save_progress();
+        self.leave(self.leaving_replica(replica), &self.progress.tip.clone())
+    }
+
+    /// At a meeting: the replica stays only if it adds to the volume, and the peer can complete it.
+    /// Otherwise its source has been replaced or restored, or has lost a decision.
+    pub(crate) fn leave_replica_unless_within(&mut self, peers_tip: &Tip) {
+        let contains = |whole, part| self.history.contains(whole, part);
+        if self
+            .replica_tip()
+            .is_some_and(|tip| contains(self.tip(), tip) || !contains(peers_tip, tip))
+        {
+            self.leave_replica();
+        }
+    }
+}

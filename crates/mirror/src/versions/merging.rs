@@ -1,0 +1,208 @@
+//! A merge: a third version, with each side's changed blocks, and the winner's where both wrote.
+//!
+//! Each node builds it beside its volume, a slice at a time while writes go on, so the switch to it
+//! is as short as any other. What a block gets depends only on that block's marks, which both nodes
+//! have, so they build the same.
+
+use std::ops::Range;
+
+use twinvol_store::{BlockSet, Record, Set, SetOp};
+
+use super::fetching::Scratch;
+use super::progress::{Doubt, Finding, blocks_of};
+use super::state::Versions;
+use crate::api::{CopyId, Means};
+use crate::history::{Generation, Stamp, Tip};
+
+/// One side's writes that were in flight, and that the other lacks.
+struct InFlight {
+    /// They may have been acknowledged, so they count as written.
+    suspect: BlockSet,
+    /// They give way to any other write, and make no overlap.
+    unacknowledged: BlockSet,
+}
+
+impl InFlight {
+    fn of(doubt: &[Doubt]) -> InFlight {
+        let (unacknowledged, suspect): (Vec<_>, Vec<_>) =
+            doubt.iter().partition(|write| write.finding == Finding::Unacknowledged);
+        InFlight { suspect: blocks_of(suspect), unacknowledged: blocks_of(unacknowledged) }
+    }
+
+    fn all(&self) -> BlockSet {
+        self.suspect.clone().union(&self.unacknowledged)
+    }
+}
+
+/// The merged version, while it is being built. The overlap so far is in [`Set::Staged`].
+pub(crate) struct Union {
+    scratch: Scratch,
+    we_win: bool,
+    ours: InFlight,
+    theirs: InFlight,
+    /// The peer's blocks that have yet to be looked at.
+    unvisited: BlockSet,
+    /// Written, on either side, since the building began.
+    stale: BlockSet,
+}
+
+/// What becomes of some blocks.
+struct Choice {
+    from_replica: BlockSet,
+    overlap: BlockSet,
+}
+
+impl Union {
+    /// The replica is whole.
+    pub(crate) fn new(versions: &mut Versions, we_win: bool) -> Union {
+        let replica = versions.progress.replica.as_ref().expect("it is whole");
+        let (ours, theirs) = (InFlight::of(&versions.progress.doubt), InFlight::of(&replica.doubt));
+        let unvisited = versions.set(Set::Changed(replica.version)).clone().union(&theirs.all());
+        versions.unstage();
+        Union {
+            scratch: versions.branch(),
+            we_win,
+            ours,
+            theirs,
+            unvisited,
+            stale: BlockSet::new(),
+        }
+    }
+
+    pub(crate) fn written(&mut self, blocks: Range<u32>) {
+        self.stale.insert_range(blocks);
+    }
+
+    fn slice_blocks(versions: &Versions) -> u32 {
+        // Each block costs several lookups, where a mark that is sent costs two bytes.
+        u32::try_from(versions.config.slice_blocks / 32).unwrap_or(u32::MAX).max(2)
+    }
+
+    /// What is left is so little that writes may be held for it.
+    pub(crate) fn is_nearly_built(&self, versions: &Versions) -> bool {
+        self.unvisited.is_empty() && self.stale.len() <= Union::slice_blocks(versions).into()
+    }
+
+    pub(crate) fn is_built(&self) -> bool {
+        self.unvisited.is_empty() && self.stale.is_empty()
+    }
+
+    pub(crate) fn overlaps(&self, versions: &Versions) -> bool {
+        !versions.set(Set::Staged).is_empty()
+    }
+
+    fn choose(&self, versions: &Versions, blocks: &BlockSet) -> Choice {
+        let replica = versions.replica().expect("it is whole");
+        let part = |set: &BlockSet| set.intersection(blocks);
+        let ours = part(versions.changed()).union(&part(&self.ours.suspect));
+        let theirs = part(versions.set(Set::Changed(replica))).union(&part(&self.theirs.suspect));
+        let overlap = ours.intersection(&theirs);
+        let unopposed = part(&self.theirs.unacknowledged).without(&ours);
+        let from_replica = if self.we_win {
+            theirs.without(&ours).union(&unopposed.without(&self.ours.unacknowledged))
+        } else {
+            theirs.union(&unopposed)
+        };
+        Choice { from_replica, overlap }
+    }
+
+    /// Builds one slice more. The caller has found room for a large record.
+    pub(crate) fn build(&mut self, versions: &mut Versions) {
+        let is_stale = self.unvisited.is_empty();
+        let left = if is_stale { &mut self.stale } else { &mut self.unvisited };
+        let blocks = left.take_first(Union::slice_blocks(versions));
+        let Choice { from_replica, overlap } = self.choose(versions, &blocks);
+        let from_volume = if is_stale { blocks.without(&from_replica) } else { BlockSet::new() };
+        let (replica, to) = (versions.replica().expect("it is whole"), self.scratch.0);
+        for (from, blocks) in [(replica, from_replica), (versions.volume(), from_volume)] {
+            if !blocks.is_empty() {
+                versions.store.log(Record::Share { from, to, blocks });
+            }
+        }
+        versions.stage(overlap);
+    }
+
+    pub(crate) fn abandon(self, versions: &mut Versions) {
+        versions.discard(self.scratch);
+        versions.unstage();
+    }
+
+    /// If the loser's writes were all kept, the merged version has both histories. If not, it has
+    /// only the winner's, and this generation for the loser's other blocks. So nothing is ever
+    /// proved about the writes that lost.
+    pub(crate) fn generation(&self, versions: &mut Versions) -> Option<Generation> {
+        self.overlaps(versions).then(|| versions.new_generation(Tip::default(), false))
+    }
+
+    /// Switches to the merged version. Both feeds have drained. Returns the loser's copy, if any.
+    pub(crate) fn switch(
+        self,
+        versions: &mut Versions,
+        generation: Option<&Generation>,
+        by: Means,
+    ) -> Option<CopyId> {
+        assert!(self.is_built() && self.overlaps(versions) == generation.is_some());
+        if !self.we_win {
+            self.keep_displaced(versions);
+        }
+        let replica = versions.progress.replica.take().expect("it is whole");
+        let (ours, theirs) = (versions.leaving_volume(), versions.leaving_replica(replica));
+        let (winner, loser) = if self.we_win { (ours, theirs) } else { (theirs, ours) };
+        let tip = match generation {
+            None => winner.tip.union(&loser.tip),
+            Some(generation) => {
+                versions.learn(generation);
+                winner.tip.union(&Tip::from_iter([Stamp { generation: generation.id, count: 1 }]))
+            }
+        };
+        let merged = self.scratch.0;
+        versions.switch(merged, tip.clone());
+        if self.we_win {
+            versions.rebase(tip.clone());
+        } else {
+            // Should the link fail now, the winner is merely behind, and these say by what.
+            versions.rebase(winner.tip.clone());
+            versions.assign(Set::Changed(merged), Set::Changed(loser.version));
+            versions.edit(Set::Changed(merged), SetOp::Union, self.ours.all());
+            if generation.is_some() {
+                versions.assign(Set::Unsent, Set::Changed(merged));
+            } else {
+                versions.progress.told = loser.tip.clone();
+                versions.assign(Set::Unsent, Set::Changed(winner.version));
+                versions.edit(Set::Unsent, SetOp::Union, self.theirs.all());
+            }
+        }
+        versions.assign(Set::Changed(loser.version), Set::Staged);
+        versions.unstage();
+        assert!(
+            versions.leave(winner, &tip).is_none(),
+            "the merged version has the winner's writes"
+        );
+        let copy = versions.leave(loser, &tip);
+        versions.record_switch(by, copy);
+        copy
+    }
+
+    /// The merged history has every write that was in flight, though some gave way. The loser keeps
+    /// those of both sides, since the winner may never hear that there was a merge.
+    fn keep_displaced(&self, versions: &mut Versions) {
+        let (ours, theirs) = (&self.ours.unacknowledged, &self.theirs.unacknowledged);
+        let ours = self.choose(versions, ours).from_replica;
+        let theirs = theirs.clone().without(&self.choose(versions, theirs).from_replica);
+        let (name, peer) = (versions.ledger.identity.node.clone(), versions.ledger.peer.clone());
+        versions.make_doubt_copy(versions.volume(), ours, name);
+        versions.make_doubt_copy(
+            versions.replica().expect("it is whole"),
+            theirs,
+            peer.unwrap_or_default(),
+        );
+    }
+}
+
+impl Versions {
+    /// On the loser: the winner has switched too.
+    pub(crate) fn peer_merged(&mut self) {
+        assert!(self.progress.tail.is_empty(), "writes were held");
+        self.rebase(self.progress.tip.clone());
+    }
+}

@@ -1,0 +1,34 @@
+//! The versions that a node holds, and the four rules that keep them safe.
+//!
+//! | Rule | Where |
+//! |---|---|
+//! | 1. Fetching never touches the volume | `fetching`: it can only write to a [`Fillable`] |
+//! | 2. A volume changes only by its clients' writes, or by a switch | `writing` and `switching`: nothing else can reach the store |
+//! | 3. A volume never has holes | `switching`: asserted at every switch |
+//! | 4. A version that is left becomes a copy, unless this node proves that nothing is lost | `leaving`: dropping one takes a `Proof` |
+//!
+//! `state` has [`Versions`], which owns the store. `progress`, `catalogue`, `audit` and `notes` are
+//! the plain data that it keeps there. `settling` brings that up to date at a meeting.
+
+mod audit;
+mod catalogue;
+mod copies;
+mod fetching;
+mod leaving;
+mod merging;
+mod notes;
+mod offline;
+mod progress;
+mod settling;
+mod state;
+mod switching;
+mod writing;
+
+pub(crate) use self::catalogue::{Listing, MAX_COPIES, MAX_COPIES_EVER};
+pub(crate) use self::fetching::{Fillable, Scratch};
+pub(crate) use self::merging::Union;
+pub use self::offline::Offline;
+pub(crate) use self::progress::{Doubt, Finding};
+pub(crate) use self::settling::{MAX_DOUBT, PeerView};
+pub(crate) use self::state::Versions;
+pub(crate) use self::writing::Destination;

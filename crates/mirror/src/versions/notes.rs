@@ -1,0 +1,67 @@
+//! What a node keeps in its store besides blocks and marks. Each part is a *note*, and so changes in
+//! the same commit as the blocks do. The parts are small, or many, so that no commit is large.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
+
+use crate::api::{CopyId, Identity};
+use crate::history::GenerationId;
+
+pub(super) const LEDGER: NoteKey = NoteKey(0, 0);
+pub(super) const PROGRESS: NoteKey = NoteKey(0, 1);
+pub(super) const AUDIT: NoteKey = NoteKey(0, 2);
+pub(super) const GENERATIONS: u8 = 1;
+pub(super) const COPIES: u8 = 2;
+pub(super) const RELEASES: u8 = 3;
+
+pub(super) const DAMAGED: OpenError = OpenError::Damaged("ledger");
+
+/// Who the node is, and what it knows of itself. It seldom changes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub(crate) identity: Identity,
+    /// Random, so that a copied directory is recognised whatever it has been renamed to.
+    pub(crate) disk_id: u64,
+    /// Random, and shared by every disk that has held this volume. `None` on a new one.
+    pub(crate) lineage: Option<u64>,
+    pub(crate) peer: Option<String>,
+    /// The volume has yet to be filled.
+    pub(crate) empty: bool,
+    /// The volume lacks writes that this node once had or acknowledged. It serves nothing alone.
+    pub(crate) outdated: bool,
+    /// [`Config::home`](crate::Config::home) when the volume was last known to be current.
+    pub(crate) home: Option<u64>,
+    pub(crate) last_own_write_unix_seconds: Option<u64>,
+}
+
+pub(super) fn generation_key(id: GenerationId) -> NoteKey {
+    NoteKey(GENERATIONS, id.random)
+}
+
+pub(super) fn copy_key(kind: u8, id: CopyId) -> NoteKey {
+    NoteKey(kind, id.0.into())
+}
+
+pub(super) fn encode(value: &impl Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("writing to memory cannot fail").into()
+}
+
+pub(super) fn save(store: &mut Store, key: NoteKey, value: &impl Serialize) {
+    store.log(Record::Note { key, bytes: encode(value) });
+}
+
+pub(super) fn remove(store: &mut Store, key: NoteKey) {
+    store.log(Record::Note { key, bytes: bytes::Bytes::new() });
+}
+
+pub(super) fn load<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, OpenError> {
+    postcard::from_bytes(bytes).map_err(|_| DAMAGED)
+}
+
+pub(super) fn load_all<T: DeserializeOwned>(
+    contents: &Contents,
+    kind: u8,
+) -> Result<Vec<T>, OpenError> {
+    contents.notes(kind).map(load).collect()
+}

@@ -1,0 +1,98 @@
+//! Reading a stopped node's data, without changing a byte of it.
+
+use std::io;
+
+use twinvol_store::disk::Disk;
+use twinvol_store::{Contents, OpenError, Set, Ticket, VersionId, offset_of, read_now};
+
+use super::copies::describe_replica;
+use super::state::Found;
+use crate::api::{CopyInfo, DoubtCopyInfo, Export, Identity, Witness};
+
+pub struct Offline {
+    contents: Contents,
+    found: Found,
+    volume_blocks: u32,
+}
+
+/// Takes a block's offset and its data, or `None` if that is damaged.
+type Visit<'a> = dyn FnMut(u64, Option<&[u8]>) -> io::Result<()> + 'a;
+
+impl Offline {
+    pub fn open(disk: &mut dyn Disk) -> Result<Offline, OpenError> {
+        let recovered = twinvol_store::recover(disk)?;
+        let (volume_blocks, contents) = (recovered.volume_blocks(), recovered.contents);
+        Ok(Offline { found: Found::in_store(&contents, volume_blocks)?, contents, volume_blocks })
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.found.ledger.identity
+    }
+
+    /// With the replica, if that holds writes which the volume lacks.
+    pub fn copies(&self) -> Vec<CopyInfo> {
+        let Found { ledger, history, progress, catalogue, .. } = &self.found;
+        let mut copies = catalogue.describe(&self.contents, self.volume_blocks);
+        copies.extend(describe_replica(&self.contents, ledger, history, progress));
+        copies
+    }
+
+    pub fn doubt_copies(&self) -> Vec<DoubtCopyInfo> {
+        self.found.catalogue.describe_doubt()
+    }
+
+    pub fn witness(&self) -> Witness {
+        self.found.outbox.witness(Ticket::default())
+    }
+
+    /// The version, and the blocks of it that cannot be read because they have yet to arrive. A
+    /// replica is read as far as it has come.
+    fn version(&self, export: Export) -> Option<(VersionId, Option<Set>)> {
+        match (export, &self.found.progress.replica) {
+            (Export::Volume, _) => Some((self.contents.volume(), None)),
+            (Export::Copy(id), Some(replica)) if replica.id == id => Some((replica.version, None)),
+            (Export::Copy(id), _) => {
+                let version = self.found.catalogue.get(id)?.version?;
+                Some((version, Some(Set::Missing(version))))
+            }
+            (Export::Frozen(_), _) => None,
+        }
+    }
+
+    /// How many blocks this node does not have. `None` if it has no such export.
+    pub fn unreadable_blocks(&self, export: Export) -> Option<u64> {
+        let (version, missing) = self.version(export)?;
+        let sets = missing.into_iter().chain([Set::Unknown(version)]);
+        Some(sets.map(|set| self.contents.set(set).len()).sum())
+    }
+
+    /// Whether the block is one of those.
+    pub fn lacks(&self, export: Export, block: u32) -> bool {
+        self.version(export).is_none_or(|(version, missing)| {
+            let mut sets = missing.into_iter().chain([Set::Unknown(version)]);
+            sets.any(|set| self.contents.set(set).contains(block))
+        })
+    }
+
+    /// Visits each block that holds data.
+    pub fn read_all(
+        &self,
+        disk: &mut dyn Disk,
+        export: Export,
+        visit: &mut Visit,
+    ) -> io::Result<()> {
+        let (version, missing) = self.version(export).ok_or(io::ErrorKind::NotFound)?;
+        let mut from = Some(0);
+        while let Some(start) = from {
+            let mut entries;
+            (entries, from) = self.contents.page(version, start, 4096);
+            entries.retain(|&(block, _)| {
+                missing.is_none_or(|set| !self.contents.set(set).contains(block))
+            });
+            for block in read_now(disk, entries).0 {
+                visit(offset_of(block.number), block.data.as_deref())?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,191 @@
+//! The part of a node's durable state that moves with every write: which writes each version has,
+//! and what its marks are counted from.
+//!
+//! Each claim here is about this disk alone, so it stays true whatever happens to the peer's:
+//! - A write of the volume that `base` lacks has its blocks in `Changed`, or is in `tail` or `doubt`.
+//! - The same goes for `told` and `Unsent`.
+//! - The replica is the version that its tip names, except for its `Missing` blocks.
+//!
+//! It is one note in the store: the whole state, followed by the [`Step`]s since.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use twinvol_store::{BlockSet, VersionId};
+
+use crate::api::CopyId;
+use crate::history::{GenerationId, History, Stamp, Tip};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// The volume's writes.
+    pub(super) tip: Tip,
+    /// Writes that both volumes were known to have.
+    pub(super) base: Tip,
+    /// Writes that the peer was known to have, or to know that it is missing.
+    pub(super) told: Tip,
+    /// Mirrored writes that the peer has not confirmed yet, oldest first.
+    pub(super) tail: VecDeque<Mirrored>,
+    /// The tails of earlier sessions, until it is known what became of them.
+    pub(super) doubt: Vec<Doubt>,
+    pub(super) replica: Option<Replica>,
+    /// The last write of each generation that is being written in. Steps name them by position.
+    pub(super) open: Vec<Stamp>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Mirrored {
+    pub(super) stamp: Stamp,
+    pub(super) blocks: Range<u32>,
+    /// It goes into the peer's volume, not only its replica.
+    pub(super) common: bool,
+}
+
+/// A mirrored write that was in flight when its session ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    pub(crate) stamp: Stamp,
+    pub(crate) blocks: Range<u32>,
+    pub(crate) common: bool,
+    pub(crate) finding: Finding,
+}
+
+/// What the first meeting after it showed. It is kept, since the peer may fetch the write later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Finding {
+    None,
+    /// The peer lacked it, and had kept running. So it was never acknowledged.
+    Unacknowledged,
+    /// The peer lacked it, but had restarted. A crash and a rollback leave the same bytes, and
+    /// after a rollback it may have been acknowledged.
+    Suspect,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Replica {
+    pub(super) version: VersionId,
+    pub(super) tip: Tip,
+    /// The peer's, as it last told us.
+    pub(super) doubt: Vec<Doubt>,
+    /// Its missing blocks were chosen without marks. Most are right already, so the resync compares
+    /// hashes before it sends any.
+    pub(super) by_hash: bool,
+    /// Its name, should it be listed as a copy.
+    pub(super) id: CopyId,
+    pub(super) created_unix_seconds: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Step {
+    /// The next write of an open generation, made alone.
+    Alone(u8),
+    /// One that goes into the volume, and waits for the peer.
+    Mirrored { open: u8, blocks: Range<u32>, common: bool },
+    /// One of the peer's that goes into the replica.
+    Replicated(u8),
+    /// One that goes into the volume and the replica.
+    Through { open: u8, blocks: Range<u32> },
+    /// The peer has so many more of the tail.
+    Confirmed(usize),
+}
+
+pub(super) fn blocks_of<'a>(doubt: impl IntoIterator<Item = &'a Doubt>) -> BlockSet {
+    let mut blocks = BlockSet::new();
+    doubt.into_iter().for_each(|write| blocks.insert_range(write.blocks.clone()));
+    blocks
+}
+
+impl Progress {
+    pub(super) fn from_bytes(bytes: &[u8]) -> Option<Progress> {
+        if bytes.is_empty() {
+            return Some(Progress::default());
+        }
+        let (mut progress, mut rest) = postcard::take_from_bytes::<Progress>(bytes).ok()?;
+        while !rest.is_empty() {
+            let step;
+            (step, rest) = postcard::take_from_bytes(rest).ok()?;
+            progress.step(&step)?;
+        }
+        Some(progress)
+    }
+
+    pub(super) fn is_sound(&self, volume_blocks: u32) -> bool {
+        let replica = self.replica.iter();
+        let doubt = self.doubt.iter().chain(replica.clone().flat_map(|replica| &replica.doubt));
+        let mut blocks = doubt.map(|it| &it.blocks).chain(self.tail.iter().map(|it| &it.blocks));
+        [&self.tip, &self.base, &self.told]
+            .into_iter()
+            .chain(replica.map(|it| &it.tip))
+            .all(Tip::is_sound)
+            && blocks.all(|blocks| blocks.end <= volume_blocks)
+    }
+
+    /// `None` if the step does not fit the state.
+    pub(super) fn step(&mut self, step: &Step) -> Option<()> {
+        match *step {
+            Step::Alone(open) => {
+                let stamp = self.next_in(open)?;
+                self.tip.add(stamp);
+            }
+            Step::Mirrored { open, ref blocks, common } => {
+                let stamp = self.next_in(open)?;
+                self.tip.add(stamp);
+                self.tail.push_back(Mirrored { stamp, blocks: blocks.clone(), common });
+            }
+            Step::Replicated(open) => {
+                let stamp = self.next_in(open)?;
+                self.replica.as_mut()?.tip.add(stamp);
+            }
+            Step::Through { open, ref blocks } => {
+                self.step(&Step::Mirrored { open, blocks: blocks.clone(), common: true })?;
+                self.replica.as_mut()?.tip.add(self.tail.back()?.stamp);
+            }
+            Step::Confirmed(writes) => {
+                for _ in 0..writes {
+                    let Mirrored { stamp, common, .. } = self.tail.pop_front()?;
+                    self.told.add(stamp);
+                    if common {
+                        self.base.add(stamp);
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn next_in(&mut self, open: u8) -> Option<Stamp> {
+        let last = self.open.get_mut(usize::from(open))?;
+        last.count = last.count.checked_add(1)?;
+        Some(*last)
+    }
+
+    pub(super) fn position_of(&self, generation: GenerationId) -> Option<u8> {
+        self.open.iter().position(|open| open.generation == generation)?.try_into().ok()
+    }
+
+    /// After a cut or a start. No generation goes on, and the tail is in doubt.
+    pub(super) fn interrupt(&mut self) {
+        self.open.clear();
+        self.doubt.extend(self.tail.drain(..).map(|Mirrored { stamp, blocks, common }| Doubt {
+            stamp,
+            blocks,
+            common,
+            finding: Finding::None,
+        }));
+    }
+
+    /// Both volumes have `common`, and all else that this one has is in the tail.
+    pub(super) fn rebase(&mut self, common: Tip) {
+        (self.base, self.told) = (common.clone(), common);
+        self.doubt.clear();
+        self.tail.iter_mut().for_each(|write| write.common = true);
+    }
+
+    pub(super) fn shorten(&mut self, history: &History) {
+        let replica = self.replica.iter_mut().map(|replica| &mut replica.tip);
+        for tip in [&mut self.tip, &mut self.base, &mut self.told].into_iter().chain(replica) {
+            *tip = history.shortened(tip);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! What a node learns of its own disk from its peer's history, at the start of a meeting.
+
+use std::collections::BTreeSet;
+
+use twinvol_store::{BlockSet, Set, SetOp};
+
+use super::progress::{Doubt, Finding, blocks_of};
+use super::state::Versions;
+use crate::history::{GenerationId, Stamp, Tip};
+
+/// Beyond this, the oldest writes in doubt count as written alone, which errs on the safe side.
+pub(crate) const MAX_DOUBT: usize = 2048;
+
+/// What the peer has.
+pub(crate) struct PeerView<'a> {
+    pub(crate) tip: &'a Tip,
+    /// Its replica of this node.
+    pub(crate) replica: Option<&'a Tip>,
+    /// The generations in which it has mirrored, of late, without restarting since.
+    pub(crate) witnessed: &'a [GenerationId],
+}
+
+impl Versions {
+    /// Whether the peer lacks this write, and never confirmed it as far as either disk shows.
+    fn was_in_flight(&self, write: &Doubt, peer: &PeerView) -> bool {
+        let is_in = |tip| self.history.has(tip, write.stamp);
+        !is_in(peer.tip) && (write.finding != Finding::None || !peer.replica.is_some_and(is_in))
+    }
+
+    /// The oldest generation with a write that the peer's volume lacks, and that may have been
+    /// acknowledged. If there is one, this side *wrote*.
+    pub(crate) fn first_own_write(&self, peer: &PeerView) -> Option<GenerationId> {
+        let in_flight = self.progress.doubt.iter().filter(|write| self.was_in_flight(write, peer));
+        self.first_beyond(&self.progress.tip, peer.tip, in_flight)
+    }
+
+    /// The oldest generation with a write of `ours` that `theirs` lacks, other than those `excused`.
+    pub(super) fn first_beyond<'a>(
+        &self,
+        ours: &Tip,
+        theirs: &Tip,
+        excused: impl Iterator<Item = &'a Doubt>,
+    ) -> Option<GenerationId> {
+        let key = |Stamp { generation, count }| (generation, count);
+        let excused: BTreeSet<_> = excused.map(|write| key(write.stamp)).collect();
+        let runs = self.history.beyond(ours, theirs);
+        let unexcused = runs
+            .filter(|(id, counts)| !counts.clone().all(|count| excused.contains(&(*id, count))));
+        unexcused.last().map(|(id, _)| id)
+    }
+
+    /// Finds out what became of the writes in doubt, and cuts the marks down to what the peer's
+    /// volume may still lack.
+    pub(crate) fn settle(&mut self, peer: &PeerView) {
+        if self.history.contains(peer.tip, &self.progress.tip) {
+            let tip = self.progress.tip.clone();
+            self.progress.rebase(tip);
+            self.clear(Set::Changed(self.volume()));
+            self.clear(Set::Unsent);
+            return self.save_progress();
+        }
+        // The peer has switched, and the link failed before it could say so.
+        let (told, base) = (&self.progress.told, &self.progress.base);
+        if self.history.contains(peer.tip, told) && self.history.contains(told, base) {
+            self.progress.base = told.clone();
+            self.assign(Set::Changed(self.volume()), Set::Unsent);
+        }
+
+        let wrote = self.first_own_write(peer).is_some();
+        let (doubt, mut written) = (std::mem::take(&mut self.progress.doubt), BlockSet::new());
+        let too_many = doubt.len().saturating_sub(MAX_DOUBT);
+        for (age, mut write) in doubt.into_iter().enumerate() {
+            if self.history.has(peer.tip, write.stamp) {
+                self.progress.base.add(write.stamp);
+                self.progress.told.add(write.stamp);
+            } else if !self.was_in_flight(&write, peer)
+                || (wrote && !write.common)
+                || age < too_many
+            {
+                written.insert_range(write.blocks);
+            } else {
+                if write.finding == Finding::None {
+                    let kept_running = peer.witnessed.contains(&write.stamp.generation);
+                    write.finding =
+                        if kept_running { Finding::Unacknowledged } else { Finding::Suspect };
+                }
+                self.progress.doubt.push(write);
+            }
+        }
+        self.edit(Set::Changed(self.volume()), SetOp::Union, written.clone());
+        self.edit(Set::Unsent, SetOp::Union, written);
+        self.save_progress();
+    }
+
+    /// Whether the changed blocks, with those in doubt, cover every write that `tip` lacks.
+    pub(crate) fn changed_covers(&self, tip: &Tip) -> bool {
+        self.history.contains(tip, &self.progress.base)
+    }
+
+    /// The same for the unsent blocks.
+    pub(crate) fn unsent_covers(&self, tip: &Tip) -> bool {
+        self.history.contains(tip, &self.progress.told)
+    }
+
+    pub(crate) fn doubt(&self) -> &[Doubt] {
+        &self.progress.doubt
+    }
+
+    /// The blocks of the writes in doubt that `tip` lacks.
+    pub(crate) fn doubt_beyond(&self, tip: &Tip) -> BlockSet {
+        blocks_of(self.progress.doubt.iter().filter(|write| !self.history.has(tip, write.stamp)))
+    }
+
+    /// The blocks that are changed, in doubt, and missing in the replica.
+    pub(crate) fn counts(&self) -> [u64; 3] {
+        [self.changed().len(), blocks_of(&self.progress.doubt).len(), self.missing_in_replica()]
+    }
+
+    /// When this side first wrote alone since the common version.
+    pub(crate) fn first_change_unix_seconds(&self) -> Option<u64> {
+        let since_base = self.history.beyond(&self.progress.tip, &self.progress.base);
+        let lone =
+            since_base.filter_map(|(id, _)| self.history.get(id)).filter(|it| it.node.is_some());
+        lone.last().map(|generation| generation.began_unix_seconds)
+    }
+
+    /// The store's files are not the ones that were last current, but copies of them.
+    pub(crate) fn has_moved(&self) -> bool {
+        self.ledger.home.zip(self.config.home).is_some_and(|(then, now)| then != now)
+    }
+
+    pub(crate) fn set_peer(&mut self, name: &str) {
+        if self.ledger.peer.as_deref() != Some(name) {
+            self.ledger.peer = Some(name.to_owned());
+            self.save_ledger();
+        }
+    }
+
+    /// The peer lacks writes that are older than our marks, so any block with data may be one.
+    pub(crate) fn count_as_changed(&mut self, blocks: BlockSet) {
+        let new = blocks.without(self.changed());
+        self.edit(Set::Changed(self.volume()), SetOp::Union, new);
+    }
+}

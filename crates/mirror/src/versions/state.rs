@@ -1,0 +1,414 @@
+//! The one owner of all that a node keeps on disk. The other files of this module add its steps.
+
+use std::time::Duration;
+
+use twinvol_store::disk::{Disk, Op, OpId, Outcome};
+use twinvol_store::{
+    Block, BlockSet, Contents, Entry, OpenError, ReadId, Record, Room, Set, SetOp, Store, Ticket,
+    Tuning, VersionId,
+};
+
+use super::audit::Outbox;
+use super::catalogue::Catalogue;
+use super::notes::{self, GENERATIONS, LEDGER, Ledger, PROGRESS, generation_key};
+use super::progress::{Progress, Step};
+use crate::api::{Act, Anchor, Config, Deed, Identity, Notice};
+use crate::history::{Generation, GenerationId, History, Tip};
+
+/// With this many bytes of steps after it, the progress is saved whole again.
+const MAX_STEP_BYTES: usize = 16 << 10;
+
+/// Whatever is changed between two calls of [`Self::poll`] is one commit: a crash leaves all of it
+/// or none.
+pub(crate) struct Versions {
+    pub(super) config: Config,
+    pub(super) store: Store,
+    pub(super) ledger: Ledger,
+    pub(super) history: History,
+    pub(super) progress: Progress,
+    pub(super) catalogue: Catalogue,
+    pub(super) outbox: Outbox,
+    pub(super) volume_blocks: u32,
+    /// Steps that the store has yet to be given, unless the whole progress is due.
+    steps: Option<Vec<u8>>,
+    step_bytes: usize,
+    /// The generation of the lone writes since the last cut or start.
+    pub(super) lone: Option<GenerationId>,
+    /// The commit of the last switch. No client is shown the volume before it is durable.
+    pub(super) switched: Ticket,
+    /// A write found no room, and the store is still short of it.
+    full: bool,
+    now: Duration,
+    pub(super) rng: fastrand::Rng,
+    pub(super) notices: Vec<Notice>,
+}
+
+/// What a stopped node's store holds.
+pub(super) struct Found {
+    pub(super) ledger: Ledger,
+    pub(super) history: History,
+    pub(super) progress: Progress,
+    pub(super) catalogue: Catalogue,
+    pub(super) outbox: Outbox,
+}
+
+impl Found {
+    pub(super) fn in_store(contents: &Contents, volume_blocks: u32) -> Result<Found, OpenError> {
+        let generations: Vec<Generation> = notes::load_all(contents, GENERATIONS)?;
+        let progress = Progress::from_bytes(contents.note(PROGRESS)).ok_or(notes::DAMAGED)?;
+        let catalogue = Catalogue::load(contents)?;
+        let is_its_own = |version| {
+            contents.has(version)
+                && !contents.is_excerpt(version)
+                && !contents.is_shrunk(version)
+                && version != contents.volume()
+                && catalogue.copies().iter().all(|copy| copy.version != Some(version))
+        };
+        if !(generations.iter().all(Generation::is_sound)
+            && progress.is_sound(volume_blocks)
+            && progress.replica.as_ref().is_none_or(|replica| is_its_own(replica.version)))
+        {
+            return Err(notes::DAMAGED);
+        }
+        let mut history = History::default();
+        generations.into_iter().for_each(|it| _ = history.insert(it, usize::MAX));
+        let (ledger, outbox) = (notes::load(contents.note(LEDGER))?, Outbox::load(contents)?);
+        Ok(Found { ledger, history, progress, catalogue, outbox })
+    }
+}
+
+impl Versions {
+    pub(crate) fn create(
+        disk: &mut dyn Disk,
+        identity: &Identity,
+        tuning: &Tuning,
+        seed: u64,
+    ) -> Result<(), OpenError> {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let ledger = Ledger {
+            identity: identity.clone(),
+            disk_id: rng.u64(..),
+            lineage: None,
+            peer: None,
+            empty: true,
+            outdated: false,
+            home: None,
+            last_own_write_unix_seconds: None,
+        };
+        let note = (LEDGER, notes::encode(&ledger));
+        twinvol_store::create(disk, identity.size_bytes, note, tuning, rng.u64(..))
+    }
+
+    /// Recovers the store, and ends whatever a crash interrupted.
+    pub(crate) fn open(
+        disk: &mut dyn Disk,
+        config: Config,
+        seed: u64,
+    ) -> Result<Versions, OpenError> {
+        let recovered = twinvol_store::recover(disk)?;
+        let (commits, torn_commits) = (recovered.commits, recovered.torn_commits);
+        let volume_blocks = recovered.volume_blocks();
+        let Found { ledger, history, progress, catalogue, outbox } =
+            Found::in_store(&recovered.contents, volume_blocks)?;
+        let mut versions = Versions {
+            store: recovered.start(disk, config.store.clone())?,
+            config,
+            ledger,
+            history,
+            progress,
+            catalogue,
+            outbox,
+            volume_blocks,
+            steps: Some(Vec::new()),
+            step_bytes: 0,
+            lone: None,
+            switched: Ticket::default(),
+            full: false,
+            now: Duration::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+            notices: vec![Notice::Recovered { commits, torn_commits }],
+        };
+        versions.interrupt();
+        versions.clear(Set::Staged);
+        let mut strays = versions.contents().versions();
+        let copies = versions.catalogue.copies().iter().chain(versions.catalogue.doubt_copies());
+        let held = copies.filter_map(|copy| copy.version).chain(versions.replica());
+        held.chain([versions.volume()]).for_each(|version| _ = strays.remove(&version));
+        strays.into_iter().for_each(|version| versions.store.log(Record::Drop(version)));
+        Ok(versions)
+    }
+
+    /// Carries on from a disk that has failed under a running node.
+    pub(crate) fn succeed(&mut self, old: Versions) {
+        // The old disk could not record that it had fallen behind, but this process remembers.
+        let is_older = !old.history.contains(&self.progress.tip, &old.progress.base);
+        (self.config, self.now, self.rng) =
+            (Config { home: self.config.home, ..old.config }, old.now, old.rng);
+        if self.ledger.lineage.is_some() && (old.ledger.outdated || is_older) {
+            self.set_outdated();
+        }
+        self.audit(Act::Attach { empty: self.ledger.empty });
+        self.notices.push(Notice::DiskAttached);
+    }
+
+    pub(crate) fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub(crate) fn contents(&self) -> &Contents {
+        self.store.contents()
+    }
+
+    pub(crate) fn set(&self, set: Set) -> &BlockSet {
+        self.contents().set(set)
+    }
+
+    pub(crate) fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub(crate) fn history(&self) -> &History {
+        &self.history
+    }
+
+    pub(crate) fn catalogue(&self) -> &Catalogue {
+        &self.catalogue
+    }
+
+    pub(crate) fn outbox(&self) -> &Outbox {
+        &self.outbox
+    }
+
+    pub(crate) fn volume_blocks(&self) -> u32 {
+        self.volume_blocks
+    }
+
+    pub(crate) fn is_in_volume(&self, blocks: &BlockSet) -> bool {
+        blocks.last().is_none_or(|last| last < self.volume_blocks)
+    }
+
+    pub(crate) fn volume(&self) -> VersionId {
+        self.contents().volume()
+    }
+
+    pub(crate) fn tip(&self) -> &Tip {
+        &self.progress.tip
+    }
+
+    pub(crate) fn replica(&self) -> Option<VersionId> {
+        self.progress.replica.as_ref().map(|replica| replica.version)
+    }
+
+    /// What this side wrote since the common version.
+    pub(crate) fn changed(&self) -> &BlockSet {
+        self.set(Set::Changed(self.volume()))
+    }
+
+    /// The commit that makes all changes so far durable.
+    pub(crate) fn ticket(&self) -> Ticket {
+        self.store.ticket()
+    }
+
+    pub(crate) fn is_durable(&self, ticket: Ticket) -> bool {
+        ticket <= self.store.durable()
+    }
+
+    /// Everything is durable and vouched for.
+    pub(crate) fn is_at_rest(&self) -> bool {
+        self.store.is_at_rest() && self.steps.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub(crate) fn last_switch(&self) -> Ticket {
+        self.switched
+    }
+
+    pub(crate) fn set_clock(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub(crate) fn set_wall_clock(&mut self, now: Duration, unix_time: Duration) {
+        self.config.unix_time_at_zero = unix_time.saturating_sub(now);
+    }
+
+    pub(super) fn unix_time(&self) -> Duration {
+        self.config.unix_time_at_zero + self.now
+    }
+
+    pub(crate) fn complete(&mut self, id: OpId, outcome: Outcome) {
+        self.store.complete(self.now, id, outcome);
+    }
+
+    pub(crate) fn excuse_stall(&mut self) {
+        self.store.excuse_stall();
+    }
+
+    pub(crate) fn start_sync(&mut self) -> impl Iterator<Item = (OpId, Op)> + '_ {
+        self.store.start_sync()
+    }
+
+    /// Ends the changes that belong together, and returns the operations for the disk.
+    pub(crate) fn poll(&mut self) -> impl Iterator<Item = (OpId, Op)> + '_ {
+        self.outbox.flush(&mut self.store);
+        // Whatever must be durable has made the batch urgent. A confirmation that is lost only
+        // leaves more in doubt.
+        match self.steps.replace(Vec::new()) {
+            Some(steps) if steps.is_empty() => {}
+            Some(steps) if self.step_bytes < MAX_STEP_BYTES => {
+                self.step_bytes += steps.len();
+                self.store.log_lazily(Record::Append { key: PROGRESS, bytes: steps.into() });
+            }
+            Some(_) | None => {
+                self.step_bytes = 0;
+                let bytes = notes::encode(&self.progress);
+                self.store.log_lazily(Record::Note { key: PROGRESS, bytes });
+            }
+        }
+        self.store.poll(self.now)
+    }
+
+    pub(super) fn step(&mut self, step: &Step) {
+        self.progress.step(step).expect("a step that is made fits");
+        if let Some(steps) = self.steps.take() {
+            self.steps =
+                Some(postcard::to_extend(step, steps).expect("writing to memory cannot fail"));
+        }
+    }
+
+    /// After any change to the progress that is not a step.
+    pub(super) fn save_progress(&mut self) {
+        self.progress.shorten(&self.history);
+        self.steps = None;
+        self.store.demand_commit();
+    }
+
+    pub(super) fn save_ledger(&mut self) {
+        notes::save(&mut self.store, LEDGER, &self.ledger);
+    }
+
+    /// A session has ended, by a cut or by a crash.
+    pub(crate) fn interrupt(&mut self) {
+        self.lone = None;
+        if !(self.progress.open.is_empty() && self.progress.tail.is_empty()) {
+            self.progress.interrupt();
+            self.save_progress();
+        }
+    }
+
+    /// Remembers a generation, unless it is known or too old.
+    pub(crate) fn learn(&mut self, generation: &Generation) {
+        let most = self.config.history_generations;
+        if self.history.wants(generation.id, most) {
+            notes::save(&mut self.store, generation_key(generation.id), generation);
+            if let Some(oldest) = self.history.insert(generation.clone(), most) {
+                notes::remove(&mut self.store, generation_key(oldest));
+            }
+        }
+    }
+
+    pub(crate) fn set_outdated(&mut self) {
+        if !std::mem::replace(&mut self.ledger.outdated, true) {
+            self.save_ledger();
+            self.notices.extend((!self.ledger.empty).then_some(Notice::Outdated));
+        }
+    }
+
+    /// The volume is the best that there is.
+    pub(super) fn set_current(&mut self) {
+        let (ledger, home) = (&mut self.ledger, self.config.home);
+        if (ledger.empty, ledger.outdated, ledger.home) != (false, false, home) {
+            (ledger.empty, ledger.outdated, ledger.home) = (false, false, home);
+            self.save_ledger();
+        }
+    }
+
+    /// Changes `set` by another of the store's sets. The record is tiny however large they are.
+    pub(super) fn assign(&mut self, set: Set, with: Set) {
+        self.store.log(Record::Combine { set, op: SetOp::Assign, with });
+    }
+
+    pub(super) fn edit(&mut self, set: Set, op: SetOp, blocks: BlockSet) {
+        if !blocks.is_empty() {
+            self.store.log(Record::Edit { set, op, blocks });
+        }
+    }
+
+    pub(super) fn clear(&mut self, set: Set) {
+        if !self.set(set).is_empty() {
+            self.store.log(Record::Edit { set, op: SetOp::Assign, blocks: BlockSet::new() });
+        }
+    }
+
+    /// Room for `blocks`. If the disk is full, a copy first gives up its *surroundings*: the blocks
+    /// that its side did not write.
+    pub(crate) fn room(&mut self, blocks: usize) -> Room {
+        let room = self.store.room(blocks);
+        if room != Room::No {
+            return room;
+        }
+        let mut copies =
+            self.catalogue.copies().iter().filter_map(|it| Some((it.listing.id, it.version?)));
+        if let Some((id, version)) =
+            copies.find(|&(_, version)| !self.contents().is_shrunk(version))
+        {
+            self.store.log(Record::Shrink(version));
+            self.audit(Act::GivenUp { copy: id.to_string() });
+            self.notices.push(Notice::SurroundingsGivenUp { id: id.to_string() });
+            return Room::Later;
+        }
+        if !std::mem::replace(&mut self.full, true) {
+            self.notices.push(Notice::DiskFull);
+        }
+        Room::No
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.full
+    }
+
+    /// `blocked`: the disk has been too full to record anything.
+    pub(crate) fn check_room(&mut self, blocked: bool) {
+        let is_full = blocked || (self.full && self.store.is_short_of_space());
+        if std::mem::replace(&mut self.full, is_full) && !is_full {
+            self.notices.push(Notice::DiskHasRoom);
+        }
+    }
+
+    pub(crate) fn read(&mut self, entries: Vec<(u32, Entry)>) -> ReadId {
+        self.store.read(entries)
+    }
+
+    pub(crate) fn finished_reads(&mut self) -> Vec<(ReadId, Vec<Block>)> {
+        self.store.finished_reads()
+    }
+
+    /// See [`Store::repair`].
+    pub(crate) fn repair(&mut self, block: &Block) -> Option<ReadId> {
+        self.store.repair(block.number, block.entry, block.data.clone()?)
+    }
+
+    pub(crate) fn audit(&mut self, act: Act) {
+        if self.config.audited {
+            let unix_millis = self.unix_time().as_millis().try_into().unwrap_or(u64::MAX);
+            self.outbox.push(&mut self.store, Deed { unix_millis, act });
+        }
+    }
+
+    pub(crate) fn take_deeds(&mut self) -> Vec<Deed> {
+        self.outbox.take(&self.store)
+    }
+
+    pub(crate) fn deeds_logged(&mut self, count: usize, anchor: Anchor, save: bool) {
+        self.outbox.logged(count, anchor).into_iter().for_each(|act| self.audit(act));
+        if save {
+            self.outbox.save_soon(&mut self.store);
+        }
+    }
+
+    pub(crate) fn take_notices(&mut self) -> impl Iterator<Item = Notice> + '_ {
+        self.notices.drain(..)
+    }
+}

@@ -1,0 +1,163 @@
+//! Rules 2 and 3: a *switch* makes another version the volume. It is one local commit, takes the
+//! same short time however much differs, and is never undone. The new volume has no holes.
+
+use twinvol_store::{Record, Set, VersionId};
+
+use super::catalogue::MAX_COPIES_EVER;
+use super::progress::{Finding, Progress};
+use super::state::Versions;
+use crate::api::{Act, Asker, CopyId, Means, Notice, Refusal};
+use crate::history::{Stamp, Tip};
+
+impl Versions {
+    /// The only place where the volume becomes another version. The caller leaves the old one.
+    pub(super) fn switch(&mut self, version: VersionId, tip: Tip) {
+        assert!(self.is_whole(version), "rule 3: a volume never has holes");
+        self.store.log(Record::Switch(version));
+        (self.progress.tip, self.lone) = (tip, None);
+        self.switched = self.ticket();
+        self.save_progress();
+    }
+
+    pub(super) fn record_switch(&mut self, by: Means, copy: Option<CopyId>) {
+        let generation = self.progress.tip.newest().map(|id| id.to_string()).unwrap_or_default();
+        self.notices.push(Notice::Switched { generation: generation.clone() });
+        self.audit(Act::Switch { generation, by, copy: copy.map(|id| id.to_string()) });
+    }
+
+    fn is_whole(&self, version: VersionId) -> bool {
+        self.set(Set::Missing(version)).is_empty() && self.set(Set::Unknown(version)).is_empty()
+    }
+
+    pub(crate) fn replica_is_whole(&self) -> bool {
+        self.replica().is_some_and(|replica| self.is_whole(replica))
+    }
+
+    /// Whether `tip` has every write of the volume, other than those that were in flight. Only then
+    /// may the volume be replaced without an operator, whatever the verdict was.
+    pub(crate) fn is_within(&self, tip: &Tip) -> bool {
+        let in_flight = self.progress.doubt.iter().filter(|write| write.finding != Finding::None);
+        self.first_beyond(&self.progress.tip, tip, in_flight).is_none()
+    }
+
+    /// The replica has all that the volume has, and more.
+    pub(crate) fn is_behind_replica(&self) -> bool {
+        self.replica_tip()
+            .is_some_and(|tip| self.is_within(tip) && !self.history.contains(self.tip(), tip))
+    }
+
+    /// Whether switching to the replica now would make a copy that there is no place for.
+    pub(crate) fn has_too_many_copies_to_switch(&self) -> bool {
+        self.catalogue.copies().len() >= MAX_COPIES_EVER
+            && self.replica_tip().is_some_and(|tip| !self.history.contains(tip, self.tip()))
+    }
+
+    /// Switches to the replica, which is whole. Returns the copy that the volume has become, if any.
+    pub(crate) fn switch_to_replica(&mut self, by: Means) -> Option<CopyId> {
+        let replica = self.progress.replica.take().expect("the caller saw that it is whole");
+        assert!(
+            by != Means::Resync || self.is_within(&replica.tip),
+            "only an operator overrules a write"
+        );
+        let (old, lost_before) = (self.leaving_volume(), self.set(Set::Lost(self.volume())).len());
+        self.switch(replica.version, replica.tip.clone());
+        let copy = self.leave(old, &replica.tip);
+        // A replica has only writes that are durable on the peer.
+        self.rebase(replica.tip);
+        self.record_switch(by, copy);
+        let blocks = self.set(Set::Lost(replica.version)).len();
+        if blocks > lost_before {
+            self.audit(Act::Lost { blocks });
+        }
+        copy
+    }
+
+    /// Makes a copy, or the replica, the volume. No session is running. Returns the copy that the
+    /// volume has become, if any.
+    pub(crate) fn promote(
+        &mut self,
+        id: CopyId,
+        force: bool,
+        asker: Option<Asker>,
+    ) -> Option<CopyId> {
+        assert!(self.may_promote(id, force).is_ok());
+        self.interrupt();
+        let is_replica = self.progress.replica.as_ref().is_some_and(|replica| replica.id == id);
+        let copy = if is_replica && self.replica_is_whole() {
+            self.switch_to_replica(Means::Promote)
+        } else {
+            let id = if is_replica { self.set_replica_aside() } else { id };
+            self.switch_to_copy(id)
+        };
+        let (promoted, name) = (id.to_string(), copy.map(|id| id.to_string()));
+        self.audit(Act::Promote { asker, promoted, force, copy: name });
+        copy
+    }
+
+    pub(crate) fn may_promote(&self, id: CopyId, force: bool) -> Result<(), Refusal> {
+        let (version, is_partial) = match (&self.progress.replica, self.catalogue.get(id)) {
+            (Some(replica), _) if replica.id == id => {
+                (Some(replica.version), !self.is_whole(replica.version))
+            }
+            (_, Some(copy)) if !copy.doubt => {
+                let fetched = copy.version.filter(|&it| self.set(Set::Missing(it)).is_empty());
+                (fetched, copy.listing.tip.is_none())
+            }
+            _ => return Err(Refusal::NoSuchCopy),
+        };
+        if version.is_none_or(|version| !self.set(Set::Unknown(version)).is_empty()) {
+            Err(Refusal::CopyHasHoles)
+        } else if is_partial && !force {
+            Err(Refusal::CopyIsPartial)
+        } else if self.catalogue.copies().len() + 2 > MAX_COPIES_EVER {
+            Err(Refusal::TooManyCopies)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn set_replica_aside(&mut self) -> CopyId {
+        let replica = self.progress.replica.take().expect("the caller saw it");
+        self.set_aside(self.leaving_replica(replica), &self.progress.tip.clone())
+    }
+
+    /// The new volume has a write of its own, so that it never passes for an old disk.
+    fn switch_to_copy(&mut self, id: CopyId) -> Option<CopyId> {
+        let copy = self.catalogue.get(id).expect("the caller saw it");
+        let (version, parents) = (copy.version.expect("it is here"), copy.listing.tip.clone());
+        let (old, new) = (self.leaving_volume(), self.store.branch(version));
+        self.store.log(Record::MarkDifferences { of: old.version, from: new });
+        let generation = self.new_generation(parents.clone().unwrap_or_default(), true);
+        self.learn(&generation);
+        let tip = Tip::from_iter([Stamp { generation: generation.id, count: 1 }]);
+        self.switch(new, tip.clone());
+        let copy = self.leave(old, &tip);
+        // A partial copy is no version that the peer could have, so no marks can count from one.
+        self.rebase(parents.unwrap_or(tip));
+        self.record_switch(Means::Promote, copy);
+        copy
+    }
+
+    /// An operator accepts what this disk has, for want of anything better.
+    pub(crate) fn accept(&mut self, asker: Option<Asker>) {
+        self.set_current();
+        self.audit(Act::Accept { asker });
+    }
+
+    /// Throws the volume and the replica away, if the peer provably has all their writes.
+    pub(crate) fn empty(&mut self, peers_tip: &Tip, asker: Option<Asker>) -> Result<(), Refusal> {
+        let replica_is_within =
+            self.replica_tip().is_none_or(|tip| self.history.contains(peers_tip, tip));
+        let proof = self.prove(&self.leaving_volume(), peers_tip);
+        let proof = proof.filter(|_| replica_is_within && self.catalogue.copies().is_empty());
+        self.keep_in_flight(&proof.ok_or(Refusal::CannotEmpty)?);
+        self.store.log(Record::Clear);
+        self.clear(Set::Unsent);
+        (self.progress, self.switched) = (Progress::default(), self.ticket());
+        self.save_progress();
+        (self.ledger.empty, self.ledger.outdated) = (true, true);
+        self.save_ledger();
+        self.audit(Act::Empty { asker });
+        Ok(())
+    }
+}

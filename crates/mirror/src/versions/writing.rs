@@ -1,0 +1,163 @@
+//! Clients' writes. Each is counted in its generation, and marked, in the commit that holds its data.
+
+use twinvol_store::{Mark, Record, Set};
+
+use super::progress::Step;
+use super::state::Versions;
+use crate::api::{Act, Notice};
+use crate::change::Change;
+use crate::history::{Generation, GenerationId, Stamp, Tip};
+
+/// Where a mirrored write goes on this node, and what the peer does with it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Destination {
+    /// Into both volumes, so it counts as written by neither side.
+    BothVolumes,
+    /// Into this volume, and the peer's replica.
+    Volume,
+    /// Into the peer's volume, and this replica.
+    Replica,
+    /// Into both volumes, and this replica: it came through this node, which is behind.
+    Through,
+}
+
+impl Versions {
+    /// A generation for writes that come after `parents`. It is only remembered once it has one.
+    pub(crate) fn new_generation(&mut self, parents: Tip, alone: bool) -> Generation {
+        // The deepest are the last to be forgotten.
+        let depth = parents.next_depth().max(self.history.next_depth());
+        Generation {
+            id: GenerationId { depth, random: self.rng.u64(..) },
+            parents,
+            node: alone.then(|| self.ledger.identity.node.clone()),
+            began_unix_seconds: self.unix_time().as_secs(),
+        }
+    }
+
+    /// The parents of the volume's next generation. They name again what the peer last had, so that
+    /// no number of later generations makes that unprovable.
+    pub(crate) fn next_parents(&self) -> Tip {
+        const DOUBTFUL_GENERATIONS: usize = 4;
+        let doubt: Tip = self.progress.doubt.iter().map(|write| write.stamp).collect();
+        let doubt = doubt.stamps().take(DOUBTFUL_GENERATIONS);
+        self.progress.tip.stamps().chain(self.progress.base.stamps()).chain(doubt).collect()
+    }
+
+    /// Returns its position among the open generations.
+    fn open_generation(&mut self, generation: &Generation) -> u8 {
+        if self.progress.position_of(generation.id).is_none() {
+            self.learn(generation);
+            self.progress.open.push(Stamp { generation: generation.id, count: 0 });
+            self.save_progress();
+        }
+        self.progress.position_of(generation.id).expect("few are open at once")
+    }
+
+    /// The first of two new nodes starts the volume's history.
+    pub(crate) fn found(&mut self) {
+        self.ledger.lineage = Some(self.rng.u64(..));
+        let first = self.new_generation(Tip::default(), false);
+        self.learn(&first);
+        self.progress.tip.add(Stamp { generation: first.id, count: 1 });
+        self.save_progress();
+        self.set_current();
+    }
+
+    /// The caller has found room.
+    pub(crate) fn write_alone(&mut self, change: &Change) {
+        assert!(!self.ledger.empty && !self.ledger.outdated, "it serves nothing alone");
+        assert!(
+            self.progress.tail.is_empty(),
+            "a lone write never follows a mirrored one directly"
+        );
+        let open = match self.lone.and_then(|lone| self.progress.position_of(lone)) {
+            Some(open) => open,
+            None => self.begin_lone_generation(),
+        };
+        self.step(&Step::Alone(open));
+        change.apply(self.volume(), Mark::Alone, &mut self.store);
+        self.note_own_write();
+    }
+
+    fn begin_lone_generation(&mut self) -> u8 {
+        let generation = self.new_generation(self.next_parents(), true);
+        self.lone = Some(generation.id);
+        self.notices.push(Notice::WritingAlone { generation: generation.id.to_string() });
+        let parent = generation.parents.newest().map(|parent| parent.to_string());
+        self.audit(Act::LoneGeneration { generation: generation.id.to_string(), parent });
+        self.open_generation(&generation)
+    }
+
+    /// The time is only for `diff` to show. It changes at most once a second.
+    fn note_own_write(&mut self) {
+        let now = Some(self.unix_time().as_secs());
+        if std::mem::replace(&mut self.ledger.last_own_write_unix_seconds, now) != now {
+            self.save_ledger();
+        }
+    }
+
+    /// The next write of a feed, which its leader and its follower both count in `generation`. The
+    /// caller has found room.
+    pub(crate) fn write_mirrored(
+        &mut self,
+        change: &Change,
+        generation: &Generation,
+        to: Destination,
+    ) {
+        let (open, blocks) = (self.open_generation(generation), change.blocks());
+        let (volume, replica) = (self.volume(), self.replica());
+        let replica = || replica.expect("a follower that has not switched has a replica");
+        let (step, version, mark) = match to {
+            Destination::BothVolumes => {
+                (Step::Mirrored { open, blocks, common: true }, volume, Mark::Common)
+            }
+            Destination::Volume => {
+                (Step::Mirrored { open, blocks, common: false }, volume, Mark::Changed)
+            }
+            Destination::Replica => (Step::Replicated(open), replica(), Mark::Changed),
+            Destination::Through => (Step::Through { open, blocks }, volume, Mark::Common),
+        };
+        self.step(&step);
+        change.apply(version, mark, &mut self.store);
+        match to {
+            Destination::Volume => self.note_own_write(),
+            Destination::Through => {
+                self.store.log(Record::Share {
+                    from: volume,
+                    to: replica(),
+                    blocks: change.blocks().into(),
+                });
+            }
+            Destination::BothVolumes | Destination::Replica => {}
+        }
+    }
+
+    /// The peer's disk has so many more of the volume's mirrored writes.
+    pub(crate) fn confirm(&mut self, writes: usize) {
+        if writes > 0 {
+            self.step(&Step::Confirmed(writes));
+        }
+    }
+
+    /// The peer has durably taken over our marks: its replica is `start`, but for the blocks that it
+    /// knows to be missing. Every write since then is in the tail, or confirmed.
+    pub(crate) fn hand_over(&mut self, start: &Tip) {
+        self.progress.told = self.progress.told.union(start);
+        self.clear(Set::Unsent);
+        self.save_progress();
+    }
+
+    /// The peer has switched to its replica, so its volume has all that it has confirmed.
+    pub(crate) fn peer_switched(&mut self) {
+        self.rebase(self.progress.told.clone());
+    }
+
+    /// Both volumes have `common`, and all else that this one has is in the tail.
+    pub(super) fn rebase(&mut self, common: Tip) {
+        self.progress.rebase(common);
+        self.clear(Set::Changed(self.volume()));
+        self.clear(Set::Unsent);
+        self.save_progress();
+        self.set_current();
+    }
+}

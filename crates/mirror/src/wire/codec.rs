@@ -1,0 +1,65 @@
+//! From messages to bytes and back.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use super::messages::{ClientMessage, Hash, Message, Ordered, ResyncMessage};
+use crate::api::LinkLoss;
+
+pub(crate) fn hash(data: &[u8]) -> Hash {
+    *blake3::hash(data).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// For the checks that a message must pass before it is acted on.
+pub(crate) fn require(valid: bool) -> Result<(), LinkLoss> {
+    if valid { Ok(()) } else { Err(LinkLoss::BadMessage) }
+}
+
+impl Message {
+    /// Block data travels after the rest of a message, so that neither side has to copy it.
+    fn for_each_payload(&mut self, mut visit: impl FnMut(&mut Bytes)) {
+        match self {
+            Message::Client(ClientMessage::Write { span, .. }) => {
+                span.body.data_mut().into_iter().for_each(visit)
+            }
+            Message::Client(ClientMessage::Data { parts, .. }) => parts.iter_mut().for_each(visit),
+            Message::Ordered(Ordered::Write { change: Some(change), .. }) => {
+                change.data_mut().for_each(visit)
+            }
+            Message::Resync(ResyncMessage::Batch(batch)) => {
+                batch.data.iter_mut().for_each(|(_, data)| visit(data))
+            }
+            _ => {}
+        }
+    }
+
+    /// The message without its payloads, the payloads' lengths, and the payloads.
+    pub(crate) fn encode(mut self) -> Vec<Bytes> {
+        let mut parts = Vec::with_capacity(2);
+        parts.push(Bytes::new());
+        self.for_each_payload(|data| parts.push(std::mem::take(data)));
+        let mut head = postcard::to_extend(&self, Vec::with_capacity(32))
+            .expect("writing to memory cannot fail");
+        for part in &parts[1..] {
+            head.put_u32_le(u32::try_from(part.len()).expect("a request's size is bounded"));
+        }
+        parts[0] = head.into();
+        parts
+    }
+
+    pub(crate) fn decode(bytes: &Bytes) -> Result<Message, LinkLoss> {
+        let (mut message, rest) =
+            postcard::take_from_bytes::<Message>(bytes).map_err(|_| LinkLoss::BadMessage)?;
+        let mut count = 0;
+        message.for_each_payload(|_| count += 1);
+        let (mut lengths, mut payloads) =
+            rest.split_at_checked(count * size_of::<u32>()).ok_or(LinkLoss::BadMessage)?;
+        let total: usize =
+            lengths.as_chunks().0.iter().map(|length| u32::from_le_bytes(*length) as usize).sum();
+        require(total == payloads.len())?;
+        message.for_each_payload(|data| {
+            let payload = payloads.split_off(..lengths.get_u32_le() as usize);
+            *data = bytes.slice_ref(payload.expect("the lengths add up"));
+        });
+        Ok(message)
+    }
+}

@@ -1,0 +1,345 @@
+//! The messages, in the order in which a link comes to use them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use twinvol_store::BlockSet;
+
+use super::twins::{
+    Asker, CopyId, Doubt, Export, Extent, Generation, GenerationId, Listing, Refusal, RequestError,
+    Tip, Verification,
+};
+use crate::change::{Change, Span};
+
+/// The first half of a BLAKE3 hash.
+pub(crate) type Hash = [u8; 16];
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Heartbeat,
+    Hello(Box<Hello>),
+    Standing(Standing),
+    Pulse(Pulse),
+    Ordered(Ordered),
+    Feed(FeedMessage),
+    Client(ClientMessage),
+    Resync(ResyncMessage),
+    Copies(CopiesMessage),
+    Repair(RepairMessage),
+    Verify(VerifyMessage),
+    LimitResync(Option<u64>),
+}
+
+/// What a node's disk can do. If that changes, the nodes meet again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum DiskState {
+    /// It has failed, hangs, or is too full to record anything.
+    Out,
+    /// It has no room for the peer's writes.
+    Full,
+    Working,
+}
+
+/// Who a node is, and what it has. Unless its disk is out, all of this is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub(crate) volume: String,
+    pub(crate) node: String,
+    pub(crate) size_bytes: u64,
+    pub(crate) disk_id: u64,
+    pub(crate) lineage: Option<u64>,
+    pub(crate) disk: DiskState,
+    pub(crate) generations: Vec<Generation>,
+    pub(crate) tip: Tip,
+    pub(crate) replica: Option<Tip>,
+    /// The generations in which it has mirrored, of late, without restarting since.
+    pub(crate) witnessed: Vec<GenerationId>,
+    /// Each with whether it has a version of it.
+    pub(crate) copies: Vec<(Listing, bool)>,
+    /// Those that it has no confirmation of.
+    pub(crate) releases: Vec<(CopyId, Option<Asker>)>,
+}
+
+/// How a node stands to its peer, by its own history and the peer's hello.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub(crate) disk: DiskState,
+    pub(crate) is_new: bool,
+    pub(crate) outdated: bool,
+    /// Its volume has a write that the peer's lacks, and that may have been acknowledged.
+    pub(crate) wrote: Option<FirstWrite>,
+    /// It has any write that the peer's lacks, even one that was only in flight.
+    pub(crate) has_more: bool,
+    /// Which of its marks cover all that the peer's volume, or the peer's replica, lacks.
+    pub(crate) changed_covers_volume: bool,
+    pub(crate) changed_covers_replica: bool,
+    pub(crate) unsent_covers_replica: bool,
+    pub(crate) has_replica: bool,
+    pub(crate) has_clients: bool,
+    pub(crate) auto_merge: bool,
+    pub(crate) changed_blocks: u64,
+    pub(crate) resync_limit: Option<u64>,
+}
+
+/// The generation in which a side began to write. Only ever shown to people.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FirstWrite {
+    pub(crate) generation: u32,
+    pub(crate) unix_seconds: Option<u64>,
+}
+
+/// The heartbeat of a session. It is also sent whenever more than its counts of blocks change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    /// Of the receiver's volume, and of copies.
+    pub(crate) missing_blocks: [u64; 2],
+    /// The sender has all of the receiver's marks.
+    pub(crate) has_started: bool,
+    /// The sender's disk has all of the receiver's volume.
+    pub(crate) is_whole: bool,
+    /// The copies of which it has all that there is.
+    pub(crate) whole_copies: usize,
+    pub(crate) is_short_of_space: bool,
+    pub(crate) clients: u32,
+    pub(crate) last_own_write_unix_seconds: Option<u64>,
+}
+
+/// What travels among the writes, and takes effect at just that place.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Ordered {
+    /// Blocks that the replica is missing, and blocks that this side wrote since the common version.
+    Marks {
+        missing: BlockSet,
+        changed: BlockSet,
+        changed_is_missing: bool,
+    },
+    Start(Box<Start>),
+    /// The feed's next write. It has a token if the follower forwarded it, and no change if the
+    /// follower has its whole blocks already.
+    Write {
+        token: Option<u64>,
+        change: Option<Change>,
+    },
+    /// For `verify`: both nodes read these blocks.
+    Check(Range<u32>),
+    /// Both nodes branch their volume. The one that has the copy then surveys it.
+    Branch {
+        copy: CopyId,
+        for_leader: bool,
+    },
+    /// `None`: the sender does not have the copy either.
+    Survey(Option<Survey>),
+    Decision(DecisionMessage),
+}
+
+/// All marks have been sent, and every write after `tip` follows. `tip` is durable on the sender.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub(crate) lineage: u64,
+    pub(crate) tip: Tip,
+    /// Those of the tip, which may have begun since the hello.
+    pub(crate) generations: Vec<Generation>,
+    pub(crate) doubt: Vec<Doubt>,
+    /// For the writes of the leader's clients, and of the follower's.
+    pub(crate) leaders: Generation,
+    pub(crate) followers: Generation,
+}
+
+/// Where a copy differs from the branch, and what its side wrote. It comes in slices.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    pub(crate) differing: BlockSet,
+    pub(crate) changed: BlockSet,
+    pub(crate) is_last: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum FeedMessage {
+    /// From the follower.
+    MarksReceived,
+    /// From the follower: its disk has the start, and so many writes.
+    Durable(u64),
+    /// From the leader: its disk has so many writes.
+    Committed(u64),
+    /// From the leader: its disk no longer has the marks that it handed over.
+    HandedOver,
+    /// From the follower: its switch is durable.
+    Switched,
+}
+
+/// A client's request, served through the peer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ClientMessage {
+    /// `late`: it was sent before this node stood still.
+    Write {
+        token: u64,
+        span: Span,
+        late: bool,
+    },
+    /// For a write that has no place in a feed: it failed, or was made alone.
+    Written {
+        token: u64,
+        result: Result<(), RequestError>,
+    },
+    Read {
+        token: u64,
+        export: Export,
+        offset: u64,
+        length: u32,
+        extents: bool,
+    },
+    Data {
+        token: u64,
+        parts: Vec<Bytes>,
+    },
+    Extents {
+        token: u64,
+        extents: Vec<Extent>,
+    },
+    Unread {
+        token: u64,
+        error: RequestError,
+    },
+}
+
+/// What a resync fills: the replica of the sender's volume, or a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Target {
+    Volume,
+    Copy(CopyId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ResyncMessage {
+    /// The sender is missing these blocks. Sending starts after the last slice.
+    Claim {
+        target: Target,
+        blocks: BlockSet,
+        by_hash: bool,
+        is_last: bool,
+    },
+    Batch(Box<Batch>),
+    /// Stands in for a batch of the volume, where the receiver probably has most of it.
+    Hashes {
+        batch: u64,
+        hashes: Vec<(u32, Hash)>,
+    },
+    /// The blocks whose hashes differed.
+    Want {
+        batch: u64,
+        blocks: BlockSet,
+    },
+    /// The batch is durable. `held_back`: saying so had to wait for the machine's budget.
+    Received {
+        batch: u64,
+        held_back: bool,
+    },
+    /// Answered at once, to time the link.
+    Ping,
+    Pong,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub(crate) id: u64,
+    pub(crate) target: Target,
+    pub(crate) data: Vec<(u32, Bytes)>,
+    pub(crate) zeros: BlockSet,
+    /// Blocks that no disk can read, each with its checksum.
+    pub(crate) lost: Vec<(u32, u32)>,
+    /// Blocks of a copy that the sender does not have either.
+    pub(crate) unknown: BlockSet,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum CopiesMessage {
+    /// A copy that was made since the hello, and is durable.
+    Listed(Listing),
+    Release(CopyId, Option<Asker>),
+    /// The release is durable.
+    Released(CopyId),
+    /// From the follower: please order a branch for this copy.
+    Want(CopyId),
+    /// The next slice of the survey may come.
+    Surveyed,
+}
+
+/// An operator's choice, or that of a volume which merges by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    pub(crate) first_wins: bool,
+    pub(crate) merge: bool,
+    /// It holds only if nothing overlaps.
+    pub(crate) automatic: bool,
+    /// What happens to the loser's clients. If neither, it is refused while there are any.
+    pub(crate) keep_clients: bool,
+    pub(crate) disconnect_clients: bool,
+    pub(crate) asker: Option<Asker>,
+}
+
+/// `session::decision` has a diagram. The numbers count the decisions begun on this link.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum DecisionMessage {
+    Propose(Box<Choice>),
+    Decline(Refusal),
+    Begin {
+        choice: Box<Choice>,
+        proposed: bool,
+    },
+    Prepared(u64),
+    Hold,
+    Held(u64),
+    /// `None`: an automatic merge found an overlap.
+    Abandoned(Option<Refusal>),
+    Switched {
+        copy: Option<Box<Listing>>,
+        generation: Option<Box<Generation>>,
+    },
+    Done,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RepairMessage {
+    /// Send any version of these blocks that has these checksums.
+    Ask {
+        token: u64,
+        blocks: Vec<(u32, u32)>,
+    },
+    Found {
+        token: u64,
+        data: Vec<(u32, Bytes)>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum VerifyMessage {
+    /// From the follower, whose operator asked.
+    Start,
+    Checked {
+        start: u32,
+        hashes: Vec<(u32, Option<Hash>)>,
+        repaired: u64,
+    },
+    Finished(Verification),
+}
+
+macro_rules! into_message {
+    ($($variant:ident($part:ty)),*) => {$(
+        impl From<$part> for Message {
+            fn from(part: $part) -> Message {
+                Message::$variant(part)
+            }
+        }
+    )*};
+}
+
+into_message!(
+    Ordered(Ordered),
+    Feed(FeedMessage),
+    Client(ClientMessage),
+    Resync(ResyncMessage),
+    Copies(CopiesMessage),
+    Repair(RepairMessage),
+    Verify(VerifyMessage)
+);

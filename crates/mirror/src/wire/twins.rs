@@ -1,0 +1,301 @@
+//! The link's own forms of things that a node also stores or shows, and the way between the two.
+//! What comes from the peer is checked on that way.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{self, LinkLoss, plain};
+use crate::{history, versions};
+
+fn sound<T>(value: T, is_sound: impl FnOnce(&T) -> bool) -> Result<T, LinkLoss> {
+    if is_sound(&value) { Ok(value) } else { Err(LinkLoss::BadMessage) }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CopyId(u32);
+
+impl From<api::CopyId> for CopyId {
+    fn from(id: api::CopyId) -> CopyId {
+        CopyId(id.0)
+    }
+}
+
+impl From<CopyId> for api::CopyId {
+    fn from(id: CopyId) -> api::CopyId {
+        api::CopyId(id.0)
+    }
+}
+
+/// Its depth, and its random part.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct GenerationId(u64, u64);
+
+impl From<history::GenerationId> for GenerationId {
+    fn from(id: history::GenerationId) -> GenerationId {
+        GenerationId(id.depth, id.random)
+    }
+}
+
+impl From<GenerationId> for history::GenerationId {
+    fn from(GenerationId(depth, random): GenerationId) -> history::GenerationId {
+        history::GenerationId { depth, random }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Tip(Vec<(GenerationId, u64)>);
+
+impl From<&history::Tip> for Tip {
+    fn from(tip: &history::Tip) -> Tip {
+        Tip(tip.stamps().map(|stamp| (stamp.generation.into(), stamp.count)).collect())
+    }
+}
+
+impl Tip {
+    pub(crate) fn checked(&self) -> Result<history::Tip, LinkLoss> {
+        let stamp =
+            |&(id, count): &(GenerationId, u64)| history::Stamp { generation: id.into(), count };
+        sound(self.0.iter().map(stamp).collect(), history::Tip::is_sound)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Generation {
+    id: GenerationId,
+    parents: Tip,
+    node: Option<String>,
+    began_unix_seconds: u64,
+}
+
+impl From<&history::Generation> for Generation {
+    fn from(it: &history::Generation) -> Generation {
+        let (id, parents) = (it.id.into(), (&it.parents).into());
+        Generation { id, parents, node: it.node.clone(), began_unix_seconds: it.began_unix_seconds }
+    }
+}
+
+impl Generation {
+    pub(crate) fn checked(&self) -> Result<history::Generation, LinkLoss> {
+        let generation = history::Generation {
+            id: self.id.into(),
+            parents: self.parents.checked()?,
+            node: self.node.as_deref().map(plain),
+            began_unix_seconds: self.began_unix_seconds,
+        };
+        sound(generation, history::Generation::is_sound)
+    }
+}
+
+/// A write that was in flight, and that the receiver has nowhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    generation: GenerationId,
+    count: u64,
+    blocks: Range<u32>,
+    /// Otherwise it may have been.
+    never_acknowledged: bool,
+}
+
+impl From<&versions::Doubt> for Doubt {
+    fn from(it: &versions::Doubt) -> Doubt {
+        Doubt {
+            generation: it.stamp.generation.into(),
+            count: it.stamp.count,
+            blocks: it.blocks.clone(),
+            never_acknowledged: it.finding == versions::Finding::Unacknowledged,
+        }
+    }
+}
+
+impl Doubt {
+    pub(crate) fn checked(&self, volume_blocks: u32) -> Result<versions::Doubt, LinkLoss> {
+        use versions::Finding::{Suspect, Unacknowledged};
+        let doubt = versions::Doubt {
+            stamp: history::Stamp { generation: self.generation.into(), count: self.count },
+            blocks: self.blocks.clone(),
+            common: true,
+            finding: if self.never_acknowledged { Unacknowledged } else { Suspect },
+        };
+        sound(doubt, |doubt| doubt.blocks.end <= volume_blocks)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    ordinal: u64,
+    id: CopyId,
+    node: String,
+    changed_blocks: u64,
+    created_unix_seconds: u64,
+    tip: Option<Tip>,
+}
+
+impl From<&versions::Listing> for Listing {
+    fn from(it: &versions::Listing) -> Listing {
+        Listing {
+            ordinal: it.ordinal,
+            id: it.id.into(),
+            node: it.node.clone(),
+            changed_blocks: it.changed_blocks,
+            created_unix_seconds: it.created_unix_seconds,
+            tip: it.tip.as_ref().map(Tip::from),
+        }
+    }
+}
+
+impl Listing {
+    pub(crate) fn checked(&self) -> Result<versions::Listing, LinkLoss> {
+        Ok(versions::Listing {
+            ordinal: self.ordinal,
+            id: self.id.into(),
+            node: plain(&self.node),
+            changed_blocks: sound(self.changed_blocks, |&blocks| blocks <= u32::MAX.into())?,
+            created_unix_seconds: self.created_unix_seconds,
+            tip: self.tip.as_ref().map(Tip::checked).transpose()?,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Asker {
+    name: String,
+    proof: String,
+    claim: Option<String>,
+    node: String,
+}
+
+impl From<api::Asker> for Asker {
+    fn from(api::Asker { name, proof, claim, node }: api::Asker) -> Asker {
+        Asker { name, proof, claim, node }
+    }
+}
+
+impl From<Asker> for api::Asker {
+    fn from(it: Asker) -> api::Asker {
+        api::Asker {
+            node: plain(&it.node),
+            ..api::Asker::new(&it.name, &it.proof, it.claim.as_deref())
+        }
+    }
+}
+
+/// The volume, or else a copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Export(pub(crate) Option<CopyId>);
+
+impl From<Export> for api::Export {
+    fn from(Export(copy): Export) -> api::Export {
+        copy.map_or(api::Export::Volume, |id| api::Export::Copy(id.into()))
+    }
+}
+
+/// Its length, and whether it is zeros, and changed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Extent(u32, bool, bool);
+
+impl From<api::Extent> for Extent {
+    fn from(api::Extent { length, zero, changed }: api::Extent) -> Extent {
+        Extent(length, zero, changed)
+    }
+}
+
+impl From<Extent> for api::Extent {
+    fn from(Extent(length, zero, changed): Extent) -> api::Extent {
+        api::Extent { length, zero, changed }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum RequestError {
+    Unavailable,
+    NoSuchExport,
+    NoSpace,
+    Overtaken,
+}
+
+impl From<api::RequestError> for RequestError {
+    fn from(error: api::RequestError) -> RequestError {
+        match error {
+            api::RequestError::NoSuchExport => RequestError::NoSuchExport,
+            api::RequestError::NoSpace => RequestError::NoSpace,
+            api::RequestError::Overtaken => RequestError::Overtaken,
+            _ => RequestError::Unavailable,
+        }
+    }
+}
+
+impl From<RequestError> for api::RequestError {
+    fn from(error: RequestError) -> api::RequestError {
+        match error {
+            RequestError::Unavailable => api::RequestError::Unavailable,
+            RequestError::NoSuchExport => api::RequestError::NoSuchExport,
+            RequestError::NoSpace => api::RequestError::NoSpace,
+            RequestError::Overtaken => api::RequestError::Overtaken,
+        }
+    }
+}
+
+/// Why the peer does not carry out a decision.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    Interrupted,
+    NotDiverged,
+    Busy,
+    LoserHasClients { node: String, clients: u32 },
+    TooManyCopies,
+    NoSpace,
+    ResyncPaused,
+    CannotMerge,
+}
+
+impl From<api::Refusal> for Refusal {
+    fn from(refusal: api::Refusal) -> Refusal {
+        match refusal {
+            api::Refusal::NotDiverged => Refusal::NotDiverged,
+            api::Refusal::Busy => Refusal::Busy,
+            api::Refusal::LoserHasClients { node, clients } => {
+                Refusal::LoserHasClients { node, clients }
+            }
+            api::Refusal::TooManyCopies => Refusal::TooManyCopies,
+            api::Refusal::NoSpace => Refusal::NoSpace,
+            api::Refusal::ResyncPaused => Refusal::ResyncPaused,
+            api::Refusal::CannotMerge => Refusal::CannotMerge,
+            _ => Refusal::Interrupted,
+        }
+    }
+}
+
+impl From<Refusal> for api::Refusal {
+    fn from(refusal: Refusal) -> api::Refusal {
+        match refusal {
+            Refusal::Interrupted => api::Refusal::Interrupted,
+            Refusal::NotDiverged => api::Refusal::NotDiverged,
+            Refusal::Busy => api::Refusal::Busy,
+            Refusal::LoserHasClients { node, clients } => {
+                api::Refusal::LoserHasClients { node: plain(&node), clients }
+            }
+            Refusal::TooManyCopies => api::Refusal::TooManyCopies,
+            Refusal::NoSpace => api::Refusal::NoSpace,
+            Refusal::ResyncPaused => api::Refusal::ResyncPaused,
+            Refusal::CannotMerge => api::Refusal::CannotMerge,
+        }
+    }
+}
+
+/// The blocks compared, differing and repaired, and examples of those that differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Verification([u64; 3], Vec<u32>);
+
+impl From<api::Verification> for Verification {
+    fn from(it: api::Verification) -> Verification {
+        Verification([it.compared_blocks, it.differing_blocks, it.repaired_blocks], it.examples)
+    }
+}
+
+impl From<Verification> for api::Verification {
+    fn from(Verification(counts, examples): Verification) -> api::Verification {
+        let [compared_blocks, differing_blocks, repaired_blocks] = counts;
+        api::Verification { compared_blocks, differing_blocks, examples, repaired_blocks }
+    }
+}
