@@ -62,10 +62,13 @@ tests:
               summary: "v on a is separated"
               description: "Restore the link or the other node."
 
-  - name: an hour of writing alone
+  - name: an hour of writing alone, but not of a divergence that is on both disks
     interval: 1m
     input_series:
       - {series: 'twinvol_changed_age_seconds{volume="v",node="a"}', values: 0+60x70}
+      - {series: 'twinvol_unmirrored_bytes{volume="v",node="a"}', values: 4096x70}
+      - {series: 'twinvol_changed_age_seconds{volume="w",node="a"}', values: 0+60x70}
+      - {series: 'twinvol_unmirrored_bytes{volume="w",node="a"}', values: 0x60 4096 0x8}
     alert_rule_test:
       - {alertname: TwinvolWritesAtRisk, eval_time: 60m, exp_alerts: []}
       - alertname: TwinvolWritesAtRisk
@@ -74,7 +77,21 @@ tests:
           - exp_labels: {volume: v, node: a, severity: critical}
             exp_annotations:
               summary: "v on a has had writes on one disk only for over an hour"
-              description: "Restore the link, or resolve the divergence."
+              description: "Restore the link or the other node's disk."
+
+  - name: a replica whose source stays away, but not one in a short cut
+    interval: 1m
+    input_series:
+      - {series: 'twinvol_problem{volume="v",node="a",id="REPLICA_HELD",level="warn"}', values: 1x4 0 1x65}
+    alert_rule_test:
+      - {alertname: TwinvolReplicaHeld, eval_time: 65m, exp_alerts: []}
+      - alertname: TwinvolReplicaHeld
+        eval_time: 66m
+        exp_alerts:
+          - exp_labels: {volume: v, node: a, id: REPLICA_HELD, level: warn, severity: critical}
+            exp_annotations:
+              summary: "v on a has had writes of its absent peer outside the volume for an hour"
+              description: "Bring the other node back, or see `twinvol copies` and `twinvol promote`."
 
   - name: a cut every minute, but not a restart that resets the counter
     interval: 1m

@@ -36,12 +36,21 @@ groups:
           description: "Restore the link or the other node."
 
       # Unlike the state, this age is not reset by a restart, or by a link that is up only for moments.
+      # A diverged pair whose replicas are whole has old changes, but none that are at risk.
       - alert: TwinvolWritesAtRisk
-        expr: twinvol_changed_age_seconds > 3600
+        expr: twinvol_changed_age_seconds > 3600 and min_over_time(twinvol_unmirrored_bytes[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.volume }} on {{ $labels.node }} has had writes on one disk only for over an hour"
-          description: "Restore the link, or resolve the divergence."
+          description: "Restore the link or the other node's disk."
+
+      - alert: TwinvolReplicaHeld
+        expr: twinvol_problem{id="REPLICA_HELD"} == 1
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has had writes of its absent peer outside the volume for an hour"
+          description: "Bring the other node back, or see `twinvol copies` and `twinvol promote`."
 
       - alert: TwinvolFlapping
         expr: increase(twinvol_separations_total[30m]) > 10

@@ -99,6 +99,32 @@ impl Connection {
         self.unanswered
     }
 
+    /// No part of the next request has been taken from the input.
+    pub fn is_between_requests(&self) -> bool {
+        matches!(self.expecting, Expecting::Header)
+    }
+
+    /// Whether polling all of `input` would end in [`Event::Closed`]. It tells a client that has
+    /// asked to disconnect from one that has merely gone, before any of its requests is handed out.
+    pub fn leads_to_disconnect(&self, input: &[u8]) -> bool {
+        let mut next = match &self.expecting {
+            Expecting::Handshake(_) => return false,
+            Expecting::Header => 0,
+            Expecting::Payload(header) => header.payload_bytes(),
+            Expecting::RefusedPayload { bytes_left, .. } => *bytes_left,
+            Expecting::Nothing => return true,
+        };
+        while let Some(Ok(header)) =
+            input.get(next..).and_then(<[u8]>::first_chunk).map(Header::parse)
+        {
+            if header.command == command::DISC {
+                return true;
+            }
+            next += HEADER_BYTES + header.payload_bytes();
+        }
+        false
+    }
+
     /// A write, flush, trim or write-zeroes has succeeded and is durable.
     pub fn reply_done(&mut self, ticket: Ticket) {
         let (output, _) = self.answering();

@@ -8,7 +8,7 @@
 //!  threads    control ◄── control::admin          http
 //!                └──────── daemon::Handle ──────────┘
 //!                               │
-//!  one loop   daemon::clients ─► Node ─► daemon::link, daemon::disk ─► audit (a thread)
+//!  one loop   daemon::clients ─► Node ─► daemon::link, disk ─► audit (a thread)
 //! ```
 //!
 //! - [`daemon`] is the event loop. Its one thread owns the node, the NBD clients, the link and the
@@ -20,6 +20,7 @@
 //! - [`cli`] is the `twinvol` command, with its demo and its man pages.
 //! - `fleet` asks many pairs at once, from an operator's machine.
 //! - [`directory`] is what a node keeps beside its store: settings and keys.
+//! - [`disk`] carries out the store's operations on real files.
 //! - [`system`] is what all of them need of Linux: sockets, memory, users and systemd.
 
 #[macro_use]
@@ -30,6 +31,7 @@ pub mod cli;
 pub mod control;
 pub mod daemon;
 pub mod directory;
+pub mod disk;
 mod fleet;
 mod http;
 pub mod report;

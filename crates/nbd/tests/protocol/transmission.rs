@@ -142,3 +142,19 @@ fn block_status_gives_each_context_its_own_runs() {
     let only_one = [status(false, &[1, 30, 0]), status(true, &[2, 10, 1])];
     assert_eq!(ask(8), only_one.concat());
 }
+
+#[test]
+fn a_disconnect_is_seen_ahead_of_time_but_never_inside_a_payload() {
+    let mut client = Client::simple("");
+    client.send(WRITE, 0, 1, 0, 56);
+    client.send(DISC, 0, 2, 0, 0);
+    assert!(!client.server.leads_to_disconnect(&client.sent));
+    assert_eq!(client.needs(), 28);
+    assert!(!client.server.is_between_requests());
+    client.send(DISC, 0, 3, 0, 0);
+    assert!(!client.server.leads_to_disconnect(&client.sent));
+    client.send(READ, 0, 4, 0, 1);
+    client.send(DISC, 0, 5, 0, 0);
+    assert!(client.server.leads_to_disconnect(&client.sent));
+    assert!(!client.server.leads_to_disconnect(&client.sent[..client.sent.len() - 1]));
+}

@@ -5,7 +5,7 @@ use std::fs;
 use tempfile::TempDir;
 use twinvol_mirror::{Deed, Identity, LinkLoss, Rule};
 
-use super::writer::Log;
+use super::writer::{Job, Log, Progress};
 use super::*;
 
 struct Scene {
@@ -112,10 +112,50 @@ fn a_pin_shows_a_log_that_was_rewritten_along_with_the_store() {
     assert!(!Audit::of(&scene.log.path, None, pin).unwrap().intact);
 }
 
+#[test]
+fn after_an_attach_the_old_stores_deeds_and_the_new_ones_are_each_there_once() {
+    // The same files, which know of 3, 3 and 4 but not that they were logged; or empty ones.
+    for is_same_store in [true, false] {
+        let Scene { _directory, mut log, witness, .. } = scene();
+        log.write(&witness.deeds, true).unwrap();
+        let Witness { anchor, mut deeds } =
+            if is_same_store { witness } else { Witness::default() };
+        deeds.push(Deed { unix_millis: 2000, act: Act::Attach { empty: !is_same_store } });
+        let (path, (sender, progress)) = (log.path.clone(), std::sync::mpsc::channel());
+        let jobs = writer::start(log, move |made| sender.send(made).unwrap()).unwrap();
+        for job in [Job::Append(vec![deed(5)]), Job::Rewind(anchor), Job::Append(deeds.clone())] {
+            jobs.send(job).unwrap();
+        }
+        let mut after = progress.iter().skip_while(|made| !matches!(made, Progress::Rewound));
+        let Some(Progress::Synced(synced)) = after.nth(1) else { panic!("it was not synced") };
+        assert_eq!(synced.deeds, deeds.len());
+        let witness = Witness { anchor: synced.anchor, deeds: Vec::new() };
+        let audit = Audit::of(&path, Some(witness), None).unwrap();
+        assert!(audit.intact, "{audit:?}");
+        assert_eq!((moved(&audit), audit.entries.len()), (vec![1, 2, 3, 3, 4, 5], 7));
+    }
+}
+
+#[test]
+fn a_log_from_the_first_design_verifies_and_is_printed_with_all_its_facts() {
+    let scene = scene();
+    fs::write(&scene.log.path, include_str!("written-by-3511fa8.log")).unwrap();
+    let audit = Audit::of(&scene.log.path, None, None).unwrap();
+    assert!(audit.intact && audit.head.starts_with("939639a4cc8ab4c5"), "{audit:?}");
+    let line = |number: usize| words::line(&audit.entries[number - 1].event);
+    for (number, parts) in [
+        (10, ["on node a chose a; copy e7021e7e keeps 1 block", r#""force":true"#]),
+        (18, ["shared_generation", r#""receive_blocks":2048"#]),
+        (21, ["revert", "uid 0 on the control socket"]),
+    ] {
+        assert!(parts.iter().all(|part| line(number).contains(part)), "{}", line(number));
+    }
+}
+
 /// A waiting deed is stored by position, so an upgrade must find each where it was.
 #[test]
 fn the_stored_numbers_of_acts_rules_and_causes_stay() {
     let last_act = Act::Break { expected_entries: 0, expected_head: String::new() };
-    assert_eq!(postcard::to_stdvec(&last_act).unwrap(), [17, 0, 0]);
-    assert_eq!((Rule::NoSharedHistory as u8, LinkLoss::Stopping as u8), (12, 9));
+    assert_eq!(postcard::to_stdvec(&last_act).unwrap(), [20, 0, 0]);
+    assert_eq!((Rule::NoSharedHistory as u8, LinkLoss::Stopping as u8), (11, 9));
 }

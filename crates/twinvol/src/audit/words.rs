@@ -1,15 +1,20 @@
 //! The log's events as sentences.
 
-use twinvol_mirror::{Act, Asker, Means, Outcome};
+use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome};
 
 use super::Event;
-use crate::daemon::notices::loss;
 use crate::units::blocks;
 
 /// One line, safe for a terminal whatever has been done to the log.
 pub(crate) fn line(event: &Event) -> String {
-    let unknown = || serde_json::Value::from(event.facts.clone()).to_string();
-    let sentence = event.act().map_or_else(unknown, |act| describe(&act));
+    // Another version may have logged events or facts that this one has no words for.
+    let (act, mut unknown) = (event.act(), event.facts.clone());
+    if let Some(act) = &act {
+        let known = Event::new(&Deed { unix_millis: 0, act: act.clone() }).facts;
+        unknown.retain(|name, _| !known.contains_key(name));
+    }
+    let unknown = (!unknown.is_empty()).then(|| serde_json::Value::from(unknown).to_string());
+    let sentence = Vec::from_iter(act.as_ref().map(describe).into_iter().chain(unknown)).join(" ");
     format!("{}  {:<17}  {sentence}", event.time, event.name).replace(char::is_control, "?")
 }
 
@@ -40,54 +45,39 @@ fn describe(act: &Act) -> String {
             blocks(*changed_blocks),
             blocks(*peer_changed_blocks)
         ),
-        Act::SharedGeneration { generation, by, source, receive_blocks, send_blocks, .. } => {
-            format!(
-                "{generation}: {}; {} to receive, {} to send",
-                match by {
-                    Means::Resync => format!("resync from {source}"),
-                    Means::Resolve => format!("resolved for {source}"),
-                    Means::AutoMerge => "merged without an operator, as nothing overlaps".into(),
-                },
-                blocks(*receive_blocks),
-                blocks(*send_blocks)
-            )
-        }
+        Act::Switch { generation, by, copy } => format!(
+            "{generation} became the volume, {}{}",
+            match by {
+                Means::Resync => "at the end of a resync",
+                Means::Resolve => "as an operator resolved",
+                Means::AutoMerge => "merged without an operator, as nothing overlaps",
+                Means::Promote => "as an operator promoted a copy",
+            },
+            left(copy.as_deref())
+        ),
         Act::Level { moved_blocks } => format!("level, after moving {}", blocks(*moved_blocks)),
-        Act::Resolve {
-            asker,
-            winner,
-            loser,
-            merge,
-            force,
-            to_loser_blocks,
-            copy,
-            copy_blocks,
-            ..
-        } => {
-            format!(
-                "{} {} {winner}{}; {loser} receives {}{}",
-                who(asker.as_ref()),
-                if *merge { "merged both sides, overlaps going to" } else { "chose" },
-                if *force { ", by force" } else { "" },
-                blocks(*to_loser_blocks),
-                kept(copy.as_deref(), *copy_blocks)
-            )
-        }
-        Act::Undone { generation, copy } => format!(
-            "{generation} never reached the other node, and is undone{}",
-            copy.as_ref().map(|id| format!(", with its resolve and copy {id}")).unwrap_or_default()
-        ),
-        Act::Revert { asker, missing_blocks, copy, copy_blocks } => format!(
-            "{} went back to the last whole image, with {} still owed{}",
+        Act::Resolve { asker, winner, loser, merge, copy, copy_blocks } => format!(
+            "{} {} {winner}{}",
             who(asker.as_ref()),
-            blocks(*missing_blocks),
-            kept(copy.as_deref(), *copy_blocks)
+            if *merge { "merged both sides, overlaps going to" } else { "chose" },
+            copy.as_ref().map_or(String::new(), |copy| {
+                format!("; copy {copy} keeps {} that {loser} wrote", blocks(*copy_blocks))
+            })
         ),
-        Act::Fork { missing_blocks, copy, copy_blocks } => format!(
-            "a client wrote on the last whole image, with {} still owed{}",
-            blocks(*missing_blocks),
-            kept(copy.as_deref(), *copy_blocks)
+        Act::Promote { asker, promoted, force, copy } => format!(
+            "{} made copy {promoted} the volume{}{}",
+            who(asker.as_ref()),
+            if *force { ", by force" } else { "" },
+            left(copy.as_deref())
         ),
+        Act::Accept { asker } => {
+            format!("{} accepted this outdated volume as it is", who(asker.as_ref()))
+        }
+        Act::Empty { asker } => {
+            format!("{} emptied this volume, to be filled from the other node", who(asker.as_ref()))
+        }
+        Act::Attach { empty: true } => "an empty disk took the place of one that failed".into(),
+        Act::Attach { empty: false } => "a disk with data took the place of one that failed".into(),
         Act::Copy { copy, writer, copy_blocks } => {
             format!("copy {copy} keeps {} that {writer} wrote", blocks(*copy_blocks))
         }
@@ -97,12 +87,15 @@ fn describe(act: &Act) -> String {
             blocks(*copy_blocks)
         ),
         Act::DoubtCopy { copy, copy_blocks } => {
-            format!("copy {copy} keeps {} that a crash left in doubt", blocks(*copy_blocks))
+            format!("doubt copy {copy} keeps {} that were in flight", blocks(*copy_blocks))
         }
-        Act::GivenUp { copy: Some(copy) } => {
+        Act::Expired { copy, copy_blocks } => {
+            format!("doubt copy {copy} expired, with {}", blocks(*copy_blocks))
+        }
+        Act::GivenUp { copy } => {
             format!("for lack of space, copy {copy} now keeps only its writer's own blocks here")
         }
-        Act::GivenUp { copy: None } => "for lack of space, the last whole image was dropped".into(),
+        Act::Lost { blocks: lost } => format!("neither disk could read {}", blocks(*lost)),
         Act::Missed { entries } => {
             format!("{entries} entries were dropped while the log could not be written")
         }
@@ -113,12 +106,27 @@ fn describe(act: &Act) -> String {
     }
 }
 
+pub(crate) fn loss(cause: LinkLoss) -> &'static str {
+    match cause {
+        LinkLoss::Silent => "the other node fell silent",
+        LinkLoss::Closed => "the connection was closed",
+        LinkLoss::Paused => "this process was paused for longer than the other node waits",
+        LinkLoss::DiskHung => "this node's disk is not responding",
+        LinkLoss::DiskFull => "this node's disk is full",
+        LinkLoss::DiskFailed => "this node's disk has failed",
+        LinkLoss::Stuck => "the meeting stopped making progress",
+        LinkLoss::MeetAgain => "this node's disk or volume changed, so the two meet afresh",
+        LinkLoss::BadMessage => "the other node sent a message that makes no sense",
+        LinkLoss::Stopping => "this node is stopping",
+    }
+}
+
 fn who(asker: Option<&Asker>) -> String {
     asker.map_or("somebody".into(), |asker| format!("{asker} on node {}", asker.node))
 }
 
-fn kept(copy: Option<&str>, count: u64) -> String {
-    copy.map(|copy| format!("; copy {copy} keeps {}", blocks(count))).unwrap_or_default()
+fn left(copy: Option<&str>) -> String {
+    copy.map(|copy| format!("; copy {copy} keeps the volume as it was")).unwrap_or_default()
 }
 
 fn apart(changed: u64, in_flight: u64, missing: u64) -> String {

@@ -34,24 +34,54 @@ pub(crate) struct Synced {
     pub(crate) broken: bool,
 }
 
+pub(crate) enum Job {
+    Append(Vec<Deed>),
+    /// The node has another store, with this anchor. As after a restart, the deeds that follow may
+    /// be in the log already, anywhere past it.
+    Rewind(Anchor),
+}
+
+pub(crate) enum Progress {
+    Synced(Synced),
+    Failed(anyhow::Error),
+    /// All later progress is about the new store's deeds.
+    Rewound,
+}
+
 /// The queue is bounded by the node's outbox, which holds each deed until `report` has covered it.
 pub(crate) fn start(
     log: Log,
-    report: impl Fn(Result<Synced>) + Send + 'static,
-) -> io::Result<Sender<Vec<Deed>>> {
-    let (sender, deeds) = mpsc::channel();
-    std::thread::Builder::new().name("audit".into()).spawn(move || run(log, &deeds, report))?;
+    report: impl Fn(Progress) + Send + 'static,
+) -> io::Result<Sender<Job>> {
+    let (sender, jobs) = mpsc::channel();
+    std::thread::Builder::new().name("audit".into()).spawn(move || run(log, &jobs, report))?;
     Ok(sender)
 }
 
-fn run(mut log: Log, input: &Receiver<Vec<Deed>>, report: impl Fn(Result<Synced>)) {
+fn run(mut log: Log, input: &Receiver<Job>, report: impl Fn(Progress)) {
     let (mut deeds, mut due) = (Vec::new(), None::<Instant>);
     loop {
         let wait = due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()));
-        match input.recv_timeout(wait) {
-            Ok(more) => deeds.extend(more.into_iter().chain(input.try_iter().flatten())),
-            Err(RecvTimeoutError::Timeout) => {}
+        let first = match input.recv_timeout(wait) {
             Err(RecvTimeoutError::Disconnected) => return,
+            first => first.ok(),
+        };
+        for job in first.into_iter().chain(input.try_iter()) {
+            match job {
+                Job::Append(more) => deeds.extend(more),
+                Job::Rewind(anchor) => {
+                    // This is the old store's last chance, and the last check against its anchor.
+                    match log.write(&std::mem::take(&mut deeds), true) {
+                        Ok(synced) => synced.into_iter().map(Progress::Synced).for_each(&report),
+                        Err(error) => report(Progress::Failed(error)),
+                    }
+                    (log.anchor, due) = (anchor, None);
+                    report(Progress::Rewound);
+                }
+            }
+        }
+        if deeds.is_empty() {
+            continue;
         }
         let is_urgent = |deed: &Deed| deed.act.is_grave() || matches!(deed.act, Act::Stop {});
         let sync = Instant::now() >= *due.get_or_insert(Instant::now() + SYNC_DELAY)
@@ -61,10 +91,10 @@ fn run(mut log: Log, input: &Receiver<Vec<Deed>>, report: impl Fn(Result<Synced>
             Ok(None) => {}
             Ok(Some(synced)) => {
                 (deeds, due) = (Vec::new(), None);
-                report(Ok(synced));
+                report(Progress::Synced(synced));
             }
             Err(error) => {
-                report(Err(error));
+                report(Progress::Failed(error));
                 std::thread::sleep(RETRY_DELAY);
                 due = Some(Instant::now());
             }

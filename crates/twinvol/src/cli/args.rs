@@ -78,8 +78,10 @@ pub(super) enum Command {
         ranges: Option<usize>,
     },
     /// Choose the winner of a divergence; the loser's writes are kept as a divergence copy
+    ///
+    /// It first waits, for as long as that takes, until both versions are whole on both nodes.
     Resolve(Resolve),
-    /// List the divergence copies, oldest first
+    /// List the divergence copies, oldest first, and the other node's replica while it is away
     Copies {
         #[command(flatten)]
         node: Node,
@@ -87,7 +89,7 @@ pub(super) enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Destroy a divergence copy, on both nodes
+    /// Destroy a divergence copy on both nodes, or a doubt copy on this one
     Release {
         #[command(flatten)]
         node: Node,
@@ -109,13 +111,50 @@ pub(super) enum Command {
         #[command(flatten)]
         pace: Pace,
     },
-    /// Go back to the last whole image, when the other node was lost for good during a resync
-    Revert {
+    /// Make a copy the volume on this node, and keep the volume as a copy
+    ///
+    /// Use it when the other node's disk is gone, and its replica here has the writes that count.
+    /// Clients are disconnected. If the other node has writes that the copy lacks, the pair is then
+    /// diverged.
+    Promote {
         #[command(flatten)]
         node: Node,
-        /// Do not ask
+        /// As `copies` lists it
+        #[arg(value_parser = copy_id)]
+        id: CopyId,
+        /// Even if the copy is partial, and so a mix of older and newer blocks
         #[arg(long)]
-        yes: bool,
+        force: bool,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Let an outdated node serve what it has, when the newer disk is gone for good
+    Accept {
+        #[command(flatten)]
+        node: Node,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Throw away a volume that has no room to catch up, and fill it again from the other node
+    ///
+    /// It is refused unless this node's disk is full, it holds no copies, and the other node is
+    /// linked and has every write in this volume.
+    Empty {
+        #[command(flatten)]
+        node: Node,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Give a running node whatever is now in DIR/data, in place of a disk that failed or hangs
+    ///
+    /// If that directory is empty or absent, the node is filled from the other. Otherwise the store
+    /// there is recovered, as at a start. Clients stay connected.
+    Attach {
+        #[command(flatten)]
+        node: Node,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
     },
     /// Print this node's public key
     Key(Node),
@@ -151,7 +190,7 @@ pub(super) enum Command {
     /// See and act on many pairs at once, through their admin API
     #[command(subcommand)]
     Fleet(FleetCommand),
-    /// Watch a temporary pair mirror, be cut, resync, diverge and keep every sale
+    /// Watch a temporary pair mirror, be cut, resync, diverge, lose a disk and keep every sale
     Demo {
         /// Afterwards leave the pair running, and print its NBD URIs
         #[arg(long)]
@@ -234,9 +273,6 @@ pub(super) struct Terms {
     /// Close the loser's clients first
     #[arg(long)]
     disconnect_clients: bool,
-    /// Where one node never received a block that the other has since changed, take the other's
-    #[arg(long)]
-    force: bool,
 }
 
 impl Terms {
@@ -246,8 +282,18 @@ impl Terms {
             (_, true) => LosersClients::Disconnect,
             _ => LosersClients::Refuse,
         };
-        Resolution { winner, merge: self.merge, force: self.force, clients }
+        Resolution { winner, merge: self.merge, clients }
     }
+}
+
+#[derive(Args)]
+pub(super) struct Consent {
+    /// Do not ask
+    #[arg(long)]
+    pub(super) yes: bool,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub(super) json: bool,
 }
 
 #[derive(Args)]
@@ -277,7 +323,7 @@ pub(super) struct Export {
     /// Replace FILE even if it holds something
     #[arg(long)]
     pub(super) overwrite: bool,
-    /// Put zeros for blocks that are damaged or not on this node, instead of failing
+    /// Put zeros for blocks that are damaged or lost, instead of failing
     #[arg(long)]
     pub(super) zero_unreadable: bool,
 }
@@ -288,7 +334,7 @@ pub(super) struct Pace {
     /// Move at most this much a second in each direction, like 50MiB
     #[arg(long, value_name = "SIZE")]
     pub(super) limit: Option<Size>,
-    /// Move only the blocks that a client is waiting for
+    /// Fetch nothing; new writes are still mirrored
     #[arg(long)]
     pub(super) pause: bool,
     /// Lift the limit or the pause

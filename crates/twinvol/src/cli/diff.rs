@@ -1,6 +1,7 @@
 //! `twinvol diff` for people: when, how much and where each side wrote, and what can be done.
 
 use anyhow::Result;
+use twinvol_mirror::Rule;
 
 use super::{print_json, shell_word};
 use crate::control::client::{self, unexpected};
@@ -149,7 +150,9 @@ fn print_choices(directory: &Directory, diff: &Diff, sides: [&SideReport; 2]) ->
 fn objection_to_merging(diff: &Diff) -> Option<String> {
     let by_both = |tally: &Tally| tally.changed_blocks.iter().all(|&count| count > 0);
     let mut partitions = diff.tables.iter().flat_map(|table| &table.partitions);
-    if diff.tables.len() > 1 {
+    if diff.rule != Some(Rule::BothWrote) {
+        Some("one disk is an old one, so nothing shows which side wrote which block".into())
+    } else if diff.tables.len() > 1 {
         Some("the sides disagree about where the partitions are".into())
     } else if let Some(shared) = partitions.find(|partition| by_both(&partition.tally)) {
         Some(format!("both sides wrote to partition {}", shared.number))

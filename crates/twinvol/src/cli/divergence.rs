@@ -1,7 +1,7 @@
 //! The decisions that are an operator's to make, and the copies that they leave.
 
 use anyhow::{Result, ensure};
-use twinvol_mirror::{CopyId, LosersClients, Offline, Preview, Refusal, Resolution, State, Status};
+use twinvol_mirror::{CopyId, LosersClients, Offline, Preview, Refusal, Resolution};
 
 use super::args::Resolve;
 use super::{confirm, print_json, shell_word};
@@ -22,9 +22,20 @@ pub(super) fn resolve(args: &Resolve) -> Result<()> {
         return Ok(());
     }
     confirm(&describe(&plan, &resolution), args.yes)?;
-    let response = client::ask(&directory, &Query::Resolve(resolution))?;
-    say!("Resolved: both nodes have the decision. `twinvol status` shows the resync.");
-    print_new_copy(&directory, &response)
+    if plan.to_loser_blocks > 0 || plan.to_winner_blocks > 0 {
+        eprintln!(
+            "Waiting until both versions are whole on both nodes; `twinvol status --watch` shows how \
+             far that is. Interrupting this command does not withdraw the decision."
+        );
+    }
+    let Response::Decided { copy } = client::ask(&directory, &Query::Resolve(resolution))? else {
+        return Err(unexpected());
+    };
+    say!("Resolved: both nodes have the decision.");
+    if let Some(id) = copy {
+        say!("Divergence copy {id} is at {}", directory.settings()?.nbd_uri(copy));
+    }
+    Ok(())
 }
 
 fn describe(plan: &Preview, resolution: &Resolution) -> String {
@@ -34,9 +45,10 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
     } else {
         format!("The volume becomes what {winner} has.")
     }];
-    lines.push(format!("{loser} receives {} from {winner}.", blocks(plan.to_loser_blocks)));
-    if plan.to_winner_blocks > 0 {
-        lines.push(format!("{winner} receives {} from {loser}.", blocks(plan.to_winner_blocks)));
+    for (node, count) in [(loser, plan.to_loser_blocks), (winner, plan.to_winner_blocks)] {
+        if count > 0 {
+            lines.push(format!("First {node} has to fetch {}.", blocks(count)));
+        }
     }
     lines.push(match plan.copy_blocks {
         0 => format!("Nothing that {loser} has written so far is replaced."),
@@ -52,14 +64,6 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
         }
     }
     lines.join("\n  ")
-}
-
-fn print_new_copy(directory: &Directory, response: &Response) -> Result<()> {
-    let &Response::Decided { copy } = response else { return Err(unexpected()) };
-    if let Some(id) = copy {
-        say!("Divergence copy {id} is at {}", directory.settings()?.nbd_uri(copy));
-    }
-    Ok(())
 }
 
 pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
@@ -80,11 +84,8 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
     }
     for copy in copies {
         say!("{}  {}\n          {}", copy.id, copy.describe(), copy.uri);
-        if !copy.complete {
-            say!("          still being copied to this node");
-        }
-        if copy.unreadable_blocks > 0 {
-            say!("          unreadable on this node: {}", blocks(copy.unreadable_blocks));
+        for caveat in copy.caveats() {
+            say!("          {caveat}");
         }
     }
     Ok(())
@@ -92,7 +93,19 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
 
 pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()> {
     let Report { status, copies, .. } = Connection::require(directory)?.report()?;
+    if let Some(copy) = status.doubt_copies.iter().find(|copy| copy.id == id.to_string()) {
+        let amount = blocks(copy.blocks);
+        confirm(&format!("Doubt copy {id}, of {amount}, will be destroyed for good."), yes)?;
+        client::ask(directory, &Query::Release(id))?;
+        say!("Released doubt copy {id}.");
+        return Ok(());
+    }
     let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+    ensure!(
+        !copy.replica,
+        "{id} is this node's replica of the other, and may be the only place with its writes; bring \
+         that node back or replace it, which needs the link, and release whatever copy is left then"
+    );
     ensure!(status.linked, Refusal::NoLink);
     let consequences = format!(
         "Divergence copy {id} will be destroyed on both nodes, for good.\n  It holds {}.\n  \
@@ -104,29 +117,4 @@ pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()
     client::ask(directory, &Query::Release(id))?;
     say!("Released divergence copy {id} on both nodes.");
     Ok(())
-}
-
-pub(super) fn revert(directory: &Directory, yes: bool) -> Result<()> {
-    let status = Connection::require(directory)?.report()?.status;
-    let Status { node, clients, missing_blocks, .. } = &status;
-    let outcome = if status.has_whole_image {
-        format!(
-            "The whole volume on {node} will go back to how it was before the unfinished resync.\n  \
-             What it has received or written since is kept as a divergence copy.\n  \
-             {} never arrived, and stay on the other node's disk only.",
-            blocks(*missing_blocks)
-        )
-    } else {
-        ensure!(status.outdated, Refusal::NoWholeImage);
-        format!(
-            "The old disk of {node} will be served as it is.\n  What was written after it stays on \
-             the other node's disk only."
-        )
-    };
-    ensure!(status.state != State::Resyncing, Refusal::PeerReachable);
-    let consequences = format!("{outcome}\n  {clients} client(s) will be disconnected.");
-    confirm(&consequences, yes)?;
-    let response = client::ask(directory, &Query::Revert)?;
-    say!("The volume is whole again. Check its file systems, and then replace the other node.");
-    print_new_copy(directory, &response)
 }

@@ -6,13 +6,14 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use twinvol_mirror::{Export, Offline, Refusal, State, Status};
+use twinvol_mirror::{CopyId, Export, Freshness, Offline, Refusal};
 use twinvol_store::BLOCK_BYTES;
 
 use super::args;
 use crate::control::client::{Connection, unexpected};
 use crate::control::{Query, Response};
 use crate::directory::{Directory, sync_directory};
+use crate::report::Report;
 use crate::units::{blocks, size};
 
 /// Neighbouring blocks are gathered into writes of this size.
@@ -24,10 +25,10 @@ pub(super) fn export(args: &args::Export) -> Result<()> {
     let mut image = Image::begin(args)?;
     let size_bytes = match Connection::open(&directory)? {
         Some(daemon) => {
-            let status = daemon.report()?.status;
-            check_not_resyncing(args, &status)?;
+            let report = daemon.report()?;
+            warn_of_old_data(args, &report);
             read_from_daemon(&directory, &mut image)?;
-            status.size_bytes
+            report.status.size_bytes
         }
         None => read_from_disk(&directory, &mut image)?,
     };
@@ -47,17 +48,16 @@ pub(super) fn export(args: &args::Export) -> Result<()> {
     Ok(())
 }
 
-/// An image is of one moment, so blocks that arrive later never reach it. Without this, the export
-/// would fail only on coming to the first of them, which can take hours.
-fn check_not_resyncing(args: &args::Export, status: &Status) -> Result<()> {
-    let is_target = status.state == State::Resyncing && status.missing_blocks > 0;
-    ensure!(
-        !is_target || args.copy.is_some() || args.zero_unreadable,
-        "this node is being brought level, and still lacks {}; wait until `twinvol status` says \
-         connected, export on the other node, or pass --zero-unreadable to put zeros in their place",
-        blocks(status.missing_blocks)
-    );
-    Ok(())
+fn warn_of_old_data(args: &args::Export, report: &Report) {
+    let is_partial =
+        |id: CopyId| report.copies.iter().any(|copy| copy.partial && copy.id == id.to_string());
+    if args.copy.is_some_and(is_partial) {
+        eprintln!("WARNING: that copy never arrived whole, and mixes older and newer blocks.");
+    } else if args.copy.is_none() && report.status.freshness == Freshness::Behind {
+        eprintln!(
+            "WARNING: this node is behind, so the image lacks the other node's latest writes."
+        );
+    }
 }
 
 fn read_from_daemon(directory: &Directory, image: &mut Image<'_>) -> Result<()> {

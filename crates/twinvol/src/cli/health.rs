@@ -54,10 +54,11 @@ fn describe(report: &Report) -> (Outcome, String) {
         text += &format!(". {}: {}", finding.id, finding.message);
     }
     text += &format!(
-        " | changed={}B missing={}B copies={}",
+        " | changed={}B missing={}B unmirrored={}B copies={}",
         block_bytes(status.changed_blocks),
         block_bytes(status.missing_blocks),
-        report.copies.len()
+        block_bytes(status.unmirrored_blocks),
+        report.held_copies().count()
     );
     text.extend(report.space.map(|space| format!(" room={}B", space.room_bytes)));
     let outcome = match report.health {

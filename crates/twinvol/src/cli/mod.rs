@@ -18,6 +18,7 @@ mod health;
 mod inspect;
 mod manual;
 mod operators;
+mod recovery;
 mod setup;
 
 use std::io::{self, ErrorKind, IsTerminal, Write};
@@ -79,7 +80,12 @@ fn run(command: Command) -> Result<()> {
         Command::Resolve(args) => divergence::resolve(&args),
         Command::Copies { node, json } => divergence::copies(&node.directory(), json),
         Command::Release { node, id, yes } => divergence::release(&node.directory(), id, yes),
-        Command::Revert { node, yes } => divergence::revert(&node.directory(), yes),
+        Command::Promote { node, id, force, consent } => {
+            recovery::promote(&node.directory(), id, force, &consent)
+        }
+        Command::Accept { node, consent } => recovery::accept(&node.directory(), &consent),
+        Command::Empty { node, consent } => recovery::empty(&node.directory(), &consent),
+        Command::Attach { node, json } => recovery::attach(&node.directory(), json),
         Command::Export(args) => export::export(&args),
         Command::Manuals { share } => manual::write_all(&share),
         Command::Operator(command) => operators::run(command),

@@ -6,9 +6,9 @@ use clap::Subcommand;
 use super::args::Node;
 use super::print_json;
 use super::setup::reload;
-use crate::control::admin::{Operator, check_operators};
 use crate::directory::Directory;
 use crate::directory::keys::PublicKey;
+use crate::directory::operators::{Operator, check_operators};
 use crate::directory::settings::check_name;
 
 #[derive(Subcommand)]

@@ -5,12 +5,13 @@ use std::path::absolute;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::args::Init;
+use crate::control::Query;
 use crate::control::client::Connection;
-use crate::control::{Query, admin};
 use crate::daemon::clients;
 use crate::daemon::link::key_check;
 use crate::directory::Directory;
 use crate::directory::keys::{PublicKey, SecretKey};
+use crate::directory::operators::check_operators;
 use crate::directory::settings::{NbdAddress, NbdTls, Settings};
 use crate::system::service;
 
@@ -43,7 +44,6 @@ pub(super) fn init(args: Init) -> Result<()> {
         link_timeout: None,
         disk_timeout: None,
         peer_search: None,
-        missing_wait: None,
         scrub_per_second: None,
         busy_poll: None,
         machine_budget: None,
@@ -55,7 +55,7 @@ pub(super) fn init(args: Init) -> Result<()> {
         settings.check_nbd_exposure(address.resolve()?[0])?;
     }
     let directory = args.directory.directory();
-    service::owner::take_for_new(directory.path())?;
+    service::owner::take_for_new(directory.path(), &directory.data())?;
     settings.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
     say!("{}", directory.init(&settings)?);
     Ok(())
@@ -76,7 +76,7 @@ pub(super) fn trust(directory: &Directory, key: PublicKey) -> Result<()> {
     );
     if !trusted.contains(&key) {
         trusted.push(key);
-        admin::check_operators(&directory.settings()?.operators, &trusted)?;
+        check_operators(&directory.settings()?.operators, &trusted)?;
         directory.set_trusted_keys(&trusted)?;
     }
     reload(directory)

@@ -51,7 +51,15 @@ impl Connection {
             Query::Status | Query::ReloadKeys | Query::Witness | Query::Events { only_now: true }
         );
         self.0.get_ref().set_read_timeout(prompt.then_some(PROMPT_ANSWER))?;
-        let decides = matches!(query, Query::Resolve(_) | Query::Release(_) | Query::Revert);
+        let decides = matches!(
+            query,
+            Query::Resolve(_)
+                | Query::Release(_)
+                | Query::Promote { .. }
+                | Query::Accept
+                | Query::Empty
+                | Query::Attach
+        );
         let query = match std::env::var("SUDO_USER") {
             Ok(user) if decides => Query::Sudo { user, query: query.clone().into() },
             _ => query.clone(),

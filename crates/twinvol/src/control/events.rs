@@ -10,12 +10,11 @@ use anyhow::{Result, bail, ensure};
 use rustix::net::RecvFlags;
 use serde_json::{Value, json};
 use socket2::Socket;
-use twinvol_mirror::State;
 
 use super::{Response, write_line};
 use crate::audit::Event;
 use crate::daemon::{Handle, News};
-use crate::report::Report;
+use crate::report::{Progress, Report};
 use crate::units::{self, block_bytes};
 
 /// Well under the control socket's limit, so that readers can never lock an operator out.
@@ -69,7 +68,9 @@ fn send_changes(mut socket: &Socket, time: u64, last: Option<&Report>, now: &Rep
 
 fn changes(last: Option<&Report>, now: &Report) -> Vec<(&'static str, Value)> {
     let (status, mut events) = (&now.status, Vec::new());
-    let headline = |report: &Report| (report.status.state, report.health);
+    let headline = |Report { status, health, .. }: &Report| {
+        (status.state, *health, status.freshness, status.serving_through_peer)
+    };
     if last.map(headline) != Some(headline(now)) {
         let facts = json!({
             "volume": status.volume,
@@ -77,8 +78,13 @@ fn changes(last: Option<&Report>, now: &Report) -> Vec<(&'static str, Value)> {
             "state": status.state,
             "previous": last.map(|last| last.status.state),
             "health": now.health,
+            "freshness": status.freshness,
+            "serving_through_peer": status.serving_through_peer,
             "changed_blocks": status.changed_blocks,
             "missing_blocks": status.missing_blocks,
+            "unmirrored_blocks": status.unmirrored_blocks,
+            "peer_unmirrored_blocks": status.peer_unmirrored_blocks,
+            "lost_blocks": status.lost_blocks,
         });
         events.push(("state", facts));
     }
@@ -92,7 +98,7 @@ fn changes(last: Option<&Report>, now: &Report) -> Vec<(&'static str, Value)> {
     }
 
     let remaining = |report: &Report| report.status.resync_remaining_blocks;
-    if status.state == State::Resyncing && last.map(remaining) != Some(remaining(now)) {
+    if Progress::applies_to(status) && last.map(remaining) != Some(remaining(now)) {
         let facts = json!({
             "total_bytes": block_bytes(status.resync_total_blocks),
             "remaining_bytes": block_bytes(status.resync_remaining_blocks),
@@ -103,7 +109,7 @@ fn changes(last: Option<&Report>, now: &Report) -> Vec<(&'static str, Value)> {
 
     // Later copies come as deeds, which look the same.
     if last.is_none() {
-        events.extend(now.copies.iter().map(|copy| {
+        events.extend(now.held_copies().map(|copy| {
             (
                 "copy",
                 json!({ "copy": copy.id, "writer": copy.node, "copy_blocks": copy.changed_blocks }),

@@ -36,7 +36,14 @@ pub enum Query {
     ResolveExactly(Resolution, DivergenceId),
     Release(CopyId),
     Verify,
-    Revert,
+    Promote {
+        copy: CopyId,
+        force: bool,
+    },
+    Accept,
+    Empty,
+    /// Takes whatever is now in the data directory, in place of a disk that has failed.
+    Attach,
     LimitResync {
         bytes_per_second: Option<u64>,
     },
@@ -67,9 +74,13 @@ pub enum Response {
     Status(Box<Report>),
     Diff(Box<Diff>),
     Plan(Preview),
-    /// A resolve or revert is done, and this copy keeps what it set aside.
+    /// A resolve or promote is done, and this copy keeps what it set aside.
     Decided {
         copy: Option<CopyId>,
+    },
+    /// `empty` if there was no store, so that one was made.
+    Attached {
+        empty: bool,
     },
     Verified(Verification),
     Event(Event),

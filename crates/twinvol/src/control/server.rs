@@ -80,14 +80,17 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         Query::Resolve(resolution) => Command::Resolve(resolution),
         Query::Release(copy) => Command::Release(copy),
         Query::Verify => Command::Verify,
-        Query::Revert => Command::Revert,
+        Query::Promote { copy, force } => Command::Promote { copy, force },
+        Query::Accept => Command::Accept,
+        Query::Empty => Command::Empty,
+        Query::Attach => return Ok(Response::Attached { empty: handle.attach(asker)? }),
         Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },
         Query::Sudo { .. } => bail!("a query may name one sudo user only"),
         _ => bail!("this needs the control socket; run the command on the node itself"),
     };
     Ok(match handle.order(command, asker)? {
         Answer::Done => Response::Done,
-        Answer::Resolved { copy } | Answer::Reverted { copy } => Response::Decided { copy },
+        Answer::Resolved { copy } | Answer::Promoted { copy } => Response::Decided { copy },
         Answer::Verified(verification) => Response::Verified(verification),
         other => unreachable!("{other:?} was not asked for"),
     })

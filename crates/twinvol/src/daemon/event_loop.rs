@@ -10,19 +10,20 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use mio::{Events, Interest, Poll, Waker};
+use anyhow::{Context, Result, bail, ensure};
+use mio::{Interest, Poll, Waker};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 use socket2::Socket;
 use twinvol_mirror::{
-    Answer, Command, CommandId, Config, Effect, Event, Node, Refusal, Reply, RequestError,
-    RequestId, State,
+    Answer, ClientId, Command, CommandId, Config, Effect, Event, Node, Notice, Problem, Refusal,
+    Reply, RequestError, RequestId,
 };
 use twinvol_store::disk::{Op, OpId};
 
+use super::attach::{NOT_NEEDED, NewDisk, Opener};
 use super::clients::Clients;
-use super::disk::{self, Engine, Files};
+use super::drive::Drive;
 use super::handle::{Call, Handle};
 use super::link::{Credentials, Link};
 use super::machine::Machine;
@@ -33,8 +34,9 @@ use super::{notices, token};
 use crate::audit::writer::Log;
 use crate::directory::Directory;
 use crate::directory::settings::Settings;
+use crate::disk::Files;
 use crate::report::latency::Syncs;
-use crate::report::{CopyReport, Report, health, summary};
+use crate::report::{CopyReport, Progress, Report, health, summary};
 use crate::system::memory;
 use crate::system::service::Supervisor;
 use crate::units;
@@ -43,6 +45,8 @@ use crate::units;
 /// disks at work together; long ones send the clients' whole queues round in one convoy.
 const SCRATCH_BYTES: usize = 128 << 10;
 const CLIENT_READ_BYTES: usize = 64 << 10;
+/// A turn looks for events again if its last look is older than this.
+const STALE_LOOK: Duration = Duration::from_millis(1);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 const RESUBMIT_DELAY: Duration = Duration::from_millis(1);
 /// Once the node has stopped, clients have this long to take their last replies.
@@ -52,11 +56,14 @@ const FAREWELL: Duration = Duration::from_millis(500);
 const STOP: CommandId = 0;
 /// Operators' commands and requests count up from here, far above those of NBD clients.
 const FIRST_CALL: u64 = 1 << 63;
+/// The client whose requests those are.
+const OPERATOR: ClientId = ClientId::MAX;
 
 /// What `serve` has opened before the loop can start.
 pub(super) struct Parts {
     pub(super) node: Node,
     pub(super) directory: Directory,
+    pub(super) opener: Opener,
     pub(super) files: Files,
     pub(super) credentials: Credentials,
     pub(super) link_listener: Socket,
@@ -83,14 +90,16 @@ pub(super) struct EventLoop {
     node: Node,
     link: Link,
     clients: Clients,
-    disk: Box<dyn Engine>,
+    disk: Drive,
     machine: Option<Machine>,
     supervisor: Supervisor,
     observers: Observers,
     settings: Settings,
 
     poll: Poll,
+    waiter: Waiter,
     signals: Signals,
+    is_signalled: bool,
     origin: Instant,
     phase: Phase,
     stop_limit: Duration,
@@ -140,12 +149,14 @@ impl EventLoop {
                 waker.clone(),
             )?,
             clients: Clients::new(parts.nbd_listener, parts.nbd_tls, registry)?,
-            disk: disk::engine(engine, parts.files, registry, token::DISK, waker.clone())?,
+            disk: Drive::new(engine, parts.files, registry, waker.clone())?,
             supervisor,
             machine: Machine::join(settings, config.scrub_bytes_per_second),
             settings: settings.clone(),
             poll,
+            waiter: Waiter::new(parts.origin, settings.busy_poll),
             signals,
+            is_signalled: false,
             origin: parts.origin,
             phase: Phase::Running,
             // Long enough to find that the disk is hung or the link is cut, and to act on it.
@@ -162,17 +173,16 @@ impl EventLoop {
             effects: Vec::new(),
             disk_ops: Vec::new(),
         };
-        Ok((event_loop, Handle { calls: sender, waker, directory: parts.directory }))
+        let (directory, opener) = (parts.directory, Arc::new(parts.opener));
+        Ok((event_loop, Handle { calls: sender, waker, directory, opener }))
     }
 
     pub(super) fn run(mut self) -> Result<()> {
-        let mut events = Events::with_capacity(256);
-        let (mut waiter, mut deadline) = (Waiter::new(self.settings.busy_poll), Duration::ZERO);
+        let mut deadline = Duration::ZERO;
         loop {
             let timeout = deadline.saturating_sub(self.now());
-            waiter.wait(&mut self.poll, &mut events, timeout).context("cannot wait for events")?;
-            self.note_readiness(&events);
-            let now = self.gather();
+            let gathered = self.waiter.wait(&mut self.poll, timeout).and_then(|()| self.gather());
+            let now = gathered.context("cannot wait for events")?;
             self.node.poll(now, &mut self.effects);
             let disk_due = self.carry_out(now);
             deadline = self.do_chores(now).min(disk_due).min(self.supervisor.beat(now));
@@ -201,39 +211,47 @@ impl EventLoop {
         self.origin.elapsed()
     }
 
-    fn note_readiness(&mut self, events: &Events) {
+    fn note_readiness(&mut self) {
+        let (events, quiet) = self.waiter.events();
         for event in events {
             match event.token() {
                 // Calls and completions are looked for in every turn.
                 token::WAKER | token::DISK => {}
-                token::SIGNALS => {
-                    if self.signals.pending().count() > 0 {
-                        self.stop();
-                    }
-                }
+                token::SIGNALS => self.is_signalled |= self.signals.pending().count() > 0,
                 token if token >= token::LINK_LISTENER => self.link.note_readiness(event),
-                _ => self.clients.note_readiness(event),
+                _ => self.clients.note_readiness(event, quiet),
             }
         }
     }
 
-    /// Gives the node all that has arrived. Returns the time at which the link was read.
-    fn gather(&mut self) -> Duration {
+    /// Gives the node all that has arrived. Returns the turn's time, which is from before the link
+    /// was read, so that the node's timers never run ahead of what has been heard.
+    fn gather(&mut self) -> io::Result<Duration> {
+        self.note_readiness();
+        let start = self.now();
+        let scratch = &mut self.scratch[..CLIENT_READ_BYTES];
+        self.clients.receive(start, &self.node, self.poll.registry(), scratch);
+        // The process may have been stopped since it looked, and what it has just read may be from
+        // a client that gave up meanwhile. The node must not learn the time without learning that.
+        let now = self.now();
+        while !self.waiter.has_looked_since(now.saturating_sub(STALE_LOOK)) {
+            self.waiter.look(&mut self.poll, Duration::ZERO)?;
+            self.note_readiness();
+        }
         // Clients come first. Anything else may make the node disconnect them, and no request may
         // slip in between that decision and its effect.
-        let now = self.now();
-        let scratch = &mut self.scratch[..CLIENT_READ_BYTES];
-        self.clients.receive(now, &mut self.node, self.poll.registry(), scratch);
+        self.clients.submit(now, &mut self.node, &mut self.scratch);
+        if self.is_signalled {
+            self.stop(now);
+        }
         self.tend_disk(now);
         self.observers.hear_from_log(now, &mut self.node, matches!(self.phase, Phase::Running));
         while let Ok(call) = self.calls.try_recv() {
             self.take_call(now, call);
         }
-        // The link comes last, so that the node's timers never run ahead of what has been heard.
-        let now = self.now();
         self.link.receive(now, &mut self.scratch, |event| self.node.handle(now, event));
         self.tend_disk(now);
-        now
+        Ok(now)
     }
 
     /// Tells the node what the disk has finished, and starts the sync of a commit that is written.
@@ -242,7 +260,7 @@ impl EventLoop {
         // The node keeps the turn's time, which must not run ahead of the link. Syncs are too
         // short to be measured by that.
         let (exact, mut due) = (self.now(), Duration::MAX);
-        self.disk.reap(&mut |id, outcome| {
+        self.disk.reap(|id, outcome| {
             self.syncs.ended(exact, id);
             self.node.handle(now, Event::Disk { id, outcome });
             due = now;
@@ -320,7 +338,16 @@ impl EventLoop {
             Effect::Send { link, lane, parts } => self.link.queue(link, lane, parts),
             Effect::DropLink(link) => self.link.reset(now, link),
             Effect::DisconnectClients => self.clients.disconnect_from_volume(now),
-            Effect::Notice(notice) => log!("{}", notices::describe(&notice)),
+            Effect::Disconnect(client) => self.clients.disconnect(now, client),
+            Effect::Notice(notice) => {
+                log!("{}", notices::describe(&notice));
+                // The notice may be about a disk that has been replaced in this very turn.
+                if matches!(notice, Notice::DiskFailed { .. })
+                    && self.node.problems().iter().any(|(kind, _)| *kind == Problem::DiskFailed)
+                {
+                    self.disk.give_up();
+                }
+            }
         }
     }
 
@@ -341,19 +368,36 @@ impl EventLoop {
             }
             Call::Request(request, answer) => {
                 self.requests.insert(id, answer);
-                self.node.handle(now, Event::Request { id, request });
+                self.node
+                    .handle(now, Event::Request { id, client: OPERATOR, sent_after: now, request });
             }
             Call::SetCredentials(credentials, answer) => {
                 log!("reloaded the keys");
                 self.link.set_credentials(credentials, answer);
             }
+            Call::MayAttach(answer) => drop(answer.send(self.may_attach())),
+            Call::Attach(disk, answer) => drop(answer.send(self.attach(now, *disk))),
         }
     }
 
-    fn stop(&mut self) {
+    fn may_attach(&self) -> bool {
+        matches!(self.phase, Phase::Running) && self.node.may_attach()
+    }
+
+    fn attach(&mut self, now: Duration, NewDisk { store, files }: NewDisk) -> Result<()> {
+        // A disk that hung may have come back while the other was being opened.
+        ensure!(self.may_attach(), NOT_NEEDED);
+        let successor = self.disk.successor(files, self.poll.registry())?;
+        self.node.attach(now, store)?;
+        std::mem::replace(&mut self.disk, successor).close();
+        self.syncs.forget_running();
+        self.observers.follow_new_store(&self.node);
+        Ok(())
+    }
+
+    fn stop(&mut self, now: Duration) {
         if let Phase::Running = self.phase {
             log!("stopping");
-            let now = self.now();
             self.phase = Phase::Stopping { until: now + self.stop_limit };
             self.clients.stop();
             self.supervisor.stopping();
@@ -369,7 +413,7 @@ impl EventLoop {
         self.disk.shrink();
         let status = self.node.status();
         self.supervisor.show(summary::state_name(status.state));
-        let resyncing = status.state == State::Resyncing;
+        let resyncing = Progress::applies_to(&status);
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
         let work = status.counters.disk_syncs_total + status.counters.client_reads_total;
         if std::mem::replace(&mut self.work_at_tidy, work) == work && !resyncing {

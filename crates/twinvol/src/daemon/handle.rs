@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use mio::Waker;
 use twinvol_mirror::{Answer, Asker, Command, Refusal, Reply, Request, RequestError, Witness};
 
+use super::attach::{NewDisk, Opener};
 use super::notices;
 use super::observers::{MAX_UNREAD, News};
 use crate::daemon::link::Credentials;
@@ -20,6 +21,8 @@ pub(super) enum Call {
     Command(Command, Option<Asker>, Sender<Result<Answer, Refusal>>),
     Request(Request, Sender<Result<Reply, RequestError>>),
     SetCredentials(Credentials, Sender<()>),
+    MayAttach(Sender<bool>),
+    Attach(Box<NewDisk>, Sender<Result<()>>),
 }
 
 /// Each caller waits for its answers, and callers are few, so the queue needs no bound.
@@ -28,6 +31,7 @@ pub struct Handle {
     pub(super) calls: Sender<Call>,
     pub(super) waker: Arc<Waker>,
     pub(super) directory: Directory,
+    pub(super) opener: Arc<Opener>,
 }
 
 /// An answer that is on its way.
@@ -84,7 +88,7 @@ impl Handle {
         self.call(|answer| Call::SetCredentials(credentials, answer)).wait()
     }
 
-    fn call<T>(&self, call: impl FnOnce(Sender<T>) -> Call) -> Pending<T> {
+    pub(super) fn call<T>(&self, call: impl FnOnce(Sender<T>) -> Call) -> Pending<T> {
         let (answer, pending) = mpsc::channel();
         // If the loop has ended the call is dropped, and `wait` says so.
         let _ = self.calls.send(call(answer));

@@ -4,7 +4,7 @@
 //!
 //! 1. `clients` reads the request and hands it to the node.
 //! 2. The node's poll asks for a message to the peer and for a commit. [`link`] sends the one, and
-//!    [`disk`] starts the other.
+//!    `drive` starts the other.
 //! 3. In later turns those two hand back the disk's completions and the peer's confirmation.
 //! 4. The node's poll gives the reply, and `clients` sends it.
 //!
@@ -12,13 +12,14 @@
 //! threads reach the node through a [`Handle`], and `observers` posts what happened to the audit
 //! log and to `twinvol events`.
 
+mod attach;
 pub(crate) mod clients;
-pub mod disk;
+mod drive;
 mod event_loop;
 mod handle;
 pub mod link;
 mod machine;
-pub(crate) mod notices;
+mod notices;
 mod observers;
 mod resync_rate;
 mod token;
@@ -34,6 +35,7 @@ use socket2::Socket;
 use twinvol_mirror::{Config, Node};
 use twinvol_store::disk::{Disk, File};
 
+use self::attach::Opener;
 use self::event_loop::{EventLoop, Parts};
 pub use self::handle::{Handle, Pending};
 use self::link::Credentials;
@@ -91,6 +93,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         nbd_tls,
         origin,
         directory: directory.clone(),
+        opener: Opener { lock: lock.into(), identity: settings.identity(), config: config.clone() },
     };
     let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
     if let Some(listener) = http_listener {

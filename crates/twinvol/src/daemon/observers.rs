@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::time::Duration;
 
-use anyhow::Result;
 use mio::Waker;
 use twinvol_mirror::{Deed, Node, State};
 
-use crate::audit::writer::{self, Log, Synced};
+use crate::audit::writer::{self, Job, Log, Progress, Synced};
 use crate::report::health::{self, Finding};
 use crate::report::{AuditReport, Report};
 use crate::units;
@@ -28,10 +27,12 @@ pub enum News {
 }
 
 pub(super) struct Observers {
-    to_log: Sender<Vec<Deed>>,
-    from_log: Receiver<Result<Synced>>,
+    to_log: Sender<Job>,
+    from_log: Receiver<Progress>,
     /// Deeds that the log's thread has yet to sync.
     unsynced: usize,
+    /// Stores that were replaced, and about which that thread may still be reporting.
+    rewinds: usize,
     /// When it last synced any, or began to have some.
     log_progressed: Duration,
     audit_error: Option<String>,
@@ -52,6 +53,7 @@ impl Observers {
             to_log,
             from_log,
             unsynced: 0,
+            rewinds: 0,
             log_progressed: Duration::ZERO,
             audit_error: None,
             audit_was_broken: false,
@@ -63,11 +65,15 @@ impl Observers {
 
     /// Before the node's poll. A node that has stopped must start no commit.
     pub(super) fn hear_from_log(&mut self, now: Duration, node: &mut Node, is_running: bool) {
-        while self.unsynced > 0
+        while (self.unsynced > 0 || self.rewinds > 0)
             && let Ok(outcome) = self.from_log.try_recv()
         {
             match outcome {
-                Ok(Synced { deeds, anchor, grave, broken }) => {
+                Progress::Rewound => self.rewinds -= 1,
+                Progress::Synced(synced) if self.rewinds > 0 => {
+                    self.audit_was_broken |= synced.broken
+                }
+                Progress::Synced(Synced { deeds, anchor, grave, broken }) => {
                     self.unsynced -= deeds;
                     self.log_progressed = now;
                     self.audit_was_broken |= broken;
@@ -85,13 +91,20 @@ impl Observers {
                         );
                     }
                 }
-                Err(error) => {
+                Progress::Failed(error) => {
                     if self.audit_error.replace(format!("{error:#}")).is_none() {
                         log!("WARNING: {error:#}; its entries wait in the store");
                     }
                 }
             }
         }
+    }
+
+    /// The node has just been given another store, and with it another outbox of deeds.
+    pub(super) fn follow_new_store(&mut self, node: &Node) {
+        (self.unsynced, self.rewinds) = (0, self.rewinds + 1);
+        let job = Job::Rewind(node.witness().anchor);
+        self.to_log.send(job).expect("the log's thread outlives the loop");
     }
 
     /// After the node's poll. Says whether readers should now have a report.
@@ -103,7 +116,7 @@ impl Observers {
                 self.log_progressed = now;
             }
             self.unsynced += deeds.len();
-            self.to_log.send(deeds).expect("the log's thread outlives the loop");
+            self.to_log.send(Job::Append(deeds)).expect("the log's thread outlives the loop");
         }
         let state = node.state();
         if std::mem::replace(&mut self.state, state) == state {

@@ -10,6 +10,8 @@
 //! ```
 
 pub mod keys;
+mod names;
+pub mod operators;
 pub mod settings;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
@@ -19,15 +21,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use twinvol_mirror::{Identity, Node};
 use twinvol_store::{Tuning, disk};
 
 use self::keys::{PublicKey, SecretKey};
+use self::operators::Operator;
 use self::settings::{NbdAddress, Settings};
-use crate::control::admin::Operator;
-use crate::daemon::disk::Files;
-use crate::report::Space;
+use crate::disk::Files;
 use crate::units;
 
 const SETTINGS: &str = "twinvol.toml";
@@ -55,6 +56,16 @@ pub struct Lock {
     _file: File,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Space {
+    /// The file system that holds the store.
+    pub disk_bytes: u64,
+    /// The store's files, which never shrink.
+    pub store_bytes: u64,
+    /// Free on the file system, plus free inside the store.
+    pub room_bytes: u64,
+}
+
 impl Directory {
     pub fn new(path: impl Into<PathBuf>) -> Directory {
         Directory { path: path.into() }
@@ -72,6 +83,10 @@ impl Directory {
         self.path.join(CONTROL)
     }
 
+    pub fn data(&self) -> PathBuf {
+        self.path.join(DATA)
+    }
+
     pub fn audit_log(&self) -> PathBuf {
         self.path.join(AUDIT_LOG)
     }
@@ -82,13 +97,13 @@ impl Directory {
         let inode = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
         let Some(holder) = inode(&path.with_file_name(".")) else { return false };
         let own = [SETTINGS, KEY, NEXT_KEY, DATA, AUDIT_LOG, LOCK, CONTROL];
-        inode(&self.path.join(DATA)) == Some(holder)
+        inode(&self.data()) == Some(holder)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))
     }
 
     /// Asks the file system, so it is not for the event loop. `used_bytes` is what the store holds.
     pub fn space(&self, used_bytes: u64) -> io::Result<Space> {
-        let data = self.path.join(DATA);
+        let data = self.data();
         let length = |file: disk::File| fs::metadata(data.join(file.name())).map(|it| it.len());
         let found = rustix::fs::statvfs(&data)?;
         let free_inside = length(disk::File::Blocks)?.saturating_sub(used_bytes);
@@ -222,7 +237,7 @@ impl Directory {
 
     /// False for a new or emptied node. Part of a store is an error, never an empty node.
     pub fn has_store(&self) -> Result<bool> {
-        let data = self.path.join(DATA);
+        let data = self.data();
         let failed = || format!("cannot read {}", data.display());
         if self.path.join(UNFINISHED).try_exists().with_context(failed)? {
             return Ok(false);
@@ -250,7 +265,7 @@ impl Directory {
 
     /// Only for a directory that does not [have a store](Self::has_store).
     pub fn create_store(&self, _: &Lock, identity: &Identity) -> Result<()> {
-        let data = self.path.join(DATA);
+        let data = self.data();
         let create = || -> Result<()> {
             DirBuilder::new().recursive(true).mode(0o700).create(&data)?;
             sync_directory(&self.path)?;
@@ -266,7 +281,7 @@ impl Directory {
     }
 
     pub fn open_store(&self, _: &Lock, writable: bool) -> Result<Files> {
-        let data = self.path.join(DATA);
+        let data = self.data();
         ensure!(self.has_store()?, "{} holds no data; use the other node", data.display());
         let files = Files::open(&data, writable)
             .with_context(|| format!("cannot open the store in {}", data.display()))?;
@@ -275,7 +290,7 @@ impl Directory {
         for file in disk::File::ALL {
             ensure!(
                 lock_within(files.get(file), DISK_PATIENCE)?,
-                "an earlier process is still writing to {}; check that disk",
+                "earlier writes to {} have not finished; check that disk",
                 data.display()
             );
         }
@@ -290,7 +305,7 @@ impl Directory {
         ensure!(
             *stored == settings.identity(),
             "{} holds {}, but {SETTINGS} describes {}; put back the right data or settings",
-            self.path.join(DATA).display(),
+            self.data().display(),
             describe(stored),
             describe(&settings.identity())
         );

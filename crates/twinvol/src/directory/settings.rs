@@ -11,8 +11,10 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{Config, CopyId, Identity, MAX_VOLUME_BYTES};
 
-use crate::control::admin::{self, Operator};
-use crate::directory::keys::PublicKey;
+use super::keys::PublicKey;
+pub use super::names::check_name;
+use super::operators::{Operator, check_operators};
+use crate::disk::DiskEngine;
 use crate::units;
 
 /// A divergence copy is exported as this, followed by its id.
@@ -46,8 +48,6 @@ pub struct Settings {
     pub disk_timeout: Option<Duration>,
     #[serde(default, with = "humantime_serde")]
     pub peer_search: Option<Duration>,
-    #[serde(default, with = "humantime_serde")]
-    pub missing_wait: Option<Duration>,
     pub scrub_per_second: Option<Size>,
     pub machine_budget: Option<PathBuf>,
     pub machine_resync_per_second: Option<Size>,
@@ -72,9 +72,6 @@ pub(crate) const OPTIONAL_KEYS: &str = r#"
 
 # How long a node that starts looks for its peer before it serves alone.
 # peer_search = "2s"
-
-# How long a request for a block that is still on the other node waits for the link.
-# missing_wait = "10s"
 
 # How fast the background scrub reads; "0" turns it off.
 # scrub_per_second = "1MiB"
@@ -105,14 +102,6 @@ pub struct NbdTls {
     pub client_ca: PathBuf,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DiskEngine {
-    #[default]
-    IoUring,
-    Threads,
-}
-
 impl Settings {
     pub fn from_toml(text: &str) -> Result<Settings> {
         let settings: Settings = toml_edit::de::from_str(text)?;
@@ -138,14 +127,13 @@ impl Settings {
             "listen and peer are both {}; peer is where the other node listens",
             self.peer
         );
-        admin::check_operators(&self.operators, &self.trusted_keys)?;
+        check_operators(&self.operators, &self.trusted_keys)?;
         let hour = Duration::from_secs(3600);
         for (name, value, least) in [
             ("link_timeout", self.link_timeout, Duration::from_millis(50)),
             ("disk_timeout", self.disk_timeout, Duration::from_millis(100)),
             ("peer_search", self.peer_search, Duration::ZERO),
             ("busy_poll", self.busy_poll, Duration::ZERO),
-            ("missing_wait", self.missing_wait, Duration::ZERO),
         ] {
             let sensible = value.is_none_or(|value| (least..=hour).contains(&value));
             ensure!(sensible, "set {name} to between {least:?} and an hour");
@@ -176,7 +164,6 @@ impl Settings {
             link_timeout: self.link_timeout.unwrap_or(default.link_timeout),
             disk_timeout: self.disk_timeout.unwrap_or(default.disk_timeout),
             peer_search: self.peer_search.unwrap_or(default.peer_search),
-            missing_wait: self.missing_wait.unwrap_or(default.missing_wait),
             auto_merge: self.auto_merge.unwrap_or(default.auto_merge),
             scrub_bytes_per_second: self
                 .scrub_per_second
@@ -206,16 +193,6 @@ impl Settings {
             },
         }
     }
-}
-
-/// Names go into URIs, metric labels and unit names, so they are kept plain.
-pub fn check_name(name: &str) -> Result<String, String> {
-    let plain = name.len() <= 63
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-    plain.then(|| name.to_owned()).ok_or_else(|| {
-        "use 1 to 63 letters, digits, '-', '_' or '.', starting with a letter or digit".to_owned()
-    })
 }
 
 pub fn check_volume_size(bytes: u64) -> Result<Size, String> {

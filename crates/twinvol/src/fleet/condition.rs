@@ -4,7 +4,7 @@ use serde::Serialize;
 use twinvol_mirror::State;
 
 use crate::report::Report;
-use crate::report::health::Health;
+use crate::report::health::{Health, serves_old_data};
 use crate::units::block_bytes;
 
 /// A pair as a whole, the most endangered first. Scripts rely on these names.
@@ -12,12 +12,12 @@ use crate::units::block_bytes;
 #[serde(into = "&str")]
 pub(crate) enum Condition {
     Failed,
-    Incomplete,
     Diverged,
     Diverging,
     Blocked,
     Joining,
     Unreachable,
+    Behind,
     Separated,
     Resyncing,
     Attention,
@@ -32,13 +32,13 @@ impl Condition {
         };
         let each = nodes.iter().map(|node| match node.status.state {
             State::Failed => Condition::Failed,
-            State::Separated if node.status.missing_blocks > 0 => Condition::Incomplete,
             State::Diverged => Condition::Diverged,
             State::Separated if nodes.len() == 2 && nodes.iter().all(has_written_alone) => {
                 Condition::Diverging
             }
             _ if node.troubles().any(|found| found.severity == Health::Err) => Condition::Blocked,
             State::Joining => Condition::Joining,
+            State::Separated if serves_old_data(&node.status) => Condition::Behind,
             State::Separated => Condition::Separated,
             State::Resyncing => Condition::Resyncing,
             State::Connected if has_problems => Condition::Attention,
@@ -68,10 +68,10 @@ impl Condition {
     fn described(self) -> (&'static str, &'static str) {
         match self {
             Condition::Failed => {
-                ("failed", "A node is out of service. Move its clients, and see to its disk.")
+                ("failed", "A disk is out of service. See to it, then run `twinvol attach`.")
             }
-            Condition::Incomplete => {
-                ("incomplete", "Cut during a resync, so one node lacks blocks. Restore the link.")
+            Condition::Behind => {
+                ("behind", "Cut during a resync, so one node serves old data. Restore the link.")
             }
             Condition::Diverged => {
                 ("diverged", "Both nodes wrote. Choose a winner with `twinvol fleet resolve`.")
@@ -105,9 +105,11 @@ impl From<Condition> for &str {
 }
 
 pub(super) fn unmirrored_bytes(nodes: &[&Report]) -> u64 {
-    let nodes: Vec<_> = nodes.iter().map(|node| &node.status).collect();
-    let own = nodes.iter().flat_map(|node| [node.changed_blocks, node.missing_blocks]);
-    // The source of a resync knows what is left even if its target could not be asked.
-    let to_resync = nodes.iter().map(|node| node.resync_remaining_blocks);
-    block_bytes(to_resync.fold(own.fold(0, u64::saturating_add), u64::max))
+    block_bytes(match nodes {
+        // It knows something of the one that could not be asked.
+        [Report { status, .. }] => {
+            status.unmirrored_blocks.saturating_add(status.peer_unmirrored_blocks)
+        }
+        _ => nodes.iter().map(|node| node.status.unmirrored_blocks).fold(0, u64::saturating_add),
+    })
 }

@@ -18,8 +18,10 @@ use crate::directory::keys::SecretKey;
 use crate::report::CopyReport;
 use crate::units::blocks;
 
-/// Comparing or adopting millions of blocks takes seconds.
+/// Comparing or merging millions of blocks takes seconds.
 const DECISION_LIMIT: Duration = Duration::from_secs(60);
+/// A resolve first waits for both replicas to be whole, and is allowed this slow a resync: 1 MiB/s.
+const SLOWEST_BLOCKS_PER_SECOND: u64 = 256;
 /// In place of a name, in a step that is about no one pair.
 const NO_PAIR: &str = "-";
 
@@ -35,6 +37,9 @@ pub(crate) struct Step {
     pub(crate) detail: String,
     #[serde(skip)]
     order: Option<(Endpoint, Query)>,
+    /// What must cross the pair's link before the order is answered.
+    #[serde(skip)]
+    awaited_blocks: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,7 +71,8 @@ impl Outcome {
 
 impl Step {
     pub(crate) fn none(pair: &str, outcome: Outcome, detail: impl ToString) -> Step {
-        Step { pair: pair.into(), outcome, action: None, detail: detail.to_string(), order: None }
+        let (pair, detail) = (pair.into(), detail.to_string());
+        Step { pair, outcome, action: None, detail, order: None, awaited_blocks: 0 }
     }
 
     fn planned(pair: &str, action: String, detail: String, order: (Endpoint, Query)) -> Step {
@@ -92,7 +98,8 @@ pub(crate) fn plan_resolutions(pairs: &[Pair], wish: &Resolution, key: &SecretKe
             Ok(Response::Plan(plan)) => {
                 let (action, detail) = describe(&plan, &resolution);
                 let query = Query::ResolveExactly(resolution, plan.divergence);
-                Step::planned(pair, action, detail, (node, query))
+                let awaited_blocks = plan.to_loser_blocks.saturating_add(plan.to_winner_blocks);
+                Step { awaited_blocks, ..Step::planned(pair, action, detail, (node, query)) }
             }
             Ok(_) => Step::none(pair, Outcome::Failed, Failure::Nonsense),
             Err(failure) => Step::none(pair, Outcome::Failed, failure),
@@ -130,23 +137,26 @@ fn resolution_for(
 }
 
 fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
-    let Resolution { winner, merge, force, clients } = resolution;
+    let Resolution { winner, merge, clients } = resolution;
     let Preview { divergence, loser, losers_clients, .. } = plan;
     let action = format!(
-        "{winner} wins divergence {divergence}{}{}{}",
+        "{winner} wins divergence {divergence}{}{}",
         if *merge { ", merging" } else { "" },
-        if *force { ", by force" } else { "" },
         match clients {
             LosersClients::Refuse => "",
             LosersClients::Keep => ", keeping the loser's clients",
             LosersClients::Disconnect => ", disconnecting the loser's clients",
         }
     );
-    let mut parts = vec![format!("{loser} receives {}", blocks(plan.to_loser_blocks))];
-    if plan.to_winner_blocks > 0 {
-        parts.push(format!("{winner} receives {}", blocks(plan.to_winner_blocks)));
+    let mut parts = Vec::new();
+    for (node, count) in [(loser, plan.to_loser_blocks), (winner, plan.to_winner_blocks)] {
+        if count > 0 {
+            parts.push(format!("it waits until {node} has fetched {}", blocks(count)));
+        }
     }
-    if plan.copy_blocks > 0 {
+    if plan.copy_blocks == 0 {
+        parts.push("no copy is needed so far".into());
+    } else {
         parts.push(format!("a copy keeps {} that {loser} wrote", blocks(plan.copy_blocks)));
     }
     if *losers_clients > 0 {
@@ -158,7 +168,8 @@ fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
 pub(crate) fn plan_releases(pairs: &[Pair], is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<Step> {
     let mut steps = Vec::new();
     for pair in pairs {
-        let copies: Vec<_> = pair.copies().into_iter().filter(|copy| is_wanted(copy)).collect();
+        let copies: Vec<_> =
+            pair.copies().into_iter().filter(|copy| !copy.replica && is_wanted(copy)).collect();
         if let Some(obstacle) = pair.obstacle() {
             steps.push(Step::none(&pair.pair, Outcome::Failed, obstacle));
         } else if copies.is_empty() {
@@ -225,9 +236,13 @@ pub(crate) fn carry_out(steps: &mut [Step], key: &SecretKey) {
         if round.is_empty() {
             return;
         }
+        let awaited = round.iter().map(|step| step.awaited_blocks).fold(0, u64::max);
+        // The count is the node's word, and no volume has more blocks than this.
+        let awaited = awaited.min(u32::MAX.into());
+        let limit = DECISION_LIMIT + Duration::from_secs(awaited / SLOWEST_BLOCKS_PER_SECOND);
         let orders = round.iter_mut().filter_map(|step| step.order.take()).collect();
         let mut silent = Vec::new();
-        for (step, answer) in round.into_iter().zip(ask_all(key, orders, DECISION_LIMIT)) {
+        for (step, answer) in round.into_iter().zip(ask_all(key, orders, limit)) {
             if answer.as_ref().is_err_and(|failure| !matches!(failure, Failure::Refused(_))) {
                 silent.push(step.pair.clone());
             }

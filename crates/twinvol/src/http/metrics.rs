@@ -4,12 +4,12 @@
 
 use std::fmt::{Display, Write};
 
-use twinvol_mirror::State;
+use twinvol_mirror::{Freshness, State};
 
 use crate::report::Report;
 use crate::report::health::{CHECKS, Health};
 use crate::report::latency::{BOUNDS_MICROS, Histogram, Operation};
-use crate::report::summary::state_name;
+use crate::report::summary::{freshness_name, state_name};
 use crate::units::{self, block_bytes};
 
 const STATES: [State; 6] = [
@@ -21,28 +21,37 @@ const STATES: [State; 6] = [
     State::Failed,
 ];
 
+const FRESHNESSES: [Freshness; 3] =
+    [Freshness::Current, Freshness::Behind, Freshness::PossiblyBehind];
+
 type Figure = (&'static str, u64, &'static str);
 
 #[rustfmt::skip]
 fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
     let status = &report.status;
-    let oldest_copy = report.copies.iter().map(|copy| copy.created_unix_seconds).min();
+    let oldest_copy = report.held_copies().map(|copy| copy.created_unix_seconds).min();
     let age = |since: Option<u64>| since.map_or(0, |since| now.saturating_sub(since));
     [
         ("state_age_seconds", age(report.state_since_unix_seconds), "Since the state last changed, or the daemon started"),
         ("linked", status.linked.into(), "Whether the link to the other node is up"),
+        ("serving_through_peer", status.serving_through_peer.into(), "Whether clients are served from the other node's volume"),
         ("problems", status.problems.len() as u64, "Things that need an operator"),
         ("clients", status.clients.into(), "NBD connections that have the volume open"),
         ("size_bytes", status.size_bytes, "The size of the volume"),
-        ("used_bytes", status.used_bytes, "Data held for the volume and its frozen images"),
-        ("changed_bytes", block_bytes(status.changed_blocks), "Written alone, and not mirrored yet"),
+        ("used_bytes", status.used_bytes, "Data held for the volume, the replica and the copies"),
+        ("changed_bytes", block_bytes(status.changed_blocks), "Written here, and not in the other node's volume"),
         ("changed_age_seconds", age(report.first_lone_write_unix_seconds()), "Since the first of those writes"),
-        ("missing_bytes", block_bytes(status.missing_blocks), "Still owed by the other node"),
-        ("unmirrored_bytes", block_bytes(status.changed_blocks + status.missing_blocks), "Changed plus missing; summed over the pair, all that is on one disk only"),
+        ("missing_bytes", block_bytes(status.missing_blocks), "Yet to be fetched from the other node"),
+        ("unmirrored_bytes", block_bytes(status.unmirrored_blocks), "Of this node's volume, on this disk only"),
+        ("peer_unmirrored_bytes", block_bytes(status.peer_unmirrored_blocks), "Of the other node's volume, on its disk only, as far as this node knows"),
+        ("lost_bytes", block_bytes(status.lost_blocks), "Of the volume, and readable on neither disk"),
         ("resync_size_bytes", block_bytes(status.resync_total_blocks), "All that the present resync moves, in both directions"),
         ("resync_remaining_bytes", block_bytes(status.resync_remaining_blocks), "Left to move, in both directions"),
         ("generations", status.history.len() as u64, "Entries in the generation history"),
-        ("copies", report.copies.len() as u64, "Divergence copies that await release"),
+        ("copies", report.held_copies().count() as u64, "Divergence copies that await release"),
+        ("partial_copies", report.copies.iter().filter(|copy| copy.partial).count() as u64, "Listed copies that never arrived whole"),
+        ("doubt_copies", status.doubt_copies.len() as u64, "Copies of writes that were never acknowledged"),
+        ("replica_changed_bytes", block_bytes(report.replica().map_or(0, |replica| replica.changed_blocks)), "Writes of the absent other node that the replica has, and the volume lacks"),
         ("copy_changed_bytes", block_bytes(report.blocks_in_copies()), "Writes that only divergence copies hold"),
         ("oldest_copy_age_seconds", age(oldest_copy), "Since the oldest divergence copy was made"),
         ("audit_entries", report.audit.entries, "Entries synced in the audit log"),
@@ -88,6 +97,11 @@ pub(super) fn render(report: &Report) -> String {
     for state in STATES {
         page.sample("", &[("state", state_name(state))], u8::from(state == status.state));
     }
+    page.family("freshness", "gauge", "1 for what the node knows of its own volume");
+    for freshness in FRESHNESSES {
+        let applies = freshness == status.freshness;
+        page.sample("", &[("freshness", freshness_name(freshness))], u8::from(applies));
+    }
     page.family("health", "gauge", "1 for the headline of `twinvol status`");
     for health in Health::ALL {
         let name = health.name().to_lowercase();
@@ -95,7 +109,7 @@ pub(super) fn render(report: &Report) -> String {
     }
     page.family("problem", "gauge", "1 for each problem that the node has");
     for check in CHECKS {
-        let applies = report.findings.iter().any(|finding| finding.id == check.id);
+        let applies = report.has(*check);
         let level = check.severity.name().to_lowercase();
         page.sample("", &[("id", check.id), ("level", &level)], u8::from(applies));
     }

@@ -4,7 +4,7 @@
 //! explained in docs/monitoring.md.
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{Problem, State};
+use twinvol_mirror::{Freshness, Problem, State, Status};
 
 use super::Report;
 use crate::units::{blocks, size};
@@ -65,18 +65,20 @@ checks! {
     DISK_HUNG: Err,
     DISK_FULL: Err,
     PEER_DISK_FULL: Err,
+    PEER_DISK_FAILED: Err,
     OLD_DISK: Err,
     JOINING: Err,
     DIVERGED: Err,
     MIRRORING_REFUSED: Err,
     LINK_REFUSED: Err,
-    BLOCKS_MISSING: Err,
     BLOCKS_LOST: Err,
+    TOO_MANY_COPIES: Err,
     SEPARATED: Warn,
     SERVING_OLD_IMAGE: Warn,
     RESYNCING: Warn,
     RESYNC_PAUSED: Warn,
     COPIES_HELD: Warn,
+    REPLICA_HELD: Warn,
     COPY_UNREADABLE: Warn,
     DAMAGE_SEEN: Warn,
     SPACE_LOW: Warn,
@@ -96,7 +98,8 @@ pub(crate) fn of_problem((problem, sentence): (Problem, String)) -> Finding {
         Problem::PeerDiskFull => PEER_DISK_FULL,
         Problem::OldDisk => OLD_DISK,
         Problem::MirroringRefused => MIRRORING_REFUSED,
-        Problem::BlocksMissing => BLOCKS_MISSING,
+        Problem::PeerDiskFailed => PEER_DISK_FAILED,
+        Problem::TooManyCopies => TOO_MANY_COPIES,
         Problem::BlocksLost => BLOCKS_LOST,
         Problem::CopyUnreadable => COPY_UNREADABLE,
     };
@@ -105,7 +108,7 @@ pub(crate) fn of_problem((problem, sentence): (Problem, String)) -> Finding {
 
 /// Adds what follows from the report's own figures, and sums up.
 pub(crate) fn assess(report: &mut Report) {
-    let more = [of_state(report), copies_held(report), damage_seen(report), space_low(report)];
+    let more = [of_state, copies_held, replica_held, damage_seen, space_low].map(|of| of(report));
     report.findings.extend(more.into_iter().flatten());
     report.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     report.health = report.findings.first().map_or(Health::Ok, |worst| worst.severity);
@@ -121,8 +124,9 @@ fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
         State::Diverged => DIVERGED.finding(
             "both nodes wrote while apart; see `twinvol diff`, and choose with `twinvol resolve`",
         ),
-        State::Separated if status.serving_whole_image => SERVING_OLD_IMAGE.finding(
-            "this node serves its image from before an unfinished resync; restore the link",
+        State::Separated if serves_old_data(status) => SERVING_OLD_IMAGE.finding(
+            "this node is behind, and serves its volume as it was before an unfinished resync; \
+             restore the link",
         ),
         State::Separated => {
             SEPARATED.finding("writes go to one disk only; restore the link or the other node")
@@ -136,8 +140,26 @@ fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
     })
 }
 
+/// It knows that the other node has newer data, and cannot reach that.
+pub(crate) fn serves_old_data(status: &Status) -> bool {
+    status.freshness == Freshness::Behind && !status.linked && !status.outdated
+}
+
+fn replica_held(report: &Report) -> Option<Finding> {
+    report.replica().map(|replica| {
+        REPLICA_HELD.finding(format!(
+            "{}replica {} has {} that {} wrote, and that this volume lacks; bring that node back, \
+             or if it is gone for good, see `twinvol copies` and `twinvol promote`",
+            if replica.partial { "the partial " } else { "" },
+            replica.id,
+            blocks(replica.changed_blocks),
+            replica.node
+        ))
+    })
+}
+
 fn copies_held(report: &Report) -> Option<Finding> {
-    let (copies, held) = (&report.copies, report.blocks_in_copies());
+    let (copies, held) = (Vec::from_iter(report.held_copies()), report.blocks_in_copies());
     (!copies.is_empty()).then(|| {
         COPIES_HELD.finding(format!(
             "{} keep{} {} that the volume lacks; see `twinvol copies`, recover what is needed, \

@@ -77,6 +77,11 @@ impl Syncs {
         }
     }
 
+    /// Their disk has been replaced.
+    pub(crate) fn forget_running(&mut self) {
+        self.under_way.clear();
+    }
+
     pub(crate) fn ended(&mut self, now: Duration, id: OpId) {
         if let Some(at) = self.under_way.iter().position(|(sync, _)| *sync == id) {
             self.took.record(now.saturating_sub(self.under_way.swap_remove(at).1));

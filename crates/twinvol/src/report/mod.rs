@@ -11,10 +11,11 @@ pub mod partitions;
 pub mod summary;
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyInfo, Status};
+use twinvol_mirror::{CopyInfo, State, Status};
 
-use self::health::{COPIES_HELD, Finding, Health, OF_STATES};
+use self::health::{COPIES_HELD, Check, Finding, Health, OF_STATES};
 use self::latency::{Histogram, Requests};
+use crate::directory::Space;
 use crate::directory::keys::PublicKey;
 use crate::directory::settings::Settings;
 use crate::units::{block_bytes, blocks, date};
@@ -51,27 +52,31 @@ impl Report {
         self.findings.iter().filter(move |finding| !is_shown(&finding.id))
     }
 
-    /// Writes that only divergence copies hold.
-    pub(crate) fn blocks_in_copies(&self) -> u64 {
-        self.copies.iter().map(|copy| copy.changed_blocks).fold(0, u64::saturating_add)
+    /// Those that await release. A listed replica goes by itself once the other node is back.
+    pub(crate) fn held_copies(&self) -> impl Iterator<Item = &CopyReport> {
+        self.copies.iter().filter(|copy| !copy.replica)
     }
 
-    /// Of the writes that are not mirrored yet.
+    /// The other node's volume, if that node is away and had writes that this volume lacks.
+    pub(crate) fn replica(&self) -> Option<&CopyReport> {
+        self.copies.iter().find(|copy| copy.replica)
+    }
+
+    /// Writes that only divergence copies hold.
+    pub(crate) fn blocks_in_copies(&self) -> u64 {
+        self.held_copies().map(|copy| copy.changed_blocks).fold(0, u64::saturating_add)
+    }
+
+    pub(crate) fn has(&self, check: Check) -> bool {
+        self.findings.iter().any(|finding| finding.id == check.id)
+    }
+
+    /// Of the writes that the other node's volume lacks.
     pub fn first_lone_write_unix_seconds(&self) -> Option<u64> {
         let since_shared = self.status.history.iter().rev().take_while(|it| it.node.is_some());
         let first = since_shared.last().filter(|_| self.status.changed_blocks > 0);
         first.map(|generation| generation.began_unix_seconds)
     }
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Space {
-    /// The file system that holds the store.
-    pub disk_bytes: u64,
-    /// The store's files, which never shrink.
-    pub store_bytes: u64,
-    /// Free on the file system, plus free inside the store.
-    pub room_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -92,6 +97,12 @@ pub struct CopyReport {
     pub created_unix_seconds: u64,
     pub complete: bool,
     pub unreadable_blocks: u64,
+    /// It never arrived whole, so it is no image of any one instant.
+    #[serde(default)]
+    pub partial: bool,
+    /// It is this node's replica of the other's volume, and is listed only while nothing feeds it.
+    #[serde(default)]
+    pub replica: bool,
 }
 
 impl CopyReport {
@@ -104,13 +115,32 @@ impl CopyReport {
             created_unix_seconds: copy.created_unix_seconds,
             complete: copy.complete,
             unreadable_blocks: copy.unreadable_blocks,
+            partial: copy.partial,
+            replica: copy.replica,
         }
     }
 
     /// What it holds, and since when.
     pub(crate) fn describe(&self) -> String {
         let (amount, date) = (blocks(self.changed_blocks), date(self.created_unix_seconds));
-        format!("{amount} that {} wrote, set aside at {date}", self.node)
+        match self.replica {
+            true => format!("{amount} that {} wrote, in this node's replica of it", self.node),
+            false => format!("{amount} that {} wrote, set aside at {date}", self.node),
+        }
+    }
+
+    /// What its reader should know.
+    pub(crate) fn caveats(&self) -> impl Iterator<Item = String> {
+        let unreadable = || format!("unreadable on this node: {}", blocks(self.unreadable_blocks));
+        [
+            self.partial.then(|| {
+                "partial: it never arrived whole, and mixes older and newer blocks".into()
+            }),
+            (!self.complete).then(|| "still being copied to this node".into()),
+            (self.unreadable_blocks > 0).then(unreadable),
+        ]
+        .into_iter()
+        .flatten()
     }
 }
 
@@ -121,6 +151,12 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    /// A diverged pair has one too, until each node has all of the other's volume.
+    pub(crate) fn applies_to(status: &Status) -> bool {
+        status.state == State::Resyncing
+            || (status.state == State::Diverged && status.resync_remaining_blocks > 0)
+    }
+
     pub(crate) fn of(status: &Status) -> Progress {
         let remaining = block_bytes(status.resync_remaining_blocks);
         let total_bytes = block_bytes(status.resync_total_blocks).max(remaining);

@@ -1,8 +1,8 @@
 //! A node's status for people: the state, what it means, and what to do next.
 
-use twinvol_mirror::{State, Status};
+use twinvol_mirror::{Freshness, State, Status};
 
-use super::health::{Finding, Health, OF_STATES};
+use super::health::{Finding, Health, OF_STATES, serves_old_data};
 use super::{Progress, Report};
 use crate::units::{self, blocks, size};
 
@@ -22,6 +22,28 @@ pub fn state_name(state: State) -> &'static str {
     }
 }
 
+pub fn freshness_name(freshness: Freshness) -> &'static str {
+    match freshness {
+        Freshness::Current => "current",
+        Freshness::Behind => "behind",
+        Freshness::PossiblyBehind => "possibly_behind",
+    }
+}
+
+/// What the node knows of its own volume, and where its clients' requests go.
+pub(crate) fn describe_freshness(status: &Status) -> String {
+    let known = match status.freshness {
+        Freshness::Current => "current",
+        Freshness::Behind if status.outdated => "behind, and outdated",
+        Freshness::Behind => "behind",
+        Freshness::PossiblyBehind => "possibly behind: the other node may have written",
+    };
+    match status.serving_through_peer {
+        true => format!("{known}; clients are served through the other node"),
+        false => known.to_owned(),
+    }
+}
+
 pub fn render(report: &Report) -> String {
     let status = &report.status;
     let mut text = String::new();
@@ -38,6 +60,7 @@ pub fn render(report: &Report) -> String {
     row("node", &status.node);
     let since = report.state_since_unix_seconds.map(|time| format!(", since {}", ago(time)));
     row("state", &format!("{}{}", state_name(status.state), since.unwrap_or_default()));
+    row("data", &wrap(&describe_freshness(status)));
     let (meaning, action) = explain(status);
     row("status", &wrap(meaning));
     if let Some(action) = action {
@@ -55,21 +78,27 @@ pub fn render(report: &Report) -> String {
     if let (State::Diverged | State::Resyncing, Some(rule)) = (status.state, status.rule) {
         row("verdict", &wrap(&rule.to_string()));
     }
-    if status.state == State::Resyncing {
+    if Progress::applies_to(status) {
         row("resync", &progress(report));
     }
     if status.changed_blocks > 0 {
         let since =
             report.first_lone_write_unix_seconds().map(|time| format!(", since {}", ago(time)));
         let changed = format!(
-            "{} on this node only{}",
+            "{} that the other volume lacks{}",
             blocks(status.changed_blocks),
             since.unwrap_or_default()
         );
         row("changed", &wrap(&changed));
     }
     if status.missing_blocks > 0 {
-        row("missing", &format!("{} on the other node only", blocks(status.missing_blocks)));
+        row("missing", &format!("{} yet to fetch", blocks(status.missing_blocks)));
+    }
+    if let Some(amounts) = on_one_disk(status) {
+        row("one disk", &wrap(&amounts));
+    }
+    if status.lost_blocks > 0 {
+        row("lost", &format!("{} that neither disk could read", blocks(status.lost_blocks)));
     }
     let peer = status.peer.as_deref().unwrap_or("not met yet");
     match (status.linked, &report.dial_error) {
@@ -78,8 +107,13 @@ pub fn render(report: &Report) -> String {
         (false, Some(error)) => row("peer", &wrap(&format!("{peer}, no link ({error})"))),
     }
     row("clients", &format!("{} at {}", status.clients, report.uri));
-    if let Some(oldest) = report.copies.iter().map(|copy| copy.created_unix_seconds).min() {
-        row("copies", &format!("{} held, the oldest since {}", report.copies.len(), ago(oldest)));
+    if let Some(oldest) = report.held_copies().map(|copy| copy.created_unix_seconds).min() {
+        let partial = match report.held_copies().filter(|copy| copy.partial).count() {
+            0 => String::new(),
+            count => format!(" ({count} partial)"),
+        };
+        let held = report.held_copies().count();
+        row("copies", &wrap(&format!("{held} held{partial}, the oldest since {}", ago(oldest))));
     }
     if let Some(space) = report.space {
         let (room, disk) = (size(space.room_bytes), size(space.disk_bytes));
@@ -87,10 +121,25 @@ pub fn render(report: &Report) -> String {
     }
     if let Some(newest) = status.doubt_copies.last() {
         let (count, id) = (status.doubt_copies.len(), &newest.id);
-        let meaning = "They matter only if the other node was rolled back to a snapshot.";
+        let meaning = "They hold writes that were never acknowledged, and expire by themselves.";
         row("doubt", &wrap(&format!("{count} small copies, the newest {id}. {meaning}")));
     }
     text
+}
+
+/// How much of each version would be lost with its own node's disk.
+fn on_one_disk(status: &Status) -> Option<String> {
+    let peer = status.peer.as_deref().unwrap_or("the other node");
+    let versions =
+        [(status.node.as_str(), status.unmirrored_blocks), (peer, status.peer_unmirrored_blocks)];
+    let at_risk = versions.into_iter().filter(|(_, count)| *count > 0);
+    let amounts =
+        Vec::from_iter(at_risk.map(|(node, count)| format!("{} only on {node}", blocks(count))));
+    match status.state {
+        _ if !amounts.is_empty() => Some(amounts.join("; ")),
+        State::Diverged => Some("nothing: both versions are whole on both nodes".into()),
+        _ => None,
+    }
 }
 
 fn ago(unix_seconds: u64) -> String {
@@ -99,8 +148,6 @@ fn ago(unix_seconds: u64) -> String {
 }
 
 pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
-    const RESTORE_OR_REVERT: &str = "Restore the link. If the other node is gone for good, \
-        `twinvol revert` goes back to the last whole image.";
     match status.state {
         State::Joining => (
             "This node is new or was emptied. Clients wait until it has met the other node.",
@@ -110,18 +157,26 @@ pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
             ("The nodes are level. Each write is on both disks before its reply.", None)
         }
         State::Resyncing => (
-            "New writes are mirrored while the blocks that one node lacks are copied.",
+            "New writes are mirrored while one node fetches the blocks that it lacks.",
             (status.resync_limit_bytes_per_second == Some(0))
                 .then_some("The resync is paused. `twinvol resync --resume` lets it go on."),
         ),
-        State::Separated if status.serving_whole_image => (
-            "The link was lost during a resync. This node serves its last whole image, which is \
-             older than the other node's data.",
-            Some("Restore the link. Writing here before then may make the pair diverge."),
+        State::Separated if status.serving_through_peer => (
+            "This node's disk is too full to take writes. Its clients are served from the other \
+             node's disk, and their writes are on that disk only.",
+            Some("Make room on this disk. The node then catches up by itself."),
         ),
-        State::Separated if status.missing_blocks > 0 => (
-            "The link was lost during a resync. Reading a block that has not arrived yet fails.",
-            Some(if status.has_whole_image { RESTORE_OR_REVERT } else { "Restore the link." }),
+        State::Separated if status.outdated => (
+            "This disk lacks writes that were acknowledged, so the node serves nothing alone.",
+            Some(
+                "Restore the link. If the other node's disk is gone for good, `twinvol accept` \
+                 serves this one as it is.",
+            ),
+        ),
+        State::Separated if serves_old_data(status) => (
+            "The link was lost during a resync. This node serves its own volume, which is older \
+             than the other node's.",
+            Some("Restore the link. Writing here before then makes the pair diverge."),
         ),
         State::Separated => (
             "This node is not mirroring. Writes go to its own disk only, and are marked.",
@@ -133,16 +188,25 @@ pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
             }),
         ),
         State::Diverged => (
-            "Both nodes wrote while they were apart. Both still take writes, nothing is mirrored, \
-             and neither version will be overwritten.",
+            "Both nodes wrote while they were apart. Both still take writes, each keeps a replica \
+             of the other's volume, and neither version will be overwritten.",
             Some(
                 "See what each wrote with `twinvol diff`, then choose with `twinvol resolve \
                  --winner NODE`. The other side's writes are kept as a divergence copy.",
             ),
         ),
+        State::Failed if status.serving_through_peer => (
+            "This node's disk is out of service. Its clients are served from the other node's \
+             disk, and their writes are on that disk only.",
+            Some("See to this disk. Once it is repaired or replaced, run `twinvol attach`."),
+        ),
         State::Failed => (
-            "This node is out of service.",
-            Some("Move clients to the other node, and see to this disk."),
+            "This node's disk is out of service, and the other node is away or lacks some of its \
+             writes, so clients are not served.",
+            Some(
+                "Move clients to the other node, and see to this disk. Once it is repaired or \
+                 replaced, run `twinvol attach`.",
+            ),
         ),
     }
 }

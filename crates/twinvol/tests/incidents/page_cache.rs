@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token, Waker};
 use rustix::fs::{OFlags, fcntl_setfl};
-use twinvol::daemon::disk::{Files, engine};
-use twinvol::directory::settings::DiskEngine;
+use twinvol::disk::{DiskEngine, Files, engine};
 use twinvol_store::disk::{Disk, File, Op, OpId};
 
 use crate::support::*;

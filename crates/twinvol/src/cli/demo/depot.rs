@@ -1,6 +1,7 @@
 //! Two child daemons in a temporary directory, driven through the command line.
 
-use std::fs::{self, File};
+use std::cell::RefCell;
+use std::fs::{self, OpenOptions};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -31,7 +32,7 @@ pub(super) struct Server {
     pub(super) uri: Uri,
     pub(super) http: SocketAddr,
     program: PathBuf,
-    daemon: Option<Child>,
+    daemon: RefCell<Option<Child>>,
 }
 
 impl Depot {
@@ -44,13 +45,13 @@ impl Depot {
         let addresses = ports.iter().map(TcpListener::local_addr).collect::<Result<Vec<_>, _>>()?;
         let (listen, http) = addresses.split_at(2);
 
-        let mut servers = [("north", http[0]), ("south", http[1])].map(|(name, http)| Server {
+        let servers = [("north", http[0]), ("south", http[1])].map(|(name, http)| Server {
             name,
             dir: files.path().join(name),
             uri: Address::Unix(files.path().join(format!("{name}.sock"))).export(""),
             http,
             program: program.clone(),
-            daemon: None,
+            daemon: RefCell::default(),
         });
         let fibre = Fibre::default();
         let north_key = servers[0].init(listen[0], fibre.lead_to(listen[1])?)?;
@@ -58,7 +59,7 @@ impl Depot {
         servers[0].run("trust", &[south_key.trim()])?;
         servers[1].run("trust", &[north_key.trim()])?;
         drop(ports);
-        servers.iter_mut().try_for_each(Server::start)?;
+        servers.iter().try_for_each(Server::start)?;
         Ok(Depot { fibre, servers, interrupt, _files: files })
     }
 
@@ -114,10 +115,23 @@ impl Server {
         )
     }
 
-    fn start(&mut self) -> Result<()> {
-        let log = File::create(self.log())?;
-        self.daemon = Some(self.command("serve").stdout(log.try_clone()?).stderr(log).spawn()?);
+    pub(super) fn start(&self) -> Result<()> {
+        let log = OpenOptions::new().append(true).create(true).open(self.log())?;
+        let daemon = self.command("serve").stdout(log.try_clone()?).stderr(log).spawn()?;
+        self.daemon.replace(Some(daemon));
         Ok(())
+    }
+
+    /// Kills the daemon, and destroys its data.
+    pub(super) fn lose_disk(&self) -> Result<()> {
+        self.kill();
+        Ok(fs::remove_dir_all(self.dir.join("data"))?)
+    }
+
+    fn kill(&self) {
+        if let Some(mut daemon) = self.daemon.take() {
+            let _ = daemon.kill().and_then(|()| daemon.wait());
+        }
     }
 
     /// Runs `twinvol SUBCOMMAND DIR ARGUMENTS...`, and returns its result.
@@ -158,8 +172,6 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         // Its files are about to be removed, so there is nothing to stop gently for.
-        if let Some(daemon) = &mut self.daemon {
-            let _ = daemon.kill().and_then(|()| daemon.wait());
-        }
+        self.kill();
     }
 }

@@ -24,6 +24,9 @@ const NORTHS_SALE: &str = "14:31 Dunmoor, return, 12.40";
 const SOUTHS_SALE: &str = "14:32 Elm Cross, season, 96.00";
 /// Both offices take the next free line, and neither can know of the other.
 const CONTESTED_LINE: u64 = 4;
+const NORTHS_LAST_SALE: &str = "17:05 Fern Bank, single, 2.90";
+const SOUTHS_LAST_SALE: &str = "17:06 Gorse Lane, return, 9.60";
+const LAST_LINE: u64 = 5;
 
 struct Story<'a> {
     depot: &'a Depot,
@@ -40,7 +43,14 @@ pub(super) fn tell(depot: &Depot, screen: &Screen, keep: bool) -> Result<()> {
     story.resync()?;
     story.diverge()?;
     story.resolve()?;
-    story.audit(keep)
+    story.audit()?;
+    story.lose_a_disk()?;
+    if !keep {
+        screen.chapter(
+            "No sale was lost. `twinvol demo --keep` leaves the pair running for you to try.",
+        )?;
+    }
+    Ok(())
 }
 
 impl Story<'_> {
@@ -142,7 +152,7 @@ impl Story<'_> {
         screen.check(line == NORTHS_SALE, &format!("connected again, and south now reads: {line}"))
     }
 
-    fn audit(&self, keep: bool) -> Result<()> {
+    fn audit(&self) -> Result<()> {
         let Story { depot, screen, north, .. } = self;
         screen.chapter("6. The auditor asks: where is south's sale?")?;
         self.operator(north, "copies", &[])?;
@@ -158,15 +168,40 @@ impl Story<'_> {
                 &format!("the copy on {} reads: {line}", server.name),
             )?;
         }
-        screen.say(
-            "It is the whole volume as south had it, and it stays until someone releases it.",
-        )?;
-        if !keep {
-            screen.chapter(
-                "No sale was lost. `twinvol demo --keep` leaves the pair running for you to try.",
-            )?;
-        }
-        Ok(())
+        screen
+            .say("It is the whole volume as south had it, and it stays until someone releases it.")
+    }
+
+    fn lose_a_disk(&self) -> Result<()> {
+        let Story { depot, screen, north, south } = self;
+        screen.chapter("7. They diverge again, and south's disk dies before anyone decides")?;
+        depot.fibre.set_cut(true);
+        self.sell(north, LAST_LINE, NORTHS_LAST_SALE)?;
+        self.sell(south, LAST_LINE, SOUTHS_LAST_SALE)?;
+        depot.fibre.set_cut(false);
+        depot.wait_for("diverged")?;
+        depot.wait_until("north has south's version", || {
+            Ok(south.count("unmirrored_blocks")? == 0)
+        })?;
+        screen.say("The fibre is mended, and each node fetches the other's version.")?;
+        south.lose_disk()?;
+        screen.say("south's disk is destroyed.")?;
+        let read_newest_copy = |server: &Server| -> Result<String> {
+            let copies = server.json("copies")?;
+            let Some(uri) = copies[1]["uri"].as_str() else { return Ok(String::new()) };
+            ledger(&mut Client::connect(&uri.parse()?, PATIENCE)?, LAST_LINE)
+        };
+        depot.wait_until("north lists its replica", || Ok(!read_newest_copy(north)?.is_empty()))?;
+        let line = read_newest_copy(north)?;
+        screen
+            .check(line == SOUTHS_LAST_SALE, &format!("north's replica of south reads: {line}"))?;
+
+        screen.say("south gets an empty disk, and is filled from north.")?;
+        south.start()?;
+        depot.wait_for("connected")?;
+        let has_both = ledger(&mut south.client()?, LAST_LINE)? == NORTHS_LAST_SALE
+            && read_newest_copy(south)? == SOUTHS_LAST_SALE;
+        screen.check(has_both, "south has north's sale in the volume, and its own in a copy")
     }
 
     fn sell(&self, server: &Server, line: u64, sale: &str) -> Result<()> {

@@ -1,7 +1,10 @@
 //! The fleet, for people: one row to a pair, so that `grep` and `head` work.
 
+use twinvol_mirror::Freshness;
+
 use crate::fleet::steps::{Outcome, Step};
 use crate::fleet::survey::{Member, Pair};
+use crate::report::Report;
 use crate::report::summary::state_name;
 use crate::units::size;
 
@@ -26,7 +29,14 @@ pub(super) fn status(pairs: &[Pair]) -> String {
 
 fn row(pair: &Pair) -> [String; 5] {
     let node = |node: &Member| match &node.status {
-        Some(report) => format!("{} {}", node.name(), state_name(report.status.state)),
+        Some(Report { status, .. }) => {
+            let note = match status.freshness {
+                _ if status.serving_through_peer => " (through its peer)",
+                Freshness::Behind => " (behind)",
+                Freshness::Current | Freshness::PossiblyBehind => "",
+            };
+            format!("{} {}{note}", node.name(), state_name(status.state))
+        }
         None => format!("{} ?", node.name()),
     };
     let if_known = |text| if pair.answering().count() > 0 { text } else { "?".to_owned() };

@@ -9,11 +9,12 @@ use anyhow::{Context, Result, bail, ensure};
 use socket2::Socket;
 use twinvol_mirror::Asker;
 
+use super::Roster;
 use super::lobby::{Guest, Lobby};
-use super::{Operator, Roster};
 use crate::control::{self, Query, Response, read_query, write_line};
 use crate::daemon::Handle;
 use crate::directory::keys::PublicKey;
+use crate::directory::operators::Operator;
 use crate::system::net::Impatient;
 
 /// For each key, so that a stolen read-only one cannot lock the others out.
@@ -92,7 +93,7 @@ mod tests {
     fn each_role_may_ask_just_so_much() {
         let key = SecretKey::generate().unwrap().public();
         let (winner, clients) = ("a".to_owned(), LosersClients::Keep);
-        let resolution = Resolution { winner, merge: false, force: false, clients };
+        let resolution = Resolution { winner, merge: false, clients };
         for (query, watcher_and_decider) in [
             (Query::Status, [true, true]),
             (Query::Diff { max_ranges: 0 }, [true, true]),
@@ -102,8 +103,11 @@ mod tests {
             (Query::Diff { max_ranges: usize::MAX }, [false, false]),
             (Query::Resolve(resolution), [false, false]),
             (Query::Export { copy: None }, [false, false]),
-            (Query::Sudo { user: "root".into(), query: Query::Revert.into() }, [false, false]),
-            (Query::Revert, [false, false]),
+            (Query::Sudo { user: "root".into(), query: Query::Accept.into() }, [false, false]),
+            (Query::Promote { copy: CopyId(1), force: false }, [false, false]),
+            (Query::Accept, [false, false]),
+            (Query::Empty, [false, false]),
+            (Query::Attach, [false, false]),
             (Query::ReloadKeys, [false, false]),
         ] {
             let allowed = [true, false].map(|read_only| {

@@ -1,4 +1,9 @@
 //! One NBD connection.
+//!
+//! A client has *gone* once nobody can be waiting for its replies: its socket is closed or reset,
+//! or its input ends without `NBD_CMD_DISC`. libnbd sends that command, shuts down only its sending
+//! half, and waits, so such a client is served to the end. Over TCP that looks the same as a close,
+//! until the first reply is refused; the date on each write covers that gap.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -6,9 +11,10 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use rustls::{ServerConfig, ServerConnection};
-use twinvol_mirror::{Export, Node};
+use twinvol_mirror::{ClientId, Export, Node};
 use twinvol_nbd::{Connection, Event, Request, TlsPolicy};
 
+use super::arrivals::Arrivals;
 use super::exports;
 use super::quota::{Load, MODEST, Quota};
 use crate::system::net::Stream;
@@ -30,9 +36,16 @@ enum Phase {
     Closing,
 }
 
+/// A request that is within the quota, on its way to the node.
+pub(super) struct Parsed {
+    pub(super) request: Request,
+    pub(super) load: Load,
+    pub(super) sent_after: Duration,
+}
+
 pub(super) struct Client {
     /// Never reused, unlike its place in the table.
-    pub(super) serial: u64,
+    pub(super) serial: ClientId,
     pub(super) stream: Stream,
     pub(super) nbd: Connection,
     pub(super) export: Option<Export>,
@@ -45,19 +58,28 @@ pub(super) struct Client {
     tls: Option<Arc<ServerConfig>>,
     phase: Phase,
     input: BytesMut,
+    arrivals: Arrivals,
+    /// The dates of the last read's bytes, and of the first byte of the next request.
+    read_sent_after: Duration,
+    request_sent_after: Duration,
+    /// All that the client will send has been read.
+    input_ended: bool,
+    /// It has sent `NBD_CMD_DISC`, which may still lie in `input`.
+    asked_to_disconnect: bool,
     /// Parsed, but not yet within the quota.
     held_back: Option<Request>,
     /// The size of the large payload that is being read.
     reserved_bytes: usize,
-    /// What the quota was last told that the payload and the unsent replies take.
+    /// What the quota was last told that the input and the unsent replies take.
     charged_bytes: usize,
     moved_bytes: usize,
 }
 
 impl Client {
     pub(super) fn new(
-        serial: u64,
+        serial: ClientId,
         stream: Stream,
+        is_tcp: bool,
         tls: Option<Arc<ServerConfig>>,
         now: Duration,
     ) -> Client {
@@ -72,6 +94,11 @@ impl Client {
             tls,
             phase: Phase::Reading,
             input: BytesMut::new(),
+            arrivals: Arrivals::new(is_tcp),
+            read_sent_after: Duration::ZERO,
+            request_sent_after: Duration::ZERO,
+            input_ended: false,
+            asked_to_disconnect: false,
             held_back: None,
             reserved_bytes: 0,
             charged_bytes: 0,
@@ -79,13 +106,23 @@ impl Client {
         }
     }
 
-    /// Adds to `requests` all that the quota allows, reading the socket once at most.
+    /// What the event reports happened after `quiet`.
+    pub(super) fn note_readiness(&mut self, event: &mio::event::Event, quiet: Duration) {
+        // The first event also reports what came before the socket was watched.
+        if self.export.is_some() && !self.stream.is_readable() {
+            self.arrivals.was_empty(quiet);
+        }
+        self.stream.note_readiness(event);
+    }
+
+    /// Passes on all requests that the quota allows, reading the socket once at most.
     pub(super) fn receive(
         &mut self,
+        now: Duration,
         node: &Node,
         quota: &mut Quota,
         scratch: &mut [u8],
-        requests: &mut Vec<(Request, Load)>,
+        mut pass_on: impl FnMut(Parsed),
     ) -> io::Result<()> {
         if self.phase == Phase::Waiting {
             self.phase = Phase::Reading;
@@ -106,46 +143,94 @@ impl Client {
                     if std::mem::take(&mut self.reserved_bytes) > 0 || self.admit(quota, load) {
                         self.submitted += load;
                         quota.exchange(Load::NONE, load);
-                        requests.push((request, load));
+                        let sent_after =
+                            std::mem::replace(&mut self.request_sent_after, self.read_sent_after);
+                        pass_on(Parsed { request, load, sent_after });
                     } else {
                         self.held_back = Some(request);
                     }
                 }
+                Event::NeedInput(_) if self.input_ended => self.phase = Phase::Closing,
                 Event::NeedInput(_) if has_read || !self.stream.is_readable() => break,
                 Event::NeedInput(bytes) => {
                     has_read = true;
-                    self.read(bytes, quota, scratch)?;
+                    if self.make_room(bytes, quota, scratch.len()) {
+                        self.read(now, scratch)?;
+                    }
                 }
                 Event::Opened(export) => self.export = Some(exports::identify(&export)),
                 Event::StartTls => self.phase = Phase::StartingTls,
-                Event::Closed => self.phase = Phase::Closing,
+                Event::Closed => (self.phase, self.asked_to_disconnect) = (Phase::Closing, true),
             }
         }
         Ok(())
     }
 
-    fn read(&mut self, needed: usize, quota: &mut Quota, scratch: &mut [u8]) -> io::Result<()> {
+    fn make_room(&mut self, needed: usize, quota: &mut Quota, read_bytes: usize) -> bool {
         if self.reserved_bytes == 0 {
             let large = if needed > SMALL_PAYLOAD_BYTES { self.input.len() + needed } else { 0 };
             if !self.admit(quota, Load::request(large)) {
-                return Ok(());
+                return false;
             }
             if large > 0 {
                 self.reserved_bytes = large;
-                self.input.reserve(needed + scratch.len());
+                self.input.reserve(needed + read_bytes);
                 self.charge(quota);
             }
         }
+        true
+    }
+
+    fn read(&mut self, now: Duration, scratch: &mut [u8]) -> io::Result<()> {
+        self.read_sent_after = self.arrivals.before_read(now, || self.stream.unread_bytes())?;
+        if self.input.is_empty() && self.nbd.is_between_requests() {
+            self.request_sent_after = self.read_sent_after;
+        }
+        let count = self.read_once(scratch)?;
+        self.arrivals.after_read(now, count);
+        if !self.stream.is_readable() {
+            self.arrivals.was_empty(now);
+        }
+        Ok(())
+    }
+
+    fn read_once(&mut self, scratch: &mut [u8]) -> io::Result<usize> {
         let append = |bytes: &[u8]| {
             self.input.extend_from_slice(bytes);
             Ok(())
         };
-        match self.stream.receive(scratch, append) {
-            Ok(count) => self.moved_bytes += count,
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => self.phase = Phase::Closing,
-            Err(error) => return Err(error),
+        let count = match self.stream.receive(scratch, append) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                self.input_ended = true;
+                0
+            }
+            count => count?,
+        };
+        self.moved_bytes += count;
+        Ok(count)
+    }
+
+    /// Once the client's input ends, this reads the rest of it, even past the quota, to see how.
+    pub(super) fn has_gone(&mut self, quota: &mut Quota, scratch: &mut [u8]) -> io::Result<bool> {
+        let ends = self.input_ended || self.stream.input_ends();
+        if self.export.is_none() || !ends {
+            return Ok(false);
         }
-        Ok(())
+        if self.stream.is_hung_up() {
+            return Ok(true);
+        }
+        if !self.asked_to_disconnect {
+            if !quota.could_hold(Load::bytes(self.stream.unread_bytes()?)) {
+                return Err(io::Error::other("there is no room for its last requests"));
+            }
+            // These bytes keep the date of the last read, which is the earlier.
+            while !self.input_ended && self.stream.is_readable() {
+                self.read_once(scratch)?;
+            }
+            self.asked_to_disconnect = self.nbd.leads_to_disconnect(&self.input);
+            self.charge(quota);
+        }
+        Ok(!self.asked_to_disconnect)
     }
 
     fn admit(&mut self, quota: &mut Quota, more: Load) -> bool {
@@ -158,7 +243,8 @@ impl Client {
     }
 
     fn charge(&mut self, quota: &mut Quota) {
-        let bytes = self.reserved_bytes + self.nbd.output().remaining();
+        let last_requests = if self.input_ended { self.input.len() } else { 0 };
+        let bytes = self.reserved_bytes + last_requests + self.nbd.output().remaining();
         quota.exchange(Load::bytes(self.charged_bytes), Load::bytes(bytes));
         self.charged_bytes = bytes;
     }
@@ -202,7 +288,7 @@ impl Client {
     }
 
     pub(super) fn has_work(&self) -> bool {
-        (self.phase == Phase::Reading && self.stream.is_readable())
+        (self.phase == Phase::Reading && (self.stream.is_readable() || self.input_ended))
             || (self.has_unsent() && self.stream.is_writable())
     }
 

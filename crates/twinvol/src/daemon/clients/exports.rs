@@ -15,7 +15,10 @@ pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
     };
     let copies = node.copies().into_iter().map(|copy| nbd::Export {
         name: format!("{COPY_EXPORT_PREFIX}{}", copy.id),
-        description: format!("divergence copy: the volume as node {} had it", copy.node),
+        description: match copy.partial {
+            true => format!("partial copy: node {}'s volume, as far as it arrived", copy.node),
+            false => format!("divergence copy: the volume as node {} had it", copy.node),
+        },
         size_bytes: identity.size_bytes,
         read_only: true,
     });
@@ -82,6 +85,8 @@ fn errno(error: RequestError) -> Errno {
         RequestError::NoSuchExport
         | RequestError::Unavailable
         | RequestError::DiskFailed
-        | RequestError::Replaced => Errno::Io,
+        | RequestError::Replaced
+        | RequestError::Abandoned
+        | RequestError::Overtaken => Errno::Io,
     }
 }

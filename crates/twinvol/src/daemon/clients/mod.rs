@@ -1,10 +1,14 @@
 //! The NBD server: many clients on the event loop, none of which can starve another.
 //!
-//! Each client gets one read in a turn, and a [`quota`] bounds what it can hold.
+//! Each client gets one read in a turn, and a [`quota`] bounds what it can hold. Reading and
+//! submitting are two steps, so that the event loop can find out in between who has gone.
 
+mod arrivals;
 mod client;
 mod exports;
 mod quota;
+#[cfg(test)]
+mod tests;
 pub(crate) mod tls;
 
 use std::io::{self, ErrorKind};
@@ -14,16 +18,16 @@ use std::time::Duration;
 use mio::{Registry, Token};
 use rustls::ServerConfig;
 use slab::Slab;
-use socket2::{Socket, TcpKeepalive};
-use twinvol_mirror::{Event, Export, Node, Reply, RequestError, RequestId};
+use socket2::Socket;
+use twinvol_mirror::{ClientId, Event, Export, Node, Reply, RequestError, RequestId};
 use twinvol_nbd::{Request, Ticket};
 
-use self::client::Client;
+use self::client::{Client, Parsed};
 use self::quota::{Load, Quota};
 use crate::daemon::token;
 use crate::log::Throttle;
 use crate::report::latency::{Operation, Requests};
-use crate::system::net::{Listener, Stream};
+use crate::system::net::{KEEPALIVE, Listener, Stream};
 
 const MAX_CLIENTS: usize = 1024;
 const ACCEPTS_PER_TURN: usize = 4;
@@ -31,11 +35,6 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// A client that sits on memory for this long is closed, but only if others are waiting for it.
 /// A paused virtual machine is otherwise welcome to stay.
 const STALL_LIMIT: Duration = Duration::from_secs(2);
-/// A client whose machine has died stops counting as one, and blocking `resolve`, in a minute.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(30))
-    .with_interval(Duration::from_secs(5))
-    .with_retries(6);
 
 pub(crate) struct Clients {
     /// Gone once the daemon is stopping.
@@ -46,9 +45,12 @@ pub(crate) struct Clients {
     active: Vec<usize>,
     /// The key is the request's id.
     submitted: Slab<Submitted>,
-    parsed: Vec<(Request, Load)>,
+    /// Each with its client's key.
+    parsed: Vec<(usize, Parsed)>,
+    /// Closed since the node was last told.
+    gone: Vec<ClientId>,
     quota: Quota,
-    last_serial: u64,
+    last_serial: ClientId,
     /// The node's count of clients may be out of date.
     recount: bool,
     complaints: Throttle,
@@ -57,7 +59,7 @@ pub(crate) struct Clients {
 
 struct Submitted {
     key: usize,
-    serial: u64,
+    serial: ClientId,
     ticket: Ticket,
     load: Load,
     operation: Operation,
@@ -77,6 +79,7 @@ impl Clients {
             active: Vec::new(),
             submitted: Slab::new(),
             parsed: Vec::new(),
+            gone: Vec::new(),
             quota: Quota::default(),
             last_serial: 0,
             recount: false,
@@ -85,28 +88,30 @@ impl Clients {
         })
     }
 
-    pub(crate) fn note_readiness(&mut self, event: &mio::event::Event) {
+    /// What the event reports happened after `quiet`.
+    pub(crate) fn note_readiness(&mut self, event: &mio::event::Event, quiet: Duration) {
         if event.token() == token::NBD_LISTENER {
             self.listener.iter_mut().for_each(Listener::note_readiness);
         } else if let Some(client) = self.activate(event.token().0 - token::CLIENTS.0) {
-            client.stream.note_readiness(event);
+            client.note_readiness(event, quiet);
         }
     }
 
     pub(crate) fn deadline(&self) -> Duration {
         let can_go_on =
             |client: &Client| client.has_work() || (client.is_waiting() && self.quota.freed);
-        if self.recount || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
+        let has_news = self.recount || !self.gone.is_empty();
+        if has_news || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
             return Duration::ZERO;
         }
         self.listener.as_ref().map_or(Duration::MAX, Listener::deadline)
     }
 
-    /// Passes new requests to the node.
+    /// Reads new requests. [`Self::submit`] must follow.
     pub(crate) fn receive(
         &mut self,
         now: Duration,
-        node: &mut Node,
+        node: &Node,
         registry: &Registry,
         scratch: &mut [u8],
     ) {
@@ -121,46 +126,55 @@ impl Clients {
             let key = self.active[index];
             let client = &mut self.clients[key];
             let had_volume_open = client.has_volume_open();
-            if let Err(error) = client.receive(node, &mut self.quota, scratch, &mut self.parsed) {
+            let pass_on = |parsed| self.parsed.push((key, parsed));
+            if let Err(error) = client.receive(now, node, &mut self.quota, scratch, pass_on) {
                 failed.push((key, error));
             }
             self.recount |= client.has_volume_open() != had_volume_open;
-            self.report_count(now, node);
-            self.submit_parsed(now, node, key);
         }
         for (key, error) in failed {
             self.close(now, key, Some(error));
         }
-        self.report_count(now, node);
     }
 
-    fn submit_parsed(&mut self, now: Duration, node: &mut Node, key: usize) {
-        let client = &mut self.clients[key];
-        for (Request { ticket, command }, load) in self.parsed.drain(..) {
-            let export = client.export.expect("requests follow the handshake");
-            if let Some(request) = exports::request(export, command) {
-                let (serial, operation) = (client.serial, Operation::of(&request));
-                let id = self.submitted.insert(Submitted {
-                    key,
-                    serial,
-                    ticket,
-                    load,
-                    operation,
-                    since: now,
-                });
-                node.handle(now, Event::Request { id: id as RequestId, request });
-            } else {
-                client.nbd.reply_done(ticket);
-                client.submitted -= load;
-                self.quota.exchange(load, Load::NONE);
+    /// Tells the node who has gone, and gives it the requests of the others.
+    pub(crate) fn submit(&mut self, now: Duration, node: &mut Node, scratch: &mut [u8]) {
+        let mut ended = Vec::new();
+        for &key in &self.active {
+            match self.clients[key].has_gone(&mut self.quota, scratch) {
+                Ok(false) => {}
+                outcome => ended.push((key, outcome.err())),
             }
         }
-    }
-
-    fn report_count(&mut self, now: Duration, node: &mut Node) {
+        for (key, failure) in ended {
+            self.close(now, key, failure);
+        }
+        self.gone.drain(..).for_each(|client| node.handle(now, Event::ClientGone(client)));
         if std::mem::take(&mut self.recount) {
             let count = self.clients.iter().map(|(_, client)| u32::from(client.has_volume_open()));
             node.handle(now, Event::Clients(count.sum()));
+        }
+        let mut parsed = std::mem::take(&mut self.parsed);
+        parsed.drain(..).for_each(|(key, one)| self.submit_one(now, node, key, one));
+        self.parsed = parsed;
+    }
+
+    fn submit_one(&mut self, now: Duration, node: &mut Node, key: usize, parsed: Parsed) {
+        let Parsed { request: Request { ticket, command }, load, sent_after } = parsed;
+        // Nothing is accepted between the two steps, so the key has no new owner.
+        let Some(client) = self.clients.get_mut(key) else {
+            return self.quota.exchange(load, Load::NONE);
+        };
+        let export = client.export.expect("requests follow the handshake");
+        if let Some(request) = exports::request(export, command) {
+            let (serial, operation) = (client.serial, Operation::of(&request));
+            let submitted = Submitted { key, serial, ticket, load, operation, since: now };
+            let id = self.submitted.insert(submitted) as RequestId;
+            node.handle(now, Event::Request { id, client: serial, sent_after, request });
+        } else {
+            client.nbd.reply_done(ticket);
+            client.submitted -= load;
+            self.quota.exchange(load, Load::NONE);
         }
     }
 
@@ -172,7 +186,10 @@ impl Clients {
     ) {
         let id = usize::try_from(id).expect("the id was a key");
         let Submitted { key, serial, ticket, load, operation, since } = self.submitted.remove(id);
-        self.requests.record(operation, now.saturating_sub(since), result.is_err());
+        // Nobody saw it fail, so it should raise no alert.
+        if result != Err(RequestError::Abandoned) {
+            self.requests.record(operation, now.saturating_sub(since), result.is_err());
+        }
         self.quota.exchange(load, Load::NONE);
         if let Some(client) = self.activate(key).filter(|client| client.serial == serial) {
             client.submitted -= load;
@@ -196,9 +213,17 @@ impl Clients {
         }
     }
 
-    /// Replies that are already due are sent if the socket takes them at once.
     pub(crate) fn disconnect_from_volume(&mut self, now: Duration) {
-        for key in self.keys_where(|client| client.export == Some(Export::Volume)) {
+        self.disconnect_where(now, |client| client.export == Some(Export::Volume));
+    }
+
+    pub(crate) fn disconnect(&mut self, now: Duration, id: ClientId) {
+        self.disconnect_where(now, |client| client.serial == id);
+    }
+
+    /// Replies that are already due are sent if the socket takes them at once.
+    fn disconnect_where(&mut self, now: Duration, test: impl Fn(&Client) -> bool) {
+        for key in self.keys_where(test) {
             let _ = self.clients[key].send(&mut self.quota);
             self.close(now, key, None);
         }
@@ -257,12 +282,13 @@ impl Clients {
         }
         if tcp {
             socket.set_tcp_nodelay(true)?;
+            // Or a client whose machine has died would block `resolve` for good.
             socket.set_tcp_keepalive(&KEEPALIVE)?;
         }
         let entry = self.clients.vacant_entry();
         let stream = Stream::new(socket, registry, Token(token::CLIENTS.0 + entry.key()))?;
         self.last_serial += 1;
-        entry.insert(Client::new(self.last_serial, stream, self.tls.clone(), now));
+        entry.insert(Client::new(self.last_serial, stream, tcp, self.tls.clone(), now));
         Ok(())
     }
 
@@ -282,6 +308,7 @@ impl Clients {
         let client = self.clients.remove(key);
         self.active.retain(|&other| other != key);
         self.recount |= client.has_volume_open();
+        self.gone.extend(client.export.map(|_| client.serial));
         client.close(&mut self.quota);
         if let Some(error) = failure
             && !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)

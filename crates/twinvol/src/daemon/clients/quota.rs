@@ -40,6 +40,11 @@ impl Quota {
         allowed
     }
 
+    /// For what cannot wait.
+    pub(super) fn could_hold(&self, more: Load) -> bool {
+        (self.total + more).within(CEILING)
+    }
+
     pub(super) fn exchange(&mut self, old: Load, new: Load) {
         self.freed |= !old.within(new);
         self.total += new;

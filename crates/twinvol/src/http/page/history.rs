@@ -32,6 +32,7 @@ pub(super) fn draw(names: [&str; 2], reports: &[&Report], writers: &[&SideReport
             id: String::new(),
             parent: base.clone(),
             node: Some(side.node.clone()),
+            writes: 0,
             began_unix_seconds,
         }));
     }
@@ -166,6 +167,7 @@ mod tests {
                 id: id.into(),
                 parent: (!parent.is_empty()).then(|| parent.into()),
                 node: (id >= "a").then(|| node.into()),
+                writes: 1,
                 began_unix_seconds: 0,
             }
         };

@@ -87,7 +87,7 @@ fn percent(part: f64, whole: f64) -> String {
 
 /// `None` unless a resync is under way.
 fn progress(status: &Status) -> Option<Progress> {
-    (status.state == State::Resyncing).then(|| Progress::of(status))
+    Progress::applies_to(status).then(|| Progress::of(status))
 }
 
 fn bar(progress: &Progress) -> Markup {

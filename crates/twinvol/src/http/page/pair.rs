@@ -7,8 +7,8 @@ use super::{bar, document, history, map, moment, progress, sentence};
 use crate::fleet::survey::Pair;
 use crate::http::Reply;
 use crate::report::diff::{Diff, SideReport};
-use crate::report::health::Health;
-use crate::report::summary::{explain, state_name};
+use crate::report::health::{Health, PEER_DISK_FAILED};
+use crate::report::summary::{describe_freshness, explain, state_name};
 use crate::report::{CopyReport, Progress, Report};
 use crate::units::{block_bytes, blocks, size, span, unix_time};
 
@@ -115,6 +115,7 @@ impl<'a> Side<'a> {
     fn state(&self) -> Option<State> {
         match self {
             Side::Asked(report) => Some(report.status.state),
+            Side::PeerOf(report) if report.has(PEER_DISK_FAILED) => Some(State::Failed),
             // While they are linked the two have one state, unless this one is out of service.
             Side::PeerOf(Report { status, .. }) => {
                 let is_shared = !matches!(status.state, State::Failed | State::Joining);
@@ -148,6 +149,12 @@ fn link(reports: &[&Report]) -> Markup {
     let (class, words) = match reports {
         [] => ("unknown", "unknown"),
         _ if reports.iter().all(is_mirroring) => ("OK", "mirroring"),
+        _ if reports.iter().all(|report| report.status.state == State::Diverged) => {
+            ("WARN", "each replicates the other")
+        }
+        _ if reports.iter().any(|report| report.status.serving_through_peer) => {
+            ("WARN", "one serves through the other")
+        }
         _ if reports.iter().all(|report| report.status.linked) => ("WARN", "linked, not mirroring"),
         _ => ("ERR", "no link"),
     };
@@ -164,13 +171,24 @@ fn facts(side: &Side<'_>, wrote: Option<&SideReport>) -> Vec<(&'static str, Stri
         _ => changed.map(|count| format!("{} written alone", amount(count))),
     };
     let missing = own.map(|own| own.missing_blocks).filter(|&count| count > 0);
+    let unmirrored = match side {
+        Side::Asked(Report { status, .. }) => Some(status.unmirrored_blocks),
+        Side::PeerOf(Report { status, .. }) => {
+            Some(status.peer_unmirrored_blocks).filter(|&count| status.linked || count > 0)
+        }
+        Side::Silent { .. } => None,
+    };
+    let lost = own.map(|own| own.lost_blocks).filter(|&count| count > 0);
     let stored =
         |own: &Status| format!("{} for a volume of {}", size(own.used_bytes), size(own.size_bytes));
     let facts = [
         ("Data", data),
+        ("Freshness", own.map(describe_freshness)),
+        ("On this disk only", unmirrored.map(amount)),
+        ("Lost", lost.map(amount)),
         ("First write", wrote.and_then(|wrote| wrote.first_write_unix_seconds).map(moment)),
         ("Last write", wrote.and_then(|wrote| wrote.last_write_unix_seconds).map(moment)),
-        ("Missing", missing.map(amount)),
+        ("Yet to fetch", missing.map(amount)),
         ("Clients", clients.map(|count| count.to_string())),
         ("Stored", own.map(stored)),
     ];
@@ -261,12 +279,13 @@ fn copy_row(copy: &CopyReport) -> Markup {
             td { code { (copy.id) } }
             td title=(blocks(copy.changed_blocks)) {
                 (amount(copy.changed_blocks)) " that " b { (copy.node) } " wrote"
-                @if !copy.complete { div.quiet { "still being copied" } }
-                @if copy.unreadable_blocks > 0 {
-                    div.quiet { (amount(copy.unreadable_blocks)) " unreadable" }
-                }
+                @for caveat in copy.caveats() { div.quiet { (caveat) } }
             }
-            td title=(moment(copy.created_unix_seconds)) { (age) " ago" }
+            @if copy.replica {
+                td { "replica, while " (copy.node) " is away" }
+            } @else {
+                td title=(moment(copy.created_unix_seconds)) { (age) " ago" }
+            }
             td.long { code { (copy.uri) } }
         }
     }

@@ -9,6 +9,8 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
 use socket2::Socket;
 
+use super::KEEPALIVE;
+
 /// Each address gets its share of the time, so that a dead first one does not hide the rest.
 pub(crate) fn connect_by(addresses: &[SocketAddr], deadline: Instant) -> io::Result<Socket> {
     let mut failure = ErrorKind::TimedOut.into();
@@ -16,7 +18,11 @@ pub(crate) fn connect_by(addresses: &[SocketAddr], deadline: Instant) -> io::Res
         let left = deadline.saturating_duration_since(Instant::now());
         let share = left / u32::try_from(addresses.len() - tried).unwrap_or(u32::MAX);
         match TcpStream::connect_timeout(address, share.max(Duration::from_millis(1))) {
-            Ok(stream) => return stream.set_nodelay(true).map(|()| stream.into()),
+            Ok(stream) => {
+                let socket = Socket::from(stream);
+                socket.set_tcp_nodelay(true)?;
+                return socket.set_tcp_keepalive(&KEEPALIVE).map(|()| socket);
+            }
             Err(error) => failure = error,
         }
     }

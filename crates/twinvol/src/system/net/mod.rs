@@ -14,13 +14,18 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use socket2::{Domain, SockAddr, Socket, Type};
+use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
 
 pub(crate) use self::impatient::{Impatient, connect_by};
 pub(crate) use self::listener::Listener;
 pub(crate) use self::stream::Stream;
 
 const BACKLOG: i32 = 1024;
+/// Ends a connection to a machine that has died, in a minute.
+pub(crate) const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(6);
 
 pub(crate) fn listen_tcp(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;

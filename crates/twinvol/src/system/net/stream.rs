@@ -69,6 +69,15 @@ impl Stream {
         self.writable
     }
 
+    /// The other side will send nothing beyond what has already arrived.
+    pub(crate) fn input_ends(&self) -> bool {
+        self.input_ends
+    }
+
+    pub(crate) fn unread_bytes(&self) -> io::Result<usize> {
+        Ok(usize::try_from(rustix::io::ioctl_fionread(&self.socket)?).unwrap_or(usize::MAX))
+    }
+
     /// Nothing sent from now on can arrive.
     pub(crate) fn is_hung_up(&self) -> bool {
         self.hung_up

@@ -3,7 +3,7 @@
 //! So `sudo twinvol init` and `sudo twinvol serve` never leave a file that the service cannot
 //! open, whichever files a node may come to have.
 
-use std::ffi::CString;
+use std::ffi::{CString, OsStr};
 use std::fs::{self, Metadata, OpenOptions, Permissions};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
@@ -18,7 +18,7 @@ use rustix::process::{parent_process_death_signal, set_parent_process_death_sign
 static LEFT_ROOT: AtomicBool = AtomicBool::new(false);
 
 /// Before a node is made. If root would make it in a user's directory, it is made by that user.
-pub(crate) fn take_for_new(directory: &Path) -> Result<()> {
+pub(crate) fn take_for_new(directory: &Path, data: &Path) -> Result<()> {
     if !geteuid().is_root() {
         return Ok(());
     }
@@ -28,10 +28,20 @@ pub(crate) fn take_for_new(directory: &Path) -> Result<()> {
         if !directory.exists() {
             return switch_to(&holder);
         }
-        hand_over_if_fresh(&directory, &holder)
-            .with_context(|| format!("cannot change the owner of {}", directory.display()))?;
+        hand_over_if_fresh(&directory, &holder, data.file_name())?;
     }
+    hand_over_data(&directory, data)?;
     take(&directory)
+}
+
+/// If root runs this, a new file system at `data` goes to the owner of the node's `directory`.
+pub(crate) fn hand_over_data(directory: &Path, data: &Path) -> Result<()> {
+    match directory.metadata() {
+        Ok(owner) if geteuid().is_root() && owner.uid() != 0 => {
+            hand_over_if_fresh(data, &owner, None)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// If root runs this, it goes on as the owner of `directory`.
@@ -43,8 +53,9 @@ pub(crate) fn take(directory: &Path) -> Result<()> {
     }
 }
 
-/// A new file system, mounted for the node, belongs to root and holds nothing.
-fn hand_over_if_fresh(directory: &Path, to: &Metadata) -> Result<()> {
+/// A new file system, mounted for the node, belongs to root and holds nothing, unless it is the
+/// `mount_point` of another.
+fn hand_over_if_fresh(directory: &Path, to: &Metadata, mount_point: Option<&OsStr>) -> Result<()> {
     // The new owner may have made this name. It must not lead root to give away anything else.
     let flags = (OFlags::NOFOLLOW | OFlags::DIRECTORY).bits().cast_signed();
     let Ok(opened) = OpenOptions::new().read(true).custom_flags(flags).open(directory) else {
@@ -52,9 +63,11 @@ fn hand_over_if_fresh(directory: &Path, to: &Metadata) -> Result<()> {
     };
     let inside = format!("/proc/self/fd/{}", opened.as_raw_fd());
     let mut entries = fs::read_dir(inside)?;
-    let is_fresh = entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
+    let is_expected = |name: &OsStr| name == "lost+found" || Some(name) == mount_point;
+    let is_fresh = entries.all(|entry| entry.is_ok_and(|entry| is_expected(&entry.file_name())));
     if is_fresh && opened.metadata()?.uid() == 0 {
-        fchown(&opened, Some(to.uid()), Some(to.gid()))?;
+        fchown(&opened, Some(to.uid()), Some(to.gid()))
+            .with_context(|| format!("cannot change the owner of {}", directory.display()))?;
         opened.set_permissions(Permissions::from_mode(0o700))?;
     }
     Ok(())

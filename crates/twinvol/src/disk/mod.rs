@@ -14,15 +14,23 @@ use std::io;
 use std::sync::Arc;
 
 use mio::{Registry, Token, Waker};
+use serde::{Deserialize, Serialize};
 use twinvol_store::disk::{Op, OpId, Outcome};
 
 pub use self::files::Files;
 use self::ring::Ring;
 use self::threads::Threads;
-use crate::directory::settings::DiskEngine;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskEngine {
+    #[default]
+    IoUring,
+    Threads,
+}
 
 /// No method waits for the disk, even a hung one: the node has to keep running to notice.
-pub trait Engine {
+pub trait Engine: Send {
     fn queue(&mut self, id: OpId, op: Op);
     /// Starts all that is queued. Returns whether it needs calling again soon.
     fn submit(&mut self) -> bool;
