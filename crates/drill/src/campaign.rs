@@ -137,8 +137,8 @@ impl Campaign<'_> {
                 let diverged = matches!(last, Some(Round { ending: Ending::Diverged { .. }, .. }));
                 let scenario = match next {
                     _ if last.is_none() => &scenario::FILL,
-                    _ if diverged && next.is_none_or(|next| next.needs_level) => &scenario::CALM,
                     Some(scenario) => scenario,
+                    None if diverged => &scenario::CALM,
                     None => break,
                 };
                 number += 1;

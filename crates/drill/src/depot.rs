@@ -134,6 +134,11 @@ impl Depot {
         memory.backups.clear();
     }
 
+    /// Under a running node.
+    pub(crate) fn swap_disk(&self, node: Node, repaired: bool) -> Result<()> {
+        anyhow::bail!("{node} {repaired}")
+    }
+
     /// Stops both nodes, and copies their logs and directories to `dir`.
     pub(crate) fn keep_evidence(&self, dir: &Path) -> Result<()> {
         for node in self.pair.nodes() {

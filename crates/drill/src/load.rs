@@ -117,9 +117,9 @@ impl Load {
         let mut connection = None;
         while !self.stopped.load(Relaxed) {
             if connection.is_none() && wanted.load(Relaxed) {
-                connection = connect(node).ok();
+                connection = recorder.open(node, || connect(node)).ok();
             }
-            let Some(client) = connection.as_mut().filter(|_| wanted.load(Relaxed)) else {
+            let Some(session) = connection.as_mut().filter(|_| wanted.load(Relaxed)) else {
                 sleep(Duration::from_millis(5));
                 continue;
             };
@@ -127,14 +127,14 @@ impl Load {
                 .map(|_| self.order(node, writes, blocks, &mut rng))
                 .collect();
             let mut rest = self.shape.rest.max(Duration::from_micros(if writes { 0 } else { 300 }));
-            for request in recorder.burst(node, client, &orders) {
+            for request in recorder.burst(session, &orders) {
                 match request.outcome {
                     Outcome::Acknowledged if writes => {
                         self.last_written.store(request.sector / SECTORS_PER_BLOCK, Relaxed);
                     }
                     Outcome::Acknowledged => {}
                     Outcome::Refused(_) => rest = Duration::from_millis(5),
-                    Outcome::Lost | Outcome::TimedOut => connection = None,
+                    Outcome::Lost | Outcome::Abandoned | Outcome::TimedOut => connection = None,
                 }
             }
             sleep(rest);

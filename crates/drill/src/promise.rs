@@ -28,15 +28,15 @@ promises! {
     OnlyWrittenData: "a read returns only what was written to that place",
     AtomicBlocks: "a write is atomic for each block",
     NoDirtyReads: "what a connected node serves is on both disks",
-    NeverAMix: "a node that has served new data never serves old",
+    NeverAMix: "a client gets the old volume or the new, never a mix",
     CatchesUpFirst: "a returning node catches up before it answers",
     StaysWritable: "a node without its peer goes on writing",
-    NoUnexplainedErrors: "requests fail only for the documented reasons",
+    NoUnexplainedErrors: "requests fail only where no right answer is in reach",
     NothingLost: "once level, the volume has every acknowledged write",
     LevelIsIdentical: "level nodes are identical, and verify agrees",
     Settles: "once faults stop, the pair settles by itself",
     CopiesOnlyChanges: "resync copies only what changed",
-    MarksCover: "changed_blocks covers what was acknowledged alone",
+    MarksCover: "status counts what was acknowledged alone",
     BothWroteDiverges: "if both wrote, the pair says diverged",
     DivergedKeptApart: "... and neither side is overwritten meanwhile",
     NoFalseDivergence: "no divergence unless both wrote alone",
@@ -53,10 +53,16 @@ promises! {
     NeverCrashes: "a node never exits unasked, and always starts",
     LogVerifies: "the audit log verifies, after any power loss",
     DecisionsLogged: "... and lists just the decisions that took effect",
-    Reverts: "revert gives the last whole image",
+    Promotes: "promote makes a copy the volume, and keeps the old one",
     CopiedBackup: "a backup that is copied in costs no acknowledged write",
-    RolledBack: "... nor does a rollback, given the doubt copies",
+    RolledBack: "... nor does a rollback, or the original disk's return",
     MergesByItself: "auto_merge keeps both sides' writes, unattended",
+    NoLateWrites: "a write that was given up or held up never lands late",
+    NeverGoesBack: "no connection sees a block go back",
+    ReadsThroughPeer: "a node that is behind reads through its peer",
+    ReplicaHasWrites: "while diverged or resyncing, writes are on both disks",
+    DeadDiskCostsNothing: "a dead or full disk costs a linked node's clients nothing",
+    ResolveMovesNothing: "with whole replicas, resolve moves no data",
 }
 
 impl fmt::Display for Promise {
@@ -135,13 +141,13 @@ impl Tally {
 impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (situation, times) in &self.reached {
-            writeln!(f, "{situation:<60} {times:>11}")?;
+            writeln!(f, "{situation:<64} {times:>11}")?;
         }
-        writeln!(f, "\n{:<60} {:>11} {:>8}", "promise", "tested", "broken")?;
+        writeln!(f, "\n{:<64} {:>11} {:>8}", "promise", "tested", "broken")?;
         for promise in Promise::ALL {
             let Score { tested, broken, .. } =
                 self.scores.get(promise).cloned().unwrap_or_default();
-            writeln!(f, "{promise:<60} {tested:>11} {broken:>8}")?;
+            writeln!(f, "{promise:<64} {tested:>11} {broken:>8}")?;
         }
         for line in self.evidence() {
             writeln!(f, "{line}")?;

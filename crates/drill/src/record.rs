@@ -9,7 +9,7 @@ use std::{fmt, fs};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::content::Value;
+use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::promise::Promise;
 
 /// Microseconds since the round began, plus [`FIRST_MOMENT`].
@@ -39,6 +39,7 @@ pub struct Round {
     pub samples: Vec<Sample>,
     pub ending: Ending,
     pub copies: Vec<CopyReading>,
+    pub replicas: Vec<ReplicaReading>,
     /// Promises that need no reasoning: the operator looks, and they hold or do not.
     pub inspections: Vec<Inspection>,
 }
@@ -47,10 +48,7 @@ pub struct Round {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Opening {
     pub image: Image,
-    /// After a merge, a block that was in flight may rightly have come from either side.
-    pub alternative: Option<Image>,
-    /// What a node held before it lost a resolution or was given an old disk. It may serve this
-    /// until it has caught up.
+    /// What is on the old disk that a node is given. It may serve this until it has met its peer.
     pub outdated: [Option<Image>; 2],
     /// A node starts on an old or empty disk, so more than the round's writes must be copied.
     pub disk_replaced: bool,
@@ -59,12 +57,19 @@ pub struct Opening {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub node: Node,
+    pub connection: Connection,
     pub sector: u32,
     pub sectors: u32,
     pub start: Time,
     pub end: Time,
     pub action: Action,
     pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Connection {
+    pub id: u32,
+    pub opened: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +87,8 @@ pub enum Outcome {
     Refused(u32),
     /// The connection ended before a reply.
     Lost,
+    /// The client closed the connection, and did not wait for a reply.
+    Abandoned,
     TimedOut,
 }
 
@@ -103,8 +110,11 @@ pub enum What {
     Start(Node),
     Pause(Node),
     Resume(Node),
-    /// The disk fails, hangs or is full, at most until the node is next started.
+    /// The disk fails or is full, at most until the node is next started.
     DiskFault(Node),
+    DiskHang(Node),
+    /// The disk works again, or the running node is given another.
+    DiskBack(Node),
     /// Lasts until the loser is seen to follow the decision. No loser: it is not known.
     Resolve {
         loser: Option<Node>,
@@ -118,9 +128,10 @@ pub enum What {
     Unrecorded,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum State {
+    #[default]
     Joining,
     Connected,
     Resyncing,
@@ -129,18 +140,33 @@ pub enum State {
     Failed,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Freshness {
+    Current,
+    Behind,
+    #[default]
+    PossiblyBehind,
+}
+
 /// One answer to `twinvol status`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     pub node: Node,
     pub start: Time,
     pub end: Time,
     pub state: State,
-    /// Equal in two samples only if the history is. `None` if the history was not shown.
+    pub freshness: Freshness,
+    pub linked: bool,
+    pub through_peer: bool,
+    pub separations: u64,
+    /// Equal in two samples only if the generations are. `None` if the history was not shown.
     pub history_digest: Option<u64>,
     pub history_len: usize,
     pub changed_blocks: u64,
     pub missing_blocks: u64,
+    /// `None` if it was not shown.
+    pub unmirrored_blocks: Option<u64>,
     pub resync_bytes_sent: u64,
 }
 
@@ -170,6 +196,17 @@ pub struct CopyReading {
     pub found: Image,
 }
 
+/// What a node held of its peer's volume, after that peer had lost power.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReading {
+    pub of: Node,
+    /// The link was whole from the status that `of` gave before this period until its end.
+    pub linked: std::ops::Range<Time>,
+    /// That status also said that none of the volume was on one disk only.
+    pub whole: bool,
+    pub found: Image,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inspection {
     pub promise: Promise,
@@ -181,16 +218,20 @@ impl Request {
         self.sector..self.sector + self.sectors
     }
 
+    pub fn blocks(&self) -> std::ops::Range<u32> {
+        self.sector / SECTORS_PER_BLOCK..self.span().end.div_ceil(SECTORS_PER_BLOCK)
+    }
+
     /// What it did to one of its sectors.
     pub fn describe(&self, sector: u32) -> String {
-        let Request { node, start, end, outcome, .. } = self;
+        let Request { node, connection: Connection { id, .. }, start, end, outcome, .. } = self;
         let action = match &self.action {
             Action::Write(value) => format!("write {value:?}"),
             Action::Read(values) => {
                 format!("read {:?}", values.get((sector - self.sector) as usize))
             }
         };
-        format!("{start:>10}..{end} node {node} {:?} {action} {outcome:?}", self.span())
+        format!("{start:>10}..{end} node {node} client {id} {:?} {action} {outcome:?}", self.span())
     }
 
     pub fn acknowledged(&self) -> bool {
@@ -219,11 +260,13 @@ impl fmt::Display for Round {
             .collect();
         for node in NODES {
             let mut samples: Vec<_> = self.samples.iter().filter(|s| s.node == node).collect();
-            samples.dedup_by_key(|sample| (sample.state, sample.history_digest));
+            samples
+                .dedup_by_key(|sample| (sample.state, sample.through_peer, sample.history_digest));
             lines.extend(samples.iter().map(|s| {
-                let Sample { state, changed_blocks, missing_blocks, .. } = s;
+                let Sample { state, freshness, changed_blocks, missing_blocks, .. } = s;
+                let through = if s.through_peer { ", through its peer" } else { "" };
                 let counts = format!("{changed_blocks} changed, {missing_blocks} missing");
-                (s.end, format!("    node {node} says {state:?}, {counts}"))
+                (s.end, format!("    node {node} says {state:?}, {freshness:?}, {counts}{through}"))
             }));
         }
         lines.sort();

@@ -11,12 +11,13 @@ use crate::area::{Area, bytes};
 use crate::content::Value;
 use crate::promise::Promise;
 use crate::record::{
-    Action, Event, FIRST_MOMENT, Image, Inspection, Node, Outcome, Request, Round, Sample, Time,
-    What,
+    Action, Connection, Event, FIRST_MOMENT, Image, Inspection, Node, Outcome, Request, Round,
+    Sample, Time, What,
 };
 
 /// Unique in the process, so that no round can mistake another's data for its own.
 static NEXT_STAMP: AtomicU32 = AtomicU32::new(1);
+static NEXT_CONNECTION: AtomicU32 = AtomicU32::new(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Kind {
@@ -31,6 +32,16 @@ pub(crate) struct Order {
     pub(crate) kind: Kind,
     pub(crate) sector: u32,
     pub(crate) sectors: u32,
+}
+
+/// One client, whose requests go into the record.
+pub(crate) struct Session {
+    node: Node,
+    connection: Connection,
+    client: Client,
+    /// Sent, and not yet in the record. Each one's cookie is its index.
+    in_flight: Vec<Request>,
+    health: nbd::Result<()>,
 }
 
 pub(crate) struct Recorder {
@@ -93,26 +104,45 @@ impl Recorder {
             start,
             end: self.now(),
             state: serde_json::from_value(status["state"].clone()).ok()?,
+            freshness: serde_json::from_value(status["freshness"].clone()).unwrap_or_default(),
+            linked: status["linked"] == true,
+            through_peer: status["serving_through_peer"] == true,
+            separations: count("separations_total"),
             history_digest: history.map(|history| {
                 let mut hasher = DefaultHasher::new();
-                history.hash(&mut hasher);
+                history.iter().for_each(|generation| generation["id"].hash(&mut hasher));
                 hasher.finish()
             }),
             history_len: history.map_or(0, Vec::len),
             changed_blocks: count("changed_blocks"),
             missing_blocks: count("missing_blocks"),
+            unmirrored_blocks: status["unmirrored_blocks"].as_u64(),
             resync_bytes_sent: count("resync_bytes_sent_total"),
         };
         self.round().samples.push(sample.clone());
         Some(sample)
     }
 
+    pub(crate) fn open(
+        &self,
+        node: Node,
+        connect: impl FnOnce() -> nbd::Result<Client>,
+    ) -> nbd::Result<Session> {
+        let id = NEXT_CONNECTION.fetch_add(1, Ordering::Relaxed);
+        let connection = Connection { id, opened: self.now() };
+        Ok(Session { node, connection, client: connect()?, in_flight: Vec::new(), health: Ok(()) })
+    }
+
     /// Sends all the orders, then collects their replies.
-    pub(crate) fn burst(&self, node: Node, client: &mut Client, orders: &[Order]) -> Vec<Request> {
-        let (sender, receiver) = client.halves();
-        let mut requests = Vec::new();
-        let mut connection = Ok(());
-        for (cookie, &Order { kind, sector, sectors }) in (0..).zip(orders) {
+    pub(crate) fn burst(&self, session: &mut Session, orders: &[Order]) -> Vec<Request> {
+        self.send(session, orders);
+        self.collect(session)
+    }
+
+    /// Follow with [`Self::collect`] or [`Self::abandon`].
+    pub(crate) fn send(&self, session: &mut Session, orders: &[Order]) {
+        let (node, connection) = (session.node, session.connection);
+        for &Order { kind, sector, sectors } in orders {
             let (offset, length) = (self.area.offset(sector), bytes(sectors));
             let data;
             let (action, message) = match kind {
@@ -128,17 +158,32 @@ impl Recorder {
                 }
             };
             let (start, outcome) = (self.now(), Outcome::Lost);
-            requests.push(Request { node, sector, sectors, start, end: start, action, outcome });
-            connection = sender.send(cookie, message);
-            if connection.is_err() {
+            let (cookie, end) = (session.in_flight.len() as u64, start);
+            let request =
+                Request { node, connection, sector, sectors, start, end, action, outcome };
+            session.in_flight.push(request);
+            session.health = session.client.halves().0.send(cookie, message);
+            if session.health.is_err() {
                 break;
             }
         }
+    }
+
+    /// Closes the connection without reading a reply.
+    pub(crate) fn abandon(&self, session: Session) {
+        drop(session.client);
+        let (end, outcome) = (self.now(), Outcome::Abandoned);
+        let requests = session.in_flight.into_iter();
+        self.round().requests.extend(requests.map(|request| Request { end, outcome, ..request }));
+    }
+
+    pub(crate) fn collect(&self, session: &mut Session) -> Vec<Request> {
+        let mut requests = std::mem::take(&mut session.in_flight);
         for _ in 0..requests.len() {
-            if connection.is_err() {
+            if session.health.is_err() {
                 break;
             }
-            connection = receiver.receive().map(|reply| {
+            session.health = session.client.halves().1.receive().map(|reply| {
                 let index = usize::try_from(reply.cookie).expect("the client checks cookies");
                 let request = &mut requests[index];
                 request.end = self.now();
@@ -153,7 +198,7 @@ impl Recorder {
         }
         for request in requests.iter_mut().filter(|request| request.outcome == Outcome::Lost) {
             request.end = self.now();
-            if matches!(connection, Err(nbd::Error::TimedOut)) {
+            if matches!(session.health, Err(nbd::Error::TimedOut)) {
                 request.outcome = Outcome::TimedOut;
             }
         }
@@ -162,10 +207,10 @@ impl Recorder {
     }
 
     /// Reads the whole area. Stops at the first request that fails.
-    pub(crate) fn read_image(&self, node: Node, client: &mut Client) -> Result<Image, Request> {
+    pub(crate) fn read_image(&self, session: &mut Session) -> Result<Image, Request> {
         let mut image = Image::new();
         for order in self.whole_area(Kind::Read) {
-            let request = self.burst(node, client, &[order]).remove(0);
+            let request = self.burst(session, &[order]).remove(0);
             match &request.action {
                 Action::Read(values) if request.acknowledged() => image.extend(values),
                 _ => return Err(request),

@@ -75,19 +75,20 @@ fn connect(uri: &str, limit: Duration) -> nbd::Result<Client> {
 /// The pair must be connected at the start, and nobody may resolve until this is over.
 pub fn load(plan: &LoadPlan) -> Result<Tally> {
     let mut rng = Rng::with_seed(plan.seed);
-    let mut client = connect(&plan.nbd[0], PATIENCE).with_context(|| plan.nbd[0].clone())?;
+    let client = connect(&plan.nbd[0], PATIENCE).with_context(|| plan.nbd[0].clone())?;
     let area = Area::new(plan.area_mib, client.size_bytes(), fastrand::u64(..))?;
 
     let filler = Recorder::new(area, Round::default());
+    let mut session = filler.open(0, || Ok(client))?;
     for order in filler.whole_area(Kind::Write) {
-        ensure!(filler.burst(0, &mut client, &[order])[0].acknowledged(), "cannot fill the area");
+        ensure!(filler.burst(&mut session, &[order])[0].acknowledged(), "cannot fill the area");
     }
     let mut round = Round { title: format!("{plan:?}"), ..Round::default() };
     round.opening.image = filler
-        .read_image(1, &mut connect(&plan.nbd[1], PATIENCE)?)
+        .read_image(&mut filler.open(1, || connect(&plan.nbd[1], PATIENCE))?)
         .map_err(|request| anyhow!("cannot read the second node: {request:?}"))?;
     ensure!(!round.opening.image.contains(&Value::GARBAGE), "the pair is not mirroring");
-    drop(client);
+    drop(session);
 
     let recorder = &Recorder::new(area, round);
     recorder.event(What::UnknownFaults, || eprintln!("recording; apply the faults now"));
@@ -133,7 +134,8 @@ pub fn audit(plan: &AuditPlan) -> Result<Tally> {
         recorder.event(What::Resolve { loser: None, disconnects: false }, || ());
     }
     let image = |node: Node| {
-        let image = recorder.read_image(node, &mut connect(&uris[node], PATIENCE)?);
+        let image =
+            recorder.read_image(&mut recorder.open(node, || connect(&uris[node], PATIENCE))?);
         image.map_err(|request| anyhow!("node {node} is not level: {request:?}"))
     };
     let images = [image(0)?, image(1)?];
@@ -168,7 +170,8 @@ impl Metrics {
         self.epoch += u64::from(separations != self.separations || syncs < self.syncs);
         (self.separations, self.syncs) = (separations, syncs);
         let generations = usize::try_from(number("twinvol_generations{")?).ok()?;
-        Some(serde_json::json!({ "state": state, "history": vec![self.epoch; generations] }))
+        let history = vec![serde_json::json!({ "id": self.epoch }); generations.max(1)];
+        Some(serde_json::json!({ "state": state, "history": history }))
     }
 }
 

@@ -2,13 +2,14 @@
 //! needs no order: whoever was told that it is sold must find it again.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use twinvol_rig::RaiseOnDrop;
 use twinvol_rig::nbd::{self, Client};
 
@@ -26,9 +27,10 @@ const SELLERS_PER_NODE: usize = 3;
 const BURST: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
-struct Sale {
+pub(crate) struct Sale {
     ticket: u32,
     node: Node,
+    sent: Time,
     acknowledged: Time,
 }
 
@@ -68,9 +70,10 @@ impl Counter<'_> {
             let take = |next: u32| (next + BURST <= last).then_some(next + BURST);
             let Ok(first) = self.next.fetch_update(Relaxed, Relaxed, take) else { break };
             if last - first < STOCK / 2 {
-                // Make the rest last.
-                sleep(Duration::from_millis(10));
+                // Make the rest last: slower and slower, as it runs out.
+                sleep(Duration::from_millis(10) * (STOCK / 2 / (last - first)).min(20));
             }
+            let sent = self.recorder.now();
             for ticket in first..first + BURST {
                 let (offset, data) = (self.offset(ticket), &self.data(ticket));
                 sender.send(ticket.into(), nbd::Request::Write { offset, data, fua: false })?;
@@ -78,7 +81,7 @@ impl Counter<'_> {
             for _ in 0..BURST {
                 let reply = receiver.receive()?;
                 let ticket = u32::try_from(reply.cookie).expect("the client checks cookies");
-                let sale = Sale { ticket, node, acknowledged: self.recorder.now() };
+                let sale = Sale { ticket, node, sent, acknowledged: self.recorder.now() };
                 self.sales().extend(reply.result.is_ok().then_some(sale));
             }
         }
@@ -125,75 +128,87 @@ impl<'a> Tickets<'a> {
     pub(crate) fn sell_one(&self, node: Node, client: &mut Client) -> nbd::Result<()> {
         let counter = &self.counter;
         let ticket = counter.next.fetch_add(1, Relaxed);
+        let sent = counter.recorder.now();
         client.write(counter.offset(ticket), &counter.data(ticket))?;
-        counter.sales().push(Sale { ticket, node, acknowledged: counter.recorder.now() });
+        counter.sales().push(Sale { ticket, node, sent, acknowledged: counter.recorder.now() });
         Ok(())
     }
 
-    pub(crate) fn await_sale(&self, node: Node, limit: Duration) {
+    pub(crate) fn await_sale(&self, node: Node) -> Result<()> {
         let since = self.counter.recorder.now();
-        twinvol_rig::within(limit, || {
+        self.stage.insist(Promise::StaysWritable, &format!("node {node} to sell"), || {
             let sales = self.counter.sales();
-            sales.iter().rev().take_while(|sale| sale.acknowledged > since).any(|s| s.node == node)
-        });
+            let mut recent = sales.iter().rev().take_while(|sale| sale.acknowledged > since);
+            recent.any(|sale| sale.node == node && sale.sent > since).then_some(())
+        })
     }
 
-    /// Excuses what `node` has sold since then.
-    pub(crate) fn write_off(&self, node: Node, since: Time) {
-        self.counter.sales().retain(|sale| sale.node != node || sale.acknowledged < since);
+    /// Stops looking for the sales that were under way on `node` at some time in `period`.
+    pub(crate) fn take(&self, node: Node, period: Range<Time>) -> Vec<Sale> {
+        let within = |sale: &mut Sale| {
+            sale.node == node && period.start <= sale.acknowledged && sale.sent < period.end
+        };
+        self.counter.sales().extract_if(.., within).collect()
     }
 
-    /// Every sale must be in the volume or a divergence copy on `node`, or else in a doubt copy on
-    /// the node named for that.
-    pub(crate) fn find_all(
-        &self,
-        node: Node,
-        doubts_on: Option<Node>,
-        promise: Promise,
-    ) -> Result<()> {
-        const CHUNK: u32 = 256;
-        let (stage, counter) = (self.stage, &self.counter);
-        let mut client = stage.client(node)?;
-        let mut volume = Vec::new();
-        for first in (0..counter.next.load(Relaxed)).step_by(CHUNK as usize) {
-            let data = client.read(counter.offset(first), CHUNK * BLOCK_BYTES);
-            volume.extend(data.map_err(|e| Stuck(promise, format!("ticket {first}: {e}")))?);
-        }
-        let blocks: Vec<&[u8]> = volume.chunks(BLOCK_BYTES as usize).collect();
-        let mut lost = counter.sales().clone();
+    pub(crate) fn put_back(&self, sales: Vec<Sale>) {
+        self.counter.sales().extend(sales);
+    }
+
+    /// Every sale must be in the volume or a divergence copy on `node`. Doubt copies do not count:
+    /// they raise no alarm, so nobody would look there.
+    pub(crate) fn find_all(&self, node: Node, promise: Promise) -> Result<()> {
+        let mut lost = self.counter.sales().clone();
         let sold = lost.len();
-        lost.retain(|sale| blocks[sale.ticket as usize] != counter.data(sale.ticket));
-        self.found(sold - lost.len(), "the volume");
-        self.search(node, "copies", &mut lost)?;
-        doubts_on.map(|node| self.search(node, "doubt_copies", &mut lost)).transpose()?;
-        stage.recorder.inspect(promise, lost.is_empty(), || {
+        self.strike_off(&mut lost, &self.in_volume(node)?, "the volume");
+        for id in self.stage.copy_ids(node)?.iter().rev() {
+            if !lost.is_empty() {
+                self.strike_off(&mut lost, &self.in_copy(node, id)?, "copies");
+            }
+        }
+        self.stage.recorder.inspect(promise, lost.is_empty(), || {
             format!("node {node} lacks {} of {sold} sales, first {:?}", lost.len(), lost[0])
         });
         Ok(())
     }
 
-    /// Takes out of `lost` what is in one of the copies that the node's status lists under `kind`.
-    fn search(&self, node: Node, kind: &str, lost: &mut Vec<Sale>) -> Result<()> {
-        let (node, scratch) = (self.counter.depot.node(node), tempfile::tempdir()?);
-        let (status, before) = (node.status(), lost.len());
-        for copy in status[kind].as_array().context("the status lists no copies")?.iter().rev() {
-            if lost.is_empty() {
-                break;
-            }
-            let id = copy["id"].as_str().context("a copy has no id")?;
-            let path = scratch.path().join(id);
-            node.run("export", &["--copy", id, "--zero-unreadable", &path.to_string_lossy()]).ok();
-            let (image, mut block) = (File::open(path)?, [0; BLOCK_BYTES as usize]);
-            lost.retain(|sale| {
-                image.read_exact_at(&mut block, self.counter.offset(sale.ticket)).is_err()
-                    || block[..] != self.counter.data(sale.ticket)
-            });
-        }
-        self.found(before - lost.len(), &kind.replace('_', " "));
-        Ok(())
+    fn strike_off(&self, lost: &mut Vec<Sale>, found: &[bool], place: &str) {
+        let found = lost.extract_if(.., |sale| found[sale.ticket as usize]).count();
+        self.stage.reached.borrow_mut().reach(format!("tickets found in {place}"), found as u64);
     }
 
-    fn found(&self, tickets: usize, place: &str) {
-        self.stage.reached.borrow_mut().reach(format!("tickets found in {place}"), tickets as u64);
+    /// For each ticket that was ever offered, whether it is there.
+    pub(crate) fn in_volume(&self, node: Node) -> Result<Vec<bool>> {
+        const CHUNK: u32 = 256;
+        let (counter, mut client) = (&self.counter, self.stage.client(node)?);
+        let (tickets, mut found) = (counter.next.load(Relaxed), Vec::new());
+        for first in (0..tickets).step_by(CHUNK as usize) {
+            let data =
+                client.read(counter.offset(first), CHUNK * BLOCK_BYTES).map_err(|error| {
+                    Stuck(
+                        Promise::NoUnexplainedErrors,
+                        format!("node {node}, ticket {first}: {error}"),
+                    )
+                })?;
+            let blocks = (first..tickets).zip(data.chunks(BLOCK_BYTES as usize));
+            found.extend(blocks.map(|(ticket, block)| block == counter.data(ticket)));
+        }
+        Ok(found)
+    }
+
+    pub(crate) fn in_copy(&self, node: Node, id: &str) -> Result<Vec<bool>> {
+        let (counter, scratch) = (&self.counter, tempfile::tempdir()?);
+        let path = scratch.path().join(id);
+        let arguments = ["--copy", id, "--zero-unreadable", &path.to_string_lossy()];
+        let output = counter.depot.node(node).run("export", &arguments);
+        if !output.succeeded() {
+            return Err(Stuck(Promise::CopyKeepsLoser, format!("{output:?}")).into());
+        }
+        let (image, mut block) = (File::open(&path)?, [0; BLOCK_BYTES as usize]);
+        let found = (0..counter.next.load(Relaxed)).map(|ticket| {
+            image.read_exact_at(&mut block, counter.offset(ticket))?;
+            Ok(block[..] == counter.data(ticket))
+        });
+        found.collect()
     }
 }

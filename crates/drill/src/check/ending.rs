@@ -4,16 +4,21 @@ use std::collections::HashSet;
 
 use super::floors::Floors;
 use super::timeline::{Timeline, stops};
-use super::writes::{OPENING, Writes};
+use super::writes::{OPENING, Write, Writes};
 use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::promise::{Promise, Tally};
-use crate::record::{CopyReading, Ending, Image, NEVER, NODES, Round, State, Time, What, peer};
+use crate::record::{
+    CopyReading, Ending, Image, NEVER, NODES, ReplicaReading, Round, State, Time, What, peer,
+};
 
 const BLOCK: usize = SECTORS_PER_BLOCK as usize;
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
     for copy in &round.copies {
         check_copy(copy, writes, tally);
+    }
+    for replica in &round.replicas {
+        check_replica(replica, timeline, writes, tally);
     }
     let resolved = timeline.first_resolve() != NEVER;
     match &round.ending {
@@ -58,11 +63,10 @@ fn check_verdict(
         });
     }
     let resolve = timeline.first_resolve();
+    let cut = timeline.any(|what| matches!(what, What::Cut | What::Lossy));
     let may_have_written_alone = NODES.map(|node| {
-        writes
-            .all
-            .iter()
-            .any(|w| w.node == node && w.start < resolve && w.shared > resolve.min(NEVER - 1))
+        let mut own = writes.all.iter().filter(|w| w.node == node && (cut || !w.abandoned));
+        own.any(|w| w.start < resolve && w.shared > resolve.min(NEVER - 1))
     });
     // An outdated node's peer is ahead from the start.
     let outdated = &round.opening.outdated;
@@ -142,6 +146,39 @@ fn check_overruled_kept(
     }
 }
 
+fn check_replica(
+    replica: &ReplicaReading,
+    timeline: &Timeline,
+    writes: &Writes,
+    tally: &mut Tally,
+) {
+    let ReplicaReading { of, linked, whole, found } = replica;
+    // On a starved machine the link can time out by itself, and then the node says so.
+    let went_alone = timeline.said(*of, linked.start, |s| s.state == State::Separated);
+    if went_alone < linked.end {
+        return;
+    }
+    let floors = Floors::new(writes, |write| {
+        let sent = write.node == *of && (*whole || write.start > linked.start);
+        if sent { write.end } else { NEVER }
+    });
+    for (first, block) in (0..).step_by(BLOCK).zip(found.chunks(BLOCK)) {
+        let mut owed = (first..)
+            .zip(block)
+            .filter_map(|(sector, &value)| Some((sector, value, floors.at(sector, linked.end)?)))
+            .peekable();
+        if owed.peek().is_some() {
+            let lost =
+                owed.find(|&(s, value, floor)| writes.written_by(s, value, NEVER) < Some(floor));
+            tally.observe(Promise::ReplicaHasWrites, lost.is_none(), || {
+                let (sector, value, floor) = lost.unwrap_or((first, block[0], 0));
+                let found = writes.describe(value);
+                format!("node {of} acknowledged a write to sector {sector}, sent at {floor}; its peer has {found}")
+            });
+        }
+    }
+}
+
 fn check_copy(copy: &CopyReading, writes: &Writes, tally: &mut Tally) {
     let on_loser = copy.read_on == copy.holds_writes_of;
     let promise = if on_loser { Promise::CopyKeepsLoser } else { Promise::CopyOnWinner };
@@ -167,7 +204,11 @@ fn check_resync_size(round: &Round, timeline: &Timeline, writes: &Writes, tally:
     let restarted = timeline.any(|w| {
         matches!(
             w,
-            What::Start(_) | What::DiskFault(_) | What::Resolve { .. } | What::UnknownFaults
+            What::Start(_)
+                | What::DiskFault(_)
+                | What::DiskHang(_)
+                | What::Resolve { .. }
+                | What::UnknownFaults
         )
     });
     if restarted || round.opening.outdated.iter().any(Option::is_some) {
@@ -186,7 +227,7 @@ fn check_resync_size(round: &Round, timeline: &Timeline, writes: &Writes, tally:
     let meetings = reunions.count().max(meetings.len().saturating_sub(1)).max(1) as u64;
     let blocks: HashSet<u32> = (writes.all.iter())
         .filter(|write| Some(write.shared) != write.acknowledged)
-        .flat_map(|write| write.span.clone().map(|sector| sector / SECTORS_PER_BLOCK))
+        .flat_map(Write::blocks)
         .collect();
     // A tenth for framing, and 1 MiB for mirrored writes that one node had not yet seen confirmed.
     let allowed = meetings * (blocks.len() as u64 * 4096 * 11 / 10 + (1 << 20));

@@ -3,8 +3,11 @@
 //! Every rule is one-sided. It objects only to what no correct pair could have done, whichever way
 //! the races that the record cannot see were decided.
 
+mod connections;
 mod ending;
+mod errors;
 mod floors;
+mod late;
 mod reads;
 mod resolution;
 mod status;
@@ -25,7 +28,10 @@ pub fn check(round: &Round) -> Tally {
     let timeline = Timeline::new(round);
     let writes = Writes::new(round, &timeline);
     reads::check(round, &timeline, &writes, &mut tally);
-    status::check(round, &timeline, &writes, &mut tally);
+    connections::check(round, &timeline, &writes, &mut tally);
+    late::check(round, &timeline, &writes, &mut tally);
+    status::check(&timeline, &writes, &mut tally);
+    errors::check(round, &timeline, &writes, &mut tally);
     ending::check(round, &timeline, &writes, &mut tally);
     for inspection in &round.inspections {
         let failure = &inspection.failure;

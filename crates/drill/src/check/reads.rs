@@ -1,23 +1,20 @@
 //! The promises about what a read may return.
 
+use std::collections::HashMap;
+
 use super::floors::Floors;
 use super::timeline::Timeline;
 use super::writes::{OPENING, Write, Writes};
 use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::promise::{Promise, Tally};
-use crate::record::{Action, Ending, NEVER, NODES, Node, Request, Round, Time, What, peer};
+use crate::record::{
+    Action, Connection, Ending, NEVER, NODES, Node, Request, Round, State, Time, What, peer,
+};
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
     let served = &served_in_flight(round, timeline, writes);
     for node in NODES {
-        let mut reads: Vec<Read> = (round.requests.iter())
-            .filter(|request| request.node == node && request.acknowledged())
-            .filter_map(|request| match &request.action {
-                Action::Read(values) => Some(Read { request, values }),
-                Action::Write(_) => None,
-            })
-            .collect();
-        reads.sort_by_key(|read| read.request.end);
+        let reads = answered_on(round, node);
         let reader = Reader { round, timeline, writes, served, node };
         let resolved = reads.partition_point(|read| read.request.end < timeline.first_resolve());
         let sightings = reader.sightings(&reads);
@@ -26,6 +23,19 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
         reader.check_kept_apart(&reads[..resolved], tally);
         reads.iter().for_each(|read| reader.check_atomic(read, tally));
     }
+}
+
+/// In the order of their replies.
+pub(super) fn answered_on(round: &Round, node: Node) -> Vec<Read<'_>> {
+    let mut reads: Vec<Read> = (round.requests.iter())
+        .filter(|request| request.node == node && request.acknowledged())
+        .filter_map(|request| match &request.action {
+            Action::Read(values) => Some(Read { request, values }),
+            Action::Write(_) => None,
+        })
+        .collect();
+    reads.sort_by_key(|read| read.request.end);
+    reads
 }
 
 /// The writes that a connected node served before they were acknowledged, if they ever were.
@@ -37,6 +47,7 @@ fn served_in_flight(round: &Round, timeline: &Timeline, writes: &Writes) -> Floo
             if let Some(write) = writes.with_stamp(value)
                 && write.shared > end
                 && timeline.shared_at(node, start, end) == end
+                && !timeline.through_peer(node, start, end)
             {
                 steps.push((sector, end, write.start));
             }
@@ -45,19 +56,40 @@ fn served_in_flight(round: &Round, timeline: &Timeline, writes: &Writes) -> Floo
     Floors::from_steps(steps)
 }
 
-struct Read<'a> {
-    request: &'a Request,
+pub(super) struct Read<'a> {
+    pub(super) request: &'a Request,
     values: &'a [Value],
 }
 
 impl Read<'_> {
-    fn sectors(&self) -> impl Iterator<Item = (u32, Value)> {
+    pub(super) fn sectors(&self) -> impl Iterator<Item = (u32, Value)> {
         self.request.span().zip(self.values.iter().copied())
     }
 }
 
 /// `(when a read ended, when the newest of the peer's writes seen so far was sent)`, both rising.
-type Sightings = Vec<(Time, Time)>;
+///
+/// What a connection has seen may have come over the link, and binds only that connection. Under
+/// `None` is what the node served without its peer, and so from its own volume.
+#[derive(Default)]
+struct Sightings(HashMap<Option<Connection>, Vec<(Time, Time)>>);
+
+impl Sightings {
+    fn add(&mut self, by: Option<Connection>, at: Time, sent: Time) {
+        let seen = self.0.entry(by).or_default();
+        if seen.last().is_none_or(|last| last.1 < sent) {
+            seen.push((at, sent));
+        }
+    }
+
+    fn newest_before(&self, read: &Request) -> Option<Time> {
+        let newest = |by| {
+            let seen = self.0.get(&by)?;
+            seen[..seen.partition_point(|s| s.0 < read.start)].last().map(|sighting| sighting.1)
+        };
+        newest(None).max(newest(Some(read.connection)))
+    }
+}
 
 struct Reader<'a> {
     round: &'a Round,
@@ -76,11 +108,24 @@ impl Reader<'_> {
             None if value == Value::ZERO => None,
             None => outdated.is_some_and(|old| old[sector as usize] != value).then_some(OPENING),
         };
-        let mut sightings = Sightings::new();
+        let mut written_here: HashMap<u32, Time> = HashMap::new();
+        for write in self.writes.all.iter().filter(|write| write.node == self.node) {
+            // A write through the peer to part of a block brings the rest of that block with it.
+            let partial = |&edge: &u32| !edge.is_multiple_of(SECTORS_PER_BLOCK);
+            for edge in [write.span.start, write.span.end].into_iter().filter(partial) {
+                let first = written_here.entry(edge / SECTORS_PER_BLOCK).or_insert(NEVER);
+                *first = write.start.min(*first);
+            }
+        }
+        let mut sightings = Sightings::default();
         for read in reads {
-            let newest = read.sectors().filter_map(sent).max();
-            if newest > sightings.last().map(|sighting| sighting.1) {
-                sightings.extend(newest.map(|newest| (read.request.end, newest)));
+            let &Request { start, end, connection, .. } = read.request;
+            let untouched = |&(sector, _): &(u32, Value)| {
+                written_here.get(&(sector / SECTORS_PER_BLOCK)).is_none_or(|&first| first > end)
+            };
+            if let Some(newest) = read.sectors().filter(untouched).filter_map(sent).max() {
+                let alone = self.timeline.separation_around(start, end).is_some();
+                sightings.add((!alone).then_some(connection), end, newest);
             }
         }
         sightings
@@ -99,11 +144,6 @@ impl Reader<'_> {
         };
         let own = floors(node, &|write| write.end);
         let shared = floors(peer(node), &|write| write.shared);
-        // To serve one of the peer's writes is to vouch for all that the peer acknowledged earlier.
-        let vouched = floors(peer(node), &|write| {
-            let next = sightings.partition_point(|sighting| sighting.1 <= write.end);
-            sightings.get(next).map_or(NEVER, |sighting| sighting.0)
-        });
         let peers = floors(peer(node), &|write| write.end);
 
         // A diverged node has nothing to catch up with.
@@ -112,18 +152,16 @@ impl Reader<'_> {
         let returns = if undivided { timeline.returns_to_peer(node) } else { Vec::new() };
         let outdated = &self.round.opening.outdated;
         let opening_overruled = resolved && outdated.iter().any(Option::is_some);
-        let opening_from = |time: Time, read: &Request| {
-            (!opening_overruled && time < read.start).then_some(OPENING)
-        };
         // What a node said before it was given an old disk says nothing about that disk.
         let swap = timeline.next(0, |what| what == What::Start(node));
         let swap = swap.filter(|_| self.round.opening.disk_replaced).map_or(0, |event| event.start);
-        let level_from =
-            outdated[node].as_ref().map_or(0, |_| timeline.connected_after(node, swap));
-        let first_sighting = sightings.first().map_or(NEVER, |sighting| sighting.0);
+        let met =
+            timeline.said(node, swap, |s| matches!(s.state, State::Resyncing | State::Connected));
 
         for read in reads {
             let request @ &Request { start, end, .. } = read.request;
+            let sighting = sightings.newest_before(request);
+            let through_peer = timeline.through_peer(node, start, end);
             let returned =
                 returns.iter().find(|(period, _)| period.start <= start && end <= period.end);
             let power_loss = timeline.last(start, |what| what == What::PowerLoss(node));
@@ -153,7 +191,11 @@ impl Reader<'_> {
                 if let Some(power_loss) = power_loss.filter(|_| !resolved) {
                     require(Promise::NoDirtyReads, self.served.at(sector, power_loss.end));
                 }
-                require(Promise::NeverAMix, vouched.at(sector, start));
+                // To serve one of the peer's writes is to vouch for all that it acknowledged earlier.
+                require(Promise::NeverAMix, sighting.and_then(|sent| peers.at(sector, sent)));
+                if through_peer {
+                    require(Promise::ReadsThroughPeer, peers.at(sector, start));
+                }
                 if let Some(due) = returned.map(|&(_, back)| back.min(start)) {
                     let replaced = self.round.opening.disk_replaced.then_some(OPENING);
                     require(Promise::CatchesUpFirst, peers.at(sector, due).or(replaced));
@@ -161,12 +203,11 @@ impl Reader<'_> {
                 let superseded = |old: &Vec<Value>| {
                     old[sector as usize] != self.round.opening.image[sector as usize]
                 };
-                if outdated.iter().flatten().any(superseded) {
-                    let replaced = self.round.opening.disk_replaced;
-                    let promise =
-                        if replaced { Promise::CatchesUpFirst } else { Promise::Resolves };
-                    require(promise, opening_from(level_from, request));
-                    require(Promise::NeverAMix, opening_from(first_sighting, request));
+                if outdated.iter().flatten().any(superseded) && !opening_overruled {
+                    // Once a meeting has shown that the disk is old, it is never served again.
+                    let known = outdated[node].is_none() || met < start;
+                    require(Promise::CatchesUpFirst, known.then_some(OPENING));
+                    require(Promise::NeverAMix, sighting.map(|_| OPENING));
                 }
             }
             for (promise, breach) in verdicts.0 {

@@ -4,17 +4,30 @@ use super::floors::Floors;
 use super::timeline::Timeline;
 use super::writes::{Write, Writes};
 use crate::content::SECTORS_PER_BLOCK;
-use crate::record::{Ending, Image, NEVER, NODES, Node, Opening, Round, peer};
+use crate::record::{Ending, Image, NEVER, NODES, Node, Round, peer};
 
 pub struct Aftermath {
-    /// What the next round begins with.
-    pub opening: Opening,
+    /// What the volume must become.
+    image: Image,
+    /// In a merge, a block that was in flight may rightly come from either side.
+    alternative: Image,
     /// The loser's volume, which its copy must show.
     pub losers_image: Image,
     /// The volume gives up a block that the loser certainly wrote.
     pub copy_owed: bool,
     /// The first sector of each block that each node certainly wrote.
     pub written: [Vec<u32>; 2],
+}
+
+impl Aftermath {
+    /// The first sector of the first block that is not what the decision must make of it.
+    pub fn wrong_in(&self, volume: &Image) -> Option<usize> {
+        const BLOCK: usize = SECTORS_PER_BLOCK as usize;
+        (0..volume.len()).step_by(BLOCK).find(|&first| {
+            let differs = |image: &Image| image[first..][..BLOCK] != volume[first..][..BLOCK];
+            differs(&self.image) && differs(&self.alternative)
+        })
+    }
 }
 
 /// `None` unless the round ended diverged. `copy_made` says whether the decision left a copy; a
@@ -69,10 +82,5 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
         }
     }
 
-    let mut outdated = [None, None];
-    outdated[loser] = Some(images[loser].clone());
-    outdated[winner] = merge.then(|| images[winner].clone());
-    let alternative = merge.then_some(alternative);
-    let opening = Opening { image, alternative, outdated, disk_replaced: false };
-    Some(Aftermath { opening, losers_image: images[loser].clone(), copy_owed, written })
+    Some(Aftermath { image, alternative, losers_image: images[loser].clone(), copy_owed, written })
 }

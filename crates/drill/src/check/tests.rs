@@ -17,6 +17,7 @@ struct Story {
     round: Round,
     now: Time,
     generation: u64,
+    connection: Connection,
 }
 
 fn image(blocks: &[(u32, u32)]) -> Image {
@@ -29,7 +30,8 @@ fn image(blocks: &[(u32, u32)]) -> Image {
 
 fn story() -> Story {
     let opening = Opening { image: image(&[]), ..Opening::default() };
-    let story = Story { round: Round { opening, ..Round::default() }, now: 100, generation: 0 };
+    let round = Round { opening, ..Round::default() };
+    let story = Story { round, now: 100, generation: 0, connection: Connection::default() };
     story.says(A, State::Connected).says(B, State::Connected)
 }
 
@@ -41,7 +43,18 @@ impl Story {
 
     fn request(mut self, node: Node, block: u32, action: Action, outcome: Outcome) -> Self {
         let (start, end) = self.tick();
-        let request = Request { node, sector: block * 8, sectors: 8, start, end, action, outcome };
+        let connection =
+            Connection { id: self.connection.id * 2 + u32::from(node == B), ..self.connection };
+        let request = Request {
+            node,
+            connection,
+            sector: block * 8,
+            sectors: 8,
+            start,
+            end,
+            action,
+            outcome,
+        };
         self.round.requests.push(request);
         self
     }
@@ -52,6 +65,21 @@ impl Story {
 
     fn read(self, node: Node, block: u32, stamp: u32) -> Self {
         self.request(node, block, Action::Read(vec![Value(stamp); 8]), Outcome::Acknowledged)
+    }
+
+    fn reconnect(mut self) -> Self {
+        self.connection = Connection { id: self.connection.id + 1, opened: self.tick().0 };
+        self
+    }
+
+    /// The request with this index ends only now.
+    fn answer(mut self, request: usize) -> Self {
+        self.round.requests[request].end = self.tick().1;
+        self
+    }
+
+    fn says_through_peer(self, node: Node, state: State) -> Self {
+        self.says_with(node, state, |sample| (sample.linked, sample.through_peer) = (true, true))
     }
 
     fn then(mut self, what: What) -> Self {
@@ -75,8 +103,7 @@ impl Story {
             history_digest: Some(self.generation),
             history_len: 1,
             changed_blocks: 100,
-            missing_blocks: 0,
-            resync_bytes_sent: 0,
+            ..Sample::default()
         };
         edit(&mut sample);
         self.round.samples.push(sample);
@@ -162,7 +189,13 @@ fn a_cut_target_serves_the_old_image_or_the_new_but_no_mix() {
         story().then(What::Cut).write(A, 1, 1).write(A, 2, 2).then(What::Heal).then(What::Cut);
     cut.clone().read(B, 2, OLD).read(B, 1, OLD).breaks(&[]);
     cut.clone().read(B, 2, 2).read(B, 1, 1).keeps(NeverAMix);
-    cut.read(B, 2, 2).read(B, 1, OLD).breaks(&[NeverAMix]);
+    cut.read(B, 2, 2).reconnect().read(B, 1, OLD).breaks(&[NeverAMix]);
+
+    // What came over the link binds only the connection that saw it.
+    let linked = story().then(What::Cut).write(A, 1, 1).write(A, 2, 2).then(What::Heal);
+    let cut = linked.read(B, 2, 2).then(What::Cut);
+    cut.clone().reconnect().read(B, 1, OLD).breaks(&[]);
+    cut.read(B, 1, OLD).breaks(&[NeverAMix]);
 }
 
 #[test]
@@ -207,6 +240,8 @@ fn an_old_disk_is_not_served_once_the_peer_can_be_found() {
     let away = old.then(What::Kill(B));
     away.clone().then(What::Cut).then(What::Start(B)).read(B, 1, 900).level(&[]).breaks(&[]);
     away.clone().then(What::Start(B)).read(B, 1, 900).level(&[]).breaks(&[CatchesUpFirst]);
+    let met = away.clone().then(What::Start(B)).says(B, State::Resyncing).then(What::Cut);
+    met.read(B, 1, 900).level(&[]).breaks(&[CatchesUpFirst]);
     away.then(What::Start(B)).level(&[(1, 900)]).breaks(&[NothingLost]);
 }
 
@@ -268,18 +303,14 @@ fn a_copy_that_changed_is_caught() {
 fn a_merge_keeps_both_sides_and_the_winner_where_they_overlap() {
     let images = [image(&[(1, 1), (2, 3)]), image(&[(1, 2), (3, 4)])];
     let diverged = both_wrote().ends(Ending::Diverged { images: images.clone() }).round;
-    let next = |merge, blocks: &[(u32, u32)]| {
-        let opening = aftermath(&diverged, A, merge, true).unwrap().opening;
-        let mut story = story().level(blocks);
-        story.round.opening = opening;
-        story
+    let right = |merge, blocks: &[(u32, u32)]| {
+        aftermath(&diverged, A, merge, true).unwrap().wrong_in(&image(blocks)).is_none()
     };
-    next(true, &[(1, 1), (2, 3), (3, 4)]).breaks(&[]);
-    next(true, &[(1, 2), (2, 3), (3, 4)]).breaks(&[NothingLost]);
-    next(true, &[(1, 1), (2, 3)]).breaks(&[NothingLost]);
-    next(false, &[(1, 1), (2, 3)]).breaks(&[]);
-    next(false, &[(1, 1), (2, 3)]).read(B, 3, 4).breaks(&[Resolves]);
-    next(false, &[(1, 1), (2, 3), (3, 4)]).breaks(&[NothingLost]);
+    assert!(right(true, &[(1, 1), (2, 3), (3, 4)]));
+    assert!(!right(true, &[(1, 2), (2, 3), (3, 4)]));
+    assert!(!right(true, &[(1, 1), (2, 3)]));
+    assert!(right(false, &[(1, 1), (2, 3)]));
+    assert!(!right(false, &[(1, 1), (2, 3), (3, 4)]));
     let aftermath = aftermath(&diverged, A, true, false).unwrap();
     assert!(aftermath.copy_owed);
     assert_eq!(aftermath.written, [[8, 16], [8, 24]]);
@@ -290,27 +321,130 @@ fn a_lying_status_is_caught() {
     let alone = story().then(What::Cut).write(A, 1, 1);
     alone.clone().says(A, State::Separated).keeps(HonestStatus);
     alone.clone().says(A, State::Connected).breaks(&[HonestStatus]);
+    alone
+        .clone()
+        .says_with(A, State::Separated, |s| s.unmirrored_blocks = Some(0))
+        .breaks(&[MarksCover]);
     alone.says_with(A, State::Separated, |s| s.changed_blocks = 0).breaks(&[MarksCover]);
     let restarted = story().then(What::Cut).then(What::Kill(A)).then(What::Start(A));
+    restarted
+        .clone()
+        .says_with(A, State::Separated, |s| s.freshness = Freshness::Current)
+        .breaks(&[KnowsSeparated]);
     restarted.says(A, State::Connected).breaks(&[KnowsSeparated]);
     story().says_with(A, State::Connected, |s| s.history_len = 5000).breaks(&[HistoryBounded]);
 }
 
+fn fails(story: Story, node: Node, action: Action) -> Story {
+    story.request(node, 1, action, Outcome::Refused(5))
+}
+
+const READ: Action = Action::Read(Vec::new());
+const WRITE: Action = Action::Write(Value(1));
+
 #[test]
-fn only_a_missing_block_or_a_failed_disk_excuses_an_error() {
-    let fails = |story: Story, action| story.request(B, 1, action, Outcome::Refused(5));
-    let (read, write) = (Action::Read(vec![]), Action::Write(Value(1)));
+fn a_cut_resync_excuses_no_error() {
     let cut_resync = story().then(What::Cut).then(What::Heal).then(What::Cut);
-    fails(story().then(What::Cut), read.clone()).breaks(&[NoUnexplainedErrors]);
-    let mut missing = fails(cut_resync.clone(), read);
-    missing.clone().breaks(&[NoUnexplainedErrors]);
-    missing.round.requests[0].end += 10_000_000;
-    missing.breaks(&[]);
-    fails(cut_resync, write.clone()).breaks(&[NoUnexplainedErrors]);
-    fails(story().then(What::DiskFault(B)), write.clone()).breaks(&[]);
+    let mut waited = fails(cut_resync.clone(), B, READ);
+    waited.round.requests[0].end += 10_000_000;
+    waited.breaks(&[NoUnexplainedErrors]);
+    fails(cut_resync, B, WRITE).breaks(&[NoUnexplainedErrors]);
+}
+
+#[test]
+fn only_a_death_or_the_operator_ends_a_connection() {
+    let restarted = story().then(What::Kill(B)).then(What::Start(B));
+    restarted.clone().request(B, 1, READ, Outcome::Lost).breaks(&[]);
+    restarted.reconnect().request(B, 1, READ, Outcome::Lost).breaks(&[NoUnexplainedErrors]);
     for (disconnects, broken) in [(true, &[][..]), (false, &[NoUnexplainedErrors])] {
-        let mut resolving = story().then(What::Resolve { loser: Some(B), disconnects });
-        resolving.round.events[0].end += 100;
-        fails(resolving, write.clone()).breaks(broken);
+        fails(story().then(What::Resolve { loser: Some(B), disconnects }), B, WRITE).breaks(broken);
     }
+}
+
+#[test]
+fn a_dead_disk_excuses_an_error_only_without_the_peer() {
+    let dead = story().then(What::DiskFault(B));
+    dead.clone().write(B, 1, 1).keeps(DeadDiskCostsNothing);
+    fails(dead.clone(), B, WRITE).breaks(&[DeadDiskCostsNothing]);
+    dead.clone().request(B, 1, READ, Outcome::Lost).breaks(&[DeadDiskCostsNothing]);
+    let cut = dead.then(What::Cut);
+    fails(cut.clone(), B, WRITE).breaks(&[]);
+    fails(cut.clone(), A, WRITE).breaks(&[NoUnexplainedErrors]);
+    let healed = cut.then(What::Heal).says_through_peer(B, State::Failed);
+    fails(healed, B, WRITE).breaks(&[DeadDiskCostsNothing]);
+}
+
+#[test]
+fn an_abandoned_write_never_replaces_a_later_one() {
+    let paused = story().then(What::Pause(A)).request(A, 1, WRITE, Outcome::Abandoned);
+    paused.clone().then(What::Resume(A)).read(B, 1, 1).breaks(&[]);
+    let woken = paused.write(B, 1, 2).then(What::Resume(A));
+    woken.clone().read(B, 1, 2).keeps(NoLateWrites);
+    woken.read(B, 1, 1).breaks(&[ReadsOwnWrites, NoLateWrites]);
+}
+
+#[test]
+fn a_write_that_sat_through_a_stall_fails_rather_than_land_late() {
+    for (stall, wake) in [(What::Pause(A), What::Resume(A)), (What::DiskHang(A), What::DiskBack(A))]
+    {
+        let waits = |outcome, rival_block| {
+            let mut story = story().then(stall).request(A, 1, WRITE, outcome);
+            story.now += 1_000_000;
+            story.write(B, rival_block, 2).then(wake).answer(0)
+        };
+        waits(Outcome::Refused(5), 1).read(B, 1, 2).keeps(NoLateWrites);
+        waits(Outcome::Acknowledged, 1).read(B, 1, 1).breaks(&[NoLateWrites]);
+        waits(Outcome::Acknowledged, 2).read(B, 1, 1).breaks(&[]);
+        assert_eq!(check(&waits(Outcome::Refused(5), 2).round).broken().len(), 1);
+    }
+}
+
+#[test]
+fn a_connection_is_closed_rather_than_see_a_block_go_back() {
+    let linked = story().then(What::Cut).write(A, 1, 1).then(What::Heal);
+    let cut = linked.clone().read(B, 1, 1).then(What::Cut);
+    cut.clone().read(B, 1, 1).keeps(NeverGoesBack);
+    cut.clone().read(B, 1, OLD).breaks(&[NeverGoesBack]);
+    cut.clone().request(B, 1, READ, Outcome::Lost).reconnect().read(B, 1, OLD).breaks(&[]);
+    // Each of these is closed for nothing.
+    let never_read = linked.clone().then(What::Cut);
+    let never_cut = linked.read(B, 1, 1);
+    let never_behind = story().read(B, 1, OLD).then(What::Cut);
+    for story in [never_read, never_cut, never_behind] {
+        story.request(B, 1, READ, Outcome::Lost).breaks(&[NoUnexplainedErrors]);
+    }
+}
+
+#[test]
+fn a_write_that_is_applied_twice_goes_back() {
+    let racing = story().write(A, 1, 1).write(A, 1, 2).read(A, 1, 1).read(A, 1, 2);
+    racing.clone().read(A, 1, 2).answer(0).answer(1).keeps(NeverGoesBack);
+    racing.read(A, 1, 1).answer(0).answer(1).breaks(&[NeverGoesBack]);
+}
+
+#[test]
+fn a_node_that_is_behind_reads_nothing_old_while_linked() {
+    let behind = story().then(What::Cut).write(A, 1, 1).then(What::Heal);
+    let reads = |stamp| {
+        let story = behind.clone().says_through_peer(B, State::Resyncing).read(B, 1, stamp);
+        story.says_through_peer(B, State::Resyncing)
+    };
+    reads(1).keeps(ReadsThroughPeer);
+    reads(OLD).breaks(&[ReadsThroughPeer]);
+}
+
+#[test]
+fn a_replica_has_every_write_made_with_the_link_up() {
+    let linked = both_wrote().then(What::Heal).says(A, State::Diverged);
+    let since = linked.now + 6;
+    let lost = linked.write(A, 5, 5).then(What::PowerLoss(A));
+    let holds = |whole, blocks: &[(u32, u32)]| {
+        let (mut story, linked) = (lost.clone(), since..lost.now);
+        story.round.replicas.push(ReplicaReading { of: A, linked, whole, found: image(blocks) });
+        story
+    };
+    holds(false, &[(5, 5)]).keeps(ReplicaHasWrites);
+    holds(false, &[]).breaks(&[ReplicaHasWrites]);
+    holds(true, &[(5, 5)]).breaks(&[ReplicaHasWrites]);
+    holds(true, &[(1, 1), (2, 3), (5, 5)]).breaks(&[]);
 }

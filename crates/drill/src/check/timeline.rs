@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use crate::record::{Event, NEVER, NODES, Node, Round, Sample, State, Time, What, peer};
+use crate::record::{
+    Action, Event, Freshness, NEVER, NODES, Node, Outcome, Request, Round, Sample, State, Time,
+    What, peer,
+};
 
 pub(super) struct Timeline<'a> {
     events: &'a [Event],
@@ -11,6 +14,17 @@ pub(super) struct Timeline<'a> {
     connected: [Vec<&'a Sample>; 2],
     /// Periods in which no message can have gone there and back. Disjoint and in order.
     pub(super) separations: Vec<Range<Time>>,
+    pub(super) stalls: Vec<Stall>,
+}
+
+/// A pause or a hung disk, during which a node can finish no write.
+pub(super) struct Stall {
+    pub(super) node: Node,
+    /// From just before the fault was applied.
+    pub(super) began: Time,
+    /// The part of it that is certain.
+    pub(super) period: Range<Time>,
+    pub(super) paused: bool,
 }
 
 impl<'a> Timeline<'a> {
@@ -23,7 +37,8 @@ impl<'a> Timeline<'a> {
         let connected = NODES.map(|node| {
             samples[node].iter().copied().filter(|s| s.state == State::Connected).collect()
         });
-        Timeline { events: &round.events, samples, connected, separations: separations(round) }
+        let (separations, stalls) = (separations(round), stalls(round));
+        Timeline { events: &round.events, samples, connected, separations, stalls }
     }
 
     pub(super) fn samples(&self, node: Node) -> &[&'a Sample] {
@@ -40,12 +55,37 @@ impl<'a> Timeline<'a> {
         samples.get(samples.partition_point(|s| s.start < time)).map_or(NEVER, |s| s.end)
     }
 
-    /// From when a write that `node` acknowledged is known to be on both disks.
+    /// The first status that `node` gave after `time` and that is `wanted`.
+    pub(super) fn said(&self, node: Node, time: Time, wanted: impl Fn(&Sample) -> bool) -> Time {
+        let samples = &self.samples[node];
+        let later = &samples[samples.partition_point(|s| s.start < time)..];
+        later.iter().find(|sample| wanted(sample)).map_or(NEVER, |sample| sample.end)
+    }
+
+    /// Whether one unbroken link to a peer that is ahead, or has the only disk, spans this period.
+    pub(super) fn through_peer(&self, node: Node, start: Time, end: Time) -> bool {
+        let samples = &self.samples[node];
+        let next = samples.partition_point(|s| s.start < end);
+        let before = samples[..next].iter().rfind(|s| s.end <= start);
+        let through = |s: &Sample| s.through_peer || (s.linked && s.freshness == Freshness::Behind);
+        before.zip(samples.get(next)).is_some_and(|(before, after)| {
+            through(before)
+                && through(after)
+                && before.separations == after.separations
+                && self.during(before.start, after.end, |what| stops(what, node)).is_none()
+        })
+    }
+
+    /// From when a write that `node` acknowledged is known to be in both volumes.
     ///
     /// A node stops saying `connected` before it acknowledges alone, and says it again only when
     /// level. A lone write would also have added to its history. So between two `connected` samples
-    /// with one history, the acknowledgement itself is the proof.
+    /// with one history, the acknowledgement itself is the proof. A write through the peer is in the
+    /// peer's volume too.
     pub(super) fn shared_at(&self, node: Node, start: Time, acknowledged: Time) -> Time {
+        if self.through_peer(node, start, acknowledged) {
+            return acknowledged;
+        }
         let samples = &self.connected[node];
         let next = samples.partition_point(|s| s.start < acknowledged);
         let Some(after) = samples.get(next) else { return NEVER };
@@ -56,15 +96,18 @@ impl<'a> Timeline<'a> {
         if unbroken { acknowledged } else { after.end }
     }
 
-    /// The time after which a write that got no reply can no longer come into effect: its node has
-    /// died, and the peer has let go of the connection that might still have carried it.
-    pub(super) fn expiry(&self, node: Node, start: Time) -> Time {
-        let Some(death) = self.next(start, |what| stops(what, node)) else { return NEVER };
-        let after_death = |of: Node, state: State| {
-            let mut samples = self.samples[of].iter();
-            samples.find(|s| s.start >= death.end && s.state == state).map_or(NEVER, |s| s.end)
-        };
-        after_death(peer(node), State::Separated).min(after_death(node, State::Connected))
+    /// The time after which a write that was not acknowledged can no longer come into effect. That
+    /// is when its client stopped waiting, unless its node died: the peer cannot know of that until
+    /// it lets go of the connection that might still carry the write.
+    pub(super) fn expiry(&self, write: &Request) -> Time {
+        if write.outcome == Outcome::TimedOut || self.any(|what| what == What::UnknownFaults) {
+            return NEVER;
+        }
+        let node = write.node;
+        self.during(write.start, write.end, |what| stops(what, node)).map_or(write.end, |death| {
+            let let_go = self.said(peer(node), death.end, |s| s.state == State::Separated);
+            let_go.min(self.connected_after(node, death.end)).max(write.start)
+        })
     }
 
     pub(super) fn next(&self, time: Time, wanted: impl Fn(What) -> bool) -> Option<&'a Event> {
@@ -73,6 +116,15 @@ impl<'a> Timeline<'a> {
 
     pub(super) fn last(&self, time: Time, wanted: impl Fn(What) -> bool) -> Option<&'a Event> {
         self.events.iter().rfind(|event| event.start < time && wanted(event.what))
+    }
+
+    pub(super) fn during(
+        &self,
+        start: Time,
+        end: Time,
+        wanted: impl Fn(What) -> bool,
+    ) -> Option<&'a Event> {
+        self.events.iter().find(|e| e.start <= end && start <= e.end && wanted(e.what))
     }
 
     pub(super) fn any(&self, wanted: impl Fn(What) -> bool) -> bool {
@@ -101,13 +153,14 @@ impl<'a> Timeline<'a> {
         returns
     }
 
-    fn link_whole(&self, time: Time) -> bool {
+    pub(super) fn link_whole(&self, time: Time) -> bool {
         self.last(time, |what| matches!(what, What::Cut | What::Lossy | What::Heal))
             .is_none_or(|event| event.what == What::Heal)
     }
 
     fn serving(&self, node: Node, time: Time) -> bool {
-        let changes = [What::Start, What::Pause, What::Resume, What::DiskFault].map(|f| f(node));
+        let changes = [What::Start, What::Pause, What::Resume, What::DiskFault, What::DiskHang]
+            .map(|f| f(node));
         self.last(time, |what| stops(what, node) || changes.contains(&what)).is_none_or(|event| {
             [What::Start(node), What::Resume(node)].contains(&event.what)
                 && self.samples[node].iter().any(|s| s.start >= event.end && s.end <= time)
@@ -138,4 +191,24 @@ fn separations(round: &Round) -> Vec<Range<Time>> {
         }
     }
     merged
+}
+
+fn stalls(round: &Round) -> Vec<Stall> {
+    let stall = |(index, event): (usize, &Event)| {
+        let (What::Pause(node) | What::DiskHang(node)) = event.what else { return None };
+        let paused = event.what == What::Pause(node);
+        let over = if paused { What::Resume(node) } else { What::DiskBack(node) };
+        let mut later = round.events[index + 1..].iter();
+        let mut end =
+            later.find(|e| e.what == over || stops(e.what, node)).map_or(NEVER, |e| e.start);
+        if !paused {
+            // The node may give up its disk, and go on through the peer.
+            let writes = round.requests.iter().filter(|r| matches!(r.action, Action::Write(_)));
+            let served =
+                writes.filter(|r| r.node == node && r.start > event.end && r.acknowledged());
+            end = served.map(|request| request.end).fold(end, Time::min);
+        }
+        Some(Stall { node, began: event.start, period: event.end..end, paused })
+    };
+    round.events.iter().enumerate().filter_map(stall).collect()
 }

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use super::timeline::Timeline;
-use crate::content::Value;
-use crate::record::{Action, NEVER, NODES, Node, Round, Time, What};
+use crate::content::{SECTORS_PER_BLOCK, Value};
+use crate::record::{Action, NEVER, NODES, Node, Outcome, Round, Time, What};
 
 /// The opening image counts as written at this time, and outdated images as finished before it.
 pub(super) const OPENING: Time = 2;
@@ -16,9 +16,10 @@ pub(super) struct Write {
     pub(super) span: Range<u32>,
     pub(super) start: Time,
     pub(super) acknowledged: Option<Time>,
+    pub(super) abandoned: bool,
     /// The latest time at which it can have come into effect.
     pub(super) end: Time,
-    /// From when it is known to be on both disks.
+    /// From when it is known to be in both volumes.
     pub(super) shared: Time,
     /// The separation within which it was both sent and acknowledged.
     pub(super) alone_in: Option<usize>,
@@ -26,17 +27,25 @@ pub(super) struct Write {
     pub(super) overruled: bool,
 }
 
+impl Write {
+    pub(super) fn blocks(&self) -> Range<u32> {
+        self.span.start / SECTORS_PER_BLOCK..self.span.end.div_ceil(SECTORS_PER_BLOCK)
+    }
+}
+
 pub(super) struct Writes<'a> {
     round: &'a Round,
     pub(super) all: Vec<Write>,
     by_stamp: HashMap<Value, usize>,
     zeroings_by_sector: HashMap<u32, Vec<usize>>,
+    by_block: HashMap<u32, Vec<usize>>,
 }
 
 impl<'a> Writes<'a> {
     pub(super) fn new(round: &'a Round, timeline: &Timeline) -> Self {
         let (mut all, mut by_stamp) = (Vec::new(), HashMap::new());
         let mut zeroings_by_sector: HashMap<u32, Vec<usize>> = HashMap::new();
+        let mut by_block: HashMap<u32, Vec<usize>> = HashMap::new();
         for request in &round.requests {
             let Action::Write(value) = request.action else { continue };
             if value == Value::ZERO {
@@ -46,6 +55,7 @@ impl<'a> Writes<'a> {
             } else {
                 by_stamp.insert(value, all.len());
             }
+            request.blocks().for_each(|block| by_block.entry(block).or_default().push(all.len()));
             let (node, start) = (request.node, request.start);
             let acknowledged = request.acknowledged().then_some(request.end);
             let shared = acknowledged.map_or(NEVER, |end| timeline.shared_at(node, start, end));
@@ -54,7 +64,8 @@ impl<'a> Writes<'a> {
                 span: request.span(),
                 start,
                 acknowledged,
-                end: acknowledged.unwrap_or_else(|| timeline.expiry(node, start)),
+                abandoned: request.outcome == Outcome::Abandoned,
+                end: acknowledged.unwrap_or_else(|| timeline.expiry(request)),
                 shared,
                 alone_in: acknowledged.and_then(|end| timeline.separation_around(start, end)),
                 overruled: round.events.iter().any(|event| {
@@ -63,7 +74,11 @@ impl<'a> Writes<'a> {
                 }),
             });
         }
-        Writes { round, all, by_stamp, zeroings_by_sector }
+        Writes { round, all, by_stamp, zeroings_by_sector, by_block }
+    }
+
+    pub(super) fn to_block(&self, block: u32) -> impl Iterator<Item = &Write> {
+        self.by_block.get(&block).into_iter().flatten().map(|&index| &self.all[index])
     }
 
     pub(super) fn with_stamp(&self, value: Value) -> Option<&Write> {
@@ -81,7 +96,7 @@ impl<'a> Writes<'a> {
         let zeroed = zeroings.filter(|write| write.start <= seen_by).map(|write| write.end).max();
         let opening = &self.round.opening;
         let holds = |image: &Vec<Value>| image[sector as usize] == value;
-        let opened = holds(&opening.image) || opening.alternative.iter().any(holds);
+        let opened = holds(&opening.image);
         zeroed
             .or(opened.then_some(OPENING))
             .or_else(|| opening.outdated.iter().flatten().any(holds).then_some(OPENING - 1))

@@ -1,114 +1,142 @@
 //! A backup is taken under load, and put back after the node has been lost.
 //!
-//! The record's rules do not hold on a disk that goes back in time, so the clients here sell
-//! tickets beside the area instead, and the rule is that every ticket can still be found.
-
-use std::time::Duration;
+//! The record's rules do not hold on a disk that goes back in time and then serves alone, so most
+//! clients here sell tickets beside the area instead. The rule is that every ticket can be found.
 
 use anyhow::Result;
 
-use super::{Cast, await_meeting, recover};
+use super::link::flaps;
+use super::{Cast, SLOWLY, await_meeting, recover};
 use crate::disk::Platter;
 use crate::promise::Promise;
 use crate::record::{NEVER, NODES, Node, State, Time, What, peer};
 use crate::stage::Stage;
-use crate::tickets::Tickets;
+use crate::tickets::{Sale, Tickets};
+
+/// A backup from the middle of a one-sided split comes back many flaps later, with the link up. It
+/// has nothing that the peer lacks, and is never alone, so all the record's rules hold.
+pub(super) fn split_backup(stage: &Stage, cast: &Cast) -> Result<()> {
+    let cast = Cast { both_write: false, flaps: cast.flaps.min(28), ..*cast };
+    cast.begin(stage);
+    stage.cut();
+    stage.probe(cast.writer)?;
+    stage.linger(0..200);
+    let backup = stage.depot.disks[cast.victim].backup();
+    flaps(stage, &cast)?;
+    // Or the last writes would go with the disk, or be made alone by both nodes.
+    stage.load.write_on(cast.writer, false);
+    stage.settle_under_load(true)?;
+    stage.linger(100..200);
+    stage.kill(cast.victim)?;
+    put_back(stage, cast.victim, backup, stage.one_in(2))?;
+    cast.begin(stage);
+    stage.start_and_await(cast.victim)?;
+    stage.read_back(cast.victim)
+}
+
+fn put_back(stage: &Stage, node: Node, backup: Platter, by_copying: bool) -> Result<()> {
+    stage.depot.disks[node].restore(backup)?;
+    stage.depot.expected_logs().rolled_back(node);
+    if by_copying {
+        stage.reach("backups restored by copying");
+        return stage.depot.copy_data_in(node);
+    }
+    stage.reach("backups restored in place");
+    Ok(())
+}
+
+fn find_on_both(tickets: &Tickets, promise: Promise) -> Result<()> {
+    NODES.into_iter().try_for_each(|node| tickets.find_all(node, promise))
+}
 
 pub(super) fn copied_backup(stage: &Stage, cast: &Cast) -> Result<()> {
-    restore(stage, cast, true)
+    let tickets = &Tickets::new(stage);
+    restore(stage, cast, tickets, true)?;
+    find_on_both(tickets, Promise::CopiedBackup)
 }
 
 pub(super) fn rollback(stage: &Stage, cast: &Cast) -> Result<()> {
-    restore(stage, cast, false)
+    let tickets = &Tickets::new(stage);
+    restore(stage, cast, tickets, false)?;
+    find_on_both(tickets, Promise::RolledBack)
 }
 
-fn restore(stage: &Stage, cast: &Cast, by_copying: bool) -> Result<()> {
-    let (victim, survivor) = (cast.victim, peer(cast.victim));
-    let tickets = &Tickets::new(stage);
-    let (backup, unmirrored_from) = tickets.during(|| back_up_and_lose(stage, cast, tickets))?;
-    // What the node acknowledged alone after the backup goes with its disk.
-    tickets.write_off(victim, unmirrored_from);
-
-    stage.recorder.event(What::SetBack(victim), || stage.depot.disks[victim].restore(backup))?;
-    if by_copying {
-        stage.depot.copy_data_in(victim)?;
+/// After a restore, the lost disk turns up and is put back, with the sales that only it has.
+pub(super) fn original_disk(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    let (original, unmirrored) = restore(stage, cast, tickets, stage.one_in(2))?;
+    stage.power_loss(&[victim])?;
+    stage.recorder.event(What::SetBack(victim), || stage.depot.disks[victim].restore(original))?;
+    stage.depot.expected_logs().disk_replaced(victim);
+    if !unmirrored.is_empty() {
+        stage.reach("original disks put back, with sales that were nowhere else");
     }
-    stage.reach(if by_copying {
-        "backups restored by copying"
-    } else {
-        "backups restored in place"
-    });
+    tickets.put_back(unmirrored);
+    return_to_peer(stage, victim, tickets)?;
+    find_on_both(tickets, Promise::RolledBack)
+}
+
+/// Leaves the pair level. Returns the lost disk, and the sales that may have gone with it.
+fn restore(
+    stage: &Stage,
+    cast: &Cast,
+    tickets: &Tickets,
+    by_copying: bool,
+) -> Result<(Platter, Vec<Sale>)> {
+    let victim = cast.victim;
+    let (backup, unmirrored_from) = tickets.during(|| back_up_and_lose(stage, cast, tickets))?;
+    let lost = (stage.depot.disks[victim].backup(), tickets.take(victim, unmirrored_from..NEVER));
+    stage.recorder.event(What::SetBack(victim), || put_back(stage, victim, backup, by_copying))?;
+    return_to_peer(stage, victim, tickets)?;
+    Ok(lost)
+}
+
+fn return_to_peer(stage: &Stage, victim: Node, tickets: &Tickets) -> Result<()> {
     tickets.during(|| {
-        if !stage.one_in(4) {
-            stage.reach("backups that were written to before they met the peer");
+        if stage.one_in(2) {
             stage.cut();
             recover(stage, &[victim])?;
-            tickets.sell_on(victim, true);
-            tickets.await_sale(victim, Duration::from_secs(4));
+            // A backup from the middle of a refill knows that it is old, and rightly sells nothing.
+            if stage.depot.node(victim).status()["outdated"] != true {
+                stage.reach("old disks that were written to before they met the peer");
+                tickets.sell_on(victim, true);
+                tickets.await_sale(victim)?;
+            }
         }
         stage.end_faults()?;
-        meet_again(stage, survivor)?;
-        tickets.sell_on(survivor, stage.one_in(2));
+        await_meeting(stage, peer(victim))?;
+        tickets.sell_on(peer(victim), stage.one_in(2));
         stage.settle_under_load(true)
     })?;
-    stage.settle_under_load(true)?;
-
-    // Only a backup that cannot be recognised may leave sales in a doubt copy alone.
-    let promise = if by_copying { Promise::CopiedBackup } else { Promise::RolledBack };
-    NODES
-        .into_iter()
-        .try_for_each(|n| tickets.find_all(n, (!by_copying).then_some(survivor), promise))
-}
-
-/// If the lost node was the source of an unfinished resync, neither is whole now, and they refuse to
-/// mirror. The operator does as the message says.
-fn meet_again(stage: &Stage, survivor: Node) -> Result<()> {
-    let refused = stage.insist(Promise::Settles, "a verdict", || {
-        let status = stage.depot.node(survivor).try_status()?;
-        let refused = status["findings"].as_array()?.iter().any(|f| f["id"] == "MIRRORING_REFUSED");
-        let incomplete = status["missing_blocks"].as_u64()? > 0;
-        (status["state"] != "separated" || (refused && incomplete)).then_some(refused)
-    })?;
-    if refused {
-        stage.reach("backups that were refused until the peer was reverted");
-        let (revert, mut command) = stage.ask(survivor, "revert", &["--yes"]);
-        let output = twinvol_rig::run(&mut command);
-        stage.recorder.inspect(Promise::Reverts, output.succeeded(), || format!("{output:?}"));
-        stage.expect_logged(survivor, &revert, output.succeeded());
-    }
-    await_meeting(stage, survivor)
+    stage.settle_under_load(true).map(drop)
 }
 
 /// Leaves the victim stopped. Returns its backup, and from when its sales may be on no other disk.
 fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Platter, Time)> {
-    let (victim, survivor) = (cast.victim, peer(cast.victim));
-    let lone_generations = || anyhow::Ok(stage.audit(victim)?.events("lone_generation").count());
-    let alone_before = lone_generations()?;
+    let victim = cast.victim;
     let sell = |node: Node| tickets.sell_on(node, node == cast.writer || cast.both_write);
     NODES.into_iter().for_each(sell);
     stage.linger(50..200);
 
-    let moment = ["idle", "connected", "separated", "resyncing"][stage.below(4)];
+    let moments = ["idle", "connected", "separated", "separated", "resyncing", "diverged"];
+    let moment = moments[stage.below(moments.len())];
     stage.reach(format!("backups taken while {moment}"));
-    let level = matches!(moment, "idle" | "connected");
     let mut last_client = None;
-    if moment == "idle" {
-        NODES.into_iter().for_each(|node| tickets.sell_on(node, false));
-        last_client = Some(stage.client(cast.writer)?);
-        stage.linger(100..200);
-    }
-    if !level {
-        tickets.sell_on(peer(cast.writer), cast.both_write && moment == "separated");
-        stage.linger(50..100);
-        stage.cut();
-        stage.await_state(cast.writer, &[State::Separated])?;
-        stage.linger(200..400);
-    }
-    if moment == "resyncing" {
-        stage.pace_resync(cast.writer, "--limit=4MiB")?;
-        stage.heal();
-        await_meeting(stage, cast.writer)?;
-        stage.linger(0..100);
+    match moment {
+        "idle" => {
+            NODES.into_iter().for_each(|node| tickets.sell_on(node, false));
+            last_client = Some(stage.client(cast.writer)?);
+            stage.linger(100..200);
+        }
+        "connected" => {}
+        "separated" => split(stage, tickets, victim, cast.both_write)?,
+        _ => {
+            split(stage, tickets, cast.writer, moment == "diverged")?;
+            stage.pace_resync(cast.writer, SLOWLY)?;
+            stage.heal();
+            await_meeting(stage, victim)?;
+            stage.linger(0..100);
+        }
     }
     let taken = stage.recorder.now();
     let backup = stage.depot.disks[victim].backup();
@@ -124,12 +152,55 @@ fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Pl
             stage.linger(0..20);
         }
         stage.cut_power(&[victim])?;
-        stage.pace_resync(survivor, "--resume")?;
     } else {
         stage.cut_power(&NODES)?;
     }
-    let mirrored = lone_generations()? == alone_before && level;
-    Ok((backup, if mirrored { NEVER } else { taken }))
+    // Only what the node acknowledged alone after the backup goes with its disk.
+    Ok((backup, if moment == "separated" { taken } else { stage.maybe_alone_from(victim, taken) }))
+}
+
+fn split(stage: &Stage, tickets: &Tickets, seller: Node, both_sell: bool) -> Result<()> {
+    tickets.sell_on(seller, true);
+    tickets.sell_on(peer(seller), both_sell);
+    stage.linger(50..100);
+    stage.cut();
+    NODES
+        .into_iter()
+        .try_for_each(|node| stage.await_state(node, &[State::Separated]).map(drop))?;
+    stage.linger(200..400);
+    Ok(())
+}
+
+/// A disk that is known to be old loses its peer, and the operator has it serve all the same.
+pub(super) fn accept(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, survivor) = (cast.victim, peer(cast.victim));
+    let tickets = &Tickets::new(stage);
+    let backup = stage.depot.disks[victim].backup();
+    tickets.during(|| {
+        tickets.sell_on(cast.writer, true);
+        tickets.await_sale(cast.writer)?;
+        stage.linger(200..400);
+        anyhow::Ok(())
+    })?;
+    stage.linger(300..400);
+    stage.kill(victim)?;
+    stage
+        .recorder
+        .event(What::SetBack(victim), || put_back(stage, victim, backup, stage.one_in(2)))?;
+    stage.pace_resync(survivor, "--pause")?;
+    stage.start(victim);
+    await_meeting(stage, victim)?;
+    stage.cut();
+    stage.await_status(victim, "the link is down", |sample| !sample.linked)?;
+    stage.order(victim, "accept", &["--yes"], Promise::StaysWritable)?;
+    stage.reach("old disks that were accepted");
+    tickets.during(|| {
+        tickets.sell_on(victim, true);
+        tickets.await_sale(victim)
+    })?;
+    stage.end_faults()?;
+    stage.settle_under_load(true)?;
+    find_on_both(tickets, Promise::RolledBack)
 }
 
 /// Both nodes sell, through faults. On a volume that merges by itself, no operator is needed.
@@ -140,7 +211,7 @@ pub(super) fn both_sell(stage: &Stage, _: &Cast) -> Result<()> {
         NODES.into_iter().for_each(|node| tickets.sell_on(node, true));
         for _ in 0..=stage.below(3) {
             stage.cut();
-            NODES.into_iter().for_each(|node| tickets.await_sale(node, Duration::from_secs(4)));
+            NODES.into_iter().try_for_each(|node| tickets.await_sale(node))?;
             stage.linger(0..900);
             stage.heal();
             await_meeting(stage, 0)?;
@@ -161,5 +232,5 @@ pub(super) fn both_sell(stage: &Stage, _: &Cast) -> Result<()> {
     } else {
         Promise::CopyKeepsLoser
     };
-    NODES.into_iter().try_for_each(|node| tickets.find_all(node, None, promise))
+    find_on_both(tickets, promise)
 }

@@ -1,4 +1,4 @@
-//! Faults in the middle of `resolve`, `release` and `revert`.
+//! Faults in the middle of `resolve`, `release` and `promote`.
 //!
 //! For the last two, the node is audited while it is still stopped, and then started without its
 //! peer, to see what really took effect on it.
@@ -7,14 +7,15 @@ use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use super::link::both_write;
-use super::{Cast, recover, rewrite};
+use super::{Cast, recover};
 use crate::disk::Health;
 use crate::promise::Promise;
-use crate::record::{NODES, Node, State, What, peer};
-use crate::stage::Stage;
+use crate::record::{NEVER, NODES, Node, State, What, peer};
+use crate::stage::{Stage, Stuck};
+use crate::tickets::Tickets;
 
 /// Applies `fault` while the victim's disk is held in one of the flushes of a resolution.
 fn interrupt_resolve(stage: &Stage, cast: &Cast, fault: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -23,8 +24,13 @@ fn interrupt_resolve(stage: &Stage, cast: &Cast, fault: impl FnOnce() -> Result<
     let quiet = !stage.one_in(3);
     NODES.into_iter().for_each(|node| stage.load.write_on(node, !quiet));
     stage.heal();
+    // Otherwise the fault mostly strikes while `resolve` still waits for the replicas.
+    if !stage.one_in(4) {
+        NODES.into_iter().try_for_each(|node| stage.await_mirrored(node).map(drop))?;
+        stage.linger(150..250);
+    }
     stage.resolve_during(|| {
-        let flushes = stage.rng.borrow_mut().u32(..3);
+        let flushes = stage.rng.borrow_mut().u32(..4);
         stage.depot.disks[cast.victim].hang_in_flush(flushes, Duration::from_millis(100));
         NODES.into_iter().for_each(|node| stage.load.write_on(node, stage.one_in(2)));
         fault()
@@ -44,7 +50,13 @@ pub(super) fn power_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
     interrupt_resolve(stage, cast, || {
         let nodes = if stage.one_in(3) { &NODES[..] } else { &[cast.victim] };
         stage.cut_power(nodes)?;
-        recover(stage, nodes)
+        // Each node must have one whole version, whatever it knows of the decision.
+        let apart = stage.one_in(2);
+        if apart {
+            stage.cut();
+        }
+        recover(stage, nodes)?;
+        NODES.into_iter().filter(|_| apart).try_for_each(|node| stage.read_back(node))
     })
 }
 
@@ -120,42 +132,91 @@ pub(super) fn power_release(stage: &Stage, cast: &Cast) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn power_revert(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (source, target) = (cast.writer, peer(cast.writer));
-    let area = &stage.depot.area;
-    stage.kill(target)?;
-    stage.load.write_on(source, true);
-    stage.load.read_on(source, true);
-    rewrite(stage, source)?;
-    stage.pace_resync(source, "--pause")?;
-    stage.start(target);
-    stage.await_state(target, &[State::Resyncing])?;
-    // Having served new data, the target no longer goes back by itself. Its reads are not
-    // recorded, since going back is just what the checker forbids.
-    stage.client(target)?.read(area.offset(0), 1 << 20)?;
-    stage.cut();
-    let missing = stage.await_state(target, &[State::Separated])?.missing_blocks;
-    ensure!(missing > 0, "a paused resync has run to its end");
-    stage.pace_resync(source, "--resume")?;
-
-    stage.recorder.event(What::SetBack(target), || ());
-    let (revert, command) = stage.ask(target, "revert", &["--yes"]);
-    stage.reach("reverts with a power loss in the middle");
-    let succeeded = interrupt(stage, command, &[target])?;
-    let log = stage.audit(target)?;
-    recover(stage, &[target])?;
-    let reverted = stage.await_state(target, &[State::Separated])?.missing_blocks == 0;
-    stage.check_logged(target, &log, &revert, reverted);
-    stage.expect_logged(target, &revert, reverted);
-    require_effect(stage, "revert", succeeded, reverted);
-    if reverted {
-        let found = area.read_copy(&mut stage.client(target)?)?;
-        let difference =
-            stage.recorder.round().opening.image.iter().zip(found).position(|(a, b)| *a != b);
-        stage.recorder.inspect(Promise::Reverts, difference.is_none(), || {
-            format!("sector {difference:?} is not as it was before the resync")
-        });
+/// A diverged pair loses a node, and the operator makes that node's version the survivor's volume.
+pub(super) fn promote(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, survivor) = (cast.victim, peer(cast.victim));
+    let tickets = &Tickets::new(stage);
+    stage.recorder.event(What::Unrecorded, || ());
+    let copies = stage.copy_ids(survivor)?;
+    let whole = !stage.one_in(3);
+    let both = [victim, survivor];
+    let nodes = &both[..=stage.below(2)];
+    let linked = tickets.during(|| {
+        NODES.into_iter().for_each(|node| tickets.sell_on(node, true));
+        stage.cut();
+        NODES
+            .into_iter()
+            .try_for_each(|node| stage.await_state(node, &[State::Separated]).map(drop))?;
+        NODES.into_iter().try_for_each(|node| tickets.await_sale(node))?;
+        stage.linger(0..300);
+        if !whole {
+            stage.pace_resync(victim, "--pause")?;
+        }
+        stage.heal();
+        let mut status = stage.await_state(victim, &[State::Diverged])?;
+        if whole {
+            status = stage.await_mirrored(victim)?;
+        }
+        tickets.await_sale(victim)?;
+        stage.linger(0..200);
+        stage.power_loss(nodes)?;
+        anyhow::Ok(status.end)
+    })?;
+    recover(stage, &nodes[1..])?;
+    stage.await_state(survivor, &[State::Separated])?;
+    let returns = stage.one_in(3);
+    let mut unmirrored = tickets.take(victim, stage.maybe_alone_from(victim, linked)..NEVER);
+    if !whole {
+        unmirrored.extend(tickets.take(victim, 0..linked));
     }
-    stage.heal();
-    stage.settle_under_load(true).map(drop)
+    tickets.find_all(survivor, Promise::ReplicaHasWrites)?;
+
+    let absent = || Stuck(Promise::ReplicaHasWrites, format!("node {survivor} lists no replica"));
+    let id = stage.replica_id(survivor, &copies)?.ok_or_else(absent)?;
+    promote_copy(stage, tickets, survivor, &id, whole)?;
+    tickets.find_all(survivor, Promise::Promotes)?;
+
+    if returns {
+        stage.reach("promotions, after which the lost node came back");
+        tickets.put_back(unmirrored);
+    } else {
+        stage.depot.replace_with_empty_disk(victim);
+    }
+    stage.end_faults()?;
+    stage.settle_under_load(true)?;
+    NODES.into_iter().try_for_each(|node| tickets.find_all(node, Promise::Promotes))
+}
+
+/// Half of the time, with a power loss in the middle. The volume must be the old one or the copy.
+fn promote_copy(stage: &Stage, tickets: &Tickets, node: Node, id: &str, whole: bool) -> Result<()> {
+    let (old, copy) = (tickets.in_volume(node)?, tickets.in_copy(node, id)?);
+    let arguments = &[id, "--yes", "--force"][..if whole { 2 } else { 3 }];
+    stage.reach(if whole {
+        "promotions of a whole replica"
+    } else {
+        "promotions of a partial one"
+    });
+    stage.recorder.event(What::SetBack(node), || ());
+    if stage.one_in(2) {
+        stage.reach("promotions with a power loss in the middle");
+        let (promotion, command) = stage.ask(node, "promote", arguments);
+        let succeeded = interrupt(stage, command, &[node])?;
+        let log = stage.audit(node)?;
+        recover(stage, &[node])?;
+        let volume = tickets.in_volume(node)?;
+        let promoted = volume == copy;
+        stage.recorder.inspect(Promise::Promotes, promoted || volume == old, || {
+            "after a power loss, the volume is neither the old one nor the copy".into()
+        });
+        stage.check_logged(node, &log, &promotion, promoted);
+        stage.expect_logged(node, &promotion, promoted);
+        require_effect(stage, "promote", succeeded, promoted);
+        if promoted {
+            return Ok(());
+        }
+    }
+    stage.order(node, "promote", arguments, Promise::Promotes)?;
+    let promoted = tickets.in_volume(node)? == copy;
+    stage.recorder.inspect(Promise::Promotes, promoted, || format!("the volume is not copy {id}"));
+    Ok(())
 }

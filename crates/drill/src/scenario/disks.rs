@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 
-use super::{Cast, calm};
+use super::{Cast, await_meeting, calm, recover};
 use crate::disk::Health;
 use crate::promise::Promise;
-use crate::record::{State, What, peer};
+use crate::record::{NODES, State, What, peer};
 use crate::stage::Stage;
 
 pub(super) fn old_disk(stage: &Stage, cast: &Cast) -> Result<()> {
@@ -30,8 +30,24 @@ pub(super) fn old_disk(stage: &Stage, cast: &Cast) -> Result<()> {
         return cast.probe_writers(stage);
     }
     stage.reach("old disks, started with the peer");
-    stage.start_and_await(victim)?;
-    stage.read_back(victim)
+    if stage.one_in(2) {
+        stage.start_and_await(victim)?;
+        return stage.read_back(victim);
+    }
+    // Having met its peer, it knows that it is old, and may not forget that.
+    stage.reach("old disks, cut off before they had caught up");
+    stage.load.write_on(victim, false);
+    stage.pace_resync(peer(victim), "--pause")?;
+    stage.start(victim);
+    await_meeting(stage, victim)?;
+    stage.linger(50..200);
+    stage.cut();
+    if stage.one_in(2) {
+        stage.power_loss(&[victim])?;
+        recover(stage, &[victim])?;
+    }
+    stage.linger(2500..3000);
+    Ok(())
 }
 
 pub(super) fn empty_disk(stage: &Stage, cast: &Cast) -> Result<()> {
@@ -61,7 +77,41 @@ pub(super) fn bad_disk(stage: &Stage, cast: &Cast) -> Result<()> {
     cast.begin(stage);
     stage.break_disk(cast.victim, if stage.one_in(2) { Health::Hung } else { Health::Failing });
     stage.probe(peer(cast.victim))?;
+    stage.probe(cast.victim)?;
     stage.linger(0..200);
+    if stage.one_in(3) {
+        // With neither a disk nor a peer it has no right answer, and must give none.
+        stage.reach("cuts while a node had no disk");
+        stage.cut();
+        stage.probe(peer(cast.victim))?;
+        stage.linger(200..500);
+        stage.heal();
+        stage.probe(cast.victim)?;
+    }
+    Ok(())
+}
+
+/// The clients of a node must notice neither the failure of its disk, nor the arrival of another.
+pub(super) fn attach(stage: &Stage, cast: &Cast) -> Result<()> {
+    let victim = cast.victim;
+    Cast { writer: victim, ..*cast }.begin(stage);
+    stage.load.read_on(victim, true);
+    stage.break_disk(victim, Health::Failing);
+    stage.probe(victim)?;
+    stage.await_state(victim, &[State::Failed])?;
+    stage.linger(100..500);
+    let cut = stage.one_in(3);
+    if cut {
+        stage.pace_resync(peer(victim), "--pause")?;
+    }
+    stage.attach_disk(victim, stage.one_in(2))?;
+    await_meeting(stage, victim)?;
+    if cut {
+        // The new disk lacks writes that this node has acknowledged.
+        stage.reach("cuts before an attached disk was filled");
+        stage.cut();
+        stage.linger(1500..2000);
+    }
     Ok(())
 }
 
@@ -78,16 +128,31 @@ pub(super) fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
     let mut offsets = Vec::new();
     for offset in (spare.start..spare.end - u64::from(CHUNK_BYTES)).step_by(CHUNK_BYTES as usize) {
         offsets.push(offset);
-        let refused = client.write(offset, &vec![1; CHUNK_BYTES as usize]).is_err();
-        if refused || stage.sample(cast.writer).is_some_and(|s| s.state != State::Connected) {
+        let written = client.write(offset, &vec![1; CHUNK_BYTES as usize]);
+        stage.recorder.inspect(Promise::DeadDiskCostsNothing, written.is_ok(), || {
+            format!("node {}, with the link up: {written:?}", cast.writer)
+        });
+        if written.is_err()
+            || stage.sample(cast.writer).is_some_and(|s| s.state != State::Connected)
+        {
             stage.reach("disks full");
             break;
         }
     }
-    stage.probe(peer(cast.victim))?;
+    NODES.into_iter().try_for_each(|node| stage.probe(node))?;
     stage.linger(100..500);
-    disk.make_room()?;
-    stage.probe(cast.writer)?;
+    if stage.one_in(3) {
+        // Its disk lacks a write that it has acknowledged, and had room to say so.
+        stage.reach("full disks that lost power, and started without the peer");
+        stage.power_loss(&[cast.victim])?;
+        stage.cut();
+        recover(stage, &[cast.victim])?;
+        stage.load.read_on(cast.victim, true);
+        stage.linger(2500..3000);
+        stage.heal();
+    }
+    stage.recorder.event(What::DiskBack(cast.victim), || disk.make_room())?;
+    let mut client = stage.client(peer(cast.victim))?;
     offsets.into_iter().try_for_each(|offset| {
         let trim = || client.trim(offset, CHUNK_BYTES).ok();
         stage.insist(Promise::StaysWritable, "a trim, now that there is room", trim)

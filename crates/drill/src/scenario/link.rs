@@ -2,8 +2,10 @@
 
 use anyhow::Result;
 
-use super::{Cast, await_meeting, into_resync};
-use crate::record::{State, peer};
+use super::{Cast, SLOWLY, await_meeting, into_resync, recover, rewrite};
+use crate::area::bytes;
+use crate::promise::Promise;
+use crate::record::{Freshness, State, peer};
 use crate::stage::Stage;
 
 pub(super) fn cut(stage: &Stage, cast: &Cast) -> Result<()> {
@@ -59,18 +61,55 @@ pub(super) fn both_write(stage: &Stage, cast: &Cast) -> Result<()> {
     cut(stage, &Cast { both_write: true, ..*cast })
 }
 
+/// The target has clients, which it serves through the source until the link is cut.
 pub(super) fn cut_resync(stage: &Stage, cast: &Cast) -> Result<()> {
-    let target = peer(cast.writer);
-    into_resync(stage, cast.writer)?;
-    stage.cut();
-    let sample = stage.await_state(target, &[State::Separated, State::Diverged])?;
-    if sample.missing_blocks > 0 {
-        stage.reach("cuts that left a target missing blocks");
-    }
+    let (source, target) = (cast.writer, peer(cast.writer));
+    into_resync(stage, source, true)?;
     stage.load.read_on(target, true);
-    stage.load.write_on(target, cast.both_write);
-    cast.probe_writers(stage)?;
-    // Sometimes long enough for a request that needs a missing block to give up.
-    stage.linger(if stage.one_in(8) { 10_500..11_000 } else { 50..300 });
+    stage.load.write_on(target, !stage.one_in(3));
+    stage.linger(100..600);
+    // If they stop first, none of their writes is made alone, and the pair must not diverge.
+    if !cast.both_write {
+        stage.load.write_on(target, false);
+        stage.linger(150..200);
+    }
+    stage.cut();
+    if stage.await_state(target, &[State::Separated])?.freshness == Freshness::Behind {
+        stage.reach("cuts that left a target behind");
+    }
+    if stage.one_in(3) {
+        stage.power_loss(&[target])?;
+        recover(stage, &[target])?;
+    }
+    stage.read_back(target)?;
+    cast.probe_writers(stage)
+}
+
+/// What has arrived before a cut is not sent again.
+pub(super) fn flap_resync(stage: &Stage, cast: &Cast) -> Result<()> {
+    const CUTS: u64 = 3;
+    let (source, target) = (cast.writer, peer(cast.writer));
+    let received = || stage.depot.node(target).count("resync_bytes_received_total");
+    let (before, area) = (received(), u64::from(bytes(stage.depot.area.sectors())));
+    stage.cut();
+    rewrite(stage, source)?;
+    stage.pace_resync(source, SLOWLY)?;
+    stage.load.read_on(target, true);
+    for cut in 1..=CUTS {
+        stage.heal();
+        let share = || (received() - before >= area * cut / (CUTS + 1)).then_some(());
+        stage.insist(Promise::Settles, "the resync to advance", share)?;
+        stage.cut();
+        stage.probe(source)?;
+        stage.await_state(target, &[State::Separated])?;
+    }
+    stage.end_faults()?;
+    stage.await_state(target, &[State::Connected])?;
+    let sent = received() - before;
+    stage.recorder.inspect(
+        Promise::CopiesOnlyChanges,
+        sent <= area * 11 / 10 + (CUTS << 20),
+        || format!("{sent} bytes arrived through {CUTS} cuts, for {area} that had changed"),
+    );
     Ok(())
 }

@@ -6,6 +6,7 @@
 mod backups;
 mod decisions;
 mod disks;
+mod late;
 mod link;
 mod power;
 mod processes;
@@ -16,11 +17,12 @@ use crate::record::{NODES, Node, State, peer};
 use crate::recorder::Kind;
 use crate::stage::{Condition, Stage};
 
+/// For `twinvol resync`: the area then takes a few seconds.
+const SLOWLY: &str = "--limit=8MiB";
+
 pub(crate) struct Scenario {
     pub(crate) name: &'static str,
     pub(crate) play: fn(&Stage, &Cast) -> Result<()>,
-    /// It cannot follow straight on from a resolution, while the loser is still catching up.
-    pub(crate) needs_level: bool,
     pub(crate) loses_power: bool,
     /// Too slow for `make test`.
     pub(crate) long: bool,
@@ -36,14 +38,10 @@ pub(crate) struct Cast {
 }
 
 const fn scenario(name: &'static str, play: fn(&Stage, &Cast) -> Result<()>) -> Scenario {
-    Scenario { name, play, needs_level: false, loses_power: false, long: false }
+    Scenario { name, play, loses_power: false, long: false }
 }
 
 impl Scenario {
-    const fn level(self) -> Scenario {
-        Scenario { needs_level: true, ..self }
-    }
-
     const fn power(self) -> Scenario {
         Scenario { loses_power: true, ..self }
     }
@@ -59,32 +57,40 @@ pub(crate) const CALM: Scenario = scenario("calm", calm);
 pub(crate) const ALL: &[Scenario] = &[
     scenario("cut", link::cut),
     scenario("lossy", link::lossy),
-    scenario("flaps", link::flaps).level(),
+    scenario("flaps", link::flaps),
     scenario("quiet-side", link::quiet_side),
     scenario("both-write", link::both_write),
+    scenario("cut-resync", link::cut_resync),
+    scenario("flap-resync", link::flap_resync).long(),
     scenario("kill", processes::kill),
     scenario("pause", processes::pause),
-    scenario("cut-resync", link::cut_resync),
+    scenario("late-pause", late::pause),
+    scenario("late-hang", late::hang).long(),
     scenario("cut-resolve", decisions::cut_resolve),
-    scenario("old-disk", disks::old_disk).level(),
-    scenario("empty-disk", disks::empty_disk).level(),
-    scenario("bad-disk", disks::bad_disk).level(),
-    scenario("full-disk", disks::full_disk).level(),
-    scenario("flipped-bits", disks::flipped_bits).level(),
+    scenario("old-disk", disks::old_disk),
+    scenario("empty-disk", disks::empty_disk),
+    scenario("bad-disk", disks::bad_disk),
+    scenario("attach", disks::attach),
+    scenario("full-disk", disks::full_disk),
+    scenario("flipped-bits", disks::flipped_bits),
     scenario("anything", processes::anything).power(),
     scenario("power-one", power::power_one).power(),
     scenario("power-both", power::power_both).power(),
     scenario("power-then-alone", power::power_then_alone).power(),
     scenario("power-separated", power::power_separated).power(),
     scenario("power-resync", power::power_resync).power(),
-    scenario("power-checkpoint", power::power_checkpoint).power().level(),
+    scenario("power-switch", power::power_switch).power(),
+    scenario("power-checkpoint", power::power_checkpoint).power(),
     scenario("power-resolve", decisions::power_resolve).power(),
     scenario("power-diverged", power::power_diverged).power(),
-    scenario("power-release", decisions::power_release).power().level().long(),
-    scenario("power-revert", decisions::power_revert).power().level().long(),
-    scenario("copied-backup", backups::copied_backup).level().long(),
-    scenario("rollback", backups::rollback).level().long(),
-    scenario("both-sell", backups::both_sell).level().long(),
+    scenario("power-release", decisions::power_release).power().long(),
+    scenario("promote", decisions::promote).power(),
+    scenario("split-backup", backups::split_backup).long(),
+    scenario("copied-backup", backups::copied_backup).long(),
+    scenario("rollback", backups::rollback).long(),
+    scenario("original-disk", backups::original_disk).long(),
+    scenario("accept", backups::accept).long(),
+    scenario("both-sell", backups::both_sell).long(),
 ];
 
 impl Cast {
@@ -95,7 +101,7 @@ impl Cast {
     fn begin(&self, stage: &Stage) {
         for node in NODES {
             stage.load.write_on(node, self.writers().any(|writer| writer == node));
-            // A reader makes a resync target stay on the new data, so sometimes there is none.
+            // A read can fetch or repair what would otherwise be missed, so sometimes there is none.
             stage.load.read_on(node, !stage.one_in(3));
         }
         std::thread::sleep(stage.load.shape.warm_up);
@@ -110,9 +116,9 @@ impl Cast {
 
 /// Writes the whole area through one node, so that a resync has plenty to do.
 fn rewrite(stage: &Stage, node: Node) -> Result<()> {
-    let mut client = stage.client(node)?;
+    let mut session = stage.session(node)?;
     for order in stage.recorder.whole_area(Kind::Write) {
-        stage.recorder.burst(node, &mut client, &[order]);
+        stage.recorder.burst(&mut session, &[order]);
     }
     Ok(())
 }
@@ -137,14 +143,18 @@ fn await_meeting(stage: &Stage, node: Node) -> Result<()> {
     stage.await_state(node, &[State::Resyncing, State::Connected, State::Diverged]).map(drop)
 }
 
-/// Leaves `target` at the start of a resync of the whole area, or as near as polling gets.
-fn into_resync(stage: &Stage, source: Node) -> Result<()> {
+/// Leaves the target at the start of a resync of the whole area. Unless that is `slow`, it may be
+/// over by the time that polling sees it.
+fn into_resync(stage: &Stage, source: Node, slow: bool) -> Result<()> {
     let target = peer(source);
     stage.load.write_on(source, true);
     stage.load.read_on(source, true);
     stage.linger(0..100);
     stage.kill(target)?;
     rewrite(stage, source)?;
+    if slow {
+        stage.pace_resync(source, SLOWLY)?;
+    }
     stage.load.read_on(target, stage.one_in(2));
     stage.start(target);
     await_meeting(stage, target)

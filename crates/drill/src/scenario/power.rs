@@ -1,10 +1,14 @@
 //! Power losses, in each state that a pair can be in.
 
+use std::thread;
+use std::time::Duration;
+
 use anyhow::Result;
 
 use super::link::{both_write, cut};
 use super::{Cast, await_meeting, into_resync, one_or_both, recover};
-use crate::record::{NODES, peer};
+use crate::disk::Health;
+use crate::record::{Freshness, NODES, Node, State, peer};
 use crate::stage::Stage;
 
 pub(super) fn power_one(stage: &Stage, cast: &Cast) -> Result<()> {
@@ -48,14 +52,19 @@ pub(super) fn power_separated(stage: &Stage, cast: &Cast) -> Result<()> {
 }
 
 pub(super) fn power_resync(stage: &Stage, cast: &Cast) -> Result<()> {
-    into_resync(stage, cast.writer)?;
-    stage.load.write_on(peer(cast.writer), cast.both_write);
+    let (source, target) = (cast.writer, peer(cast.writer));
+    let slow = stage.one_in(2);
+    into_resync(stage, source, slow)?;
+    stage.load.write_on(target, cast.both_write);
+    if slow {
+        lose_source(stage, source)?;
+    }
     for _ in 0..=stage.below(3) {
         stage.linger(0..30);
         let nodes = one_or_both(stage);
         stage.power_loss(nodes)?;
         recover(stage, nodes)?;
-        await_meeting(stage, peer(cast.writer))?;
+        await_meeting(stage, target)?;
     }
     Ok(())
 }
@@ -77,7 +86,68 @@ pub(super) fn power_diverged(stage: &Stage, cast: &Cast) -> Result<()> {
     both_write(stage, cast)?;
     stage.heal();
     await_meeting(stage, cast.victim)?;
+    if stage.one_in(2) {
+        stage.await_mirrored(cast.victim)?;
+    }
+    if !stage.one_in(3) {
+        return lose_source(stage, cast.victim);
+    }
     let nodes = one_or_both(stage);
     stage.power_loss(nodes)?;
     recover(stage, nodes)
+}
+
+/// A linked node loses power, mostly together with its peer. Before it returns, the peer must show
+/// every write that it acknowledged with the link up.
+fn lose_source(stage: &Stage, source: Node) -> Result<()> {
+    let survivor = peer(source);
+    let linked = [State::Resyncing, State::Diverged, State::Connected];
+    stage.await_state(survivor, &linked)?;
+    let status = stage.await_state(source, &linked)?;
+    let copies = stage.copy_ids(survivor)?;
+    stage.linger(50..300);
+    let both = [source, survivor];
+    let nodes = &both[..=usize::from(!stage.one_in(3))];
+    stage.power_loss(nodes)?;
+    let lost = stage.recorder.round().events.last().map_or(status.end, |event| event.start);
+    recover(stage, &nodes[1..])?;
+    stage.await_state(survivor, &[State::Separated])?;
+    stage.read_replica(survivor, &copies, status.end..lost, status.unmirrored_blocks == Some(0))?;
+    recover(stage, &[source])
+}
+
+/// Power is lost in one of the last flushes of a short resync. Alone afterwards, the target must
+/// have its old volume or the new one.
+pub(super) fn power_switch(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (source, target) = (cast.writer, peer(cast.writer));
+    stage.cut();
+    for _ in 0..2 + stage.below(20) {
+        stage.probe(source)?;
+    }
+    stage.pace_resync(source, "--pause")?;
+    stage.heal();
+    await_meeting(stage, target)?;
+    // Without clients, the next flushes are the resync's own.
+    if stage.one_in(3) {
+        cast.begin(stage);
+    }
+    stage.linger(150..250);
+    let disk = &stage.depot.disks[cast.victim];
+    disk.set_health(Health::HangsAfterFlushes(stage.rng.borrow_mut().u32(..4)));
+    let mut resume = stage.depot.node(source).twinvol("resync");
+    let both = [cast.victim, peer(cast.victim)];
+    let nodes = &both[..=stage.below(2)];
+    thread::scope(|scope| {
+        scope.spawn(|| twinvol_rig::run(resume.arg("--resume")));
+        disk.wait_until_hung(Duration::from_millis(300));
+        stage.cut_power(nodes)
+    })?;
+    stage.load.write_on(target, false);
+    stage.cut();
+    recover(stage, nodes)?;
+    stage.reach(match stage.await_state(target, &[State::Separated])?.freshness {
+        Freshness::Behind => "power losses just before a switch",
+        _ => "power losses just after a switch",
+    });
+    stage.read_back(target)
 }

@@ -7,6 +7,7 @@ use anyhow::Result;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::operator::require;
 use super::{Stage, Stuck};
 use crate::promise::Promise;
 use crate::record::{NODES, Node};
@@ -34,6 +35,11 @@ impl ExpectedLogs {
     /// The log is on the disk, and goes with it.
     pub(crate) fn disk_replaced(&mut self, node: Node) {
         self.took_effect[node].clear();
+        self.rolled_back(node);
+    }
+
+    /// To a backup that has every decision so far.
+    pub(crate) fn rolled_back(&mut self, node: Node) {
         self.pins[node] = None;
     }
 }
@@ -48,7 +54,7 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub(crate) fn events(&self, event: &str) -> impl Iterator<Item = &Value> {
+    fn events(&self, event: &str) -> impl Iterator<Item = &Value> {
         self.entries.iter().chain(&self.waiting).filter(move |entry| entry["event"] == event)
     }
 
@@ -58,17 +64,13 @@ impl Log {
             .as_str()
     }
 
-    /// How often it says that `decision` took effect, and does not take that back.
+    /// How often it says that `decision` took effect.
     fn times(&self, decision: &Decision) -> usize {
         let its_own = |entry: &&Value| match entry["asker"]["claim"].as_str() {
             Some(claim) => claim == decision.claim,
             None => decision.copy.as_ref().is_some_and(|copy| entry["copy"] == **copy),
         };
-        let stands = |entry: &&Value| {
-            decision.verb != "resolve"
-                || self.events("undone").all(|undone| undone["generation"] != entry["generation"])
-        };
-        self.events(decision.verb).filter(its_own).filter(stands).count()
+        self.events(decision.verb).filter(its_own).count()
     }
 }
 
@@ -100,6 +102,20 @@ impl Stage<'_> {
         let output = twinvol_rig::run(&mut command);
         NODES.into_iter().for_each(|node| self.expect_logged(node, &decision, output.succeeded()));
         output
+    }
+
+    /// Runs a command that is one node's alone, and that `promise` says must succeed.
+    pub(crate) fn order(
+        &self,
+        node: Node,
+        verb: &'static str,
+        arguments: &[&str],
+        promise: Promise,
+    ) -> Result<()> {
+        let (decision, mut command) = self.ask(node, verb, arguments);
+        require(promise, &twinvol_rig::run(&mut command))?;
+        self.expect_logged(node, &decision, true);
+        Ok(())
     }
 
     pub(crate) fn expect_logged(&self, node: Node, decision: &Decision, took_effect: bool) {
@@ -167,17 +183,14 @@ mod tests {
     }
 
     #[test]
-    fn a_resolve_counts_each_time_that_it_is_listed_unless_it_is_undone() {
-        let resolve =
-            |claim| json!({"event": "resolve", "generation": "g", "asker": {"claim": claim}});
-        let undone = |generation| json!({"event": "undone", "generation": generation});
+    fn a_resolve_counts_each_time_that_it_is_listed() {
+        let resolve = |claim| json!({"event": "resolve", "asker": {"claim": claim}});
         let mine = &resolve("me");
-        assert_eq!(times("resolve", &[mine, &undone("h")], &[]), 1);
+        assert_eq!(times("resolve", &[mine], &[]), 1);
         assert_eq!(times("resolve", &[], &[mine]), 1);
         assert_eq!(times("resolve", &[mine], &[mine]), 2);
-        assert_eq!(times("resolve", &[mine], &[&undone("g")]), 0);
         assert_eq!(times("resolve", &[&resolve("another")], &[]), 0);
-        assert_eq!(times("revert", &[mine], &[]), 0);
+        assert_eq!(times("promote", &[mine], &[]), 0);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use anyhow::Result;
 use twinvol_rig::Side;
 
+use super::operator::require;
 use super::{Condition, Stage};
 use crate::content::{SECTORS_PER_BLOCK, Value};
 use crate::disk::Health;
@@ -68,11 +69,29 @@ impl Stage<'_> {
         self.conditions[node].set(Condition::Up);
     }
 
-    /// Only a power loss ends this.
+    /// This lasts until the disk is mended or replaced, or else until a power loss.
     pub(crate) fn break_disk(&self, node: Node, health: Health) {
         self.reach(format!("disks {health:?}").to_lowercase());
         self.conditions[node].set(Condition::DiskFaulty);
-        self.recorder.event(What::DiskFault(node), || self.depot.disks[node].set_health(health));
+        let what = if health == Health::Hung { What::DiskHang } else { What::DiskFault };
+        self.recorder.event(what(node), || self.depot.disks[node].set_health(health));
+    }
+
+    /// A disk that hung answers again.
+    pub(crate) fn free_disk(&self, node: Node) {
+        let disk = &self.depot.disks[node];
+        self.recorder.event(What::DiskBack(node), || disk.set_health(Health::Working));
+        self.conditions[node].set(Condition::Up);
+    }
+
+    /// Gives the running node its failed disk again after a repair, or else an empty one.
+    pub(crate) fn attach_disk(&self, node: Node, repaired: bool) -> Result<()> {
+        self.reach(if repaired { "disks attached after a repair" } else { "disks attached empty" });
+        let output = self.recorder.event(What::DiskBack(node), || {
+            self.depot.swap_disk(node, repaired).map(|()| self.depot.node(node).run("attach", &[]))
+        })?;
+        self.conditions[node].set(Condition::Up);
+        require(Promise::DeadDiskCostsNothing, &output)
     }
 
     /// Damages blocks that the node holds at the opening, and reads them.
@@ -88,7 +107,7 @@ impl Stage<'_> {
             .collect();
         let flipped = self.depot.disks[node].flip_bits(&blocks, &mut self.rng.borrow_mut());
         self.reached.borrow_mut().reach("blocks with a flipped bit", flipped as u64);
-        let found = self.recorder.read_image(node, &mut self.client(node)?);
+        let found = self.recorder.read_image(&mut self.session(node)?);
         if flipped > 0 {
             let repaired = found.as_ref().is_ok_and(|found| *found == image);
             self.recorder
@@ -107,10 +126,14 @@ impl Stage<'_> {
                 Condition::DiskFaulty => self.power_loss(&[node])?,
             }
         }
-        NODES
-            .into_iter()
-            .filter(|&n| self.condition(n) == Condition::Down)
-            .for_each(|n| self.start(n));
+        let paced = self.paced.take();
+        for node in NODES {
+            if self.condition(node) == Condition::Down {
+                self.start(node);
+            } else if paced {
+                self.pace_resync(node, "--resume")?;
+            }
+        }
         Ok(())
     }
 

@@ -25,7 +25,7 @@ use crate::depot::Depot;
 use crate::load::Load;
 use crate::promise::{Promise, Tally};
 use crate::record::{NODES, Node, Sample, State};
-use crate::recorder::{Kind, Order, Recorder};
+use crate::recorder::{Kind, Order, Recorder, Session};
 
 /// A broken promise that leaves nothing more to try in this round.
 #[derive(Debug)]
@@ -56,6 +56,8 @@ pub(crate) struct Stage<'a> {
     pub(crate) reached: RefCell<Tally>,
     conditions: [Cell<Condition>; 2],
     link_whole: Cell<bool>,
+    /// A resync has been slowed or paused.
+    paced: Cell<bool>,
 }
 
 pub(crate) fn connect(depot: &Depot, node: Node) -> nbd::Result<Client> {
@@ -76,8 +78,8 @@ pub(crate) fn sample(depot: &Depot, recorder: &Recorder, node: Node) -> Option<S
 impl<'a> Stage<'a> {
     pub(crate) fn new(depot: &'a Depot, recorder: &'a Recorder, load: &'a Load, rng: Rng) -> Self {
         let (rng, link_whole) = (RefCell::new(rng), Cell::new(true));
-        let (reached, conditions) = Default::default();
-        Stage { depot, recorder, load, rng, reached, conditions, link_whole }
+        let (reached, conditions, paced) = Default::default();
+        Stage { depot, recorder, load, rng, reached, conditions, link_whole, paced }
     }
 
     pub(crate) fn below(&self, bound: usize) -> usize {
@@ -129,40 +131,51 @@ impl<'a> Stage<'a> {
         })
     }
 
+    pub(crate) fn await_status(
+        &self,
+        node: Node,
+        what: &str,
+        wanted: impl Fn(&Sample) -> bool,
+    ) -> Result<Sample> {
+        let what = format!("node {node} to say that {what}");
+        self.insist(Promise::Settles, &what, || self.sample(node).filter(&wanted))
+    }
+
     /// Writes one whole block, which a working node must accept whatever has become of its peer.
     pub(crate) fn probe(&self, node: Node) -> Result<()> {
         let blocks = self.depot.area.sectors() / SECTORS_PER_BLOCK;
         let sector = self.rng.borrow_mut().u32(..blocks) * SECTORS_PER_BLOCK;
         let order = Order { kind: Kind::Write, sector, sectors: SECTORS_PER_BLOCK };
         self.insist(Promise::StaysWritable, &format!("node {node} to acknowledge a write"), || {
-            let mut client = connect(self.depot, node).ok()?;
-            self.recorder.burst(node, &mut client, &[order])[0].acknowledged().then_some(())
+            let mut session = self.recorder.open(node, || connect(self.depot, node)).ok()?;
+            self.recorder.burst(&mut session, &[order])[0].acknowledged().then_some(())
         })
     }
 
+    /// A client whose requests are not recorded.
     pub(crate) fn client(&self, node: Node) -> Result<Client> {
         let what = format!("node {node} to accept a client");
         self.insist(Promise::Settles, &what, || connect(self.depot, node).ok())
     }
 
-    /// Reads everything, unless the node is entitled to keep a reader waiting for the link.
+    pub(crate) fn session(&self, node: Node) -> Result<Session> {
+        let what = format!("node {node} to accept a client");
+        let open = || self.recorder.open(node, || connect(self.depot, node)).ok();
+        self.insist(Promise::Settles, &what, open)
+    }
+
+    /// Reads everything: a volume never has holes.
     pub(crate) fn read_back(&self, node: Node) -> Result<()> {
-        let sample = self.insist(Promise::Settles, "a status", || self.sample(node))?;
-        if sample.missing_blocks == 0 && sample.state != State::Joining {
-            // The checker judges a failed read, like any other.
-            self.recorder.read_image(node, &mut self.client(node)?).ok();
-        }
+        // The checker judges a failed read, like any other.
+        self.recorder.read_image(&mut self.session(node)?).ok();
         Ok(())
     }
 
     fn ensure_alive(&self, node: Node) -> Result<()> {
         let process = self.depot.node(node);
-        match process.exit_status() {
-            Some(status) if self.condition(node) != Condition::DiskFaulty => {
-                let text = format!("node {node} ended, {status}:\n{}", process.log_tail(8));
-                Err(Stuck(Promise::NeverCrashes, text).into())
-            }
-            _ => Ok(()),
-        }
+        process.exit_status().map_or(Ok(()), |status| {
+            let text = format!("node {node} ended, {status}:\n{}", process.log_tail(8));
+            Err(Stuck(Promise::NeverCrashes, text).into())
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! What the operator does once the faults are over: wait, resolve, verify, read copies, release.
 
-use std::collections::HashSet;
+use std::ops::Range;
 use std::thread;
 
 use anyhow::{Context, Result};
@@ -11,7 +11,10 @@ use twinvol_rig::{Output, PATIENCE, Side};
 use super::{Stage, Stuck};
 use crate::check::aftermath;
 use crate::promise::Promise;
-use crate::record::{CopyReading, Ending, Image, NODES, Node, Round, Sample, State, What, peer};
+use crate::record::{
+    Action, CopyReading, Ending, Image, NODES, Node, ReplicaReading, Round, Sample, State, Time,
+    What, peer,
+};
 
 /// The copies that must exist, and those that must not.
 #[derive(Default)]
@@ -95,15 +98,21 @@ impl Stage<'_> {
         })
     }
 
+    /// Waits until `node` says that its peer has all of its volume.
+    pub(crate) fn await_mirrored(&self, node: Node) -> Result<Sample> {
+        self.await_status(node, "its volume is on both disks", |sample| {
+            sample.linked && sample.unmirrored_blocks.is_none_or(|blocks| blocks == 0)
+        })
+    }
+
     /// Settles with the clients still running. A divergence is resolved here if `under_load`, or if
-    /// a node cannot be read whole; otherwise it is left for [`Self::resolve_at_rest`].
+    /// it is not the round's first; otherwise it is left for [`Self::resolve_at_rest`].
     pub(crate) fn settle_under_load(&self, under_load: bool) -> Result<State> {
         loop {
             let samples = self.settle()?;
-            let readable = samples.iter().all(|sample| sample.missing_blocks == 0);
             let resolved =
                 self.recorder.round().events.iter().any(|e| matches!(e.what, What::Resolve { .. }));
-            if samples[0].state == State::Connected || (readable && !under_load && !resolved) {
+            if samples[0].state == State::Connected || (!under_load && !resolved) {
                 return Ok(samples[0].state);
             }
             let (winner, merge) = (self.below(2), self.one_in(2));
@@ -117,16 +126,16 @@ impl Stage<'_> {
     }
 
     /// Runs `resolve` on a diverged pair, and `fault` at about the same moment. The command may
-    /// fail, and the decision may stand or be undone.
+    /// fail, and the decision may or may not have been taken.
     pub(crate) fn resolve_during(&self, fault: impl FnOnce() -> Result<()>) -> Result<()> {
         self.settle()?;
         let winner = self.below(2);
         let arguments = ["--winner", Side::BOTH[winner].name(), "--yes", "--keep-clients"];
         let (decision, mut command) = self.ask(self.below(2), "resolve", &arguments);
-        let before = NODES.map(|node| self.shared_generations(node));
+        let began = self.recorder.now();
         command.args(self.one_in(2).then_some("--merge"));
         self.reach("resolutions with a fault in the middle");
-        self.recorder.event(
+        let samples = self.recorder.event(
             What::Resolve { loser: Some(peer(winner)), disconnects: false },
             || {
                 thread::scope(|scope| {
@@ -134,41 +143,73 @@ impl Stage<'_> {
                     fault()
                 })?;
                 self.end_faults()?;
-                self.settle().map(drop)
+                self.settle()
             },
         )?;
-        // Only a decision gives a diverged pair a new generation in common.
-        for node in NODES {
-            let took_effect = !self.shared_generations(node).is_subset(&before[node]);
-            self.expect_logged(node, &decision, took_effect);
+        // Only a decision makes a diverged pair level. With clients writing it can diverge again, and
+        // then nothing but the logs says whether there was one.
+        let took_effect = samples[0].state == State::Connected;
+        let written = (self.recorder.round().requests.iter())
+            .any(|request| matches!(request.action, Action::Write(_)) && request.end > began);
+        if took_effect || !written {
+            NODES.into_iter().for_each(|node| self.expect_logged(node, &decision, took_effect));
         }
         Ok(())
     }
 
-    fn shared_generations(&self, node: Node) -> HashSet<String> {
-        let status = self.depot.node(node).status();
-        let history = status["history"].as_array().into_iter().flatten();
-        history.filter(|entry| entry["node"].is_null()).map(|e| e["id"].to_string()).collect()
-    }
-
+    /// This lasts until the faults are ended.
     pub(crate) fn pace_resync(&self, node: Node, flag: &str) -> Result<()> {
+        self.paced.set(flag != "--resume");
         require(Promise::Settles, &self.depot.node(node).run("resync", &[flag]))
     }
 
+    pub(crate) fn copy_ids(&self, node: Node) -> Result<Vec<String>> {
+        Ok(self.list(node)?.iter().map(Listed::id).collect())
+    }
+
     pub(crate) fn lists_copy(&self, node: Node, id: &str) -> Result<bool> {
-        Ok(self.list(node)?.iter().any(|copy| copy.id() == id))
+        Ok(self.copy_ids(node)?.iter().any(|listed| listed == id))
+    }
+
+    /// The newest copy of the peer's writes that `node` did not list `before`.
+    fn find_replica(&self, node: Node, before: &[String]) -> Result<Option<Listed>> {
+        let mut copies = self.list(node)?.into_iter();
+        Ok(copies.rfind(|copy| copy.loser() != node && !before.contains(&copy.id())))
+    }
+
+    pub(crate) fn replica_id(&self, node: Node, before: &[String]) -> Result<Option<String>> {
+        Ok(self.find_replica(node, before)?.as_ref().map(Listed::id))
+    }
+
+    /// Records what `node`, which is alone, has of its peer's volume. If it lists no replica, it has
+    /// claimed that its own volume lacks none of those writes.
+    pub(crate) fn read_replica(
+        &self,
+        node: Node,
+        before: &[String],
+        linked: Range<Time>,
+        whole: bool,
+    ) -> Result<()> {
+        let found = match self.find_replica(node, before)? {
+            Some(replica) => {
+                self.reach("replicas read while their source was down");
+                self.read_copy(&replica)?
+            }
+            None => self.image(node)?,
+        };
+        self.recorder.round().replicas.push(ReplicaReading {
+            of: peer(node),
+            linked,
+            whole,
+            found,
+        });
+        Ok(())
     }
 
     fn resolve(&self, winner: Node, merge: bool, clients: &str) -> Result<()> {
         let mut arguments = vec!["--winner", Side::BOTH[winner].name(), "--yes", clients];
         arguments.extend(merge.then_some("--merge"));
-        let asked = self.below(2);
-        let mut output = self.decide(asked, "resolve", &arguments);
-        if !output.succeeded() && output.stderr.contains("--force") {
-            self.reach("resolutions that needed --force");
-            arguments.push("--force");
-            output = self.decide(asked, "resolve", &arguments);
-        }
+        let output = self.decide(self.below(2), "resolve", &arguments);
         require(Promise::Resolves, &output)?;
         let following = [State::Resyncing, State::Connected];
         NODES.into_iter().try_for_each(|node| self.await_state(node, &following).map(drop))
@@ -189,7 +230,7 @@ impl Stage<'_> {
     }
 
     fn image(&self, node: Node) -> Result<Image> {
-        self.recorder.read_image(node, &mut self.client(node)?).map_err(|request| {
+        self.recorder.read_image(&mut self.session(node)?).map_err(|request| {
             Stuck(Promise::NoUnexplainedErrors, format!("a settled node failed {request:?}")).into()
         })
     }
@@ -201,8 +242,19 @@ impl Stage<'_> {
         self.check_guard(winner)?;
         let diff = self.depot.node(self.below(2)).run("diff", &["--json", "--ranges", "1000000"]);
         require(Promise::DiffShowsWrites, &diff)?;
-        let before: Vec<String> = self.list(loser)?.iter().map(Listed::id).collect();
+        let before = self.copy_ids(loser)?;
+        NODES.into_iter().try_for_each(|node| self.await_mirrored(node).map(drop))?;
+        let sent_before = self.bytes_sent();
         self.resolve(winner, merge, "--keep-clients")?;
+        // At once, since the command has returned. The round's record begins after these reads.
+        let volumes = [self.unrecorded_image(0)?, self.unrecorded_image(1)?];
+        NODES
+            .into_iter()
+            .try_for_each(|node| self.await_state(node, &[State::Connected]).map(drop))?;
+        let moved = self.bytes_sent() - sent_before;
+        self.recorder.inspect(Promise::ResolveMovesNothing, moved == 0, || {
+            format!("{moved} bytes were sent; merge: {merge}")
+        });
         let made = self
             .list(loser)?
             .into_iter()
@@ -219,12 +271,34 @@ impl Stage<'_> {
         self.recorder.inspect(Promise::CopyKeepsLoser, made.is_some() || !owed, || {
             format!("node {loser} lost blocks that it wrote, and lists no new copy")
         });
-        self.recorder.round().opening = aftermath.opening;
+        for (node, volume) in volumes.iter().enumerate() {
+            let wrong = aftermath.wrong_in(volume);
+            self.recorder.inspect(Promise::Resolves, wrong.is_none(), || {
+                format!("node {node}, sector {wrong:?}, after {winner} won; merge: {merge}")
+            });
+        }
+        let [image, other] = volumes;
+        self.recorder.inspect(Promise::LevelIsIdentical, image == other, || "after resolve".into());
+        let mut round = self.recorder.round();
+        round.opening.image = image;
+        round.samples.clear();
+        drop(round);
         if let Some(copy) = made {
             let expected = aftermath.losers_image;
             self.depot.memory().copies.kept.push(KeptCopy { id: copy.id(), loser, expected });
         }
         Ok(())
+    }
+
+    fn unrecorded_image(&self, node: Node) -> Result<Image> {
+        let image = self.depot.area.read_copy(&mut self.client(node)?);
+        image.map_err(|e| Stuck(Promise::Resolves, format!("node {node}: {e}")).into())
+    }
+
+    fn bytes_sent(&self) -> u64 {
+        let counts = ["resync_bytes_sent_total", "copy_bytes_sent_total"];
+        let sent = |node| counts.map(|count| self.depot.node(node).count(count));
+        NODES.into_iter().flat_map(sent).sum()
     }
 
     fn check_diff(&self, diff: &Diff, written: &[Vec<u32>; 2]) {
@@ -315,6 +389,6 @@ impl Stage<'_> {
     }
 }
 
-fn require(promise: Promise, output: &Output) -> Result<()> {
+pub(super) fn require(promise: Promise, output: &Output) -> Result<()> {
     if output.succeeded() { Ok(()) } else { Err(Stuck(promise, format!("{output:?}")).into()) }
 }

@@ -10,7 +10,7 @@ use twinvol_rig::{PATIENCE, RaiseOnDrop};
 use super::{Condition, Stage};
 use crate::depot::Depot;
 use crate::disk::{Health, Unflushed};
-use crate::record::{Node, What, peer};
+use crate::record::{NEVER, Node, State, Time, What, peer};
 
 impl Stage<'_> {
     /// The nodes lose power together, mostly in the middle of a flush. They are left stopped.
@@ -75,6 +75,23 @@ impl Stage<'_> {
             self.ensure_alive(victim)?;
             self.cut_power(&[victim])
         })
+    }
+
+    /// From when the replies of a node that was linked at `linked`, and has since lost power, may have
+    /// been given alone. A starved machine can make the link time out, and so can the time that it
+    /// takes to stop a node whose link is already silent.
+    pub(crate) fn maybe_alone_from(&self, node: Node, linked: Time) -> Time {
+        const UNDER_THE_LINK_TIMEOUT: Time = 400_000;
+        let round = self.recorder.round();
+        let loss =
+            round.events.iter().find(|e| e.start > linked && e.what == What::PowerLoss(node));
+        let lost = loss.map_or(NEVER, |event| event.start);
+        let mut samples = round.samples.iter().filter(|s| s.node == node && s.start > linked);
+        if samples.any(|sample| sample.end < lost && sample.state == State::Separated) {
+            self.reach("links that timed out by themselves");
+            return linked;
+        }
+        lost.saturating_add(UNDER_THE_LINK_TIMEOUT)
     }
 
     /// Takes the power at once, and mounts what is left on the disks.

@@ -1,0 +1,140 @@
+//! When a request may fail. Every excuse is here, each with the reason that it cannot be avoided.
+
+use std::collections::HashMap;
+
+use super::timeline::{Timeline, stops};
+use super::writes::Writes;
+use crate::promise::{Promise, Tally};
+use crate::record::{Action, Connection, Node, Outcome, Request, Round, State, Time, What, peer};
+
+pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
+    if timeline.any(|what| what == What::UnknownFaults) {
+        return;
+    }
+    let mut answered: HashMap<Connection, Vec<&Request>> = HashMap::new();
+    for request in round.requests.iter().filter(|request| request.acknowledged()) {
+        answered.entry(request.connection).or_default().push(request);
+    }
+    let judge = Judge { round, timeline, writes, answered };
+    for request in round.requests.iter().filter(|r| r.outcome != Outcome::Abandoned) {
+        let excuse = (!request.acknowledged()).then(|| judge.excuse(request)).flatten();
+        let promise = if judge.disk_is_out(request.node, request.end) {
+            Promise::DeadDiskCostsNothing
+        } else {
+            Promise::NoUnexplainedErrors
+        };
+        tally.observe(promise, request.acknowledged() || excuse.is_some(), || {
+            format!("{request:?}")
+        });
+        if let Some(excuse) = excuse {
+            tally.reach(format!("requests that failed: {excuse}"), 1);
+        }
+    }
+}
+
+struct Judge<'a> {
+    round: &'a Round,
+    timeline: &'a Timeline<'a>,
+    writes: &'a Writes<'a>,
+    answered: HashMap<Connection, Vec<&'a Request>>,
+}
+
+impl Judge<'_> {
+    fn excuse(&self, request: &Request) -> Option<&'static str> {
+        let &Request { node, connection, end, outcome, .. } = request;
+        // A client may learn only with its next request that its connection is gone.
+        let befell = |wanted: &dyn Fn(What) -> bool| {
+            self.timeline.during(connection.opened, end, wanted).is_some()
+        };
+        if outcome == Outcome::TimedOut {
+            None
+        } else if outcome == Outcome::Lost && befell(&|what| stops(what, node)) {
+            Some("the node died")
+        } else if befell(&|what| what == What::Resolve { loser: Some(node), disconnects: true }) {
+            Some("the operator sent the client away")
+        } else if self.lacks_a_volume(request) && self.peer_out_of_reach(request) {
+            Some("no usable disk, and no peer")
+        } else if self.overtaken(request) {
+            Some("held up, and overtaken by the peer")
+        } else if self.would_go_back(request) {
+            Some("closed, lest a block go back")
+        } else {
+            None
+        }
+    }
+
+    /// From a fault of the disk until the node is level again.
+    fn disk_is_out(&self, node: Node, time: Time) -> bool {
+        let fault = |what| what == What::DiskFault(node) || what == What::DiskHang(node);
+        self.timeline.last(time, fault).is_some_and(|fault| {
+            let back = |what| what == What::DiskBack(node) || what == What::Start(node);
+            let back = self.timeline.next(fault.start, back);
+            back.is_none_or(|back| time < self.timeline.connected_after(node, back.end))
+        })
+    }
+
+    /// Its disk is out of use, empty or known to be old, so any answer from there would be wrong.
+    fn lacks_a_volume(&self, &Request { node, start, end, .. }: &Request) -> bool {
+        let swap = self.timeline.next(0, |what| what == What::Start(node));
+        let being_filled = swap.filter(|_| self.round.opening.disk_replaced).is_some_and(|swap| {
+            let met = self.timeline.said(node, swap.end, |s| s.state != State::Separated);
+            met < end && start < self.timeline.connected_after(node, swap.end)
+        });
+        being_filled || self.disk_is_out(node, start) || self.disk_is_out(node, end)
+    }
+
+    fn peer_out_of_reach(&self, &Request { node, start, end, .. }: &Request) -> bool {
+        let last = self.timeline.last(end, |what| parts(what, node) || reunites(what, node));
+        last.is_some_and(|last| {
+            let linked = self.timeline.said(node, last.end, |s| s.through_peer);
+            parts(last.what, node) || start < linked
+        })
+    }
+
+    /// The write may not land after the peer's, and may not be acknowledged without landing. A node
+    /// cannot tell how long a write has lain in its socket, so this lasts until the two have met.
+    fn overtaken(&self, request: &Request) -> bool {
+        let refused_write =
+            matches!((&request.action, request.outcome), (Action::Write(_), Outcome::Refused(_)));
+        let mut stalls = self.timeline.stalls.iter().filter(|stall| stall.node == request.node);
+        refused_write
+            && stalls.any(|stall| {
+                let met = self.timeline.said(peer(stall.node), stall.period.end, |s| s.linked);
+                let mut rivals = request.blocks().flat_map(|block| self.writes.to_block(block));
+                stall.began < request.end
+                    && request.start < met
+                    && rivals.any(|w| {
+                        w.node != stall.node && w.start < request.end && w.shared > stall.began
+                    })
+            })
+    }
+
+    /// The connection may have read through the peer, which was then lost. What it saw is not here.
+    fn would_go_back(&self, request: &Request) -> bool {
+        let (timeline, node) = (self.timeline, request.node);
+        let answered = self.answered.get(&request.connection).map_or(&[][..], Vec::as_slice);
+        let closed = answered.iter().all(|other| other.start < request.end);
+        let through_peer = |read: &Request| {
+            let returns = |what| {
+                reunites(what, node)
+                    || [What::Lossy, What::Start(node), What::Resume(node)].contains(&what)
+            };
+            let interrupts = |what| parts(what, node) || what == What::Pause(node);
+            timeline.last(read.end, returns).is_some_and(|e| {
+                read.start < timeline.connected_after(node, e.end) || e.what == What::Lossy
+            }) && timeline.separation_around(read.start, read.end).is_none()
+                && (timeline.during(read.start, request.end, interrupts).is_some()
+                    || !timeline.link_whole(read.start))
+        };
+        closed && answered.iter().any(|r| matches!(r.action, Action::Read(_)) && through_peer(r))
+    }
+}
+
+/// Takes the peer from `node`.
+fn parts(what: What, node: Node) -> bool {
+    stops(what, peer(node)) || [What::Cut, What::Lossy, What::Pause(peer(node))].contains(&what)
+}
+
+fn reunites(what: What, node: Node) -> bool {
+    [What::Heal, What::Start(peer(node)), What::Resume(peer(node))].contains(&what)
+}
