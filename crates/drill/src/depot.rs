@@ -1,7 +1,7 @@
 //! One pair under test, on forgetful disks, and what the drill remembers of it between rounds.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
 
@@ -21,8 +21,10 @@ const BACKUPS_KEPT: usize = 3;
 pub(crate) struct Depot {
     // Dropped in this order: the nodes, their disks, the mount points.
     pub(crate) pair: Pair,
+    /// One node's `data/`, for as long as a scenario wants it to fail apart from the rest.
+    data_disk: Mutex<Option<Disk>>,
     pub(crate) disks: [Disk; 2],
-    _scratch: TempDir,
+    scratch: TempDir,
     pub(crate) area: Area,
     pub(crate) memory: Mutex<Memory>,
     expected_logs: Mutex<ExpectedLogs>,
@@ -66,7 +68,8 @@ impl Depot {
         let depot = Depot {
             pair,
             disks,
-            _scratch: scratch,
+            scratch,
+            data_disk: Mutex::new(None),
             area,
             memory,
             expected_logs,
@@ -94,11 +97,42 @@ impl Depot {
 
     /// Makes a stopped node's data the result of emptying `data/` and copying the files in.
     pub(crate) fn copy_data_in(&self, node: Node) -> Result<()> {
-        let script = r#"cp -a --sparse=always "$0"/. "$1" && rm "$0"/* && cp -a "$1"/* "$0" && sync -f "$0""#;
-        let (data, tape) = (self.node(node).settings.dir.join("data"), TempDir::new()?);
-        let output = Command::new("sh").args(["-c", script]).arg(data).arg(tape.path()).output()?;
-        ensure!(output.status.success(), "cannot copy the backup in: {output:?}");
+        self.copy_data(node, || Ok(()))
+    }
+
+    /// Moves a stopped node's `data/` to a disk of its own, or back to the one with all the rest.
+    pub(crate) fn move_data(&self, node: Node, to_own_disk: bool) -> Result<()> {
+        self.copy_data(node, || self.change_data_disk(node, to_own_disk))
+    }
+
+    /// Unmounts the disk at `data/`, if there is one, and mounts a blank one if `wanted`.
+    pub(crate) fn change_data_disk(&self, node: Node, wanted: bool) -> Result<()> {
+        let disk = &mut *self.data_disk();
+        disk.take().as_ref().map(Disk::unmount).transpose()?;
+        let file = self.scratch.path().join("data.img");
+        *disk = wanted.then(|| Disk::with_file(&self.data_dir(node), file)).transpose()?;
         Ok(())
+    }
+
+    pub(crate) fn data_disk(&self) -> std::sync::MutexGuard<'_, Option<Disk>> {
+        self.data_disk.lock().expect("one thread plays the operator")
+    }
+
+    pub(crate) fn data_dir(&self, node: Node) -> PathBuf {
+        self.node(node).settings.dir.join("data")
+    }
+
+    fn copy_data(&self, node: Node, meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+        let (data, tape) = (self.data_dir(node), TempDir::new()?);
+        let run = |script: &str| {
+            let mut shell = Command::new("sh");
+            let output = shell.args(["-c", script]).arg(&data).arg(tape.path()).output()?;
+            ensure!(output.status.success(), "cannot copy the data: {output:?}");
+            Ok(())
+        };
+        run(r#"cp -a --sparse=always "$0"/. "$1" && rm -rf "$1"/lost+found"#)?;
+        meanwhile()?;
+        run(r#"rm -r "$0"/* && cp -a "$1"/* "$0" && sync -f "$0""#)
     }
 
     /// The rig edits this one file without a sync. What `twinvol` writes, it must sync itself.
@@ -132,11 +166,6 @@ impl Depot {
         other.trust(&memory.keys[node]);
         emptied.trust(&memory.keys[peer(node)]);
         memory.backups.clear();
-    }
-
-    /// Under a running node.
-    pub(crate) fn swap_disk(&self, node: Node, repaired: bool) -> Result<()> {
-        anyhow::bail!("{node} {repaired}")
     }
 
     /// Stops both nodes, and copies their logs and directories to `dir`.

@@ -110,7 +110,7 @@ pub enum What {
     Start(Node),
     Pause(Node),
     Resume(Node),
-    /// The disk fails or is full, at most until the node is next started.
+    /// The disk fails, is full or is emptied, at most until the node is next started.
     DiskFault(Node),
     DiskHang(Node),
     /// The disk works again, or the running node is given another.
@@ -240,6 +240,12 @@ impl Request {
 }
 
 impl Round {
+    /// Whether a node was put back to earlier data.
+    pub fn went_back(&self) -> bool {
+        self.opening.outdated.iter().any(Option::is_some)
+            || self.events.iter().any(|event| matches!(event.what, What::SetBack(_)))
+    }
+
     pub fn save(&self, path: &Path) -> Result<()> {
         fs::write(path, postcard::to_stdvec(self)?).with_context(|| path.display().to_string())
     }

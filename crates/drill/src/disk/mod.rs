@@ -38,7 +38,11 @@ pub struct Disk {
 impl Disk {
     /// Formats a new disk and mounts it, using `mount_point.img` as well.
     pub fn new(mount_point: &Path) -> Result<Disk> {
-        let file = mount_point.with_extension("img");
+        Disk::with_file(mount_point, mount_point.with_extension("img"))
+    }
+
+    /// `file` is where the kernel is shown the device.
+    pub fn with_file(mount_point: &Path, file: PathBuf) -> Result<Disk> {
         fs::create_dir_all(mount_point)?;
         fs::write(&file, [])?;
         let device = Device::default();
@@ -141,8 +145,11 @@ impl Disk {
         run(Command::new("mount").args(options).arg(&self.file).arg(&self.mount_point))
     }
 
-    fn unmount(&self) -> Result<()> {
+    pub fn unmount(&self) -> Result<()> {
         self.set_health(Health::Working);
+        if !self.attached()? {
+            return Ok(());
+        }
         // The kernel closes a dead process's io_uring files a little after the process is gone.
         let deadline = Instant::now() + Duration::from_secs(20);
         while let Err(error) = run(Command::new("umount").arg(&self.mount_point)) {

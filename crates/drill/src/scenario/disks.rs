@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{Cast, await_meeting, calm, recover};
+use super::{Cast, await_meeting, calm, into_resync, recover};
 use crate::disk::Health;
 use crate::promise::Promise;
 use crate::record::{NODES, State, What, peer};
@@ -94,9 +94,10 @@ pub(super) fn bad_disk(stage: &Stage, cast: &Cast) -> Result<()> {
 /// The clients of a node must notice neither the failure of its disk, nor the arrival of another.
 pub(super) fn attach(stage: &Stage, cast: &Cast) -> Result<()> {
     let victim = cast.victim;
+    stage.move_data(victim, true)?;
     Cast { writer: victim, ..*cast }.begin(stage);
     stage.load.read_on(victim, true);
-    stage.break_disk(victim, Health::Failing);
+    stage.fail_data_disk(victim);
     stage.probe(victim)?;
     stage.await_state(victim, &[State::Failed])?;
     stage.linger(100..500);
@@ -104,7 +105,7 @@ pub(super) fn attach(stage: &Stage, cast: &Cast) -> Result<()> {
     if cut {
         stage.pace_resync(peer(victim), "--pause")?;
     }
-    stage.attach_disk(victim, stage.one_in(2))?;
+    stage.attach_data_disk(victim, stage.one_in(2))?;
     await_meeting(stage, victim)?;
     if cut {
         // The new disk lacks writes that this node has acknowledged.
@@ -112,7 +113,30 @@ pub(super) fn attach(stage: &Stage, cast: &Cast) -> Result<()> {
         stage.cut();
         stage.linger(1500..2000);
     }
-    Ok(())
+    stage.end_faults()?;
+    stage.settle_under_load(true)?;
+    stage.read_back(victim)?;
+    stage.move_data(victim, false)
+}
+
+/// The operator gives up a volume that is behind, and the node is filled afresh.
+pub(super) fn emptied(stage: &Stage, cast: &Cast) -> Result<()> {
+    let target = peer(cast.writer);
+    stage.release_all_but(0, &mut stage.depot.memory().copies)?;
+    into_resync(stage, cast.writer, true)?;
+    stage.load.read_on(target, true);
+    stage.linger(0..200);
+    stage.recorder.event(What::DiskFault(target), || ());
+    stage.order(target, "empty", &["--yes"], Promise::Settles)?;
+    stage.recorder.event(What::DiskBack(target), || ());
+    stage.reach("volumes emptied");
+    stage.load.write_on(target, cast.both_write);
+    stage.linger(0..300);
+    if stage.one_in(2) {
+        stage.power_loss(&[target])?;
+        recover(stage, &[target])?;
+    }
+    stage.read_back(target)
 }
 
 pub(super) fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {

@@ -4,11 +4,11 @@ use anyhow::Result;
 use twinvol_rig::Side;
 
 use super::operator::require;
-use super::{Condition, Stage};
+use super::{Condition, Stage, Stuck};
 use crate::content::{SECTORS_PER_BLOCK, Value};
-use crate::disk::Health;
+use crate::disk::{Disk, Health};
 use crate::promise::Promise;
-use crate::record::{NODES, Node, What};
+use crate::record::{NODES, Node, State, What};
 
 /// The link.
 impl Stage<'_> {
@@ -69,7 +69,7 @@ impl Stage<'_> {
         self.conditions[node].set(Condition::Up);
     }
 
-    /// This lasts until the disk is mended or replaced, or else until a power loss.
+    /// This lasts until [`Self::free_disk`] or a power loss.
     pub(crate) fn break_disk(&self, node: Node, health: Health) {
         self.reach(format!("disks {health:?}").to_lowercase());
         self.conditions[node].set(Condition::DiskFaulty);
@@ -84,14 +84,33 @@ impl Stage<'_> {
         self.conditions[node].set(Condition::Up);
     }
 
-    /// Gives the running node its failed disk again after a repair, or else an empty one.
-    pub(crate) fn attach_disk(&self, node: Node, repaired: bool) -> Result<()> {
-        self.reach(if repaired { "disks attached after a repair" } else { "disks attached empty" });
-        let output = self.recorder.event(What::DiskBack(node), || {
-            self.depot.swap_disk(node, repaired).map(|()| self.depot.node(node).run("attach", &[]))
-        })?;
-        self.conditions[node].set(Condition::Up);
-        require(Promise::DeadDiskCostsNothing, &output)
+    /// Restarts a node of a level pair, with `data/` on a disk of its own or back with the rest.
+    pub(crate) fn move_data(&self, node: Node, to_own_disk: bool) -> Result<()> {
+        self.kill(node)?;
+        self.depot.move_data(node, to_own_disk)?;
+        self.start_and_await(node)?;
+        self.await_state(node, &[State::Connected]).map(drop)
+    }
+
+    /// After [`Self::move_data`].
+    pub(crate) fn fail_data_disk(&self, node: Node) {
+        self.reach("disks failing");
+        let fail = || self.depot.data_disk().iter().for_each(|d| d.set_health(Health::Failing));
+        self.recorder.event(What::DiskFault(node), fail);
+    }
+
+    /// Gives the running node that disk again with what was safe on it, or else a blank one.
+    pub(crate) fn attach_data_disk(&self, node: Node, repaired: bool) -> Result<()> {
+        self.reach(if repaired { "disks attached after a repair" } else { "disks attached blank" });
+        self.recorder.event(What::DiskBack(node), || {
+            let mounted = match repaired {
+                true => self.depot.data_disk().iter().try_for_each(Disk::power_on),
+                false => self.depot.change_data_disk(node, true),
+            };
+            // The node must have let go of it.
+            mounted.map_err(|error| Stuck(Promise::DeadDiskCostsNothing, format!("{error:#}")))?;
+            require(Promise::DeadDiskCostsNothing, &self.depot.node(node).run("attach", &[]))
+        })
     }
 
     /// Damages blocks that the node holds at the opening, and reads them.
@@ -139,6 +158,7 @@ impl Stage<'_> {
 
     /// Frees every client that waits for a node, after noting what the nodes had to say.
     pub(crate) fn abandon(&self) {
+        self.depot.data_disk().iter().for_each(|disk| disk.set_health(Health::Working));
         for node in NODES {
             self.depot.disks[node].set_health(Health::Working);
             if self.condition(node) == Condition::Up {

@@ -118,9 +118,11 @@ impl Stage<'_> {
             let (winner, merge) = (self.below(2), self.one_in(2));
             let disconnects = self.one_in(2);
             let clients = if disconnects { "--disconnect-clients" } else { "--keep-clients" };
-            self.reach(if merge { "merges under load" } else { "resolutions under load" });
+            let went_back = self.recorder.round().went_back();
             let event = What::Resolve { loser: Some(peer(winner)), disconnects };
-            self.recorder.event(event, || self.resolve(winner, merge, clients))?;
+            let merged =
+                self.recorder.event(event, || self.resolve(winner, merge, clients, went_back))?;
+            self.reach(if merged { "merges under load" } else { "resolutions under load" });
             self.linger(0..100);
         }
     }
@@ -206,13 +208,20 @@ impl Stage<'_> {
         Ok(())
     }
 
-    fn resolve(&self, winner: Node, merge: bool, clients: &str) -> Result<()> {
+    /// Says whether it was a merge. That may be refused if one of the disks `went_back`, since
+    /// nothing then shows which side wrote which block.
+    fn resolve(&self, winner: Node, merge: bool, clients: &str, went_back: bool) -> Result<bool> {
         let mut arguments = vec!["--winner", Side::BOTH[winner].name(), "--yes", clients];
         arguments.extend(merge.then_some("--merge"));
         let output = self.decide(self.below(2), "resolve", &arguments);
+        if merge && went_back && output.code == Some(1) {
+            self.reach("merges that were refused for an old disk");
+            return self.resolve(winner, false, clients, went_back);
+        }
         require(Promise::Resolves, &output)?;
         let following = [State::Resyncing, State::Connected];
-        NODES.into_iter().try_for_each(|node| self.await_state(node, &following).map(drop))
+        NODES.into_iter().try_for_each(|node| self.await_state(node, &following).map(drop))?;
+        Ok(merge)
     }
 
     /// Reads everything that an auditor would, with the load stopped.
@@ -245,7 +254,7 @@ impl Stage<'_> {
         let before = self.copy_ids(loser)?;
         NODES.into_iter().try_for_each(|node| self.await_mirrored(node).map(drop))?;
         let sent_before = self.bytes_sent();
-        self.resolve(winner, merge, "--keep-clients")?;
+        let merge = self.resolve(winner, merge, "--keep-clients", last.went_back())?;
         // At once, since the command has returned. The round's record begins after these reads.
         let volumes = [self.unrecorded_image(0)?, self.unrecorded_image(1)?];
         NODES

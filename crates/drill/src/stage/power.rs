@@ -53,8 +53,7 @@ impl Stage<'_> {
         victim: Node,
         snapshot: bool,
     ) -> Result<()> {
-        let (disk, data) =
-            (&self.depot.disks[victim], self.depot.node(victim).settings.dir.join("data"));
+        let (disk, data) = (&self.depot.disks[victim], self.depot.data_dir(victim));
         let files = ["checkpoint-a", "checkpoint-b"].map(|name| data.join(name));
         let (mut client, offset) = (self.client(writer)?, self.depot.area.spare().start);
         let flushes = self.rng.borrow_mut().u32(..3);
