@@ -23,6 +23,8 @@
 mod api;
 mod change;
 mod feed;
+#[cfg(test)]
+mod golden;
 mod history;
 mod meeting;
 mod node;

@@ -14,6 +14,8 @@ mod audit;
 mod catalogue;
 mod copies;
 mod fetching;
+#[cfg(test)]
+mod golden;
 mod leaving;
 mod merging;
 mod notes;

@@ -1,1 +1,219 @@
+//! Every message of protocol 11, byte for byte. A later release speaks this one by keeping them.
 
+use bytes::Bytes;
+use twinvol_store::BlockSet;
+
+use super::*;
+use crate::api::{self, CopyId, Extent, Refusal, RequestError};
+use crate::change::{Body, Span};
+use crate::golden::{assert_unchanged, generation, stamp, tip};
+use crate::versions::{Doubt, Finding, Listing};
+
+fn blocks(from: u32) -> BlockSet {
+    [from, from + 2, from + (1 << 20)].into_iter().collect()
+}
+
+fn listing() -> twins::Listing {
+    let (id, node, tip) = (CopyId(2), "b".into(), Some(tip(5)));
+    (&Listing { ordinal: 1, id, node, changed_blocks: 3, created_unix_seconds: 4, tip }).into()
+}
+
+fn asker() -> Option<twins::Asker> {
+    Some(api::Asker { node: "a".into(), ..api::Asker::new("n", "p", Some("c")) }.into())
+}
+
+fn of_a_meeting() -> Vec<Message> {
+    let hello = Hello {
+        volume: "v".into(),
+        node: "a".into(),
+        size_bytes: 4 << 40,
+        disk_id: u64::MAX,
+        lineage: Some(1),
+        disk: DiskState::Working,
+        generations: vec![(&generation(2)).into()],
+        tip: (&tip(11)).into(),
+        replica: Some((&tip(17)).into()),
+        witnessed: vec![stamp(23).generation.into()],
+        copies: vec![(listing(), true)],
+        releases: vec![(CopyId(25).into(), asker())],
+    };
+    // Between them, these tell any two of the flags apart.
+    let standing = |(pattern, disk): (u16, _)| {
+        let bit = |place: u8| pattern >> place & 1 == 1;
+        Message::Standing(Standing {
+            disk,
+            is_new: bit(0),
+            outdated: bit(1),
+            wrote: Some(FirstWrite { generation: 1, unix_seconds: Some(2) }),
+            has_more: bit(2),
+            changed_covers_volume: bit(3),
+            changed_covers_replica: bit(4),
+            unsent_covers_replica: bit(5),
+            has_replica: bit(6),
+            has_clients: bit(7),
+            auto_merge: bit(8),
+            changed_blocks: 3,
+            resync_limit: Some(4),
+        })
+    };
+    let pulse = |has_started| Pulse {
+        missing_blocks: [1, 2],
+        has_started,
+        is_whole: true,
+        whole_copies: 3,
+        is_short_of_space: false,
+        clients: 4,
+        last_own_write_unix_seconds: Some(5),
+    };
+    let patterns = [(0xaa, DiskState::Out), (0xcc, DiskState::Full), (0xf0, DiskState::Working)];
+    let mut messages =
+        vec![Message::Heartbeat, Message::Hello(Box::new(hello)), Message::LimitResync(Some(1))];
+    messages.extend(patterns.map(standing));
+    messages.extend([false, true].map(|has_started| Message::Pulse(pulse(has_started))));
+    messages
+}
+
+fn of_a_feed() -> Vec<Message> {
+    let doubt =
+        Doubt { stamp: stamp(17), blocks: 20..21, common: true, finding: Finding::Unacknowledged };
+    let start = Start {
+        lineage: 1,
+        tip: (&tip(2)).into(),
+        generations: vec![(&generation(8)).into()],
+        doubt: vec![(&doubt).into()],
+        leaders: (&generation(22)).into(),
+        followers: (&generation(31)).into(),
+    };
+    let change = Span { offset: 4096, body: Body::Zeros(8192) }.expand(&[]);
+    let survey = Survey { differing: blocks(1), changed: blocks(2), is_last: true };
+    vec![
+        Ordered::Marks { missing: blocks(1), changed: blocks(2), changed_is_missing: true }.into(),
+        Ordered::Start(Box::new(start)).into(),
+        Ordered::Write { token: Some(1), change: Some(change) }.into(),
+        Ordered::Check(1..2).into(),
+        Ordered::Branch { copy: CopyId(2).into(), for_leader: true }.into(),
+        Ordered::Survey(Some(survey)).into(),
+        FeedMessage::MarksReceived.into(),
+        FeedMessage::Durable(1).into(),
+        FeedMessage::Committed(2).into(),
+        FeedMessage::HandedOver.into(),
+        FeedMessage::Switched.into(),
+    ]
+}
+
+fn of_a_decision() -> Vec<Message> {
+    let choice = |pattern: u8| {
+        let bit = |place: u8| pattern >> place & 1 == 1;
+        Box::new(Choice {
+            first_wins: bit(0),
+            merge: bit(1),
+            automatic: bit(2),
+            keep_clients: bit(3),
+            disconnect_clients: bit(4),
+            asker: asker(),
+        })
+    };
+    let refusals = [
+        Refusal::Interrupted,
+        Refusal::NotDiverged,
+        Refusal::Busy,
+        Refusal::LoserHasClients { node: "b".into(), clients: 2 },
+        Refusal::TooManyCopies,
+        Refusal::NoSpace,
+        Refusal::ResyncPaused,
+        Refusal::CannotMerge,
+    ];
+    let (copy, generation) = (Some(Box::new(listing())), Some(Box::new((&generation(20)).into())));
+    let steps = [
+        DecisionMessage::Propose(choice(0xa)),
+        DecisionMessage::Begin { choice: choice(0xc), proposed: true },
+        DecisionMessage::Begin { choice: choice(0x10), proposed: false },
+        DecisionMessage::Prepared(1),
+        DecisionMessage::Hold,
+        DecisionMessage::Held(2),
+        DecisionMessage::Abandoned(None),
+        DecisionMessage::Switched { copy, generation },
+        DecisionMessage::Done,
+    ];
+    let all =
+        steps.into_iter().chain(refusals.map(|refusal| DecisionMessage::Decline(refusal.into())));
+    all.map(|message| Ordered::Decision(message).into()).collect()
+}
+
+fn of_the_rest() -> Vec<Message> {
+    use RequestError::{NoSpace, NoSuchExport, Overtaken, Unavailable};
+    let (data, copy, hashes) = (|| Bytes::from("data"), CopyId(9).into(), vec![(2, hash(b"x"))]);
+    let batch = Batch {
+        id: 1,
+        target: Target::Copy(copy),
+        data: vec![(2, data())],
+        zeros: blocks(3),
+        lost: vec![(4, 5)],
+        unknown: blocks(6),
+    };
+    let extents = vec![Extent { length: 2, zero: true, changed: false }.into()];
+    let verification = api::Verification {
+        compared_blocks: 1,
+        differing_blocks: 2,
+        examples: vec![3],
+        repaired_blocks: 4,
+    };
+    let mut messages = vec![
+        ClientMessage::Write {
+            token: 1,
+            span: Span { offset: 2, body: Body::Data(data()) },
+            late: true,
+        }
+        .into(),
+        ClientMessage::Written { token: 1, result: Ok(()) }.into(),
+        ClientMessage::Read {
+            token: 1,
+            export: twins::Export(Some(copy)),
+            offset: 2,
+            length: 3,
+            extents: true,
+        }
+        .into(),
+        ClientMessage::Data { token: 1, parts: vec![data(), "more".into()] }.into(),
+        ClientMessage::Extents { token: 1, extents }.into(),
+        ResyncMessage::Claim {
+            target: Target::Volume,
+            blocks: blocks(1),
+            by_hash: true,
+            is_last: false,
+        }
+        .into(),
+        ResyncMessage::Batch(Box::new(batch)).into(),
+        ResyncMessage::Hashes { batch: 1, hashes }.into(),
+        ResyncMessage::Want { batch: 1, blocks: blocks(2) }.into(),
+        ResyncMessage::Received { batch: 2, held_back: true }.into(),
+        ResyncMessage::Ping.into(),
+        ResyncMessage::Pong.into(),
+        CopiesMessage::Listed(listing()).into(),
+        CopiesMessage::Release(copy, asker()).into(),
+        CopiesMessage::Released(copy).into(),
+        CopiesMessage::Want(copy).into(),
+        CopiesMessage::Surveyed.into(),
+        RepairMessage::Ask { token: 1, blocks: vec![(2, 3)] }.into(),
+        RepairMessage::Found { token: 1, data: vec![(2, data())] }.into(),
+        VerifyMessage::Start.into(),
+        VerifyMessage::Checked { start: 1, hashes: vec![(2, None)], repaired: 3 }.into(),
+        VerifyMessage::Finished(verification.into()).into(),
+    ];
+    let errors = [Unavailable, NoSuchExport, NoSpace, Overtaken];
+    messages
+        .extend(errors.map(|error| ClientMessage::Unread { token: 1, error: error.into() }.into()));
+    messages
+}
+
+#[test]
+fn the_golden_messages_of_protocol_11_are_unchanged_and_decode_to_themselves() {
+    let messages =
+        [of_a_meeting(), of_a_feed(), of_a_decision(), of_the_rest()].into_iter().flatten();
+    let encode = |message: Message| {
+        let (text, bytes) = (format!("{message:?}"), message.encode().concat());
+        assert_eq!(format!("{:?}", Message::decode(&bytes.clone().into()).unwrap()), text);
+        bytes
+    };
+    assert_unchanged("protocol-11.hex", messages.map(encode));
+}

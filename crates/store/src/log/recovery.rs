@@ -26,10 +26,7 @@ pub(crate) const MAX_COUNT: u64 = 1 << 62;
 pub enum OpenError {
     #[error("cannot use the store: {0}; check the disk")]
     Disk(#[from] DiskError),
-    #[error(
-        "the store is intact, but has format {0}, and this program reads format {VERSION}; use the \
-         release of twinvol that made it, whose `twinvol export` can also move its data"
-    )]
+    #[error("the store is intact, but has format {}, and this program reads format {VERSION}; {}", .0, remedy(*.0))]
     Version(u32),
     #[error(
         "the store's {0} is damaged; keep these files, since they may hold writes that the other \
@@ -38,6 +35,14 @@ pub enum OpenError {
     Damaged(&'static str),
     #[error("a volume's size must be a multiple of 4 KiB, from 4 KiB to 8 TiB")]
     Size,
+}
+
+fn remedy(format: u32) -> &'static str {
+    if format > VERSION {
+        "upgrade twinvol"
+    } else {
+        "an older twinvol wrote it, and can move its data with `twinvol export`"
+    }
 }
 
 /// Formats three empty files as a volume of zeros, with one note.

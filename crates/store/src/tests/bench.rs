@@ -6,7 +6,10 @@ use bytes::Bytes;
 
 use crate::disk::{Disk, DiskError, File, Op, OpId, Outcome};
 use crate::format::{self, SUPERBLOCK_SEED, Superblock};
-use crate::{BLOCK_BYTES, Block, CHUNK_BLOCKS, Mark, Place, Room, Store, Tuning, View, offset_of};
+use crate::{
+    BLOCK_BYTES, CHUNK_BLOCKS, Entry, Mark, NoteKey, Place, Room, Store, Tuning, VersionId,
+    offset_of,
+};
 
 pub(super) const VOLUME_BLOCKS: u32 = CHUNK_BLOCKS + 8;
 
@@ -14,6 +17,9 @@ pub(super) const VOLUME_BLOCKS: u32 = CHUNK_BLOCKS + 8;
 pub(super) fn data(value: u32) -> Bytes {
     [&value.to_le_bytes()[..], &[0; BLOCK_BYTES - 4]].concat().into()
 }
+
+/// The volume of a new store.
+pub(super) const FIRST: VersionId = VersionId(0);
 
 #[derive(Clone, Default)]
 pub(super) struct MemoryDisk(pub(super) [Vec<u8>; 3]);
@@ -31,18 +37,24 @@ impl MemoryDisk {
         format::unframe(SUPERBLOCK_SEED, self.block(File::Blocks, 0)).unwrap().0
     }
 
-    /// What a recovery finds in a view's first blocks.
-    pub(super) fn values(&mut self, view: View, blocks: u32) -> Vec<u32> {
+    /// What a recovery finds in the volume's first blocks.
+    pub(super) fn values(&mut self, blocks: u32) -> Vec<u32> {
+        let volume = crate::recover(self).unwrap().contents.volume();
+        self.values_in(volume, blocks)
+    }
+
+    pub(super) fn values_in(&mut self, version: VersionId, blocks: u32) -> Vec<u32> {
         let contents = crate::recover(self).unwrap().contents;
-        (0..blocks).map(|block| self.value(block, contents.place(view, block)).unwrap()).collect()
+        (0..blocks)
+            .map(|block| self.value(block, contents.place(version, block)).unwrap())
+            .collect()
     }
 
     /// `None` for a block that cannot be read.
     pub(super) fn value(&mut self, number: u32, place: Place) -> Option<u32> {
         let Place::Slot(entry) = place else { return (place == Place::Zero).then_some(0) };
-        let mut block = Block { number, entry, data: None };
-        block.fill_from(&self.block(File::Blocks, entry.slot()).to_vec().into(), entry.slot());
-        Some(u32::from_le_bytes(*block.data?.first_chunk()?))
+        let (mut blocks, _) = crate::read_now(self, vec![(number, entry)]);
+        Some(u32::from_le_bytes(*blocks.remove(0).data?.first_chunk()?))
     }
 
     fn cover(&mut self, file: File, offset: u64, bytes: usize) -> &mut [u8] {
@@ -60,8 +72,11 @@ impl Disk for MemoryDisk {
     fn run(&mut self, op: Op) -> Outcome {
         match op {
             Op::Read { file, offset, bytes } => {
-                let found = self.file(file).iter().skip(usize::try_from(offset).unwrap());
-                return Ok(found.copied().chain(std::iter::repeat(0)).take(bytes).collect());
+                let from =
+                    self.file(file).get(usize::try_from(offset).unwrap()..).unwrap_or_default();
+                let mut found = from[..bytes.min(from.len())].to_vec();
+                found.resize(bytes, 0);
+                return Ok(found.into());
             }
             Op::Write { file, offset, parts } => {
                 let data = parts.concat();
@@ -83,8 +98,14 @@ pub(super) struct Bench {
 impl Bench {
     pub(super) fn new() -> Bench {
         let mut disk = MemoryDisk::default();
-        crate::create(&mut disk, offset_of(VOLUME_BLOCKS), "new".into(), &Tuning::tiny(), 7)
-            .unwrap();
+        crate::create(
+            &mut disk,
+            offset_of(VOLUME_BLOCKS),
+            (NoteKey(0, 0), "new".into()),
+            &Tuning::tiny(),
+            7,
+        )
+        .unwrap();
         Bench::open(disk)
     }
 
@@ -95,15 +116,19 @@ impl Bench {
 
     /// One commit, which is durable on return. No later commit vouches for it yet.
     pub(super) fn write(&mut self, block: u32, value: u32) {
-        self.write_as(block, value, Mark::Alone);
+        self.write_to(self.store.contents().volume(), block, value, Mark::Alone);
     }
 
-    pub(super) fn write_as(&mut self, block: u32, value: u32, mark: Mark) {
+    pub(super) fn write_to(&mut self, version: VersionId, block: u32, value: u32, mark: Mark) {
         if self.store.room(1) != Room::Yes {
             self.run();
         }
-        self.store.write(block, data(value), mark);
+        self.store.write(version, block, data(value), mark);
         self.run();
+    }
+
+    pub(super) fn entry(&self, block: u32) -> Entry {
+        self.store.contents().entry(self.store.contents().volume(), block).unwrap()
     }
 
     pub(super) fn complete(&mut self, ops: Vec<(OpId, Op)>) {

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::bench::{Bench, MemoryDisk, data};
+use super::bench::{Bench, FIRST, MemoryDisk, data};
 use crate::disk::{Disk, DiskError, File, Op};
-use crate::{Mark, Room, View};
+use crate::{Mark, Room};
 
 /// Enough to wrap the ring, grow the file and make a snapshot.
 const WRITES: u32 = 70;
@@ -44,7 +44,7 @@ fn write_through(refused: &[u32], seen: &mut BTreeSet<&'static str>) -> u32 {
         while !is_written || store.durable() < store.ticket() {
             assert!(now < give_up && store.failure().is_none(), "stuck after {refused:?}");
             if !is_written && store.room(1) == Room::Yes {
-                store.write(value % BLOCKS, data(value), Mark::Alone);
+                store.write(FIRST, value % BLOCKS, data(value), Mark::Alone);
                 is_written = true;
             }
             now += Duration::from_millis(3);
@@ -65,7 +65,7 @@ fn write_through(refused: &[u32], seen: &mut BTreeSet<&'static str>) -> u32 {
             }
         }
         expected[(value % BLOCKS) as usize] = value;
-        assert_eq!(disk.durable.values(View::Volume, BLOCKS), expected, "after {refused:?}");
+        assert_eq!(disk.durable.values(BLOCKS), expected, "after {refused:?}");
     }
     operations
 }
@@ -97,7 +97,7 @@ fn a_snapshot_whose_sync_finds_no_room_is_not_made_again_at_once() {
     let mut refusals = 0;
     for value in 1..=3000 {
         if store.room(1) == Room::Yes {
-            store.write(value % BLOCKS, data(value), Mark::Alone);
+            store.write(FIRST, value % BLOCKS, data(value), Mark::Alone);
         }
         now += Duration::from_millis(1);
         for (id, op) in store.poll(now).collect::<Vec<_>>() {
@@ -121,7 +121,7 @@ fn a_slow_snapshot_that_finds_no_room_pauses_though_the_journal_finds_some() {
     let (mut under_way, mut last_refusal, mut pauses) = (Vec::new(), None, Vec::new());
     for value in 1..=10_000 {
         if store.room(1) == Room::Yes {
-            store.write(value % BLOCKS, data(value), Mark::Alone);
+            store.write(FIRST, value % BLOCKS, data(value), Mark::Alone);
         }
         now += Duration::from_millis(1);
         for (id, op) in store.poll(now).collect::<Vec<_>>() {

@@ -1,11 +1,9 @@
 //! The table at the top of `recovery`, and frames whose hashes hold but whose contents cannot.
 
-use std::num::NonZeroU32;
-
-use super::bench::{Bench, MemoryDisk, VOLUME_BLOCKS, data};
+use super::bench::{Bench, FIRST, MemoryDisk, VOLUME_BLOCKS, data};
 use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::format::{self, RING_START, SUPERBLOCK_SEED, VERSION};
-use crate::{Entry, Mark, OpenError, Record, Set, SetOp, Tuning, View, recover};
+use crate::{Entry, Mark, OpenError, Record, Set, SetOp, Tuning, recover};
 
 /// Commit `n` is in block `n` of the ring, and puts `n + 1` in block `n`. Each vouches for the one
 /// before it.
@@ -20,7 +18,7 @@ fn spoil(disk: &mut MemoryDisk, file: File, block: u32) {
 }
 
 fn spoil_data(bench: &mut Bench, block: u32) {
-    let slot = bench.store.contents().underlying(block).unwrap().slot();
+    let slot = bench.entry(block).slot.index();
     spoil(&mut bench.disk, File::Blocks, slot);
 }
 
@@ -51,7 +49,7 @@ fn either_superblock_is_enough_and_a_start_mends_the_other() {
         spoil(&mut disk, File::Blocks, copy);
         let mut mended = Bench::open(disk.clone()).disk;
         spoil(&mut mended, File::Blocks, 1 - copy);
-        assert_eq!(mended.values(View::Volume, 1), [100]);
+        assert_eq!(mended.values(1), [100]);
         spoil(&mut disk, File::Blocks, 1 - copy);
         assert_damaged(&mut disk, "superblock");
     }
@@ -78,7 +76,7 @@ fn a_power_loss_at_a_start_spares_the_only_good_superblock() {
         let mut disk = Tearing(three_commits().disk);
         spoil(&mut disk.0, File::Blocks, copy);
         assert!(recover(&mut disk).unwrap().start(&mut disk, Tuning::tiny()).is_err());
-        assert_eq!(disk.0.values(View::Volume, 3), [1, 2, 3]);
+        assert_eq!(disk.0.values(3), [1, 2, 3]);
     }
 }
 
@@ -89,9 +87,9 @@ fn a_last_commit_with_a_torn_frame_or_torn_data_is_dropped_with_its_mark() {
     spoil_data(&mut torn_data, 2);
     for disk in [torn_frame.disk, torn_data.disk] {
         let mut bench = Bench::open(disk);
-        assert_eq!(*bench.store.contents().set(Set::Changed), (0..2).into());
+        assert_eq!(*bench.store.contents().set(Set::Changed(FIRST)), (0..2).into());
         bench.write(3, 4);
-        assert_eq!(bench.disk.values(View::Volume, 4), [1, 2, 0, 4]);
+        assert_eq!(bench.disk.values(4), [1, 2, 0, 4]);
     }
 }
 
@@ -111,7 +109,7 @@ fn damage_to_data_that_is_vouched_for_costs_only_that_block() {
     let mut bench = three_commits();
     spoil_data(&mut bench, 1);
     let contents = recover(&mut bench.disk).unwrap().contents;
-    let value = |block| bench.disk.value(block, contents.place(View::Volume, block));
+    let value = |block| bench.disk.value(block, contents.place(FIRST, block));
     assert_eq!([0, 1, 2].map(value), [Some(1), None, Some(3)]);
 }
 
@@ -140,19 +138,19 @@ fn damage_to_any_frame_of_the_checkpoint_is_refused() {
 /// A store whose log ends with this record, as a forger or a bug would leave it.
 fn ending_with(record: impl FnOnce(Entry) -> Record) -> MemoryDisk {
     let mut bench = three_commits();
-    bench.store.log(record(bench.store.contents().underlying(0).unwrap()));
+    bench.store.log(record(bench.entry(0)));
     bench.rest();
     bench.disk
 }
 
 fn put_in_slot(slot: u32) -> Record {
-    let entry = Entry { slot: NonZeroU32::new(slot).unwrap(), checksum: 0 };
-    Record::Put { block: 9, entry, mark: Mark::Alone }
+    let entry = Entry { slot: crate::Slot::at(slot), checksum: 0 };
+    Record::Put { version: FIRST, block: 9, entry, mark: Mark::Alone }
 }
 
 #[test]
 fn a_slot_that_two_blocks_share_or_that_lies_in_the_ring_is_refused() {
-    assert_damaged(&mut ending_with(|taken| put_in_slot(taken.slot())), "map");
+    assert_damaged(&mut ending_with(|taken| put_in_slot(taken.slot.index())), "map");
     assert_damaged(&mut ending_with(|_| put_in_slot(RING_START)), "map");
 }
 
@@ -163,10 +161,8 @@ fn a_slot_beyond_the_file_is_only_a_damaged_block() {
 }
 
 #[test]
-fn marks_outside_the_volume_and_counts_about_to_overflow_are_refused() {
+fn marks_outside_the_volume_are_refused() {
     let blocks = (VOLUME_BLOCKS..VOLUME_BLOCKS + 1).into();
-    let outside = Record::Edit { set: Set::Changed, op: SetOp::Union, blocks };
-    for record in [outside, Record::Renumber { last_write: u64::MAX, confirmed: 0 }] {
-        assert_damaged(&mut ending_with(|_| record), "commit log");
-    }
+    let outside = Record::Edit { set: Set::Changed(FIRST), op: SetOp::Union, blocks };
+    assert_damaged(&mut ending_with(|_| outside), "commit log");
 }

@@ -1,0 +1,35 @@
+//! For the tests that pin bytes: those of the link, and of the notes in the store.
+//!
+//! The store's `tests/golden.rs` says when and how to write a fixture again.
+
+use std::fmt::Write;
+
+use crate::history::{Generation, GenerationId, Stamp, Tip};
+
+/// Every field of a sample differs from its neighbours, so that a swap shows.
+pub(crate) fn stamp(from: u64) -> Stamp {
+    Stamp { generation: GenerationId { depth: from, random: from + 1 }, count: from + 2 }
+}
+
+pub(crate) fn tip(from: u64) -> Tip {
+    Tip::from_iter([stamp(from), stamp(from + 3)])
+}
+
+pub(crate) fn generation(from: u64) -> Generation {
+    let id = GenerationId { depth: from + 6, random: from + 7 };
+    Generation { id, parents: tip(from), node: Some("a".into()), began_unix_seconds: from + 8 }
+}
+
+/// The fixture has a line of hexadecimal for each sample.
+pub(crate) fn assert_unchanged(fixture: &str, samples: impl IntoIterator<Item = Vec<u8>>) {
+    let path = format!("{}/fixtures/{fixture}", env!("CARGO_MANIFEST_DIR"));
+    let mut text = String::new();
+    for sample in samples {
+        sample.iter().for_each(|byte| write!(text, "{byte:02x}").unwrap());
+        text.push('\n');
+    }
+    if std::env::var_os("REGENERATE").is_some() {
+        std::fs::write(&path, &text).unwrap();
+    }
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), text);
+}

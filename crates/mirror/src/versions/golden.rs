@@ -1,0 +1,75 @@
+//! The notes of the store's format 2, byte for byte.
+
+use twinvol_store::VersionId;
+
+use super::catalogue::{Copy, Listing};
+use super::notes::{Ledger, encode};
+use super::progress::{Doubt, Finding, Mirrored, Progress, Replica, Step};
+use crate::api::{Act, Asker, CopyId, Deed, Identity, LinkLoss, Means, Outcome, Rule};
+use crate::golden::{assert_unchanged, generation, stamp, tip};
+
+#[test]
+fn the_golden_notes_of_format_2_are_unchanged() {
+    let ledger = Ledger {
+        identity: Identity { volume: "v".into(), node: "a".into(), size_bytes: 4 << 40 },
+        disk_id: u64::MAX,
+        lineage: Some(1),
+        peer: Some("b".into()),
+        empty: true,
+        outdated: false,
+        home: Some(2),
+        last_own_write_unix_seconds: Some(3),
+    };
+    let doubt = |finding| Doubt { stamp: stamp(30), blocks: 33..34, common: true, finding };
+    let replica = Replica {
+        version: VersionId(40),
+        tip: tip(41),
+        doubt: vec![doubt(Finding::Suspect)],
+        by_hash: true,
+        id: CopyId(47),
+        created_unix_seconds: 48,
+    };
+    let progress = Progress {
+        tip: tip(1),
+        base: tip(7),
+        told: tip(13),
+        tail: [Mirrored { stamp: stamp(20), blocks: 23..24, common: false }].into(),
+        doubt: vec![doubt(Finding::None), doubt(Finding::Unacknowledged)],
+        replica: Some(replica),
+        open: vec![stamp(50)],
+    };
+    let steps = [
+        Step::Alone(0),
+        Step::Mirrored { open: 0, blocks: 2..3, common: true },
+        Step::Replicated(0),
+        Step::Through { open: 0, blocks: 4..5 },
+        Step::Confirmed(2),
+    ];
+    let progress = [encode(&progress), encode(&steps)].concat();
+    assert_eq!(Progress::from_bytes(&progress).unwrap().tail.len(), 1);
+    let (id, node, tip) = (CopyId(2), "b".to_owned(), Some(tip(5)));
+    let listing = Listing { ordinal: 1, id, node, changed_blocks: 3, created_unix_seconds: 4, tip };
+    let copy = Copy { listing, version: Some(VersionId(11)), lost: true, doubt: false };
+    let (was_mirroring, generation_name) = (true, "g".to_owned());
+    let acts = [
+        Act::Cut {
+            cause: LinkLoss::Stopping,
+            was_mirroring,
+            changed_blocks: 1,
+            in_flight_blocks: 2,
+            missing_blocks: 3,
+        },
+        Act::Verdict {
+            rule: Rule::NoSharedHistory,
+            outcome: Outcome::Refused,
+            changed_blocks: 1,
+            peer_changed_blocks: 2,
+        },
+        Act::Switch { generation: generation_name, by: Means::Promote, copy: None },
+        Act::Accept { asker: Some(Asker::new("n", "p", Some("c"))) },
+        Act::Missed { entries: 4 },
+    ];
+    let deeds = acts.map(|act| Deed { unix_millis: 9, act });
+    let others = [encode(&ledger), encode(&generation(1)), encode(&copy), encode(&deeds)];
+    assert_unchanged("notes-2.hex", others.map(Vec::from).into_iter().chain([progress]));
+}
