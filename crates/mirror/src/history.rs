@@ -200,8 +200,10 @@ mod tests {
 
     use super::*;
 
+    type Writes = BTreeSet<(u64, u64)>;
+
     /// Versions that branch, write and merge at random, each with the plain set of its writes.
-    fn versions(seed: u64, most: usize) -> (History, Vec<(Tip, BTreeSet<(u64, u64)>)>) {
+    fn versions(seed: u64, most: usize) -> (History, Vec<(Tip, Writes)>) {
         let (mut rng, mut history) = (fastrand::Rng::with_seed(seed), History::default());
         let mut versions = vec![(Tip::default(), BTreeSet::new())];
         for random in 0..30 {
