@@ -69,6 +69,12 @@ impl Layout {
         base + EDGES[cell % CELLS] as u64..base + EDGES[cell % CELLS + 1] as u64
     }
 
+    /// For the trace.
+    pub(crate) fn describe(&self, cells: &Range<usize>) -> String {
+        let [first, last] = [cells.start, cells.end - 1].map(|cell| self.blocks[cell / CELLS]);
+        format!("in cells {cells:?} (blocks {first}..={last})")
+    }
+
     /// The offset and length of a request for `cells`.
     pub(crate) fn span(&self, cells: &Range<usize>) -> (u64, u32) {
         let (start, end) = (self.bytes(cells.start).start, self.bytes(cells.end - 1).end);
@@ -112,13 +118,25 @@ pub(crate) fn decode(cells: Range<usize>, mut data: &[u8]) -> Option<Vec<WriteId
     for cell in cells {
         let bytes;
         (bytes, data) = data.split_at_checked(cell_bytes(cell))?;
-        match stamp(bytes) {
-            Some((found, write)) if found == cell => writes.push(write),
-            None if *bytes == ZEROS[..bytes.len()] => writes.push(0),
-            _ => return None,
-        }
+        writes.push(decode_cell(cell, bytes)?);
     }
     data.is_empty().then_some(writes)
+}
+
+/// The same for the whole of the block with this index in the layout.
+pub(crate) fn decode_block(block: usize, data: &[u8]) -> Option<[WriteId; CELLS]> {
+    let mut writes = [0; CELLS];
+    for (cell, write) in writes.iter_mut().enumerate() {
+        *write = decode_cell(block * CELLS + cell, data.get(EDGES[cell]..EDGES[cell + 1])?)?;
+    }
+    Some(writes)
+}
+
+fn decode_cell(cell: usize, bytes: &[u8]) -> Option<WriteId> {
+    match stamp(bytes) {
+        Some((found, write)) => (found == cell).then_some(write),
+        None => (*bytes == ZEROS[..bytes.len()]).then_some(0),
+    }
 }
 
 /// If a page of a disk holds clients' data, the layout's index of its block.

@@ -6,25 +6,24 @@ use std::fmt::{self, Debug};
 use twinvol_mirror::{Answer, Notice, Refusal, RequestError, Rule};
 
 /// What a long run should reach, besides every [`Rule`].
-const EXPECTED: [(&str, &str); 9] = [
-    ("answer", "Compared Done Frozen Resolved Reverted Verified"),
+const EXPECTED: [(&str, &str); 8] = [
+    ("answer", "Compared Done Frozen Promoted Resolved Verified"),
+    ("attach", "empty same"),
     ("damaged", "repaired unrepaired"),
-    ("error", "DiskFailed NoSpace NoSuchExport Replaced Unavailable"),
-    ("fork", "behind level reverted"),
-    ("link lost", "Closed DiskFailed DiskFull DiskHung Forked Paused Silent Stopping Stuck"),
+    ("error", "Abandoned DiskFailed NoSpace NoSuchExport Overtaken Replaced Unavailable"),
+    ("link lost", "Closed DiskFailed DiskFull DiskHung MeetAgain Paused Silent Stopping Stuck"),
     (
         "notice",
-        "Adopted CopyMade CopyReleased DiskBlocked DiskFailed DiskFull DiskHasRoom DoubtCopyMade \
-         JudgedAgain Level Mirroring Outdated SurroundingsGivenUp Used WholeImageGivenUp \
-         WritingAlone",
+        "CopyMade CopyReleased DiskAttached DiskBlocked DiskFailed DiskFull DiskHasRoom \
+         DoubtCopyMade LateWritesRefused Level Mirroring Outdated ServingThroughPeer \
+         SurroundingsGivenUp Switched WritingAlone",
     ),
     ("recovery", "clean interrupted refused torn"),
     (
         "refusal",
-        "Busy Interrupted LoserHasClients NoLink NoSpace NoSuchCopy NoWholeImage NotDiverged \
-         NotLevel NotServing PeerReachable TooManyCopies WinnerIncomplete",
+        "Busy CannotEmpty CannotMerge CopyHasHoles CopyIsPartial Interrupted LoserHasClients \
+         NoLink NoSpace NoSuchCopy NotDiverged NotLevel NotOutdated NotServing ResyncPaused",
     ),
-    ("settled", "kept undone"),
 ];
 
 #[derive(Clone, Debug, Default)]
@@ -48,12 +47,7 @@ impl Coverage {
                 self.count("recovery", either(torn_commits > 0, ["torn", "clean"]));
             }
             Notice::LinkLost { cause, .. } => self.count("link lost", &variant(&cause)),
-            Notice::Settled { undone } => self.count("settled", either(undone, ["undone", "kept"])),
             Notice::Judged { rule } => self.count("rule", &variant(&rule)),
-            Notice::Forked { by_operator: true, .. } => self.count("fork", "reverted"),
-            Notice::Forked { behind, .. } => {
-                self.count("fork", either(behind, ["behind", "level"]))
-            }
             Notice::Damaged { repaired, .. } => {
                 self.count("damaged", either(repaired, ["repaired", "unrepaired"]));
             }

@@ -1,5 +1,7 @@
 //! A disk that is as unhelpful as [`twinvol_store::disk`] allows.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use fastrand::Rng;
 use twinvol_store::BLOCK_BYTES;
@@ -38,6 +40,8 @@ struct SimFile {
     unsynced: Vec<(Moment, Change)>,
     /// A refused sync has dropped pages that are still visible.
     has_dropped: bool,
+    /// A read that covers one of these fails as a whole, until the page is written again.
+    unreadable: BTreeSet<usize>,
 }
 
 /// A point in the order in which operations complete.
@@ -73,6 +77,10 @@ impl SimDisk {
         self.moment
     }
 
+    pub(crate) fn is_limited(&self) -> bool {
+        self.capacity_pages.is_some() || self.refused_percent > 0
+    }
+
     pub(crate) fn pages(&self) -> usize {
         self.files.iter().map(|file| file.visible.len()).sum()
     }
@@ -87,6 +95,9 @@ impl SimDisk {
         self.moment += 1;
         let file = &mut self.files[file as usize];
         change.apply(&mut file.visible);
+        if let Change::Page(index, _) = change {
+            file.unreadable.remove(&index);
+        }
         file.unsynced.push((self.moment, change));
     }
 
@@ -105,9 +116,12 @@ impl SimDisk {
     pub(crate) fn complete(&mut self, op: Op, issued: Moment) -> Outcome {
         match op {
             Op::Read { file, offset, bytes } => {
-                let visible = &self.files[file as usize].visible;
+                let SimFile { visible, unreadable, .. } = &self.files[file as usize];
                 let page = |index| visible.get(index).and_then(Option::as_ref);
                 let range = pages(offset)..pages(offset + bytes as u64);
+                if unreadable.range(range.clone()).next().is_some() {
+                    return Err(DiskError::Io("unreadable sector".into()));
+                }
                 if let (1, Some(only)) = (range.len(), page(range.start)) {
                     return Ok(Bytes::clone(only));
                 }
@@ -220,6 +234,21 @@ impl SimDisk {
         found
     }
 
+    /// The pages that `op` would read.
+    pub(crate) fn pages_under(&self, op: &Op) -> Vec<Bytes> {
+        let &Op::Read { file, offset, bytes } = op else { return Vec::new() };
+        let covered = self.files[file as usize].visible.iter().skip(pages(offset));
+        covered.take(pages(bytes as u64)).flatten().cloned().collect()
+    }
+
+    pub(crate) fn make_unreadable(&mut self, file: File, index: usize) {
+        self.files[file as usize].unreadable.insert(index);
+    }
+
+    pub(crate) fn page(&self, file: File, index: usize) -> &[u8] {
+        self.files[file as usize].visible[index].as_deref().unwrap_or(&ZEROS)
+    }
+
     pub(crate) fn flip_bit(&mut self, file: File, index: usize, rng: &mut Rng) {
         let file = &mut self.files[file as usize];
         let mut page = file.durable[index].as_deref().unwrap_or(&ZEROS).to_vec();
@@ -264,8 +293,6 @@ impl Disk for Doomed<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn write(byte: u8) -> Op {

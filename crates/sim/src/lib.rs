@@ -14,7 +14,6 @@ mod coverage;
 mod disk;
 mod oracle;
 mod pair;
-mod rules;
 pub mod runner;
 pub mod schedule;
 pub mod search;
@@ -27,7 +26,7 @@ use std::ops::{Index, IndexMut};
 pub use content::{CELLS, Layout, WriteId};
 pub use coverage::Coverage;
 pub use pair::Pair;
-pub use world::{Backup, Outcome, Setup, World};
+pub use world::{Backup, CLIENTS, Outcome, Setup, World};
 
 /// One of the two nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

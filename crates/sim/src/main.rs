@@ -19,9 +19,9 @@ struct Arguments {
     /// Fills the schedules of `run` and `replay` with restores from backups.
     #[arg(long, global = true)]
     restores: bool,
-    /// Fills them with forks by nodes that owe each other blocks.
+    /// Fills them with resyncs and decisions that are cut short, lost disks and late writes.
     #[arg(long, global = true, conflicts_with = "restores")]
-    debts: bool,
+    switches: bool,
 }
 
 #[derive(Subcommand)]
@@ -52,10 +52,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, threads, restores, debts } = Arguments::parse();
-    let (run, flag): (fn(u64, bool) -> Coverage, _) = match (restores, debts) {
+    let Arguments { command, threads, restores, switches } = Arguments::parse();
+    let (run, flag): (fn(u64, bool) -> Coverage, _) = match (restores, switches) {
         (true, _) => (schedule::run_with_restores, " --restores"),
-        (_, true) => (schedule::run_with_debts, " --debts"),
+        (_, true) => (schedule::run_with_switches, " --switches"),
         _ => (schedule::run, ""),
     };
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);

@@ -110,7 +110,7 @@ impl Pair {
     pub fn heal_until(&mut self, state: State) {
         self.heal_link();
         self.until(|world| {
-            world.both_are(state) && (state != State::Connected || world.oracle.in_one_session())
+            world.both_are(state) && (state != State::Connected || world.oracle.is_level())
         });
     }
 
@@ -143,7 +143,7 @@ impl Pair {
     /// Asks A to resolve, keeping the loser's clients.
     pub fn resolve(&mut self, winner: Side, merge: bool) -> Result<Option<CopyId>, Refusal> {
         let (winner, clients) = (winner.name().into(), LosersClients::Keep);
-        self.resolve_with(Resolution { winner, merge, force: false, clients })
+        self.resolve_with(Resolution { winner, merge, clients })
     }
 
     pub fn resolve_with(&mut self, resolution: Resolution) -> Result<Option<CopyId>, Refusal> {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Command, Export, LosersClients, Resolution, State};
+use twinvol_mirror::{Command, Export, LosersClients, Node, Resolution, State};
 
 use crate::Side::{self, A, B};
 use crate::{Coverage, Layout, Pair, Setup};
@@ -47,7 +47,7 @@ const FAULTS: [Fault; 15] = [
 /// Leads a level pair up to the first step that is searched. The side is the one that it is about.
 type Situation = fn(&mut Pair, Side);
 
-const SITUATIONS: [(&str, Situation); 11] = [
+const SITUATIONS: [(&str, Situation); 14] = [
     ("writes are being mirrored", |pair, side| {
         pair.begin_write(side, 0);
         pair.begin_write(side.peer(), 0);
@@ -71,12 +71,12 @@ const SITUATIONS: [(&str, Situation); 11] = [
         pair.split_writing(side, &[0, 1], &[1, 2]);
         resolve(pair, side, true);
     }),
-    ("a fork wins", |pair, side| {
+    ("a resync's target wrote, and wins", |pair, side| {
         pair.interrupt_resync(side.peer(), &[0, 1]);
         pair.write(side, 2);
         resolve(pair, side, false);
     }),
-    ("a fork is merged", |pair, side| {
+    ("a resync's target wrote, and is merged", |pair, side| {
         pair.interrupt_resync(side.peer(), &[0, 1]);
         pair.write(side, 2);
         resolve(pair, side, true);
@@ -92,12 +92,29 @@ const SITUATIONS: [(&str, Situation); 11] = [
         pair.restore(&backup);
         pair.start(side);
     }),
+    ("a resync's target has clients", |pair, side| {
+        pair.split_writing(side.peer(), &[0, 1, 2], &[]);
+        pair.heal_until(State::Resyncing);
+        pair.begin_write(side, 0);
+        pair.start_read(side, Export::Volume, 3..6);
+    }),
+    ("a failed disk is replaced", |pair, side| {
+        pair.break_disk(side);
+        pair.write(side, 0);
+        assert!(pair.attach(side, true));
+    }),
+    ("a write sat through a pause", |pair, side| {
+        pair.pause(side, true);
+        pair.begin_write(side, 0);
+        pair.write(side.peer(), 0);
+        pair.pause(side, false);
+    }),
 ];
 
 fn resolve(pair: &mut Pair, winner: Side, merge: bool) {
     pair.heal_until(State::Diverged);
     let (winner, clients) = (winner.name().into(), LosersClients::Keep);
-    pair.start_command(A, Command::Resolve(Resolution { winner, merge, force: false, clients }));
+    pair.start_command(A, Command::Resolve(Resolution { winner, merge, clients }));
 }
 
 pub struct Search {
@@ -180,10 +197,9 @@ fn step(pair: &mut Pair, faults: u8) {
 }
 
 fn is_level(pair: &Pair) -> bool {
-    pair.both_are(State::Connected)
-        && pair.oracle.in_one_session()
+    pair.oracle.is_level()
         && Side::BOTH.iter().all(|&side| pair.oracle.unanswered(side).is_none())
-        && Side::BOTH.iter().all(|&side| pair.node(side).is_some_and(|n| n.inspect().is_at_rest()))
+        && Side::BOTH.iter().all(|&side| pair.node(side).is_some_and(Node::is_at_rest))
 }
 
 fn inflict(pair: &mut Pair, fault: Fault) {
@@ -217,11 +233,7 @@ fn inflict(pair: &mut Pair, fault: Fault) {
     pair.separate();
     let serving = Side::BOTH.map(|side| pair.state(side) != Some(State::Joining));
     for side in Side::BOTH.into_iter().filter(|&side| serving[side]) {
-        // A block at a time, so that a missing one does not hide the others.
-        for block in 0..3 {
-            let cells = pair.layout().block(block);
-            pair.start_read(side, Export::Volume, cells);
-        }
+        pair.start_read(side, Export::Volume, everything.clone());
         if writers[side] {
             // A disk that is known to be old may refuse. The oracle rules on that.
             let _ = pair.try_write(side, 1);

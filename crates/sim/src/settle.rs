@@ -1,14 +1,11 @@
 //! The end of every run: once faults stop, the pair must become level and hold all that it owes.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::{Command, Export, LosersClients, Refusal, Resolution, Rule, State};
-use twinvol_store::{BLOCK_BYTES, View};
+use twinvol_mirror::{Command, CopyId, Export, LosersClients, Refusal, Resolution, Rule, State};
+use twinvol_store::BLOCK_BYTES;
 
 use crate::content::CELLS;
-use crate::rules::{Meaning, meaning};
 use crate::{Side, World};
 
 /// Far longer than any timeout in the default configuration.
@@ -27,7 +24,7 @@ impl World {
         // A node learns of a failed operation only once it runs.
         self.run_for(Duration::from_millis(5));
         for side in Side::BOTH {
-            if self.state(side) == Some(State::Failed) || self.is_stopping(side) {
+            if self.is_stopping(side) || self.disk_is_broken(side) || self.state(side) == Some(State::Failed) {
                 self.kill(side);
             }
             self.start(side);
@@ -61,14 +58,10 @@ impl World {
         // A node may take a moment to notice that the link which it calls connected is dead.
         while quiet_rounds < 2 {
             let waiting = Side::BOTH.map(|side| self.oracle.unanswered(side));
-            if self.both_are(State::Connected)
-                && self.oracle.in_one_session()
-                && waiting == [None; 2]
-            {
+            if self.oracle.is_level() && waiting == [None; 2] {
                 quiet_rounds += 1;
-            } else if !self.play_operator() {
-                return self.coverage.count("ending", "neither disk holds a whole volume");
             } else {
+                self.play_operator();
                 quiet_rounds = 0;
             }
             let states = Side::BOTH.map(|side| self.state(side));
@@ -78,89 +71,89 @@ impl World {
             );
             self.run_for(Duration::from_millis(110));
         }
-        self.check_equal(Export::Volume);
+        self.read_back();
+    }
+
+    /// Reads both volumes and every copy, through the nodes and then from their disks alone.
+    fn read_back(&mut self) {
+        self.read_all(&Side::BOTH, Export::Volume);
         let [ours, theirs] = Side::BOTH.map(|side| {
             let copies = self.node(side).expect("it is connected").copies();
             Vec::from_iter(copies.into_iter().map(|copy| (copy.id, copy.node, copy.changed_blocks)))
         });
         assert_eq!(ours, theirs, "the nodes list different copies");
-        ours.into_iter().for_each(|(id, ..)| self.check_equal(Export::Copy(id)));
-        Side::BOTH.into_iter().for_each(|side| self.read_doubt_copies(side));
-        self.coverage.count("ending", "level");
+        ours.into_iter().for_each(|(id, ..)| self.read_all(&Side::BOTH, Export::Copy(id)));
+        for side in Side::BOTH {
+            self.doubt_copies(side).into_iter().for_each(|id| self.read_all(&[side], Export::Copy(id)));
+            self.audit(side, false);
+        }
     }
 
-    /// Returns false if there is nothing that an operator could do.
-    fn play_operator(&mut self) -> bool {
+    fn doubt_copies(&self, side: Side) -> Vec<CopyId> {
+        let copies = self.node(side).expect("it is connected").doubt_copies();
+        copies.iter().map(|copy| copy.id.parse().expect("a copy's name")).collect()
+    }
+
+    /// Does what `status` asks for.
+    fn play_operator(&mut self) {
         if self.both_are(State::Diverged) {
             let (side, winner) = (Side::any(&mut self.rng), Side::any(&mut self.rng).name().into());
             let (merge, clients) = (self.rng.bool(), LosersClients::Keep);
-            let resolve = Command::Resolve(Resolution { winner, merge, force: true, clients });
+            self.lift_limits();
+            let resolve = Command::Resolve(Resolution { winner, merge, clients });
             if matches!(self.command(side, resolve), Err(Refusal::TooManyCopies)) {
                 let oldest = self.node(side).expect("it answered").copies()[0].id;
                 let _ = self.command(side, Command::Release(oldest));
             }
-            return true;
+            return;
         }
-        for side in Side::BOTH {
-            let status = self.node(side).expect("it was started").status();
-            if status.state == State::Failed {
-                self.mend_machines();
-            } else if status.resync_limit_bytes_per_second.is_some() {
-                // A limit that was still on its way when the limits were lifted.
-                let _ = self.command(side, Command::LimitResync { bytes_per_second: None });
-            } else if status.state == State::Resyncing
-                && status.problems.iter().any(|p| p.contains("write them again"))
-            {
-                // Only a flipped bit is permanent. A read that failed once works at the next meeting.
-                for block in self.oracle.unobtainable(side) {
-                    let write = self.start_write(side, block * CELLS..(block + 1) * CELLS);
-                    let _ = self.wait_for(write);
-                }
-                self.reset_link();
-            } else if status.linked
-                && status.rule == Some(Rule::NoSharedHistory)
-                && self.oracle.may_be_a_stranger(side)
-            {
+        self.lift_limits();
+        let side = Side::any(&mut self.rng);
+        let status = self.node(side).expect("it was started").status();
+        let is_refused = status.linked && !matches!(status.state, State::Connected | State::Resyncing);
+        match status.rule.filter(|_| is_refused && self.oracle.may_lack_a_source()) {
+            _ if status.state == State::Failed => self.mend_machines(),
+            Some(Rule::NoCurrentSource) if status.outdated => _ = self.command(side, Command::Accept),
+            Some(Rule::NoSharedHistory) => {
                 self.empty_disk(side);
                 self.start(side);
-            } else if status.linked
-                && status.rule.is_some_and(|rule| meaning(rule) == Meaning::Refused)
-                && status.missing_blocks > 0
-                && (!self.oracle.is_being_refilled(side) || self.oracle.is_known_old(side.peer()))
-            {
-                return !matches!(self.command(side, Command::Revert), Err(Refusal::NoWholeImage));
             }
+            _ => {}
         }
-        true
     }
 
-    /// Reads all of `export` on both nodes.
-    fn check_equal(&mut self, export: Export) {
-        let blocks =
-            (0..self.layout().blocks.len()).map(|block| block * CELLS..(block + 1) * CELLS);
-        let start =
-            |cells: Range<usize>| Side::BOTH.map(|s| self.start_read(s, export, cells.clone()));
-        for (block, reads) in Vec::from_iter(blocks.map(start)).into_iter().enumerate() {
-            // The oracle has ruled on any error.
-            if let [Ok(a), Ok(b)] = reads.map(|read| self.wait_for(read)) {
-                assert_eq!(a, b, "block {block} of {export:?} differs on a level pair");
+    /// A limit may still have been on its way when the machines were mended.
+    fn lift_limits(&mut self) {
+        for side in Side::BOTH {
+            if self.node(side).is_some_and(|n| n.status().resync_limit_bytes_per_second.is_some()) {
+                let _ = self.command(side, Command::LimitResync { bytes_per_second: None });
             }
         }
     }
 
     /// The oracle rules on each answer, and on any error.
-    fn read_doubt_copies(&mut self, side: Side) {
-        for id in self.oracle.doubt_copies(side) {
-            for block in 0..self.layout().blocks.len() {
-                let cells = block * CELLS..(block + 1) * CELLS;
-                let read = self.start_read(side, Export::Copy(id), cells);
-                let _ = self.wait_for(read);
+    fn read_all(&mut self, sides: &[Side], export: Export) {
+        let cells = self.layout().cells();
+        let (mut start, mut blocks) = (0, 64);
+        while start < cells {
+            let range = self.layout().contiguous(start..start + blocks * CELLS);
+            let reads = sides.iter().map(|&side| self.start_read(side, export, range.clone()));
+            let reads = Vec::from_iter(reads).into_iter().map(|read| self.wait_for(read));
+            let values: Result<Vec<_>, _> = Vec::from_iter(reads).into_iter().collect();
+            if let Ok(values) = &values {
+                let (ours, theirs) = (&values[0], &values[values.len() - 1]);
+                let cell = ours.iter().zip(theirs).position(|(ours, theirs)| ours != theirs);
+                cell.inspect(|at| panic!("cell {} of {export:?} differs on a level pair", start + at));
             }
+            // An unreadable block must not hide its neighbours.
+            (start, blocks) = match values {
+                Err(_) if range.len() > CELLS => (start, 1),
+                _ => (range.end, (blocks * 2).min(64)),
+            };
         }
     }
 
-    /// Releases everything on a level pair. Then each node must use one slot for each block of data,
-    /// and for each other version in a doubt copy.
+    /// Releases everything on a level pair. Then each node must use no more space than its volume.
     pub fn check_no_leaks(&mut self) {
         if !self.both_are(State::Connected) {
             return;
@@ -170,25 +163,23 @@ impl World {
             self.command(side, Command::Release(copy.id)).expect("a level pair can release a copy");
         }
         for side in Side::BOTH {
+            for id in self.doubt_copies(side) {
+                self.command(side, Command::Release(id)).expect("a doubt copy can be released");
+            }
             while let Some(image) = self.oracle.frozen_images(side).pop() {
                 let _ = self.command(side, Command::Thaw(image));
             }
         }
-        let leaked = |world: &World, side| {
-            let node = world.node(side).expect("it is connected");
-            let contents = node.inspect().contents();
-            let views = contents.images().map(View::Image);
-            let mut views: Vec<_> = views.filter(|&view| contents.is_excerpt(view)).collect();
-            assert_eq!(views.len(), node.doubt_copies().len(), "{side} has leaked a doubt copy");
-            views.push(View::Volume);
-            let entries = views.into_iter().flat_map(|v| contents.page(v, 0, 1000).0);
-            let held: BTreeSet<_> = entries.map(|(block, entry)| (block, entry.slot())).collect();
-            node.inspect().used_bytes() / BLOCK_BYTES as u64 - held.len() as u64
-        };
-        let deadline = self.now() + Duration::from_secs(2);
-        while let Some(side) = Side::BOTH.into_iter().find(|&side| leaked(self, side) > 0) {
-            assert!(self.now() < deadline, "{side} has leaked {} slots", leaked(self, side));
-            self.run_for(Duration::from_millis(60));
+        for side in Side::BOTH {
+            let Some(held) = self.blocks_with_data(side) else { continue };
+            let used = |world: &World| {
+                world.node(side).expect("it is connected").status().used_bytes / BLOCK_BYTES as u64
+            };
+            let deadline = self.now() + Duration::from_secs(2);
+            while used(self) > held {
+                assert!(self.now() < deadline, "{side} has leaked {} blocks", used(self) - held);
+                self.run_for(Duration::from_millis(60));
+            }
         }
     }
 }

@@ -17,25 +17,6 @@ fn random_schedules_keep_every_promise() {
     assert!(failures.is_empty(), "{failures}");
 }
 
-/// Seeds that once failed. A change to the schedules or the disk operations gives them other runs,
-/// so each that showed a bug in the system has a named test too.
-#[test]
-fn so_do_the_seeds_that_once_failed() {
-    for seed in
-        [14695, 110273572, 300646388, 400287915, 571008062, 600841305, 800390146, 1101173448]
-    {
-        schedule::run(seed, false);
-    }
-    for seed in
-        [210132211, 210270429, 220061167, 220434379, 221078374, 410175955, 510972630, 550807889]
-    {
-        schedule::run_with_restores(seed, false);
-    }
-    for seed in [84723, 320299716, 620006910, 620022636] {
-        schedule::run_with_debts(seed, false);
-    }
-}
-
 #[test]
 fn so_do_schedules_full_of_restores() {
     let report = runner::run(SEEDS, threads(), |seed| schedule::run_with_restores(seed, false));
@@ -43,11 +24,10 @@ fn so_do_schedules_full_of_restores() {
     assert!(failures.is_empty(), "{failures}");
 }
 
-/// These are long, so there are fewer.
 #[test]
-fn so_do_schedules_full_of_debts() {
-    let report = runner::run(0..600, threads(), |seed| schedule::run_with_debts(seed, false));
-    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --debts"));
+fn so_do_schedules_full_of_switches() {
+    let report = runner::run(SEEDS, threads(), |seed| schedule::run_with_switches(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --switches"));
     assert!(failures.is_empty(), "{failures}");
 }
 

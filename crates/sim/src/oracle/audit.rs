@@ -1,46 +1,108 @@
-//! Looking at what a power loss would leave, without having one.
+//! Looking at what a disk would be worth by itself, after a power loss, without having one.
+
+use std::collections::BTreeSet;
 
 use twinvol_mirror::{Export, Offline};
 use twinvol_store::BLOCK_BYTES;
 
 use super::Oracle;
-use super::lineage::has;
+use super::writes::NEVER;
 use crate::Side;
-use crate::content::{self, CELLS};
+use crate::content::{self, CELLS, WriteId};
 use crate::disk::SimDisk;
 
+/// The write behind each cell of each block, where the block is readable.
+type Contents = Vec<Option<[WriteId; CELLS]>>;
+
 impl Oracle {
-    /// A disk that is being filled does not export what its node serves.
-    pub(crate) fn can_audit(&self, side: Side) -> bool {
-        self.nodes[side].whole_on_disk && !self.nodes[side].metadata_damaged
+    /// `side` has just opened `disk`. That settles what became of the writes that were in flight.
+    pub(crate) fn recovered(&mut self, side: Side, disk: &mut SimDisk) {
+        let contents = self.audit(side, disk);
+        let volume = &mut self.nodes[side].disk.volume;
+        for (block, values) in contents.iter().enumerate() {
+            for (cell, &value) in (block * CELLS..).zip(values.iter().flatten()) {
+                volume.pin(cell, value, &self.writes, |write| write.over[side] != NEVER);
+            }
+        }
     }
 
     /// Checks that `disk`, what is left of `side`'s, holds all that clients have been told.
-    pub(crate) fn audit(&self, side: Side, disk: &mut SimDisk) {
+    /// Returns its volume, if it has one.
+    pub(crate) fn audit(&self, side: Side, disk: &mut SimDisk) -> Contents {
+        let watched = &self.nodes[side];
+        if watched.disk.records_damaged || self.is_emptying(side) {
+            return Vec::new();
+        }
         let offline = Offline::open(disk);
         let offline =
             offline.unwrap_or_else(|error| panic!("after a power loss on {side}: {error}"));
-        let mut found = vec![Some(0); self.layout.cells()];
-        let mut note = |offset: u64, data: Option<&[u8]>| {
-            let block = u32::try_from(offset / BLOCK_BYTES as u64).expect("a block's number");
-            let cells = self.layout.block(block);
-            let values =
-                data.map(|data| content::decode(cells.clone(), data).expect("clients' data"));
-            cells.enumerate().for_each(|(n, cell)| found[cell] = values.as_ref().map(|v| v[n]));
-            Ok(())
-        };
-        offline.read_all(disk, Export::Volume, &mut note).expect("the volume can be exported");
-        let volume = &self.nodes[side].disk.now.volume;
-        for (cell, found) in found.into_iter().enumerate() {
-            let held = match found {
-                Some(value) => volume.admits(cell, value, &self.writes),
-                None => has(self.damaged, cell / CELLS),
+        let copies = offline.copies();
+        let mut listed = BTreeSet::from_iter(copies.iter().map(|copy| copy.id));
+        let is_there = |id: &&_| offline.unreadable_blocks(Export::Copy(**id)).is_some();
+        listed.extend(watched.disk.copies.iter().filter(is_there));
+
+        let volume = self.recovered_volume(side, &listed);
+        let mut versions = vec![self.export(side, &offline, disk, Export::Volume)];
+        for (block, values) in versions[0].iter().enumerate().filter(|_| !watched.disk.empty) {
+            let Some(values) = values else {
+                let excused = self.damage_in(block, &volume).next().is_some();
+                assert!(excused, "a power loss on {side} leaves block {block} unreadable");
+                continue;
             };
-            let owed = &volume.cells[cell];
+            for (cell, &value) in (block * CELLS..).zip(values) {
+                if let Some(objection) = volume.objection(cell, value, &self.writes) {
+                    panic!("a power loss on {side} leaves {objection}");
+                }
+            }
+        }
+        for copy in &copies {
+            let contents = self.export(side, &offline, disk, Export::Copy(copy.id));
+            let known = self.copies.get(&copy.id).filter(|known| !known.is_replica);
+            for (block, values) in contents.iter().enumerate().filter(|_| copy.complete) {
+                for (cell, &value) in (block * CELLS..).zip(values.iter().flatten()) {
+                    let objection = known.and_then(|k| k.version.objection(cell, value, &self.writes));
+                    objection.inspect(|it| panic!("copy {} on {side}'s disk has {it}", copy.id));
+                }
+            }
+            versions.push(contents);
+        }
+        self.check_nothing_is_lost(side, &versions);
+        if watched.disk.empty { Vec::new() } else { versions.swap_remove(0) }
+    }
+
+    /// A doubt copy does not count, since it expires.
+    fn check_nothing_is_lost(&self, side: Side, versions: &[Contents]) {
+        let mut owed = self.nodes[side].disk.somewhere.clone();
+        let released = self.copies.values().filter(|copy| copy.is_released());
+        released.for_each(|copy| owed.remove(&copy.version.may_have));
+        for (old, cell) in owed.iter().map(|piece| self.writes.locate(piece)) {
+            let block = cell / CELLS;
+            let damaged = self.damage.iter().filter(|damage| damage.block == block);
+            let damaged = damaged.filter(|_| versions.iter().any(|v| v[block].is_none()));
+            let found = versions.iter().filter_map(|v| v[block]).chain(damaged.map(|d| d.values));
+            let mut tops = found.flat_map(|values| self.writes.behind(cell, values[cell % CELLS]));
             assert!(
-                held,
-                "a power loss on {side} leaves {found:?} in cell {cell}, not one of {owed:?}"
+                tops.any(|(new, _)| self.writes.may_cover(new, old, cell)),
+                "no version on {side}'s disk has the acknowledged w{old} in cell {cell}"
             );
         }
+    }
+
+    fn export(&self, side: Side, offline: &Offline, disk: &mut SimDisk, export: Export) -> Contents {
+        let mut contents = vec![Some([0; CELLS]); self.layout.blocks.len()];
+        let mut note = |offset: u64, data: Option<&[u8]>| {
+            let block = u32::try_from(offset / BLOCK_BYTES as u64).expect("a block's number");
+            let Some(index) = self.layout.index_of(block) else {
+                assert!(data.is_none(), "{export:?} on {side} has data that nobody wrote");
+                return Ok(());
+            };
+            contents[index] = data.map(|data| {
+                let values = content::decode_block(index, data);
+                values.unwrap_or_else(|| panic!("{export:?} on {side} has garbage in block {block}"))
+            });
+            Ok(())
+        };
+        offline.read_all(disk, export, &mut note).expect("it is listed");
+        contents
     }
 }

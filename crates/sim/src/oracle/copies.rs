@@ -1,166 +1,308 @@
-//! What divergence copies and frozen images must hold, and for how long.
+//! Operators' commands, the copies that they make, and frozen images.
 
-use twinvol_mirror::{Answer, CommandId, CopyId, Export, Node, Refusal, RequestError};
+use std::collections::BTreeSet;
 
-use super::lineage::{Blocks, Lineage, NEVER, has};
-use super::requests::Pending;
-use super::sight::{self, Generation, Sight};
-use super::{Oracle, Watched};
+use twinvol_mirror::{
+    Answer, Command, CommandId, CopyId, CopyInfo, Export, LosersClients, Node, Refusal, Resolution,
+};
+
+use super::version::Version;
+use super::writes::{Pieces, Tick};
+use super::{Oracle, Owed};
 use crate::Side;
 use crate::content::{CELLS, WriteId};
 
-/// The documented number that a node keeps.
-const MOST_DOUBT_COPIES: usize = 8;
-
-/// A version of the volume that must never change again.
-#[derive(Clone)]
-pub(super) struct Kept {
-    pub(super) lineage: Lineage,
-    /// The node on which it was frozen.
-    pub(super) holder: Side,
-    /// Blocks that the holder was missing.
-    pub(super) holes: Blocks,
-    /// Blocks with acknowledged writes that may be nowhere else. They outlast a full disk.
-    pub(super) own: Blocks,
-    /// Blocks that the holder's clients wrote, which its map must show.
-    pub(super) written: Blocks,
-    pub(super) required: bool,
-    /// The adoption that made it, if one did.
-    pub(super) adoption: Option<Generation>,
-    released: bool,
-    freezes: u32,
-    /// Both nodes have been level since it was made.
-    replicated: bool,
+/// A read-only version.
+#[derive(Clone, Default)]
+pub(super) struct Image {
+    pub(super) version: Version,
+    pub(super) made: Tick,
+    /// The node whose volume it was, if an operator set it aside.
+    pub(super) loser: Option<Side>,
+    /// Acknowledged pieces that are in no volume any more.
+    pub(super) own: Pieces,
+    /// It is a replica, which changes whenever it is fed.
+    pub(super) is_replica: bool,
+    /// Commands to drop it that have not been refused. For a frozen image, thaws less freezes.
+    pub(super) releases: i32,
+    /// The pair has been level since it was made.
+    pub(super) replicated: bool,
     /// A disk was replaced before that.
-    orphaned: bool,
+    pub(super) may_be_orphaned: bool,
 }
 
-impl Kept {
-    pub(super) fn new(lineage: Lineage, holder: Side, holes: Blocks) -> Kept {
-        let (required, released, replicated, orphaned) = (false, false, false, false);
-        Kept {
-            lineage,
-            holder,
-            holes,
-            own: 0,
-            written: 0,
-            adoption: None,
-            freezes: 0,
-            required,
-            released,
-            replicated,
-            orphaned,
-        }
-    }
-
-    pub(super) fn must_exist(&self) -> bool {
-        self.required && !self.released && !self.orphaned
+impl Image {
+    pub(super) fn is_released(&self) -> bool {
+        self.releases > 0
     }
 }
 
-impl Watched {
-    pub(super) fn doubt_copy(&mut self, id: CopyId) -> Option<&mut Kept> {
-        self.doubt_copies.iter_mut().find(|(its, _)| *its == id).map(|(_, copy)| copy)
-    }
+fn loser(order: &Resolution) -> Side {
+    Side::named(&order.winner).peer()
 }
 
 impl Oracle {
-    /// The copy that `node` lists and that the oracle has not heard of.
-    pub(super) fn new_copy(&self, node: &Node) -> Option<(CopyId, Side)> {
-        let copy = node.copies().into_iter().rfind(|copy| !self.copies.contains_key(&copy.id))?;
-        Some((copy.id, Side::named(&copy.node)))
+    pub(crate) fn command(&mut self, side: Side, id: CommandId, command: &Command) {
+        self.tick();
+        match command {
+            Command::Resolve(order) | Command::ResolveExactly(order, _) => {
+                if Side::BOTH.iter().any(|side| side.name() == order.winner) {
+                    self.orders.push((id, order.clone(), None));
+                }
+                self.rewritten |= order.merge;
+            }
+            Command::Release(copy) => {
+                self.copies.entry(*copy).and_modify(|copy| copy.releases += 1);
+            }
+            Command::Promote { copy, .. } => {
+                if let Some(copy) = self.copies.get(copy) {
+                    self.nodes[side].disk.volume.admit(&copy.version);
+                }
+                (self.rewritten, self.since_level.promotion) = (true, true);
+                self.disturbed(None);
+            }
+            Command::Freeze => {
+                let mut volume = self.served(side);
+                volume.or(&self.nodes[side].disk.volume);
+                self.nodes[side].freezing.insert(id, volume);
+            }
+            Command::Thaw(image) => {
+                self.nodes[side].frozen.entry(*image).and_modify(|image| image.releases += 1);
+            }
+            Command::Stop => {
+                self.nodes[side].stopping = true;
+                self.disturbed(None);
+            }
+            Command::Empty => self.disturbed(None),
+            _ => {}
+        }
+        self.nodes[side].commands.insert(id, command.clone());
     }
 
-    /// It must hold what the volume does in its own blocks, and zeros elsewhere.
-    pub(super) fn doubt_copy_made(&mut self, side: Side, id: &str, node: &Node) {
-        let (own, watched) = (sight::newest_doubt_copy(node, &self.layout), &mut self.nodes[side]);
-        let mut lineage = watched.disk.now.volume.clone();
-        for (cell, writes) in lineage.cells.iter_mut().enumerate() {
-            if !has(own, cell / CELLS) {
-                *writes = vec![0];
+    /// Whether some command that is under way lets `side` send its clients away. A resolution that
+    /// refuses while there are any does too, for those who attach too late to be counted.
+    pub(super) fn is_evicting(&self, side: Side) -> bool {
+        let evicts = |c: &Command| matches!(c, Command::Promote { .. } | Command::Accept);
+        self.nodes[side].commands.values().any(evicts)
+            || self.orders.iter().any(|(_, o, _)| loser(o) == side && o.clients != LosersClients::Keep)
+    }
+
+    pub(super) fn is_emptying(&self, side: Side) -> bool {
+        self.nodes[side].commands.values().any(|command| matches!(command, Command::Empty))
+    }
+
+    pub(crate) fn answer(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {
+        let command = self.nodes[side].commands.remove(&id).expect("one answer for each command");
+        let known = Some(result).filter(|result| !matches!(result, Err(Refusal::Interrupted)));
+        self.concluded(side, id, &command, known);
+    }
+
+    /// `result` is `None` if nobody will ever be told whether the command was carried out.
+    pub(super) fn concluded(
+        &mut self,
+        side: Side,
+        id: CommandId,
+        command: &Command,
+        result: Option<&Result<Answer, Refusal>>,
+    ) {
+        if let Some(index) = self.orders.iter().position(|(its, ..)| *its == id) {
+            match self.nodes[side.peer()].link.filter(|_| result.is_none()) {
+                Some(link) => self.orders[index].2 = Some(link),
+                None => _ = self.orders.remove(index),
             }
         }
-        let id = id.parse().expect("a copy's name");
-        let adoption = sight::base(node);
-        watched.doubt_copies.push((id, Kept { own, adoption, ..Kept::new(lineage, side, 0) }));
-        watched.new_doubt_copy = Some((id, own));
-        let older = watched.doubt_copies.iter_mut().rev().skip(MOST_DOUBT_COPIES);
-        older.for_each(|(_, copy)| copy.released = true);
-    }
-
-    /// The doubt copies that `side` must be able to read.
-    pub(crate) fn doubt_copies(&self, side: Side) -> Vec<CopyId> {
-        let held = self.nodes[side].doubt_copies.iter().filter(|(_, copy)| copy.must_exist());
-        held.map(|(id, _)| *id).collect()
-    }
-
-    pub(super) fn releasing(&mut self, copy: CopyId) {
-        self.copies.entry(copy).and_modify(|copy| copy.released = true);
-    }
-
-    pub(super) fn forget_unreplicated_copies(&mut self, replaced: Side) {
-        let alone = |copy: &&mut Kept| copy.holder == replaced && !copy.replicated;
-        self.copies.values_mut().filter(alone).for_each(|copy| copy.orphaned = true);
-        self.nodes[replaced].doubt_copies.iter_mut().for_each(|(_, copy)| copy.orphaned = true);
-    }
-
-    /// An adoption is undone, so the loser's writes are still in its volume.
-    pub(super) fn forget_copy_made_at(&mut self, adoption: Option<Generation>) {
-        let made = |copy: &&mut Kept| copy.adoption.is_some() && copy.adoption == adoption;
-        let doubt_copies = self.nodes.iter_mut().flat_map(|node| &mut node.doubt_copies);
-        let all = self.copies.values_mut().chain(doubt_copies.map(|(_, copy)| copy));
-        all.filter(made).for_each(|copy| copy.orphaned = true);
-    }
-
-    /// Both nodes say that they are connected.
-    pub(super) fn level(&mut self, side: Side, node: &Node) {
-        self.replaced = None;
-        if std::mem::replace(&mut self.nodes[side].checked_level, true) {
-            return;
-        }
-        self.unreconciled[side].subtract(&self.nodes[side].disk.now.volume.knows);
-        let listed = node.copies();
-        for (id, copy) in self.copies.iter_mut().filter(|(_, copy)| copy.must_exist()) {
-            assert!(listed.iter().any(|listed| listed.id == *id), "{side} has lost copy {id}");
-            copy.replicated = true;
+        let freezing = self.nodes[side].freezing.remove(&id);
+        match (command, result) {
+            (
+                Command::Resolve(order) | Command::ResolveExactly(order, _),
+                Some(Ok(Answer::Resolved { copy })),
+            ) => self.resolved(order, *copy),
+            (Command::Release(copy), Some(Err(_))) => {
+                self.copies.entry(*copy).and_modify(|copy| copy.releases -= 1);
+            }
+            (Command::Promote { copy, .. }, Some(Ok(Answer::Promoted { copy: left }))) => {
+                self.promoted(side, *copy, *left);
+            }
+            (Command::Accept, Some(Ok(_)) | None) => {
+                let watched = &mut self.nodes[side];
+                (watched.as_guest, watched.told_old) = (Pieces::default(), false);
+                self.forget_what_clients_saw();
+            }
+            (Command::Empty, Some(Ok(_)) | None) => {
+                // Its writes are now the peer's to keep.
+                let somewhere = std::mem::take(&mut self.nodes[side].disk.somewhere);
+                self.nodes[side.peer()].disk.somewhere.add(&somewhere);
+                self.nodes[side].disk.empty = true;
+                self.since_level.replacement = true;
+            }
+            (Command::Freeze, Some(Ok(Answer::Frozen(Export::Frozen(number))))) => {
+                let mut version = freezing.expect("it was asked for");
+                version.or(&self.served(side));
+                // Two freezes may share an image, which then lasts until both are thawed.
+                let frozen = &mut self.nodes[side].frozen;
+                let releases = frozen.get(number).map_or(1, |held| held.releases.min(1)) - 1;
+                frozen.insert(*number, Image { version, releases, made: self.tick, ..Image::default() });
+            }
+            (Command::Verify, Some(Ok(Answer::Verified(found)))) => {
+                let damaged = BTreeSet::from_iter(self.damage.iter().map(|damage| damage.block));
+                assert!(found.differing_blocks <= damaged.len() as u64, "a level pair differs: {found:?}");
+            }
+            _ => {}
         }
     }
 
-    pub(super) fn freezing(&mut self, side: Side, id: CommandId) {
+    /// An operator has been told that both nodes hold this decision.
+    fn resolved(&mut self, order: &Resolution, copy: Option<CopyId>) {
+        let Some(id) = copy else { return };
+        let is_losers = self.copies.get(&id).is_some_and(|copy| copy.loser == Some(loser(order)));
+        assert!(is_losers, "{order:?} is confirmed, but copy {id} is not the loser's volume");
+        if !self.link.left_behind[loser(order)] {
+            let disk = &mut self.nodes[loser(order)].disk;
+            disk.before.retain(|(made, _)| *made != id);
+            disk.copies.insert(id);
+        }
+    }
+
+    fn promoted(&mut self, side: Side, copy: CopyId, left: Option<CopyId>) {
+        let promoted = self.copies.get(&copy).unwrap_or_else(|| panic!("{side} promotes nothing"));
+        let (watched, mut version) = (&mut self.nodes[side], promoted.version.clone());
+        // Clients that came since.
+        let since = self.writes.since(watched.evicting.began()).filter(|write| write.side == side);
+        version.may_have.extend(since.flat_map(|write| write.pieces()));
+        version.has.add(&watched.disk.volume.has);
+        if left.is_none() {
+            version.admit(&watched.disk.volume);
+        }
+        watched.disk.volume = version;
+        watched.disk.before.clear();
+        watched.disk.copies.extend(left);
+        (watched.as_guest, watched.told_old) = (Pieces::default(), false);
+        self.forget_what_clients_saw();
+    }
+
+    /// Takes note of new copies, and checks that the others are still there.
+    pub(super) fn check_copies(&mut self, side: Side, node: &Node) {
+        let (copies, doubt_copies) = (node.copies(), node.doubt_copies());
+        let before = std::mem::take(&mut self.nodes[side].listed);
+        for copy in &copies {
+            if self.copies.get(&copy.id).is_none_or(|known| known.is_replica) {
+                let mut image = if copy.replica { self.unknown() } else { self.new_copy(side, copy) };
+                image.releases = self.copies.get(&copy.id).map_or(0, |known| known.releases);
+                self.copies.insert(copy.id, Image { is_replica: copy.replica, ..image });
+            }
+            self.nodes[side].listed.insert(copy.id, copy.complete);
+        }
+        for copy in doubt_copies {
+            let id = copy.id.parse().expect("a copy's name");
+            if !self.copies.contains_key(&id) {
+                assert!(self.had_writes_in_flight(), "{side} makes a doubt copy with no doubt");
+                self.copies.insert(id, self.unknown());
+            }
+            self.nodes[side].listed.insert(id, true);
+        }
+        for id in before.keys().filter(|id| !self.nodes[side].listed.contains_key(id)) {
+            let copy = &self.copies[id];
+            assert!(copy.is_replica || copy.is_released(), "{side} drops copy {id} unasked");
+        }
+    }
+
+    /// An image that may hold any write so far. What it must hold is for the audit to say.
+    fn unknown(&self) -> Image {
+        let version = Version { may_have: self.writes.every_piece().collect(), ..Version::default() };
+        Image { version, made: self.tick, may_be_orphaned: true, ..Image::default() }
+    }
+
+    fn new_copy(&mut self, side: Side, copy: &CopyInfo) -> Image {
+        let is_ours = copy.node == side.name();
+        let promoted = self.nodes[side].commands.values().filter_map(|command| match command {
+            Command::Promote { copy, .. } if is_ours => self.copies.get(copy),
+            _ => None,
+        });
+        let promoted = Vec::from_iter(promoted.map(|copy| copy.version.clone()));
+        let orders = self.orders.iter().filter(|(_, order, _)| is_ours && loser(order) == side);
+        let merges = BTreeSet::from_iter(orders.map(|(_, order, _)| order.merge));
+        let winners = self.peers(side).filter(|_| !merges.is_empty() && !self.link.shared);
+
+        let watched = &self.nodes[side];
+        let mut left = watched.disk.volume.clone();
+        left.has.add(&watched.switched_to);
+        let mut next = left.clone();
+        if let Some(winners) = winners {
+            let winners = &winners.volume;
+            next.admit(winners);
+            if merges.contains(&false) {
+                next.has.keep(&winners.has);
+            } else {
+                // The loser gives way only in blocks that the winner wrote too.
+                let written = winners.may_have.without(&left.has).without(&watched.disk.settled);
+                let blocks = written.iter().map(|piece| self.writes.locate(piece).1 / CELLS);
+                let blocks = BTreeSet::from_iter(blocks).into_iter();
+                let overlap: Pieces = blocks.flat_map(|b| self.writes.pieces_in(b)).collect();
+                next.has.remove(&overlap.without(&winners.has));
+            }
+            if !merges.contains(&true) {
+                let open = watched.requests.values().filter_map(|pending| pending.write);
+                next.may_have.clone_from(&winners.may_have);
+                next.may_have.extend(open.flat_map(|write| self.writes[write].pieces()));
+            }
+        } else if !promoted.is_empty() {
+            promoted.iter().for_each(|promoted| next.or(promoted));
+            self.link.left_behind[side] = true;
+        } else {
+            assert!(self.may_copy_unasked(), "{side} makes a copy for no reason: {copy:?}");
+            return self.unknown();
+        }
+        let own = left.has.without(&next.may_have);
+        self.widen_open_reads(side);
+        self.forget_what_clients_saw();
         let watched = &mut self.nodes[side];
-        let image = Kept::new(watched.served().clone(), side, watched.sight.missing);
-        watched.freezing.insert(id, image);
+        let before = std::mem::replace(&mut watched.disk.volume, next);
+        watched.disk.before.push((copy.id, before));
+        (watched.switched_to, watched.changed_at) = (Pieces::default(), self.tick);
+        Image { version: left, made: self.tick, loser: Some(side), own, ..Image::default() }
     }
 
-    /// One turn can adopt, freeze and go back, and [`Self::look`] sees only how it ends.
-    pub(crate) fn about_to_freeze(&mut self, side: Side, id: CommandId, node: &Node) {
-        let image = self.nodes[side].freezing.get_mut(&id).expect("it was asked for");
-        image.holes |= Sight::of(node, &self.layout).lacking();
+    /// The volume of a disk that turns out to have these copies.
+    pub(super) fn recovered_volume(&self, side: Side, listed: &BTreeSet<CopyId>) -> Version {
+        let disk = &self.nodes[side].disk;
+        for id in disk.copies.difference(listed) {
+            assert!(self.copies[id].is_released(), "{side}'s disk has lost copy {id}");
+        }
+        let mut volume = disk.volume.clone();
+        for (id, before) in disk.before.iter().rev().filter(|(id, _)| !listed.contains(id)) {
+            volume.or(before);
+            if !self.copies[id].is_released() {
+                volume.has.clone_from(&before.has);
+            }
+        }
+        volume
     }
 
-    pub(super) fn frozen(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {
-        let image = self.nodes[side].freezing.remove(&id).expect("it was asked for");
-        if let Ok(Answer::Frozen(Export::Frozen(number))) = result {
-            // Two freezes may share an image, which then lasts until both are thawed.
-            let held = self.nodes[side].frozen.get(number).map_or(0, |held| held.freezes);
-            self.nodes[side]
-                .frozen
-                .insert(*number, Kept { required: true, freezes: held + 1, ..image });
+    pub(super) fn check_recovered_copies(&mut self, side: Side, node: &Node) {
+        let doubt_copies = node.doubt_copies().into_iter().filter_map(|copy| copy.id.parse().ok());
+        let listed = node.copies().into_iter().map(|copy| copy.id).chain(doubt_copies).collect();
+        self.nodes[side].disk.volume = self.recovered_volume(side, &listed);
+        self.nodes[side].disk.before.clear();
+    }
+
+    /// `side` says `connected`, so it has every copy that its peer must have.
+    pub(super) fn check_level_copies(&mut self, side: Side, peers: &Owed) {
+        let watched = &mut self.nodes[side];
+        for id in peers.copies.iter().filter(|id| self.copies[id].loser.is_some()) {
+            let is_there = watched.listed.get(id) == Some(&true) || self.copies[id].is_released();
+            assert!(is_there, "{side} is connected, but lacks copy {id}");
+        }
+        for id in watched.listed.keys() {
+            let copy = self.copies.get_mut(id).expect("it was listed");
+            assert!(!copy.is_replica, "{side} is connected, and lists a replica");
+            copy.replicated = true;
+            watched.disk.copies.insert(*id);
         }
     }
 
-    pub(super) fn thawing(&mut self, side: Side, image: u64) {
-        if let Some(image) = self.nodes[side].frozen.get_mut(&image) {
-            image.freezes = image.freezes.saturating_sub(1);
-            image.released = image.freezes == 0;
-        }
-    }
-
-    fn kept(&self, side: Side, export: Export) -> Option<&Kept> {
+    pub(super) fn image(&self, side: Side, export: Export) -> Option<&Image> {
         match export {
-            Export::Copy(id) => self.copies.get(&id).or_else(|| {
-                self.nodes[side].doubt_copies.iter().find(|(its, _)| *its == id).map(|(_, c)| c)
-            }),
+            Export::Copy(id) => self.copies.get(&id),
             Export::Frozen(number) => self.nodes[side].frozen.get(&number),
             Export::Volume => None,
         }
@@ -168,38 +310,30 @@ impl Oracle {
 
     /// Both nodes share one expectation of a copy, so they cannot answer differently.
     pub(super) fn saw_in_image(&mut self, side: Side, export: Export, cell: usize, value: WriteId) {
-        let kept = match export {
-            Export::Copy(id) => self.copies.get_mut(&id).or(self.nodes[side].doubt_copy(id)),
+        let image = match export {
+            Export::Copy(id) => self.copies.get_mut(&id),
             Export::Frozen(number) => self.nodes[side].frozen.get_mut(&number),
             Export::Volume => None,
         };
-        let lineage = &mut kept.unwrap_or_else(|| panic!("{side} invents {export:?}")).lineage;
-        assert!(
-            lineage.admits(cell, value, &self.writes),
-            "{side} reads w{value} in cell {cell} of {export:?}, which must hold one of {:?}",
-            lineage.cells[cell]
-        );
-        lineage.pin(cell, value, NEVER, side, &self.writes);
+        let image = image.unwrap_or_else(|| panic!("{side} invents {export:?}"));
+        if image.is_replica {
+            return;
+        }
+        if let Some(objection) = image.version.objection(cell, value, &self.writes) {
+            panic!("{export:?} on {side} has {objection}");
+        }
+        image.version.pin(cell, value, &self.writes, |_| true);
     }
 
-    pub(super) fn excuses_image(
-        &self,
-        side: Side,
-        read: &Pending,
-        export: Export,
-        error: RequestError,
-    ) -> bool {
-        let Some(kept) = self.kept(side, export).filter(|kept| kept.must_exist()) else {
-            return true;
-        };
-        let frozen = matches!(export, Export::Frozen(_));
-        // Until the pair is level, only the holder has to have a copy, and only if its disk is
-        // the one that the copy was made on.
-        let due =
-            read.always_connected || frozen || (kept.holder == side && self.replaced.is_none());
-        let given_up = self.nodes.iter().any(|node| node.disk_filled);
-        let unreadable = kept.holes | if given_up { !kept.own } else { 0 };
-        !due || (given_up && frozen)
-            || (error == RequestError::Unavailable && read.blocks & unreadable != 0)
+    /// The copies that either node has ever listed, oldest first.
+    pub(crate) fn known_copies(&self) -> Vec<CopyId> {
+        let mut ids = Vec::from_iter(self.copies.keys().copied());
+        ids.sort_by_key(|id| self.copies[id].made);
+        ids
+    }
+
+    pub(crate) fn frozen_images(&self, side: Side) -> Vec<u64> {
+        let held = self.nodes[side].frozen.iter().filter(|(_, image)| !image.is_released());
+        held.map(|(&number, _)| number).collect()
     }
 }

@@ -1,13 +1,12 @@
-//! What each request may be answered with.
+//! What each request may be answered with, and what an acknowledgement obliges each disk to hold.
 
 use std::ops::Range;
 
-use twinvol_mirror::{Command, Export, Extent, Reply, RequestError, RequestId};
+use twinvol_mirror::{ClientId, Export, Extent, Reply, RequestError, RequestId};
 
-use super::lineage::{Blocks, Candidates, Lineage, NEVER, Tick, Write, has, mask, unite};
-use super::meetings::Turn;
-use super::sight::Generation;
-use super::{Expectation, Oracle, Watched};
+use super::Oracle;
+use super::version::Version;
+use super::writes::{NEVER, Pieces, Tick, Write};
 use crate::content::{self, CELLS, WriteId};
 use crate::{Outcome, Side};
 
@@ -20,68 +19,26 @@ pub(crate) enum Ask {
 }
 
 pub(super) struct Pending {
+    pub(super) client: ClientId,
     pub(super) ask: Ask,
     pub(super) cells: Range<usize>,
-    pub(super) blocks: Blocks,
     pub(super) write: Option<WriteId>,
     pub(super) began: Tick,
-    /// For a read of the volume: all that each cell may have held since it began.
-    pub(super) allowed: Vec<Candidates>,
-    /// The volume turned into another meanwhile, so the answer says nothing about either.
-    spans_a_turn: bool,
-    /// An operator replaced the volume meanwhile.
-    pub(super) overtaken: bool,
-    /// Blocks that were missing at some time, with no image to stand in for them.
-    pub(super) lacking: Blocks,
-    always_mirroring: bool,
-    pub(super) always_connected: bool,
-    /// Blocks that had been acknowledged alone before it began.
-    written_alone: Blocks,
+    /// The volume when it began.
+    pub(super) volume: Version,
+    /// What its connection had seen replaced by then.
+    replaced: Pieces,
+    /// The copy that it reads was listed then, and all there.
+    pub(super) listed: Option<bool>,
 }
 
-impl Pending {
-    fn widen(&mut self, lineage: &Lineage) {
-        let theirs = &lineage.cells[self.cells.clone()];
-        self.allowed.iter_mut().zip(theirs).for_each(|(ours, theirs)| unite(ours, theirs));
-    }
-}
-
-impl Watched {
-    pub(super) fn served(&self) -> &Lineage {
-        match &self.disk.now.whole_image {
-            Some(image) if self.sight.serving_image => image,
-            _ => &self.disk.now.volume,
-        }
-    }
-
-    /// Lets the outstanding reads also return what is served now.
-    fn widen_reads(&mut self, turned: bool) {
-        let mut requests = std::mem::take(&mut self.requests);
-        for pending in requests.values_mut() {
-            pending.widen(self.served());
-            pending.spans_a_turn |= turned;
-        }
-        self.requests = requests;
-        let mut freezing = std::mem::take(&mut self.freezing);
-        for image in freezing.values_mut() {
-            let blocks = image.lineage.cells.len() / CELLS;
-            (0..blocks).for_each(|block| image.lineage.admit_block(block, self.served()));
-            image.holes |= self.sight.missing;
-        }
-        self.freezing = freezing;
-    }
-
-    /// The lineages that take in what is mirrored in `session`: this node's half of it, or what
-    /// will be once it hears that the session has begun. A fork's is not among them.
-    fn halves_of(&mut self, session: Option<Generation>) -> impl Iterator<Item = &mut Lineage> {
-        let (Expectation { now, before }, joined) = (&mut self.disk, self.session == session);
-        let unforked = before.iter().position(|(turn, _)| matches!(turn, Turn::Fork { .. }));
-        let all = before.iter_mut().map(|(_, contents)| contents).chain([now]);
-        all.take(unforked.map_or(usize::MAX, |last| last + 1)).flat_map(move |contents| {
-            let adopted = contents.adopted.iter_mut().filter(move |(g, _)| Some(*g) == session);
-            joined.then_some(&mut contents.volume).into_iter().chain(adopted.map(|(_, l)| l))
-        })
-    }
+#[derive(Default)]
+pub(super) struct Client {
+    pub(super) gone: bool,
+    /// It has asked for something while its node served through the peer.
+    went_through_peer: bool,
+    /// Acknowledged pieces that it has seen a later write in place of.
+    replaced: Pieces,
 }
 
 impl Oracle {
@@ -89,70 +46,82 @@ impl Oracle {
         self.writes.next_id()
     }
 
-    pub(crate) fn request(&mut self, side: Side, id: RequestId, ask: Ask, cells: Range<usize>) {
-        let (began, blocks) = (self.tick(), mask(&cells));
+    pub(crate) fn request(
+        &mut self,
+        side: Side,
+        client: ClientId,
+        id: RequestId,
+        ask: Ask,
+        cells: Range<usize>,
+    ) {
+        let began = self.tick();
         let write = matches!(ask, Ask::Write | Ask::Zero).then(|| self.next_write());
-        let watched = &mut self.nodes[side];
-        let reads_volume = matches!(ask, Ask::Read(Export::Volume) | Ask::Extents(Export::Volume));
-        let pending = Pending {
-            ask,
-            blocks,
-            write,
-            began,
-            allowed: if reads_volume {
-                watched.served().cells[cells.clone()].to_vec()
-            } else {
-                vec![]
-            },
-            cells: cells.clone(),
-            spans_a_turn: false,
-            overtaken: false,
-            lacking: watched.sight.lacking(),
-            always_mirroring: watched.mirroring,
-            always_connected: watched.sight.connected,
-            written_alone: watched.disk.now.written_alone,
+        if let Some(write) = write {
+            self.writes.begin(side, cells.clone(), ask == Ask::Zero, began);
+            self.nodes[side].disk.volume.may_have.extend(self.writes[write].pieces());
+            self.live.push(write);
+        }
+        let (mut volume, watched) = (self.served(side), &self.nodes[side]);
+        if watched.must_find_peer || watched.disk.empty {
+            // It will be answered after the meeting, if at all.
+            volume.has.add(&self.nodes[side.peer()].disk.volume.has);
+        }
+        let listed = match ask {
+            Ask::Read(Export::Copy(copy)) | Ask::Extents(Export::Copy(copy)) => {
+                watched.listed.get(&copy).copied()
+            }
+            _ => None,
         };
-        watched.requests.insert(id, pending);
-        watched.disk.now.may_be_used |= watched.mirroring && (reads_volume || write.is_some());
-        let Some(write) = write else { return };
+        let replaced = self.clients.entry(client).or_default().replaced.clone();
+        let pending = Pending { client, ask, cells, write, began, volume, replaced, listed };
+        self.nodes[side].requests.insert(id, pending);
+    }
 
-        let (zero, over) = (ask == Ask::Zero, [NEVER; 2]);
-        self.writes.0.push(Write { side, cells, blocks, zero, began, over });
-        self.zeroed_elsewhere |=
-            self.layout.contiguous(self.writes[write].cells.clone()) != self.writes[write].cells;
-        self.recent[3] |= blocks;
-        self.nodes[side].disk.lineages().for_each(|lineage| lineage.offer(write, &self.writes));
-        if self.nodes[side].mirroring {
-            self.offer_in_session(write, self.nodes[side].session);
-        } else {
-            self.nodes[side].disk.now.tried_alone |= blocks;
-            self.nodes[side].widen_reads(false);
+    /// For the trace.
+    pub(crate) fn asked(&self, side: Side, id: RequestId) -> Option<(Option<WriteId>, Range<usize>)> {
+        self.nodes[side].requests.get(&id).map(|pending| (pending.write, pending.cells.clone()))
+    }
+
+    /// The driver has closed the connection without passing this request on.
+    pub(crate) fn withdrawn(&mut self, side: Side, id: RequestId) {
+        let pending = self.nodes[side].requests.remove(&id).expect("it was not answered");
+        pending.write.into_iter().for_each(|write| self.ended(write));
+    }
+
+    /// `unread`: those of its requests that the node will get together with this news.
+    pub(crate) fn client_gone(&mut self, side: Side, client: ClientId, unread: &[RequestId]) {
+        let tick = self.tick();
+        self.clients.entry(client).or_default().gone = true;
+        for (id, pending) in &self.nodes[side].requests {
+            if let Some(write) = pending.write.filter(|_| pending.client == client) {
+                self.writes[write].awaited_until = tick;
+                self.writes[write].never_read = unread.contains(id);
+            }
         }
     }
 
-    /// A node that has left the session may have got the write even so.
-    pub(super) fn offer_in_session(&mut self, write: WriteId, session: Option<Generation>) {
-        for watched in &mut self.nodes {
-            watched.halves_of(session).for_each(|half| half.offer(write, &self.writes));
-            watched.widen_reads(false);
-        }
+    /// A node closes one connection, or all.
+    pub(crate) fn disconnects(&self, side: Side, client: Option<ClientId>) {
+        let went_through_peer =
+            client.and_then(|client| self.clients.get(&client)).is_some_and(|c| c.went_through_peer);
+        assert!(
+            went_through_peer || self.nodes[side].evicting.holds(),
+            "{side} closes a connection for no reason: {client:?}"
+        );
     }
 
-    /// Brings the outstanding requests up to date. `turned`: the node now serves another version.
-    pub(super) fn circumstances_changed(&mut self, side: Side, turned: bool) {
-        let watched = &mut self.nodes[side];
-        let lacking = watched.sight.lacking();
-        for pending in watched.requests.values_mut() {
-            pending.lacking |= lacking;
-            pending.always_mirroring &= watched.mirroring;
-            pending.always_connected &= watched.sight.connected;
-            watched.disk.now.may_be_used |= watched.mirroring;
-        }
-        // Like a request, a freeze may take effect at any moment until it is answered.
-        watched.freezing.values_mut().for_each(|image| image.holes |= lacking);
-        if turned {
-            watched.widen_reads(true);
-        }
+    /// `side` is about to serve something else. What is open may get either.
+    pub(super) fn widen_open_reads(&mut self, side: Side) {
+        let (served, watched) = (self.served(side), &mut self.nodes[side]);
+        let open = watched.requests.values_mut().map(|pending| &mut pending.volume);
+        open.chain(watched.freezing.values_mut()).for_each(|volume| volume.or(&served));
+    }
+
+    /// An operator has had a volume replaced under its clients, so they may see blocks go back.
+    pub(super) fn forget_what_clients_saw(&mut self) {
+        self.clients.values_mut().for_each(|client| client.replaced = Pieces::default());
+        let open = self.nodes.iter_mut().flat_map(|watched| watched.requests.values_mut());
+        open.for_each(|pending| pending.replaced = Pieces::default());
     }
 
     pub(crate) fn reply(
@@ -162,22 +131,22 @@ impl Oracle {
         result: Result<Reply, RequestError>,
     ) -> Outcome {
         self.tick();
-        let pending = self.nodes[side].requests.remove(&id).expect("one reply for each request");
-        match (pending.ask, result) {
-            (_, Err(error)) => {
-                assert!(
-                    self.excuses(side, &pending, error),
-                    "{side} fails request {id}: {error:?}"
-                );
-                pending.write.into_iter().for_each(|write| self.ended(write));
-                Err(error)
-            }
-            (Ask::Write | Ask::Zero, Ok(Reply::Done)) => {
+        let mut pending = self.nodes[side].requests.remove(&id).expect("one reply to a request");
+        pending.volume.or(&self.served(side));
+        let reply = result.inspect_err(|&error| {
+            assert!(self.excuses(side, &pending, error), "{side} fails request {id}: {error:?}");
+            pending.write.into_iter().for_each(|write| self.ended(write));
+        })?;
+        if !matches!(pending.ask, Ask::Read(e) | Ask::Extents(e) if e != Export::Volume) {
+            self.check_may_serve(side, &pending);
+        }
+        match (pending.ask, reply) {
+            (Ask::Write | Ask::Zero, Reply::Done) => {
                 let write = pending.write.expect("it is a write");
                 self.acknowledged(side, write);
                 Ok(vec![write])
             }
-            (Ask::Read(export), Ok(Reply::Data(parts))) => {
+            (Ask::Read(export), Reply::Data(parts)) => {
                 let values = match &parts[..] {
                     [only] => content::decode(pending.cells.clone(), only),
                     parts => content::decode(pending.cells.clone(), &parts.concat()),
@@ -190,70 +159,101 @@ impl Oracle {
                 self.check_blocks_are_whole(side, &pending, &values);
                 Ok(values)
             }
-            (Ask::Extents(export), Ok(Reply::Extents(extents))) => {
+            (Ask::Extents(export), Reply::Extents(extents)) => {
                 self.check_extents(side, &pending, export, &extents);
                 Ok(Vec::new())
             }
-            (ask, Ok(reply)) => panic!("{side} answers {ask:?} with {reply:?}"),
+            (ask, reply) => panic!("{side} answers {ask:?} with {reply:?}"),
         }
     }
 
-    /// For the trace.
-    pub(crate) fn describe(
-        &self,
-        side: Side,
-        id: RequestId,
-        result: &Result<Reply, RequestError>,
-    ) -> String {
-        match (self.nodes[side].requests.get(&id), result) {
-            (Some(Pending { write: Some(write), .. }), Ok(_)) => {
-                format!("w{write} is acknowledged")
-            }
-            (Some(read), Ok(Reply::Data(parts))) => {
-                let values = content::decode(read.cells.clone(), &parts.concat());
-                format!("cells {:?} hold {values:?}", read.cells)
-            }
-            _ => format!("{result:?}"),
+    fn check_may_serve(&mut self, side: Side, pending: &Pending) {
+        let watched = &self.nodes[side];
+        assert!(!watched.must_find_peer, "{side} answers before it has met a peer that is there");
+        // It may have been served through the peer a moment before the link was lost.
+        if !watched.claims.sharing && watched.changed_at < pending.began {
+            let is_blank = !watched.disk.volume.may_have.contains(0);
+            assert!(!is_blank, "{side} answers alone from an empty disk");
+            let is_outdated = watched.told_old || watched.outdated.holds();
+            assert!(!is_outdated, "{side} answers alone from a disk that it knows to be old");
         }
+        let client = self.clients.entry(pending.client).or_default();
+        client.went_through_peer |= watched.claims.through_peer || watched.changed_at > pending.began;
     }
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {
-        let (mirrored, session) = (self.nodes[side].mirroring, self.nodes[side].session);
-        if mirrored {
-            self.writes[id].over = [self.tick; 2];
+        let (claims, pieces) = (self.nodes[side].claims, self.writes[id].pieces());
+        let on_both_disks = !claims.guest
+            && (claims.sharing || (claims.diverged && self.has_room_for_replica(side.peer())));
+        let in_both_volumes = claims.connected || claims.through_peer;
+        self.writes[id].acknowledged = true;
+        self.counted.extend(pieces.clone());
+
+        let watched = &mut self.nodes[side];
+        if claims.guest {
+            watched.as_guest.extend(pieces.clone());
         } else {
-            self.ended(id);
+            // Its commit follows that of any switch.
+            let disk = &mut watched.disk;
+            disk.volume.has.add(&std::mem::take(&mut watched.switched_to));
+            disk.volume.has.extend(pieces.clone());
+            disk.somewhere.extend(pieces.clone());
         }
-        self.confirm_forks(side);
-        let (writes, blocks) = (&self.writes, self.writes[id].blocks);
-        self.nodes[side].disk.lineages().for_each(|lineage| lineage.acknowledge(id, side, writes));
-        self.nodes[side].disk.now.used = true;
-        if !mirrored {
-            let disk = &mut self.nodes[side].disk;
-            disk.now.written_alone |= blocks;
-            self.unreconciled[side].insert(id);
-            disk.now.may_be_used |= disk.now.whole_image.is_none();
-        } else {
-            let peer = &mut self.nodes[side.peer()];
-            // The confirmation may come from a disk that has since been replaced by a backup.
-            if self.replaced != Some(side.peer()) || self.session_when_replaced != session {
-                peer.halves_of(session).for_each(|half| half.acknowledge(id, side.peer(), writes));
-                peer.disk.now.before_session = None;
+        // The confirmation may have come from a disk that has since been replaced.
+        let peers = &mut self.nodes[side.peer()].disk;
+        if !self.link.left_behind[side.peer()] && (on_both_disks || in_both_volumes) {
+            peers.somewhere.extend(pieces.clone());
+            if in_both_volumes {
+                peers.volume.has.extend(pieces.clone());
             }
-            self.nodes[side].disk.now.before_session = None;
-            self.age_writes(id);
+        }
+        if !in_both_volumes {
+            self.lone.extend(pieces);
+        }
+        if claims.sharing {
+            // The link keeps its order, so nothing that this node gave up earlier is still on it.
+            let began = self.writes[id].began;
+            self.live.retain(|&other| {
+                let write = &mut self.writes[other];
+                if other == id || (write.side == side && write.over[side] < began) {
+                    write.over = write.over.map(|over| over.min(self.tick));
+                }
+                write.over.contains(&NEVER)
+            });
+            self.confirm(id);
+        } else if !claims.diverged {
+            self.overtakes(side, id);
+        }
+        self.ended(id);
+    }
+
+    /// `id` was acknowledged alone. It must outlast the peer's earlier writes, if their clients had
+    /// gone before it began, or if their node is standing still.
+    fn overtakes(&mut self, side: Side, id: WriteId) {
+        let (peer, began) = (&self.nodes[side.peer()], self.writes[id].began);
+        let still_since = match (peer.hung.holds(), peer.says_failed.holds()) {
+            _ if self.nodes[side].peer_is_frozen => began,
+            (true, true) => began.min(peer.says_failed.began()),
+            _ => 0,
+        };
+        for &other in &self.live {
+            let write = &mut self.writes[other];
+            let is_late = write.awaited_until < began || write.began < still_since;
+            if write.side != side && is_late {
+                write.overtaken_by.push(id);
+            }
         }
     }
 
     /// The write's own node has done with it. An earlier attempt may still reach the peer.
     pub(super) fn ended(&mut self, id: WriteId) {
-        let tick = self.tick();
-        let write = &mut self.writes[id];
-        write.over[write.side] = tick;
-        if self.nodes[write.side.peer()].adopted_on_link {
-            self.strays.push(id);
-        } else {
-            write.over[write.side.peer()] = tick;
+        let (tick, write) = (self.tick(), &mut self.writes[id]);
+        let (side, peer) = (write.side, write.side.peer());
+        write.awaited_until = write.awaited_until.min(tick);
+        write.over[side] = write.over[side].min(tick);
+        if write.link.is_none() || write.link != self.nodes[peer].link {
+            write.over[peer] = write.over[peer].min(tick);
+            self.live.retain(|&other| other != id);
         }
     }
 
@@ -261,38 +261,53 @@ impl Oracle {
         if export != Export::Volume {
             return self.saw_in_image(side, export, cell, value);
         }
-        self.check_allowed(side, read, cell, value);
-        let (shared, writes) = (self.in_one_session(), &self.writes);
-        let Watched { disk, sight, .. } = &mut self.nodes[side];
-        match &mut disk.now.whole_image {
-            _ if read.spans_a_turn => {}
-            Some(image) if sight.serving_image => image.pin(cell, value, read.began, side, writes),
-            image => {
-                disk.now.used |= image.as_ref().is_some_and(|i| !i.admits(cell, value, writes));
-                disk.now.volume.pin(cell, value, read.began, side, writes);
-                if shared && read.always_mirroring {
-                    let theirs = &mut self.nodes[side.peer()].disk.now.volume;
-                    theirs.pin(cell, value, read.began, side.peer(), writes);
-                }
-            }
+        self.check_value(side, read, cell, value);
+        let writes = &self.writes;
+        let shown = || writes.behind(cell, value);
+        let client = self.clients.entry(read.client).or_default();
+        assert!(
+            client.gone || shown().any(|(_, piece)| !read.replaced.contains(piece)),
+            "a connection to {side} sees cell {cell} go back to w{value}"
+        );
+        let is_replaced = |&(old, _): &(WriteId, usize)| {
+            writes[old].acknowledged
+                && writes[old].over.iter().all(|&over| over < read.began)
+                && shown().all(|(new, _)| new != old)
+                && shown().any(|(new, _)| writes.may_cover(new, old, cell))
+        };
+        let known = writes.to(cell).filter(|&(_, piece)| read.volume.may_have.contains(piece));
+        client.replaced.extend(known.filter(is_replaced).map(|(_, piece)| piece));
+
+        let (claims, changed_at) = (self.nodes[side].claims, self.nodes[side].changed_at);
+        if changed_at > read.began {
+            return;
+        }
+        let was_over = |write: &Write| {
+            write.over[side] < read.began
+                && (!claims.sharing || write.over[side.peer()] < read.began)
+        };
+        if !claims.through_peer {
+            self.nodes[side].disk.volume.pin(cell, value, writes, was_over);
+        }
+        let peer = &mut self.nodes[side.peer()];
+        if (claims.connected || claims.through_peer) && peer.link.is_some() {
+            peer.disk.volume.pin(cell, value, writes, was_over);
         }
     }
 
-    fn check_allowed(&self, side: Side, read: &Pending, cell: usize, value: WriteId) {
-        let allowed = &read.allowed[cell - read.cells.start];
-        assert!(
-            allowed.iter().any(|&write| self.writes.shows(write, value)),
-            "{side} reads w{value} in cell {cell}, which must hold one of {allowed:?}"
-        );
+    fn check_value(&self, side: Side, read: &Pending, cell: usize, value: WriteId) {
+        if let Some(objection) = read.volume.objection(cell, value, &self.writes) {
+            panic!("{side} reads {objection}");
+        }
     }
 
     /// Where one cell of a block shows a write, its other cells show that write or a later one.
     fn check_blocks_are_whole(&self, side: Side, read: &Pending, values: &[WriteId]) {
-        let seen =
-            || read.cells.clone().zip(values.iter().copied()).filter(|(_, value)| *value != 0);
-        for (cell, new) in seen() {
-            for (other, old) in seen().filter(|(other, _)| other / CELLS == cell / CELLS) {
-                let torn = self.writes[new].cells.contains(&other)
+        let seen = read.cells.clone().zip(values.iter().copied());
+        let seen = Vec::from_iter(seen.filter(|(_, value)| *value != 0));
+        for block in seen.chunk_by(|(one, _), (other, _)| one / CELLS == other / CELLS) {
+            for (&(_, new), &(cell, old)) in block.iter().flat_map(|a| block.iter().map(move |b| (a, b))) {
+                let torn = self.writes[new].cells.contains(&cell)
                     && self.writes[old].over.iter().all(|&over| over < self.writes[new].began);
                 assert!(!torn, "{side} reads part of w{new} beside the older w{old}");
             }
@@ -304,10 +319,19 @@ impl Oracle {
         let described: u64 = extents.iter().map(|extent| u64::from(extent.length)).sum();
         assert!((1..=length.into()).contains(&described), "{side} describes {described} bytes");
         let must_be_changed = match export {
-            Export::Volume if ask.spans_a_turn => 0,
-            Export::Volume => ask.written_alone & self.nodes[side].disk.now.written_alone,
-            Export::Copy(copy) => self.copies.get(&copy).map_or(0, |copy| copy.written),
-            Export::Frozen(_) => 0,
+            Export::Volume if self.nodes[side].claims.sharing => Pieces::default(),
+            Export::Volume => {
+                let peers = &self.nodes[side.peer()].disk;
+                let mut news = ask.volume.has.without(&peers.volume.may_have);
+                news.keep(&self.lone);
+                news.remove(&self.nodes[side].disk.settled);
+                if self.since_level.replacement || self.since_level.promotion {
+                    news = Pieces::default();
+                }
+                news
+            }
+            Export::Copy(copy) => self.copies.get(&copy).map(|c| c.own.clone()).unwrap_or_default(),
+            Export::Frozen(_) => Pieces::default(),
         };
         for extent in extents {
             let end = start + u64::from(extent.length);
@@ -316,52 +340,15 @@ impl Oracle {
                 if bytes.end <= start || end <= bytes.start {
                     continue;
                 }
-                let marked = extent.changed || !has(must_be_changed, cell / CELLS);
-                assert!(marked, "{side} does not show cell {cell} of {export:?} as changed");
+                let changed = self.writes.to(cell).any(|(_, p)| must_be_changed.contains(p));
+                assert!(extent.changed || !changed, "{side} has no mark on cell {cell} of {export:?}");
                 match export {
                     _ if !extent.zero => {}
-                    Export::Volume => self.check_allowed(side, ask, cell, 0),
+                    Export::Volume => self.check_value(side, ask, cell, 0),
                     _ => self.saw_in_image(side, export, cell, 0),
                 }
             }
             start = end;
-        }
-    }
-
-    fn excuses(&self, side: Side, pending: &Pending, error: RequestError) -> bool {
-        let watched = &self.nodes[side];
-        // The blocks whose present contents the request needs.
-        let needs = match pending.ask {
-            Ask::Read(_) | Ask::Extents(_) => pending.blocks,
-            Ask::Write | Ask::Zero => {
-                let Range { start, end } = pending.cells;
-                let edges = [start, end].into_iter().filter(|edge| edge % CELLS != 0);
-                edges.fold(0, |needs, edge| needs | 1 << (edge / CELLS))
-            }
-        };
-        let unreadable = needs & self.damaged != 0
-            || (needs != 0 && self.nodes.iter().any(|node| node.disk_erred));
-        match (error, pending.ask) {
-            (RequestError::OutOfRange, _) => false,
-            (RequestError::DiskFailed, _) => watched.disk_erred,
-            (RequestError::NoSpace, _) => watched.disk_filled,
-            (RequestError::Replaced, Ask::Read(export) | Ask::Extents(export))
-                if export != Export::Volume =>
-            {
-                false
-            }
-            (RequestError::Replaced, _) => {
-                pending.overtaken || watched.commands.values().any(|c| matches!(c, Command::Revert))
-            }
-            (RequestError::Unavailable, _) if unreadable || watched.stopping => true,
-            (_, Ask::Read(export) | Ask::Extents(export)) if export != Export::Volume => {
-                self.excuses_image(side, pending, export, error)
-            }
-            (RequestError::NoSuchExport, _) => false,
-            (RequestError::Unavailable, _) => {
-                watched.disk.now.known_old
-                    || (needs & pending.lacking != 0 && !pending.always_mirroring)
-            }
         }
     }
 }

@@ -14,14 +14,15 @@ pub(super) enum Mend {
     Restart(Side),
     Resume(Side),
     Disk(Side),
+    /// A restart, or a disk for the running node.
+    Repair(Side),
     Room(Side),
 }
 
 impl Schedule {
     pub(super) fn inflict(&mut self, act: Act, side: Side) {
         let (world, rng) = (&mut self.world, &mut self.rng);
-        // Nothing survives the loss of both disks.
-        let spare_disk = !world.oracle.depends_on_one_disk();
+        let spare_disk = self.reckless || !world.oracle.may_lack_a_source();
         let mends: &[Mend] = match act {
             Act::Cut => {
                 world.cut_link();
@@ -57,11 +58,15 @@ impl Schedule {
                     self.write(Act::Write);
                     self.world.run_for(self.world.setup.config.disk_timeout);
                 }
-                &[Mend::Disk(side)]
+                &[pick(&mut self.rng, &[Mend::Disk(side), Mend::Disk(side), Mend::Repair(side)]), Mend::Disk(side)]
             }
             Act::FailDisk => {
                 world.fail_disk(side, Some(rng.u32(..8)));
-                &[Mend::Restart(side)]
+                &[Mend::Repair(side)]
+            }
+            Act::BreakDisk => {
+                world.break_disk(side);
+                &[Mend::Repair(side)]
             }
             Act::FillDisk => {
                 world.limit_disk(side, Some(pick(rng, &[0, 0, 3, 20])));
@@ -75,25 +80,31 @@ impl Schedule {
                 world.damage_block(side, block, rng.bool());
                 &[]
             }
+            Act::BadSector => {
+                let block = pick(rng, &world.layout().blocks);
+                world.make_unreadable(side, block, rng.bool());
+                &[]
+            }
             Act::DamageRecords if spare_disk => {
                 world.damage_records(side);
                 &[]
             }
-            Act::BackUpOrRestore => match &self.backups[side] {
-                Some(backup) if spare_disk && rng.u8(..4) > 0 => {
-                    if world.setup.seed.is_multiple_of(4) {
-                        world.restore_by_copying(backup);
-                    } else {
-                        world.restore(backup);
-                    }
-                    &[Mend::Restart(side)]
+            Act::BackUpOrRestore => {
+                let shelf = &mut self.shelf[side];
+                let wanted = spare_disk && !shelf.is_empty() && rng.u8(..4) > 0;
+                let chosen = wanted.then(|| if rng.bool() { shelf.len() - 1 } else { rng.usize(..shelf.len()) });
+                // The disk that comes out may be put back later.
+                if wanted {
+                    world.kill(side);
                 }
-                _ if spare_disk => {
-                    self.backups[side] = Some(world.back_up(side));
-                    &[]
+                shelf.push(world.back_up(side));
+                match chosen {
+                    None => return,
+                    Some(n) if rng.u8(..4) == 0 => world.restore_by_copying(&shelf[n]),
+                    Some(n) => world.restore(&shelf[n]),
                 }
-                _ => &[],
-            },
+                &[Mend::Restart(side)]
+            }
             Act::EmptyDisk if spare_disk => {
                 let mut identity = world.identity(side);
                 match rng.u8(..24) {
@@ -102,11 +113,17 @@ impl Schedule {
                     2 => identity.size_bytes += 4096,
                     _ => {}
                 }
+                world.kill(side);
+                self.shelf[side].push(world.back_up(side));
                 world.replace_disk(side, &identity);
                 &[Mend::Restart(side)]
             }
             Act::Clients => {
                 world.set_clients(side, rng.u32(..3));
+                &[]
+            }
+            Act::GiveUp => {
+                world.close_connection(side);
                 &[]
             }
             _ => &[],
@@ -133,11 +150,8 @@ impl Schedule {
     }
 
     pub(super) fn roll_back(&mut self) {
-        if self.world.oracle.depends_on_one_disk() {
-            return;
-        }
         let side = Side::any(&mut self.rng);
-        self.backups[side] = Some(self.world.back_up(side));
+        self.shelf[side].push(self.world.back_up(side));
         (0..self.rng.u8(1..4)).for_each(|_| self.write(Act::Write));
         let round = self.world.setup.link_latency + self.world.setup.disk_latency[side];
         let time = round * self.rng.u32(..600) / 100;
@@ -171,8 +185,15 @@ impl Schedule {
             Mend::Resume(side) => world.pause(side, false),
             Mend::Disk(side) => world.hang_disk(side, false),
             Mend::Room(side) => world.limit_disk(side, None),
-            Mend::Restart(side) => {
-                if world.state(side) == Some(State::Failed) || world.is_stopping(side) {
+            Mend::Repair(side) if self.rng.u8(..3) > 0 => {
+                let spare_disk = self.reckless || !world.oracle.may_lack_a_source();
+                if !world.attach(side, spare_disk && self.rng.u8(..3) == 0) {
+                    self.mend(Mend::Restart(side));
+                }
+            }
+            Mend::Restart(side) | Mend::Repair(side) => {
+                let has_failed = world.state(side) == Some(State::Failed) || world.disk_is_broken(side);
+                if has_failed || world.is_stopping(side) {
                     world.kill(side);
                 }
                 while self.rng.u8(..5) == 0 {

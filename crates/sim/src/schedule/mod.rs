@@ -1,21 +1,24 @@
 //! Random runs. Each seed first picks which faults and which kinds of client it will have at all,
 //! because a run with everything in it never gets far in any one direction.
 
-mod debts;
+mod episodes;
 mod faults;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use twinvol_mirror::{Command, CopyId, Export, LosersClients, Notice, Resolution, State};
+use twinvol_mirror::{Command, CopyId, Export, LosersClients, Resolution, State};
 
 use self::faults::Mend;
 use crate::content::CELLS;
-use crate::{Backup, Coverage, Layout, Setup, Side, World};
+use crate::{Backup, CLIENTS, Coverage, Layout, Setup, Side, World};
 
 /// As a driver would, bounds the requests that one node has.
 const MOST_OUTSTANDING: usize = 12;
+
+/// A volume of at least this many blocks gets a few large requests instead of many small ones.
+const LARGE_BLOCKS: u32 = 1000;
 
 #[derive(Clone, Copy, Debug)]
 enum Act {
@@ -26,13 +29,17 @@ enum Act {
     ReadImage,
     Extents,
     Clients,
+    /// A client closes its connection without waiting for its replies.
+    GiveUp,
 
     Resolve,
     OppositeResolves,
     Compare,
     Release,
     Verify,
-    Revert,
+    Promote,
+    Accept,
+    Empty,
     Freeze,
     LimitResync,
     Stop,
@@ -48,19 +55,26 @@ enum Act {
     Pause,
     HangDisk,
     FailDisk,
+    BreakDisk,
     FillDisk,
     DamageBlock,
+    BadSector,
     DamageRecords,
     BackUpOrRestore,
     /// A backup, a few more writes, a cut, and a restore of that backup, which then serves alone.
     RollBack,
     EmptyDisk,
-    /// See [`debts`].
-    Entangle,
+
+    /// These are [`episodes`].
+    FlapInResync,
+    CutDecision,
+    LoseDisk,
+    LateWrite,
+    CrashInBurst,
 }
 
 /// Each act, the percentage of seeds that have it, and its greatest weight.
-const ACTS: [(Act, u8, u32); 31] = [
+const ACTS: [(Act, u8, u32); 41] = [
     (Act::Write, 95, 120),
     (Act::PartialWrite, 50, 60),
     (Act::Zero, 35, 20),
@@ -68,12 +82,15 @@ const ACTS: [(Act, u8, u32); 31] = [
     (Act::ReadImage, 60, 30),
     (Act::Extents, 25, 10),
     (Act::Clients, 20, 6),
+    (Act::GiveUp, 30, 10),
     (Act::Resolve, 30, 10),
     (Act::OppositeResolves, 15, 10),
     (Act::Compare, 15, 6),
     (Act::Release, 30, 4),
     (Act::Verify, 20, 4),
-    (Act::Revert, 20, 10),
+    (Act::Promote, 12, 5),
+    (Act::Accept, 15, 6),
+    (Act::Empty, 10, 6),
     (Act::Freeze, 15, 4),
     (Act::LimitResync, 40, 8),
     (Act::Stop, 15, 3),
@@ -87,11 +104,18 @@ const ACTS: [(Act, u8, u32); 31] = [
     (Act::Pause, 25, 6),
     (Act::HangDisk, 15, 5),
     (Act::FailDisk, 12, 4),
+    (Act::BreakDisk, 10, 3),
     (Act::FillDisk, 15, 6),
     (Act::DamageBlock, 12, 12),
+    (Act::BadSector, 8, 12),
     (Act::DamageRecords, 4, 6),
     (Act::BackUpOrRestore, 20, 8),
     (Act::EmptyDisk, 10, 3),
+    (Act::FlapInResync, 10, 3),
+    (Act::CutDecision, 8, 3),
+    (Act::LoseDisk, 6, 2),
+    (Act::LateWrite, 6, 2),
+    (Act::CrashInBurst, 10, 6),
 ];
 
 struct Schedule {
@@ -108,8 +132,11 @@ struct Schedule {
     hot_blocks: usize,
     longest_request_blocks: usize,
     mends: Vec<(Duration, Mend)>,
-    backups: [Option<Backup>; 2],
-    copies: Vec<CopyId>,
+    clients: usize,
+    /// Backups, and disks that were taken out.
+    shelf: [Vec<Backup>; 2],
+    /// A disk may be replaced before the pair has recovered from the last replacement.
+    reckless: bool,
     /// In some seeds, other nodes on the machines take the budget now and then. They have dice of
     /// their own, so that the remaining seeds are what they would be without them.
     neighbours: Option<Rng>,
@@ -120,9 +147,11 @@ fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
 }
 
 fn setup(seed: u64, rng: &mut Rng) -> Setup {
-    let layout = match rng.u8(..16) {
-        0 | 1 => Layout::four_tebibytes(),
-        2 => Layout::wide(),
+    let layout = match rng.u8(..128) {
+        0..16 => Layout::four_tebibytes(),
+        16..24 => Layout::wide(),
+        24 => Layout::dense(rng.u32(LARGE_BLOCKS..5000)),
+        25..28 => Layout::dense(rng.u32(64..200)),
         _ => Layout::dense(pick(rng, &[1, 2, 2, 3, 4, 6, 8, 12, 32])),
     };
     let mut setup = Setup::new(seed, layout);
@@ -131,11 +160,28 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
     setup.link_latency = micros(&[50, 200, 200, 1000, 5000]);
     setup.link_time_per_block = micros(&[5, 30, 30, 1000, 10_000]);
     setup.burst = micros(&[0, 0, 100, 1000]);
+    setup.socket_delay = micros(&[0, 1000, 50_000]);
     setup.config.auto_merge = rng.u8(..5) == 0;
     setup.config.resync_batch_blocks = pick(rng, &[1, 1, 2, 4, 64]);
     setup.config.scrub_bytes_per_second = pick(rng, &[0, 0, 0, 32 << 10]);
     setup.config.store.overlap_blocks = pick(rng, &[usize::MAX, 1, 2, 0]);
     setup.config.store.growth_blocks = pick(rng, &[4, 16]);
+    let usual_slice = setup.config.slice_blocks;
+    setup.config.history_generations = pick(rng, &[8, 16, 4096, 4096, 4096, 4096]);
+    // Zeroing marks all of a wide volume, and slices of a few blocks would take for ever.
+    if setup.layout.volume_blocks as usize == setup.layout.blocks.len() {
+        setup.config.slice_blocks = pick(rng, &[1, 2, 5, 64, usual_slice]);
+    }
+    if setup.layout.blocks.len() >= 64 {
+        setup.link_time_per_block = setup.link_time_per_block.min(Duration::from_micros(30));
+        setup.config.resync_batch_blocks = pick(rng, &[16, 64, 64]);
+        setup.config.slice_blocks = pick(rng, &[50, 256, usual_slice]);
+    }
+    if setup.layout.blocks.len() >= LARGE_BLOCKS as usize {
+        let store = &mut setup.config.store;
+        (store.ring_blocks, store.snapshot_frame_bytes) = (64, 16 << 10);
+        (store.growth_blocks, store.warm_blocks) = (pick(rng, &[64, 1024]), 64);
+    }
     setup
 }
 
@@ -145,14 +191,15 @@ pub fn run(seed: u64, trace: bool) -> Coverage {
 }
 
 /// The same with many restores. The usual schedules seldom bring a backup and a cut close enough
-/// together to need a doubt copy or a write-off.
+/// together to need a copy.
 pub fn run_with_restores(seed: u64, trace: bool) -> Coverage {
     run_with(seed, trace, &[(Act::Write, 40), (Act::BackUpOrRestore, 25), (Act::RollBack, 15)])
 }
 
-/// The same with nodes that owe each other blocks, and then go back to their last whole images.
-pub fn run_with_debts(seed: u64, trace: bool) -> Coverage {
-    run_with(seed, trace, &[(Act::Entangle, 20)])
+/// The same with many [`episodes`], in which a volume is about to switch when something goes wrong.
+pub fn run_with_switches(seed: u64, trace: bool) -> Coverage {
+    use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk};
+    run_with(seed, trace, &[(FlapInResync, 8), (CutDecision, 6), (LoseDisk, 3), (LateWrite, 3)])
 }
 
 fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
@@ -166,18 +213,20 @@ fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
     let acts = ACTS.iter().filter_map(chosen).chain([(Act::Write, 1)]);
     let acts = acts.chain(always.iter().copied()).collect();
     let writes_on_a = pick(&mut rng, &[0, 100, 5, 95, 50, 50, 50]);
+    let auto_merge = setup.config.auto_merge;
     let mut schedule = Schedule {
         world: World::new(setup),
         acts,
         writes_on_a,
         reads_on_a: pick(&mut rng, &[50, writes_on_a]),
-        partitioned: blocks > 1 && rng.u8(..4) == 0,
+        partitioned: blocks > 1 && rng.u8(..4) < if auto_merge { 3 } else { 1 },
         operator_percent: pick(&mut rng, &[0, 10, 50, 100]),
         hot_blocks: pick(&mut rng, &[blocks, blocks, blocks.min(2)]),
-        longest_request_blocks: pick(&mut rng, &[1, 1, 3, 8]),
+        longest_request_blocks: if blocks < 64 { pick(&mut rng, &[1, 1, 3, 8]) } else { blocks / 3 },
         mends: Vec::new(),
-        backups: [None, None],
-        copies: Vec::new(),
+        clients: rng.usize(1..=CLIENTS),
+        shelf: Default::default(),
+        reckless: rng.u8(..4) == 0,
         neighbours: seed.is_multiple_of(5).then(|| Rng::with_seed(!seed).fork()),
         rng,
     };
@@ -200,11 +249,18 @@ impl Schedule {
             }
         }
         let total = self.acts.iter().map(|(_, weight)| weight).sum::<u32>();
-        for _ in 0..pick(&mut self.rng, &[20, 50, 100, 100, 250]) {
+        let lengths: &[usize] = match self.world.layout().blocks.len() {
+            ..64 => &[20, 50, 100, 100, 250],
+            _ => &[10, 20, 40],
+        };
+        // An episode is many requests, and counts as such.
+        let (length, mut acts) = (pick(&mut self.rng, lengths), 0);
+        while acts < length {
             let mut roll = self.rng.u32(..total);
             let rolled =
                 |(_, weight): &&(Act, u32)| roll.checked_sub(*weight).map(|r| roll = r).is_none();
             let (act, _) = *self.acts.iter().find(rolled).expect("the weights add up");
+            acts += if episodes::is_one(act) { 6 } else { 1 };
             self.act(act);
             self.share_machines();
             if self.world.both_are(State::Diverged) && self.rng.u8(..100) < self.operator_percent {
@@ -220,7 +276,7 @@ impl Schedule {
     }
 
     /// Lets time pass. A notice may end the wait, so that what comes next lands in a meeting, a
-    /// resync or a fork, which would otherwise be over too soon to be hit.
+    /// resync or a switch, which would otherwise be over too soon to be hit.
     fn wait(&mut self) {
         let world = &self.world;
         let changing = Side::BOTH.iter().filter_map(|&side| world.node(side)).any(|node| {
@@ -246,19 +302,17 @@ impl Schedule {
                 self.mend(mend);
             }
             let notices = self.world.take_notices();
-            for (_, notice) in &notices {
-                if let Notice::CopyMade { id, .. } | Notice::DoubtCopyMade { id, .. } = notice {
-                    self.copies.push(id.parse().expect("a copy's name"));
-                }
-            }
             if (!stepped && now >= end) || (!notices.is_empty() && self.rng.u8(..3) == 0) {
                 return;
             }
         }
     }
 
+    /// Picks a node, and one of its clients.
     fn side(&mut self, percent_on_a: u8) -> Side {
-        if self.rng.u8(..100) < percent_on_a { Side::A } else { Side::B }
+        let side = if self.rng.u8(..100) < percent_on_a { Side::A } else { Side::B };
+        self.world.use_client(side, self.rng.usize(..self.clients));
+        side
     }
 
     fn cells(&mut self, writer: Option<Side>, whole_blocks: bool) -> Range<usize> {
@@ -282,7 +336,11 @@ impl Schedule {
             Act::Write | Act::PartialWrite | Act::Zero => self.write(act),
             Act::Read | Act::ReadImage | Act::Extents => self.read(act),
             Act::Split => self.split(),
-            Act::Entangle => self.entangle(),
+            Act::FlapInResync => self.flap_in_resync(),
+            Act::CutDecision => self.cut_decision(),
+            Act::LoseDisk => self.lose_disk(),
+            Act::LateWrite => self.late_write(),
+            Act::CrashInBurst => self.crash_in_burst(),
             Act::RollBack => self.roll_back(),
             _ => {
                 let side = Side::any(&mut self.rng);
@@ -315,7 +373,7 @@ impl Schedule {
         let side = self.side(if of_image { 50 } else { self.reads_on_a });
         let mut exports = vec![Export::Volume];
         if of_image {
-            exports = self.copies.iter().rev().take(6).map(|&copy| Export::Copy(copy)).collect();
+            exports = self.recent_copies().into_iter().map(Export::Copy).collect();
             exports.extend(self.world.oracle.frozen_images(side).into_iter().map(Export::Frozen));
         }
         if exports.is_empty() || self.world.oracle.outstanding_requests(side) >= MOST_OUTSTANDING {
@@ -329,11 +387,20 @@ impl Schedule {
         };
     }
 
+    fn recent_copies(&self) -> Vec<CopyId> {
+        self.world.oracle.known_copies().into_iter().rev().take(6).collect()
+    }
+
+    fn any_copy(&mut self) -> CopyId {
+        let copies = self.recent_copies();
+        self.rng.choice(copies).unwrap_or(CopyId(0))
+    }
+
     fn resolution(&mut self, winner: Side) -> Command {
         use LosersClients::{Disconnect, Keep, Refuse};
-        let (merge, force) = (self.rng.u8(..3) == 0, self.rng.bool());
+        let merge = self.rng.u8(..3) == 0;
         let clients = pick(&mut self.rng, &[Refuse, Keep, Disconnect]);
-        Command::Resolve(Resolution { winner: winner.name().into(), merge, force, clients })
+        Command::Resolve(Resolution { winner: winner.name().into(), merge, clients })
     }
 
     fn operators_command(&mut self, act: Act, side: Side) -> Option<Command> {
@@ -346,11 +413,11 @@ impl Schedule {
                 self.resolution(winner)
             }
             Act::Compare => Command::Compare,
-            Act::Release => {
-                Command::Release(self.rng.choice(&self.copies).map_or(CopyId(0), |id| *id))
-            }
+            Act::Release => Command::Release(self.any_copy()),
             Act::Verify => Command::Verify,
-            Act::Revert => Command::Revert,
+            Act::Promote => Command::Promote { copy: self.any_copy(), force: self.rng.bool() },
+            Act::Accept => Command::Accept,
+            Act::Empty => Command::Empty,
             Act::Freeze => match self.world.oracle.frozen_images(side).first() {
                 Some(&image) if self.rng.bool() => Command::Thaw(image),
                 _ => Command::Freeze,

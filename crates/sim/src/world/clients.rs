@@ -2,14 +2,85 @@
 
 use std::ops::Range;
 
-use twinvol_mirror::{Answer, Command, CommandId, Event, Export, Refusal, Request, RequestId};
+use twinvol_mirror::{
+    Answer, ClientId, Command, CommandId, Event, Export, Refusal, Request, RequestId,
+};
 
 use super::{Outcome, World};
 use crate::oracle::Ask;
 use crate::settle::PATIENCE;
 use crate::{Side, content};
 
+/// How many clients a node has.
+pub const CLIENTS: usize = 3;
+
 impl World {
+    /// From now on, requests to `side` come from this one of its [`CLIENTS`]. At first it is 0.
+    pub fn use_client(&mut self, side: Side, client: usize) {
+        self.machines[side].client = client;
+    }
+
+    /// The connection of the client in use. One that was closed is replaced at its next request.
+    pub fn connection(&self, side: Side) -> Option<ClientId> {
+        self.machines[side].connections[self.machines[side].client]
+    }
+
+    /// The client in use gives up, and closes its connection.
+    pub fn close_connection(&mut self, side: Side) {
+        let Some(client) = self.connection(side) else { return };
+        self.trace(format_args!("{side}'s client {client} goes"));
+        self.closed(side, client);
+    }
+
+    /// The node closes one connection or all, and what is still in their sockets is lost.
+    pub(super) fn disconnect(&mut self, side: Side, only: Option<ClientId>) {
+        self.trace(format_args!("{side} closes connection {only:?}"));
+        self.oracle.disconnects(side, only);
+        let open = self.machines[side].connections.into_iter().flatten();
+        for closed in open.filter(|&client| only.is_none_or(|only| only == client)) {
+            let is_its = |event: &mut Event| matches!(event, Event::Request { client, .. } if *client == closed);
+            for event in self.machines[side].unread.extract_if(.., is_its) {
+                if let Event::Request { id, .. } = event {
+                    self.oracle.withdrawn(side, id);
+                    self.outcomes.insert(id, Err(twinvol_mirror::RequestError::Abandoned));
+                }
+            }
+            self.closed(side, closed);
+        }
+        if only.is_none() {
+            self.set_clients(side, 0);
+        }
+    }
+
+    fn closed(&mut self, side: Side, client: ClientId) {
+        let machine = &mut self.machines[side];
+        machine.connections.iter_mut().for_each(|slot| _ = slot.take_if(|its| *its == client));
+        let queue = if machine.unread_since.is_some() { &machine.unread } else { &machine.inbox };
+        let unread = Vec::from_iter(queue.iter().filter_map(|event| match event {
+            Event::Request { id, .. } => Some(*id),
+            _ => None,
+        }));
+        self.oracle.client_gone(side, client, &unread);
+        self.via_socket(side, Event::ClientGone(client));
+    }
+
+    fn via_socket(&mut self, side: Side, event: Event) {
+        match self.machines[side].unread_since {
+            Some(_) => self.machines[side].unread.push(event),
+            None => self.deliver(side, event),
+        }
+    }
+
+    /// After a pause, the driver gets round to its clients' sockets.
+    pub(super) fn read_sockets(&mut self, side: Side) {
+        let machine = &mut self.machines[side];
+        if !machine.paused && machine.unread_since.take().is_some() {
+            let unread = std::mem::take(&mut machine.unread);
+            unread.into_iter().for_each(|event| self.deliver(side, event));
+            self.oracle.paused(side, false);
+        }
+    }
+
     pub fn start_write(&mut self, side: Side, cells: Range<usize>) -> RequestId {
         let (offset, _) = self.layout().span(&cells);
         let data = content::encode(self.oracle.next_write(), cells.clone());
@@ -34,10 +105,17 @@ impl World {
     fn submit(&mut self, side: Side, ask: Ask, cells: Range<usize>, request: Request) -> RequestId {
         let id = self.new_id();
         if self.node(side).is_some() && !self.is_stopping(side) {
-            let write = self.oracle.next_write();
-            self.trace(format_args!("{side} request {id}: {ask:?} of cells {cells:?} (w{write})"));
-            self.oracle.request(side, id, ask, cells);
-            self.deliver(side, Event::Request { id, request });
+            let machine = &mut self.machines[side];
+            let client = *machine.connections[machine.client].get_or_insert(id);
+            let sent_after = self.clock(side, self.machines[side].unread_since.unwrap_or(self.now));
+            if self.setup.trace {
+                let write = matches!(ask, Ask::Write | Ask::Zero).then(|| self.oracle.next_write());
+                let write = write.map_or(String::new(), |write| format!(" w{write}"));
+                let place = self.layout().describe(&cells);
+                self.trace(format_args!("{side} request {id} of client {client}: {ask:?}{write} {place}"));
+            }
+            self.oracle.request(side, client, id, ask, cells);
+            self.via_socket(side, Event::Request { id, client, sent_after, request });
         }
         id
     }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Config, Identity, Node};
+use twinvol_mirror::{Config, Event, Export, Identity, Node, Offline, Opened};
 use twinvol_store::BLOCK_BYTES;
 
 use super::{Due, World};
 use crate::Side;
 use crate::disk::{Doomed, SimDisk};
-use crate::oracle::Expectation;
+use crate::oracle::Owed;
 
 /// A disk as it was at one moment, as a snapshot of its file system would have it.
 #[derive(Clone)]
@@ -16,7 +16,7 @@ pub struct Backup {
     side: Side,
     disk: SimDisk,
     home: u64,
-    expectation: Expectation,
+    owed: Owed,
 }
 
 impl World {
@@ -39,15 +39,16 @@ impl World {
         if machine.node.is_some() {
             return;
         }
-        (machine.powered, machine.started) = (true, self.now);
+        (machine.powered, machine.started, machine.last_ran) = (true, self.now, self.now);
         let config = Config { home: Some(machine.home), ..self.setup.config.clone() };
         match Node::open(&mut machine.disk, config, self.rng.u64(..)) {
             Ok(node) => {
                 machine.wake = Some(self.now);
                 self.trace(format_args!("{side} starts"));
-                self.oracle.started(side, &node);
                 self.machines[side].node = Some(node);
-                self.check_marks();
+                let in_reach = self.has_no_fault();
+                self.show(side, &[], |oracle, sight| oracle.started(side, sight, in_reach));
+                self.recovered(side);
             }
             Err(error) => {
                 self.trace(format_args!("{side} refuses to start: {error}"));
@@ -55,6 +56,47 @@ impl World {
                 assert!(self.oracle.may_refuse_to_open(side), "{side} cannot start: {error}");
             }
         }
+    }
+
+    /// Whatever recovery has left out must stay out, and the next commits are what could revive it.
+    fn recovered(&mut self, side: Side) {
+        let machine = &mut self.machines[side];
+        machine.close_watch = if std::mem::take(&mut machine.torn) { 2 } else { 0 };
+        self.oracle.recovered(side, &mut machine.disk);
+    }
+
+    /// Gives a node whose disk has failed or hangs that disk again, mended, or an empty one.
+    /// Returns false if the node would not take it.
+    pub fn attach(&mut self, side: Side, empty: bool) -> bool {
+        self.run_node(side);
+        if self.machines[side].paused || !self.node(side).is_some_and(Node::may_attach) {
+            return false;
+        }
+        self.trace(format_args!("{side} is given {} disk", if empty { "an empty" } else { "its" }));
+        self.close_files(side);
+        self.machines[side].inbox.retain(|event| !matches!(event, Event::Disk { .. }));
+        if empty {
+            let identity = self.node(side).expect("it is running").identity().clone();
+            self.audit(side.peer(), false);
+            self.format(side, &identity);
+        }
+        let (clock, machine) = (self.clock(side, self.now), &mut self.machines[side]);
+        let config = Config { home: Some(machine.home), ..self.setup.config.clone() };
+        let opened = match Opened::open(&mut machine.disk, &config) {
+            Ok(opened) => opened,
+            Err(error) => {
+                assert!(self.oracle.may_refuse_to_open(side), "{side}'s disk is unfit: {error}");
+                self.kill(side);
+                return false;
+            }
+        };
+        let node = machine.node.as_mut().expect("it is running");
+        node.attach(clock, opened).unwrap_or_else(|error| panic!("{side} cannot attach: {error}"));
+        self.coverage.count("attach", if empty { "empty" } else { "same" });
+        self.show(side, &[], |oracle, sight| oracle.attached(side, sight, empty));
+        self.recovered(side);
+        self.poll(side);
+        true
     }
 
     /// Starts the process, and cuts its power again somewhere in its recovery.
@@ -87,7 +129,7 @@ impl World {
         self.trace(format_args!("{side} loses power"));
         self.hang_up(side, None, false);
         self.stop(side);
-        self.machines[side].powered = false;
+        (self.machines[side].powered, self.machines[side].torn) = (false, true);
         self.machines[side].disk.lose_power(&mut self.rng);
     }
 
@@ -98,29 +140,51 @@ impl World {
     }
 
     fn stop(&mut self, side: Side) {
-        let machine = &mut self.machines[side];
-        if machine.node.take().is_none() {
+        if self.machines[side].node.take().is_none() {
             return;
         }
+        self.close_files(side);
+        let machine = &mut self.machines[side];
+        machine.inbox.clear();
+        machine.unread.clear();
+        (machine.paused, machine.wanted_link, machine.wake) = (false, false, None);
+        (machine.stopping, machine.unread_since) = (false, None);
+        machine.connections = Default::default();
+        self.oracle.stopped(side);
+        self.disturb();
+    }
+
+    /// Any part of what was in flight may have happened. Whatever ailed the disk has been seen to.
+    fn close_files(&mut self, side: Side) {
+        let machine = &mut self.machines[side];
         let mut outstanding: Vec<_> =
             std::mem::take(&mut machine.outstanding).into_values().collect();
         self.rng.shuffle(&mut outstanding);
         for (_, op, issued) in outstanding {
+            machine.torn = true;
             machine.disk.abandon(op, issued, &mut self.rng);
         }
         machine.disk.forget_dropped();
-        machine.inbox.clear();
-        (machine.paused, machine.wanted_link, machine.wake) = (false, false, None);
-        (machine.hung, machine.fails_after, machine.stopping) = (None, None, false);
-        self.oracle.stopped(side);
+        (machine.hung, machine.fails_after, machine.dead) = (None, None, false);
     }
 
-    /// SIGSTOP and SIGCONT. The clock, the disk and the link go on.
+    /// SIGSTOP and SIGCONT. The clock, the disk and the link go on, and so do clients.
     pub fn pause(&mut self, side: Side, paused: bool) {
-        self.trace(format_args!("{side} paused: {paused}"));
         let machine = &mut self.machines[side];
-        if machine.node.is_some() {
-            (machine.paused, machine.wake) = (paused, Some(self.now));
+        if machine.node.is_none() || machine.paused == paused {
+            return;
+        }
+        (machine.paused, machine.wake) = (paused, Some(self.now));
+        machine.unread_since.get_or_insert(self.now);
+        self.trace(format_args!("{side} paused: {paused}"));
+        self.disturb();
+        if paused {
+            self.oracle.paused(side, true);
+        } else if self.setup.socket_delay.is_zero() {
+            self.read_sockets(side);
+        } else {
+            let delay = self.delay(self.setup.socket_delay);
+            self.schedule(delay, Due::Sockets(side));
         }
     }
 
@@ -151,6 +215,7 @@ impl World {
     pub fn set_disk_latency(&mut self, side: Side, typical: Duration) {
         self.trace(format_args!("{side}'s disk now takes {typical:?}"));
         self.oracle.disk_hung(side);
+        self.machines[side].slow = typical > Duration::from_millis(10);
         self.setup.disk_latency[side] = typical;
     }
 
@@ -158,6 +223,17 @@ impl World {
     pub fn fail_disk(&mut self, side: Side, after: Option<u32>) {
         self.trace(format_args!("{side}'s disk will fail after {after:?} operations"));
         self.machines[side].fails_after = after;
+        after.inspect(|_| self.oracle.disturbed(Some(side)));
+    }
+
+    /// Every operation ends in EIO, until the node is restarted or given a disk.
+    pub fn break_disk(&mut self, side: Side) {
+        self.trace(format_args!("{side}'s disk breaks"));
+        self.machines[side].dead = self.node(side).is_some();
+    }
+
+    pub(crate) fn disk_is_broken(&self, side: Side) -> bool {
+        self.machines[side].dead
     }
 
     /// Lets the files grow by only so many more blocks, or freely.
@@ -178,16 +254,22 @@ impl World {
     /// store is at rest and has vouched for everything.
     pub fn damage_block(&mut self, side: Side, block: u32, every_version: bool) -> bool {
         let index = self.layout().index_of(block);
-        self.damage(side, every_version, |owner| owner.is_some() && owner == index)
+        self.damage(side, every_version, false, |owner| owner.is_some() && owner == index)
+    }
+
+    /// The same, but the disk fails every read that covers the sector, until it is written again.
+    pub fn make_unreadable(&mut self, side: Side, block: u32, every_version: bool) -> bool {
+        let index = self.layout().index_of(block);
+        self.damage(side, every_version, true, |owner| owner.is_some() && owner == index)
     }
 
     /// Flips a bit in the superblocks, the ring or a checkpoint.
     pub fn damage_records(&mut self, side: Side) -> bool {
-        self.damage(side, false, |owner| owner.is_none())
+        self.damage(side, false, false, |owner| owner.is_none())
     }
 
-    fn damage(&mut self, side: Side, all: bool, aim: impl Fn(Option<usize>) -> bool) -> bool {
-        if !self.node(side).is_some_and(|node| node.inspect().is_at_rest()) {
+    fn damage(&mut self, side: Side, all: bool, unreadable: bool, aim: impl Fn(Option<usize>) -> bool) -> bool {
+        if !self.node(side).is_some_and(Node::is_at_rest) {
             return false;
         }
         let mut pages = self.machines[side].disk.synced_pages();
@@ -195,11 +277,28 @@ impl World {
         self.rng.shuffle(&mut pages);
         pages.truncate(if all { usize::MAX } else { 1 });
         for &(file, index, owner) in &pages {
-            self.trace(format_args!("{side}: a bit flips in page {index} of {file:?} ({owner:?})"));
-            self.machines[side].disk.flip_bit(file, index, &mut self.rng);
-            self.oracle.bit_flipped(side, owner);
+            let how = if unreadable { "becomes unreadable" } else { "has a bit flipped" };
+            self.trace(format_args!("{side}'s page {index} of {file:?} ({owner:?}) {how}"));
+            let disk = &mut self.machines[side].disk;
+            self.oracle.page_damaged(side, disk.page(file, index));
+            if unreadable {
+                disk.make_unreadable(file, index);
+            } else {
+                disk.flip_bit(file, index, &mut self.rng);
+            }
         }
         !pages.is_empty()
+    }
+
+    /// How many blocks an export of `side`'s volume visits. `None` if its records are damaged.
+    pub(crate) fn blocks_with_data(&mut self, side: Side) -> Option<u64> {
+        let (disk, mut blocks) = (&mut self.machines[side].disk, 0);
+        let mut count = |_, _: Option<&[u8]>| {
+            blocks += 1;
+            Ok(())
+        };
+        Offline::open(disk).ok()?.read_all(disk, Export::Volume, &mut count).ok()?;
+        Some(blocks)
     }
 
     pub fn back_up(&mut self, side: Side) -> Backup {
@@ -211,7 +310,7 @@ impl World {
             side,
             disk,
             home: self.machines[side].home,
-            expectation: self.oracle.back_up(side),
+            owed: self.oracle.back_up(side),
         }
     }
 
@@ -219,15 +318,16 @@ impl World {
     pub fn restore(&mut self, backup: &Backup) {
         let side = backup.side;
         self.kill(side);
+        self.audit(side.peer(), false);
         self.trace(format_args!("{side} is restored from a backup"));
         (self.machines[side].disk, self.machines[side].home) = (backup.disk.clone(), backup.home);
-        self.oracle.replaced(side, Some(backup.expectation.clone()));
+        self.oracle.replaced(side, Some(backup.owed.clone()));
     }
 
     /// Kills the node and replaces its files with copies from the backup.
     pub fn restore_by_copying(&mut self, backup: &Backup) {
         self.restore(&Backup { home: self.polls + 1, ..backup.clone() });
-        self.oracle.files_were_copied();
+        self.oracle.files_were_copied(backup.side);
     }
 
     /// Kills the node and gives it an empty disk.
@@ -238,6 +338,7 @@ impl World {
     /// Kills the node and initialises it anew, perhaps wrongly.
     pub fn replace_disk(&mut self, side: Side, identity: &Identity) {
         self.kill(side);
+        self.audit(side.peer(), false);
         self.trace(format_args!("{side} gets an empty disk"));
         self.format(side, identity);
         self.oracle.replaced(side, None);

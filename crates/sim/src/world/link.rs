@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinvol_mirror::{Event, Lane, LinkId};
 
-use super::{Due, World};
+use super::{Due, World, trace};
 use crate::Side::{self, A, B};
 
 /// How long a driver waits before it dials again, after the immediate first try.
@@ -31,9 +31,15 @@ struct Direction {
 pub(super) struct Link {
     towards: [Direction; 2],
     /// The connection that each driver holds.
-    held: [Option<LinkId>; 2],
+    pub(super) held: [Option<LinkId>; 2],
     last_id: LinkId,
     dial_due: bool,
+}
+
+impl Link {
+    pub(super) fn is_blocked(&self) -> bool {
+        self.towards.iter().any(|direction| direction.blocked)
+    }
 }
 
 impl World {
@@ -41,7 +47,9 @@ impl World {
     /// lost from a connection that outlives the cut.
     pub fn block_towards(&mut self, side: Side, blocked: bool) {
         self.trace(format_args!("link towards {side} blocked: {blocked}"));
-        self.link.towards[side].blocked = blocked;
+        if std::mem::replace(&mut self.link.towards[side].blocked, blocked) != blocked {
+            self.disturb();
+        }
         self.expect_arrival(side);
     }
 
@@ -56,6 +64,7 @@ impl World {
     /// Something between the nodes resets their connection.
     pub fn reset_link(&mut self) {
         self.trace(format_args!("link reset"));
+        self.disturb();
         for side in Side::BOTH {
             if let Some(id) = self.link.held[side] {
                 self.abort_towards(side, id);
@@ -72,6 +81,9 @@ impl World {
             Err(parts) => parts.concat().into(),
         };
         assert!(bytes.len() <= twinvol_mirror::MAX_MESSAGE_BYTES, "an oversized message");
+        if self.setup.trace_io {
+            self.trace(format_args!("{from}         sends on {id}: {}", trace::message(lane, &bytes)));
+        }
         let due = self.now + self.delay(self.setup.link_latency);
         let queue = &mut self.link.towards[from.peer()].queue;
         let later_lane = |packet: &Packet| matches!(packet, Packet::Message(l, _) if *l > lane);
@@ -145,6 +157,7 @@ impl World {
         match packet {
             Packet::Open if self.answers_dial(to) => {
                 self.link.held[to] = Some(id);
+                self.trace(format_args!("{to} gets link {id}"));
                 self.deliver(to, Event::LinkUp(id));
                 // The driver asks `wants_link` and offers the link in one breath.
                 self.run_node(to);

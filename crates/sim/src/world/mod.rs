@@ -3,6 +3,7 @@
 mod clients;
 mod faults;
 mod link;
+mod trace;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,17 +11,18 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{
-    Anchor, Answer, Command, CommandId, Config, Effect, Event, Node, Notice, Refusal, Reply,
+    Anchor, Answer, ClientId, CommandId, Config, Effect, Event, Node, Notice, Refusal, Reply,
     RequestError, RequestId, State,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
 
+pub use clients::CLIENTS;
 pub use faults::Backup;
 
 use crate::content::{Layout, WriteId};
 use crate::disk::{Moment, SimDisk};
-use crate::oracle::Oracle;
+use crate::oracle::{Oracle, Sight};
 use crate::{Coverage, Side};
 
 /// What stays the same throughout a run.
@@ -34,10 +36,14 @@ pub struct Setup {
     pub link_time_per_block: Duration,
     /// How long a node may leave events waiting, so that they reach it in bursts.
     pub burst: Duration,
+    /// How long after a pause the driver may take to read its clients' sockets.
+    pub socket_delay: Duration,
     /// The audit log takes no deeds, so they stay in the store.
     pub audit_log_is_stuck: bool,
     /// Print everything that happens.
     pub trace: bool,
+    /// Down to each message and each operation of a disk.
+    pub trace_io: bool,
 }
 
 impl Setup {
@@ -57,8 +63,10 @@ impl Setup {
             link_latency: Duration::from_micros(300),
             link_time_per_block: Duration::from_micros(30),
             burst: Duration::ZERO,
+            socket_delay: Duration::ZERO,
             audit_log_is_stuck: false,
             trace: std::env::var_os("TWINVOL_SIM_TRACE").is_some(),
+            trace_io: std::env::var_os("TWINVOL_SIM_TRACE").is_some_and(|level| level == "io"),
         }
     }
 }
@@ -75,6 +83,15 @@ struct Machine {
     /// It has been told to stop, so the driver passes it nothing more from clients or operators.
     stopping: bool,
     inbox: Vec<Event>,
+    connections: [Option<ClientId>; CLIENTS],
+    /// The one of them that is in use.
+    client: usize,
+    /// What waits in clients' sockets, which were last read when a pause began.
+    unread: Vec<Event>,
+    unread_since: Option<Duration>,
+    last_ran: Duration,
+    /// The last line of the trace about its state.
+    shown: String,
     wake: Option<Duration>,
     wanted_link: bool,
     disk: SimDisk,
@@ -85,12 +102,28 @@ struct Machine {
     hung: Option<Vec<u64>>,
     /// The disk fails the operation after this many more.
     fails_after: Option<u32>,
+    /// It fails every operation.
+    dead: bool,
+    /// It has been made so slow that it may pass for hung.
+    slow: bool,
+    /// Some operations may have been left half done.
+    torn: bool,
+    /// So many more of its syncs are each followed by an audit.
+    close_watch: u8,
+}
+
+impl Machine {
+    fn disk_is_sound(&self) -> bool {
+        let fails = self.fails_after.is_some() || self.dead;
+        !(fails || self.slow || self.hung.is_some() || self.disk.is_limited())
+    }
 }
 
 enum Due {
     Disk(Side, u64),
     Arrival(Side),
     Progress(Side),
+    Sockets(Side),
     Dial { repeat: bool },
 }
 
@@ -104,6 +137,8 @@ pub struct World {
     /// How often either node has run.
     pub(crate) polls: u64,
     now: Duration,
+    /// The effects of the last fault may be felt until then.
+    uneasy_until: Duration,
     /// By time, and then by the order of scheduling.
     agenda: BTreeMap<(Duration, u64), Due>,
     last_id: u64,
@@ -125,6 +160,7 @@ impl World {
             coverage: Coverage::default(),
             polls: 0,
             now: Duration::ZERO,
+            uneasy_until: Duration::ZERO,
             agenda: BTreeMap::new(),
             last_id: 0,
             machines: Default::default(),
@@ -195,6 +231,7 @@ impl World {
                     Due::Disk(side, key) => self.complete(side, key),
                     Due::Arrival(side) => self.arrive(side),
                     Due::Progress(side) => self.progress(side),
+                    Due::Sockets(side) => self.read_sockets(side),
                     Due::Dial { repeat } => self.dial(repeat),
                 }
             }
@@ -264,19 +301,58 @@ impl World {
         }
     }
 
+    /// What `side`'s clock says at `time`. Each process has its own origin, and no two are alike.
+    fn clock(&self, side: Side, time: Duration) -> Duration {
+        time - self.machines[side].started + Duration::from_secs(1 + 1000 * side as u64)
+    }
+
+    /// A fault of the link or of a process has begun or ended.
+    fn disturb(&mut self) {
+        self.uneasy_until = self.now + self.setup.config.link_timeout * 3 / 2;
+        self.oracle.disturbed(None);
+    }
+
+    fn has_no_fault(&self) -> bool {
+        let is_well = |machine: &Machine| {
+            machine.node.is_some()
+                && machine.unread_since.is_none()
+                && !machine.stopping
+                && machine.disk_is_sound()
+        };
+        !self.link.is_blocked() && self.machines.iter().all(is_well)
+    }
+
+    /// Shows the oracle a node that has just run, before it sees these effects of that.
+    fn show(&mut self, side: Side, effects: &[Effect], tell: impl FnOnce(&mut Oracle, &Sight)) {
+        let (machine, peer) = (&self.machines[side], &self.machines[side.peer()]);
+        let is_dropped = |id: &_| effects.iter().any(|e| matches!(e, Effect::DropLink(its) if its == id));
+        let sight = Sight {
+            node: machine.node.as_ref().expect("it just ran"),
+            link: self.link.held[side].filter(|id| !is_dropped(id)),
+            replies: effects.iter().any(|effect| matches!(effect, Effect::Reply { .. })),
+            calm: self.now >= self.uneasy_until && self.has_no_fault(),
+            disk_is_sound: machine.disk_is_sound(),
+            peer_is_frozen: peer.paused && self.now > peer.last_ran + self.setup.config.link_timeout,
+        };
+        if self.setup.trace {
+            let line = trace::status(sight.node);
+            if line != machine.shown {
+                self.trace(format_args!("{side} says: {line}"));
+            }
+            tell(&mut self.oracle, &sight);
+            self.machines[side].shown = line;
+        } else {
+            tell(&mut self.oracle, &sight);
+        }
+    }
+
     fn poll(&mut self, side: Side) {
+        let clock = self.clock(side, self.now);
         let machine = &mut self.machines[side];
         let Some(node) = machine.node.as_mut().filter(|_| !machine.paused) else { return };
-        // Each process has its own origin of time, and the two are never alike.
-        let origin = Duration::from_secs(1 + 1000 * side as u64);
-        let clock = self.now - machine.started + origin;
         let mut effects = std::mem::take(&mut self.effects);
-        for event in machine.inbox.drain(..) {
-            if let Event::Command { id, command: Command::Freeze } = event {
-                self.oracle.about_to_freeze(side, id, node);
-            }
-            node.handle(clock, event);
-        }
+        machine.inbox.drain(..).for_each(|event| node.handle(clock, event));
+        machine.last_ran = self.now;
         if !self.setup.audit_log_is_stuck {
             let deeds = node.take_deeds();
             let save = deeds.iter().any(|deed| deed.act.is_grave()) && !machine.stopping;
@@ -289,10 +365,9 @@ impl World {
         let wants_link = node.wants_link();
         let just_lost = !std::mem::replace(&mut machine.wanted_link, wants_link);
 
-        self.oracle.look(side, node);
+        self.show(side, &effects, |oracle, sight| oracle.observe(side, sight));
         effects.drain(..).for_each(|effect| self.carry_out(side, effect));
         self.effects = effects;
-        self.oracle.observe(side, self.machines[side].node.as_ref().expect("it just ran"));
         if wants_link {
             self.dial_soon(just_lost);
         }
@@ -302,7 +377,7 @@ impl World {
         match effect {
             Effect::Reply { id, result } => {
                 if self.setup.trace {
-                    let seen = self.oracle.describe(side, id, &result);
+                    let seen = trace::reply(self.oracle.asked(side, id), &result);
                     self.trace(format_args!("{side} replies to {id}: {seen}"));
                 }
                 if let Err(error) = result {
@@ -311,7 +386,7 @@ impl World {
                 let acknowledged = result == Ok(Reply::Done);
                 let outcome = self.oracle.reply(side, id, result);
                 if acknowledged {
-                    Side::BOTH.into_iter().for_each(|side| self.audit(side, false));
+                    Side::BOTH.into_iter().for_each(|side| self.sample(side, false));
                 }
                 self.outcomes.insert(id, outcome);
             }
@@ -329,37 +404,32 @@ impl World {
             }
             Effect::Send { link, lane, parts } => self.send(side, link, lane, parts),
             Effect::DropLink(link) => self.hang_up(side, Some(link), true),
-            Effect::DisconnectClients => self.set_clients(side, 0),
+            Effect::DisconnectClients => self.disconnect(side, None),
+            Effect::Disconnect(client) => self.disconnect(side, Some(client)),
             Effect::Notice(notice) => {
                 self.trace(format_args!("{side} {notice:?}"));
                 self.coverage.notice(&notice);
-                let node = self.machines[side].node.as_ref().expect("it just ran");
-                self.oracle.notice(side, &notice, node);
-                if matches!(notice, Notice::LinkLost { .. } | Notice::Judged { .. }) {
-                    self.check_marks();
-                }
                 self.notices.push((side, notice));
             }
         }
     }
 
-    fn check_marks(&self) {
-        if let [Some(a), Some(b)] = Side::BOTH.map(|side| self.node(side)) {
-            self.oracle.check_marks([a, b]);
+    /// Looks at what a power loss would leave now: only what is synced, or some of the rest too.
+    pub(crate) fn audit(&mut self, side: Side, tear: bool) {
+        let mut disk = self.machines[side].disk.clone();
+        if tear {
+            disk.lose_power(&mut self.audits)
+        } else {
+            disk.lose_all_unsynced()
         }
+        self.oracle.audit(side, &mut disk);
     }
 
-    /// Looks at what a power loss would leave now: only what is synced, or some of the rest too.
-    /// Recovering a disk costs more than all else that a write does, so this is a sample.
-    fn audit(&mut self, side: Side, tear: bool) {
-        if self.oracle.can_audit(side) && self.audits.u8(..if tear { 24 } else { 16 }) == 0 {
-            let mut disk = self.machines[side].disk.clone();
-            if tear {
-                disk.lose_power(&mut self.audits)
-            } else {
-                disk.lose_all_unsynced()
-            }
-            self.oracle.audit(side, &mut disk);
+    /// Recovering a disk costs more than all else that a write does, so most are not audited.
+    fn sample(&mut self, side: Side, tear: bool) {
+        let one_in = if tear { 24 } else { 16 } + self.machines[side].disk.pages() / 16;
+        if self.audits.usize(..one_in) == 0 {
+            self.audit(side, tear);
         }
     }
 
@@ -369,23 +439,17 @@ impl World {
             return held.push(key);
         }
         let Some((id, op, issued)) = machine.outstanding.remove(&key) else { return };
-        if self.setup.trace {
-            let what = match &op {
-                Op::Write { file, offset, parts } => {
-                    let bytes: usize = parts.iter().map(|part| part.len()).sum();
-                    format!("Write {{ file: {file:?}, offset: {offset}, bytes: {bytes} }}")
-                }
-                other => format!("{other:?}"),
-            };
-            self.trace(format_args!("{side}         disk: {what}"));
+        if self.setup.trace_io {
+            self.trace(format_args!("{side}         disk: {}", trace::operation(&op)));
         }
         let machine = &mut self.machines[side];
         let is_write = matches!(op, Op::Write { .. });
-        let fails = machine.fails_after == Some(0);
+        let is_sync = matches!(op, Op::Sync { .. });
+        let fails = machine.dead || machine.fails_after == Some(0);
         machine.fails_after = machine.fails_after.and_then(|left| left.checked_sub(1));
         let outcome = if fails {
+            self.oracle.disk_erred(side, &machine.disk.pages_under(&op));
             machine.disk.abandon(op, issued, &mut self.rng);
-            self.oracle.disk_erred(side);
             Err(DiskError::Io("input/output error".into()))
         } else if machine.disk.refuses(&op, &mut self.rng) {
             machine.disk.refuse(op, issued, &mut self.rng);
@@ -394,7 +458,13 @@ impl World {
             machine.disk.complete(op, issued)
         };
         if is_write {
-            self.audit(side, true);
+            self.sample(side, true);
+        } else if is_sync && self.machines[side].close_watch > 0 {
+            self.machines[side].close_watch -= 1;
+            self.audit(side, false);
+        }
+        if let Err(error) = &outcome {
+            self.trace(format_args!("{side}'s disk fails an operation: {error}"));
         }
         if outcome == Err(DiskError::NoSpace) {
             self.oracle.disk_filled(side);

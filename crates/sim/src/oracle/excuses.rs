@@ -1,0 +1,261 @@
+//! Everything that the oracle lets pass, and why no pair of nodes could do better. Each excuse ends
+//! with its cause: none outlasts the fault, or the version of a block, that it is about.
+//!
+//! | | What is excused | Why it cannot be avoided |
+//! |---|---|---|
+//! | 1 | A write that was not acknowledged may or may not have happened | The fault can come between the disk and the reply |
+//! | 2 | A replaced disk owes only what its backup did (`Owed`) | The rest went with the hardware. The *other* disk still owes all that it did |
+//! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or was bypassed by an earlier process | Nothing on the disk says so, and promise 2 forbids waiting |
+//! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay |
+//! | 5 | An abandoned write that its node had read may land after the peer's mirrored ones | It may have left before the news that its client had |
+//! | 6 | [`Oracle::passes_for_in_flight`] | A rollback and a crash leave the same bytes |
+//! | 7 | [`Oracle::may_copy_unasked`] | The same; and a replica whose source is gone must go somewhere |
+//! | 8 | [`Oracle::history_may_prove_nothing`] | Histories are bounded, and an operator's choice is in no ancestor |
+//! | 9 | [`Oracle::has_room_for_replica`] | A full disk takes nothing, and a depot must go on selling |
+//! | 10 | [`Oracle::excuses`]: errors | Each says why |
+
+use bytes::Bytes;
+use twinvol_mirror::{Export, Problem, RequestError, State};
+
+use super::requests::{Ask, Pending};
+use super::version::Version;
+use super::writes::{NEVER, Pieces, Tick};
+use super::{Oracle, Owed, Sight};
+use crate::Side;
+use crate::content::{self, CELLS, WriteId, blocks_of};
+
+/// The latest time for which something has been so.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spell {
+    began: Tick,
+    ended: Tick,
+}
+
+impl Spell {
+    pub(super) fn set(&mut self, holds: bool, now: Tick) {
+        if !holds {
+            self.ended = self.ended.min(now);
+        } else if self.ended != NEVER {
+            (self.began, self.ended) = (now, NEVER);
+        }
+    }
+
+    pub(super) fn began(self) -> Tick {
+        self.began
+    }
+
+    pub(super) fn holds(self) -> bool {
+        self.ended == NEVER
+    }
+
+    /// Whether it has been so at any time after `tick`.
+    pub(super) fn since(self, tick: Tick) -> bool {
+        self.ended > tick
+    }
+}
+
+/// One version of one block, which one disk could not read.
+pub(super) struct Damage {
+    side: Side,
+    pub(super) block: usize,
+    pub(super) values: [WriteId; CELLS],
+    /// The other disk has a sound copy.
+    pub(super) has_spare: bool,
+}
+
+/// What the world tells the oracle of its faults.
+impl Oracle {
+    /// Something has gone wrong: with one disk, or with anything else.
+    pub(crate) fn disturbed(&mut self, disk: Option<Side>) {
+        let tick = self.tick();
+        for side in Side::BOTH {
+            self.nodes[side].must_find_peer = false;
+            if disk != Some(side) {
+                self.nodes[side].on_its_own.set(true, tick);
+            }
+        }
+    }
+
+    /// `pages` are those that it failed to read this once.
+    pub(crate) fn disk_erred(&mut self, side: Side, pages: &[Bytes]) {
+        pages.iter().for_each(|page| self.note_damage(side, page, true));
+        self.disturbed(Some(side));
+        self.nodes[side].failed.set(true, self.tick);
+    }
+
+    pub(crate) fn disk_filled(&mut self, side: Side) {
+        self.disturbed(Some(side));
+        self.nodes[side].full.set(true, self.tick);
+    }
+
+    pub(crate) fn disk_hung(&mut self, side: Side) {
+        self.disturbed(Some(side));
+        self.nodes[side].hung.set(true, self.tick);
+    }
+
+    pub(crate) fn paused(&mut self, side: Side, paused: bool) {
+        self.disturbed(None);
+        self.nodes[side].paused.set(paused, self.tick);
+    }
+
+    /// `page` is about to be damaged for good.
+    pub(crate) fn page_damaged(&mut self, side: Side, page: &[u8]) {
+        self.nodes[side].disk.records_damaged |= content::owner(page).is_none();
+        self.note_damage(side, page, self.is_level());
+    }
+
+    fn note_damage(&mut self, side: Side, page: &[u8], mut has_spare: bool) {
+        let Some(block) = content::owner(page) else { return };
+        let Some(values) = content::decode_block(block, page) else { return };
+        for other in &mut self.damage {
+            if (other.side, other.block, other.values) == (side.peer(), block, values) {
+                (other.has_spare, has_spare) = (false, false);
+            }
+        }
+        self.damage.push(Damage { side, block, values, has_spare });
+    }
+
+    pub(crate) fn may_refuse_to_open(&self, side: Side) -> bool {
+        self.nodes[side].disk.records_damaged
+    }
+
+    /// Whether the disk with the newest data may be gone, so that an operator must make do.
+    pub(crate) fn may_lack_a_source(&self) -> bool {
+        self.since_level.replacement
+    }
+
+    pub(super) fn note_spells(&mut self, side: Side, sight: &Sight, state: State) {
+        let (evicting, tick) = (self.is_evicting(side), self.tick);
+        let watched = &mut self.nodes[side];
+        watched.peer_is_frozen = sight.peer_is_frozen;
+        watched.says_failed.set(state == State::Failed, tick);
+        watched.evicting.set(evicting, tick);
+        watched.not_connected.set(state != State::Connected, tick);
+        let is_troubled = [watched.failed, watched.full, watched.hung].iter().any(|s| s.since(tick));
+        assert!(is_troubled || state != State::Failed, "{side} has failed, but its disk has not");
+        if is_troubled && sight.disk_is_sound && state != State::Failed {
+            let is_full = sight.node.problems().iter().any(|(it, _)| *it == Problem::DiskFull);
+            watched.full.set(is_full && watched.full.since(tick), tick);
+            watched.failed.set(false, tick);
+            watched.hung.set(false, tick);
+        }
+        let has_writes = watched.requests.values().any(|pending| pending.write.is_some());
+        watched.disk.bypassed |= watched.claims.guest && has_writes;
+    }
+}
+
+impl Oracle {
+    /// Whether `news`, which one volume has and the other lacks, may leave it for a copy although
+    /// it was acknowledged: the other disk was rolled back in place over nothing but the last
+    /// mirrored writes, and its node may have written since.
+    pub(super) fn passes_for_in_flight(&self, news: &Pieces, ours: &Owed, theirs: &Owed) -> bool {
+        let recent: Pieces = self.writes.since(ours.confirmed).flat_map(|w| w.pieces()).collect();
+        let mut their_news = theirs.volume.may_have.without(&ours.volume.has);
+        their_news.remove(&ours.settled);
+        their_news.keep(&self.counted);
+        self.since_level.replacement
+            && !theirs.copied
+            && !their_news.is_empty()
+            && news.without(&recent.without(&self.lone)).is_empty()
+    }
+
+    pub(super) fn had_writes_in_flight(&self) -> bool {
+        let confirmed = self.nodes.iter().map(|node| node.disk.confirmed).min().unwrap_or(0);
+        self.since_level.replacement || self.writes.since(confirmed).any(|w| !w.acknowledged)
+    }
+
+    /// Whether a node may make an ordinary copy that no operator asked for.
+    pub(super) fn may_copy_unasked(&self) -> bool {
+        let since = &self.since_level;
+        since.replacement || since.promotion || (since.restart && self.had_writes_in_flight())
+    }
+
+    /// Whether the pair may be diverged although one side has no write that the other lacks.
+    pub(super) fn history_may_prove_nothing(&self) -> bool {
+        // No generation outlasts a link, and each has a write.
+        let has_forgotten = self.writes.next_id() as usize > self.config.history_generations;
+        let since = &self.since_level;
+        since.promotion || has_forgotten || (since.replacement && self.rewritten)
+    }
+
+    pub(super) fn has_room_for_replica(&self, side: Side) -> bool {
+        let watched = &self.nodes[side];
+        ![watched.failed, watched.full, watched.hung].iter().any(|it| it.since(self.link.began))
+    }
+
+    /// The damage to what `block` may hold in `version`.
+    pub(super) fn damage_in(&self, block: usize, version: &Version) -> impl Iterator<Item = &Damage> {
+        self.damage.iter().filter(move |damage| {
+            let mut cells = (block * CELLS..).zip(damage.values);
+            damage.block == block
+                && cells.all(|(cell, value)| version.objection(cell, value, &self.writes).is_none())
+        })
+    }
+
+    pub(super) fn excuses(&self, side: Side, request: &Pending, error: RequestError) -> bool {
+        let (watched, peer, began) = (&self.nodes[side], &self.nodes[side.peer()], request.began);
+        let export = match request.ask {
+            Ask::Read(export) | Ask::Extents(export) => export,
+            Ask::Write | Ask::Zero => Export::Volume,
+        };
+        // While nothing else is wrong, a node without a disk serves the volume from its peer's.
+        let has_no_other_disk = watched.on_its_own.since(began) || export != Export::Volume;
+        let disk_is_out = watched.failed.since(began) || watched.hung.since(began);
+        match error {
+            RequestError::OutOfRange => false,
+            RequestError::DiskFailed => disk_is_out && has_no_other_disk,
+            RequestError::NoSpace => watched.full.since(began) && has_no_other_disk,
+            // Nobody is there to see it.
+            RequestError::Abandoned => self.clients[&request.client].gone,
+            // The operator asked for it.
+            RequestError::Replaced => export == Export::Volume && watched.evicting.since(began),
+            // Applying it would undo a later write.
+            RequestError::Overtaken => {
+                let blocks = blocks_of(&request.cells);
+                let pieces = blocks.flat_map(|block| self.writes.pieces_in(block));
+                let mut theirs = pieces.filter(|&piece| !watched.disk.settled.contains(piece));
+                let stood_still = [watched.paused, watched.hung].iter().any(|s| s.since(began));
+                request.write.is_some()
+                    && stood_still
+                    && theirs.any(|piece| self.writes[self.writes.locate(piece).0].side != side)
+            }
+            RequestError::NoSuchExport => match (export, self.image(side, export)) {
+                (Export::Volume, _) => false,
+                (Export::Copy(id), _) => {
+                    request.listed.is_none() || !watched.listed.contains_key(&id)
+                }
+                (_, image) => image.is_none_or(|image| image.is_released() || self.was_full(image.made)),
+            },
+            RequestError::Unavailable if watched.stopping => true,
+            RequestError::Unavailable if export != Export::Volume => {
+                self.image(side, export).is_none_or(|image| {
+                    let blocks = || blocks_of(&request.cells);
+                    let is_own = |block| self.writes.pieces_in(block).any(|p| image.own.contains(p));
+                    // The data is not on this disk yet, or never will be.
+                    let is_elsewhere = request.listed != Some(true) || image.may_be_orphaned;
+                    // A full disk keeps only what is nowhere else.
+                    let is_given_up = self.was_full(image.made) && !blocks().all(is_own);
+                    is_elsewhere
+                        || is_given_up
+                        || image.is_released()
+                        || blocks().any(|block| self.damage_in(block, &image.version).count() > 0)
+                })
+            }
+            RequestError::Unavailable => {
+                let needed = match request.write {
+                    Some(write) => Vec::from_iter(self.writes[write].edges()),
+                    None => Vec::from_iter(blocks_of(&request.cells)),
+                };
+                let can_repair = !watched.not_connected.since(began) && !peer.failed.since(began);
+                let mut damage = needed.iter().flat_map(|&b| self.damage_in(b, &request.volume));
+                // It would have to serve data that it knows to be old, or that no disk can read.
+                (watched.outdated.since(began) && watched.on_its_own.since(began))
+                    || damage.any(|damage| !(damage.has_spare && can_repair))
+            }
+        }
+    }
+
+    fn was_full(&self, since: Tick) -> bool {
+        self.nodes.iter().any(|watched| watched.full.since(since))
+    }
+}

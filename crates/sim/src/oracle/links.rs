@@ -1,0 +1,344 @@
+//! The states that a node claims, and what may pass between the two volumes in each.
+
+use std::collections::BTreeSet;
+
+use twinvol_mirror::{Freshness, LinkId, Node, Rule, State};
+use twinvol_store::BLOCK_BYTES;
+
+use super::version::Version;
+use super::writes::{BLANK, NEVER, Pieces, Tick};
+use super::{Oracle, Owed, SinceLevel};
+use crate::Side;
+use crate::content::{WriteId, blocks_of};
+
+/// A node that has just run, and what its driver knows.
+pub(crate) struct Sight<'a> {
+    pub(crate) node: &'a Node,
+    pub(crate) link: Option<LinkId>,
+    /// Clients are about to hear from it.
+    pub(crate) replies: bool,
+    /// No fault has been in force for longer than any link timeout.
+    pub(crate) calm: bool,
+    pub(crate) disk_is_sound: bool,
+    /// The other process has not run for longer than the link timeout.
+    pub(crate) peer_is_frozen: bool,
+}
+
+/// What `status` says.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Claims {
+    pub(super) connected: bool,
+    pub(super) diverged: bool,
+    /// It and its peer serve one volume.
+    pub(super) sharing: bool,
+    /// That volume is the peer's.
+    pub(super) through_peer: bool,
+    pub(super) behind: bool,
+    /// It has no disk to write to.
+    pub(super) guest: bool,
+}
+
+pub(super) fn is_mirroring(state: State) -> bool {
+    matches!(state, State::Connected | State::Resyncing)
+}
+
+/// The latest connection between the nodes.
+#[derive(Default)]
+pub(super) struct Link {
+    id: LinkId,
+    pub(super) began: Tick,
+    /// A node has said that the two serve one volume.
+    pub(super) shared: bool,
+    /// It has taken in what was in flight on its peer.
+    joined: [bool; 2],
+    /// What a node that has let go of the link had then. Its peer may not know yet.
+    parted: [Option<Owed>; 2],
+    /// Its volume is no longer the one that was on this link.
+    pub(super) left_behind: [bool; 2],
+    /// See [`Oracle::passes_for_in_flight`].
+    pub(super) waived: Pieces,
+    /// Each node's count of resync bytes when it got the link.
+    sent_before: [u64; 2],
+    /// The same for the number of writes.
+    first_write: WriteId,
+    confirmed: Tick,
+}
+
+impl Oracle {
+    /// Called after each turn of a node, before its replies.
+    pub(crate) fn observe(&mut self, side: Side, sight: &Sight) {
+        let (tick, state) = (self.tick(), sight.node.state());
+        let (held, was) = (self.nodes[side].link, self.nodes[side].claims);
+        if held.is_none() && sight.link.is_some() {
+            self.join_link(side, sight);
+        }
+        self.check_copies(side, sight.node);
+        let claims = self.read_claims(side, sight, state);
+        self.nodes[side].claims = claims;
+        self.note_spells(side, sight, state);
+        if claims != was {
+            self.nodes[side].changed_at = tick;
+        }
+        if claims.diverged && !was.diverged {
+            self.check_divergence();
+        }
+        if claims.sharing && !self.link.shared {
+            self.check_one_sided(side);
+        }
+        if self.nodes[side].link.is_some() {
+            self.take_from_peer(side, was, sight.link.is_none());
+        }
+        self.follow_live_writes(side);
+        if sight.link.is_none() {
+            self.leave_link(side);
+        }
+        if claims.connected {
+            self.is_connected(side, sight.calm, !was.connected);
+        }
+    }
+
+    fn read_claims(&mut self, side: Side, sight: &Sight, state: State) -> Claims {
+        let was = self.nodes[side].claims;
+        assert!(sight.link.is_some() || !is_mirroring(state), "{side} is {state:?} with no link");
+        let has_link = self.nodes[side].link.is_some();
+        if (state == State::Connected && was.connected) || !(has_link || sight.replies) {
+            return was;
+        }
+        let status = sight.node.status();
+        let behind = status.freshness == Freshness::Behind;
+        assert!(state != State::Connected || !behind, "{side} is connected, and yet behind");
+        let generations = status.history.len();
+        assert!(generations <= self.config.history_generations, "{side}'s history is unbounded");
+        self.check_verdict(side, status.rule.filter(|_| sight.link.is_some()), status.outdated);
+        if has_link {
+            self.check_resync_size(side, status.counters.resync_bytes_sent_total);
+        }
+        let watched = &mut self.nodes[side];
+        watched.must_find_peer &= status.rule.is_none();
+        watched.told_old = behind
+            && (watched.told_old || (status.serving_through_peer && status.outdated));
+        watched.outdated.set(status.outdated, self.tick);
+        Claims {
+            connected: state == State::Connected,
+            diverged: state == State::Diverged,
+            sharing: is_mirroring(state) || status.serving_through_peer,
+            through_peer: status.serving_through_peer,
+            behind,
+            guest: status.serving_through_peer && !is_mirroring(state),
+        }
+    }
+
+    fn check_verdict(&self, side: Side, rule: Option<Rule>, outdated: bool) {
+        let may_be_old = self.since_level.replacement || self.nodes[side].disk.bypassed;
+        assert!(!outdated || may_be_old, "{side} is outdated, but nobody replaced a disk");
+        let is_old = matches!(rule, Some(Rule::OldDisk | Rule::OldDiskWrote));
+        assert!(!is_old || self.has_had_a_backup, "{side} finds an old disk, but none was put in");
+    }
+
+    fn join_link(&mut self, side: Side, sight: &Sight) {
+        let id = sight.link.expect("it has one");
+        if self.link.id != id {
+            let confirmed = self.nodes.iter().map(|node| node.disk.confirmed).min();
+            let (first_write, confirmed) = (self.writes.next_id(), confirmed.unwrap_or(0));
+            self.link = Link { id, began: self.tick, first_write, confirmed, ..Link::default() };
+        }
+        self.link.sent_before[side] = sight.node.status().counters.resync_bytes_sent_total;
+        self.nodes[side].link = Some(id);
+    }
+
+    pub(super) fn leave_link(&mut self, side: Side) {
+        if self.nodes[side].link.is_none() {
+            return;
+        }
+        self.widen_open_reads(side);
+        let (tick, watched) = (self.tick(), &mut self.nodes[side]);
+        self.link.parted[side] = Some(watched.disk.clone());
+        (watched.link, watched.changed_at) = (None, tick);
+        watched.claims = Claims { behind: watched.claims.behind, ..Claims::default() };
+        self.live.retain(|&id| {
+            let write = &mut self.writes[id];
+            if write.side != side && write.over[write.side] != NEVER {
+                write.over[side] = tick;
+            }
+            write.over.contains(&NEVER)
+        });
+        if self.nodes[side.peer()].link.is_none() {
+            self.orders.retain(|(.., cut_short_on)| cut_short_on.is_none());
+        }
+    }
+
+    /// What `side`'s peer has, as far as their link can have told `side`.
+    pub(super) fn peers(&self, side: Side) -> Option<&Owed> {
+        let peer = &self.nodes[side.peer()];
+        self.nodes[side].link?;
+        if peer.link.is_some() { Some(&peer.disk) } else { self.link.parted[side.peer()].as_ref() }
+    }
+
+    /// What a read of the volume on `side` may return now.
+    pub(super) fn served(&self, side: Side) -> Version {
+        let watched = &self.nodes[side];
+        let mut served = watched.disk.volume.clone();
+        served.has.add(&watched.switched_to);
+        served.has.add(&watched.as_guest);
+        if let Some(peers) = self.peers(side).filter(|_| watched.claims.sharing) {
+            if watched.claims.through_peer {
+                served.ruled_out.clone_from(&peers.volume.ruled_out);
+            }
+            served.receive(&peers.volume);
+            served.has.add(&peers.volume.has);
+            served.has.remove(&self.link.waived);
+        }
+        served
+    }
+
+    /// A divergence needs something on each side that the other lacks.
+    fn check_divergence(&self) {
+        let may_be_ahead = |side: Side| {
+            let Some(theirs) = self.peers(side) else { return true };
+            let mut news = self.nodes[side].disk.volume.may_have.without(&theirs.volume.has);
+            news.remove(&theirs.settled);
+            news.keep(&self.counted);
+            !news.is_empty()
+        };
+        let idle = Side::BOTH.into_iter().find(|&side| !may_be_ahead(side));
+        if let Some(idle) = idle.filter(|_| !self.history_may_prove_nothing()) {
+            panic!("a false divergence: {idle} has no write that its peer lacks");
+        }
+    }
+
+    /// The nodes begin to serve one volume, so at most one may have writes that the other lacks.
+    fn check_one_sided(&mut self, side: Side) {
+        self.link.shared = true;
+        let theirs = self.peers(side).unwrap_or_else(|| panic!("{side} mirrors with nobody"));
+        let (ours, theirs) = (&self.nodes[side].disk, theirs.clone());
+        let news = [(ours, &theirs), (&theirs, ours)].map(|(ours, theirs)| {
+            let news = ours.volume.has.without(&theirs.volume.may_have);
+            let waived = self.passes_for_in_flight(&news, ours, theirs);
+            (news, waived)
+        });
+        let is_decided = !self.orders.is_empty() || self.config.auto_merge;
+        if let [(ours, false), (theirs, false)] = &news {
+            assert!(
+                ours.is_empty() || theirs.is_empty() || is_decided,
+                "both wrote, and nobody has decided, yet {side} mirrors: {} against {}",
+                self.writes.describe(ours),
+                self.writes.describe(theirs)
+            );
+        }
+        let both_new = ours.empty && theirs.empty;
+        news.iter().filter(|(_, waived)| *waived).for_each(|(news, _)| self.link.waived.add(news));
+        if both_new {
+            for watched in self.nodes.iter_mut().filter(|watched| watched.link.is_some()) {
+                watched.disk.volume.may_have.extend(self.writes[BLANK].pieces());
+            }
+        }
+    }
+
+    /// Widens `side`'s volume by what this turn may have brought it.
+    fn take_from_peer(&mut self, side: Side, was: Claims, leaving: bool) {
+        let (watched, claims) = (&self.nodes[side], self.nodes[side].claims);
+        let is_merging = self.config.auto_merge || self.orders.iter().any(|(_, o, _)| o.merge);
+        let may_have_merged = was.diverged && !claims.diverged && !claims.behind && is_merging;
+        let Some(peers) = self.peers(side).filter(|_| self.link.shared || may_have_merged) else {
+            return;
+        };
+        let mut theirs = peers.volume.clone();
+        let has_switched = was.behind && !claims.behind && !claims.guest && !was.guest;
+        let is_level = !claims.behind && !claims.guest && (claims.sharing || was.sharing);
+        if claims.behind && !claims.guest {
+            // Fetching never touches the volume. A write of part of a block brings the rest of it.
+            let open = watched.requests.values().filter_map(|pending| pending.write);
+            let edges = open.flat_map(|write| self.writes[write].edges());
+            theirs.may_have.keep(&edges.flat_map(|block| self.writes.pieces_in(block)).collect());
+        } else if is_level || has_switched || may_have_merged {
+        } else if leaving || self.nodes[side.peer()].claims.through_peer {
+            theirs.may_have.remove(&theirs.has);
+        } else {
+            return;
+        }
+        theirs.ruled_out.keep(&theirs.may_have);
+        let watched = &mut self.nodes[side];
+        if has_switched || claims.behind || !std::mem::replace(&mut self.link.joined[side], true) {
+            watched.disk.volume.admit(&theirs);
+        } else {
+            watched.disk.volume.receive(&theirs);
+        }
+        if has_switched {
+            watched.switched_to.add(&theirs.has.without(&self.link.waived));
+            watched.disk.volume.has.remove(&self.link.waived);
+        }
+    }
+
+    /// Notes what each write that may be applied on `side` now would land on.
+    fn follow_live_writes(&mut self, side: Side) {
+        if self.live.is_empty() {
+            return;
+        }
+        let (watched, shared) = (&self.nodes[side], self.link.shared);
+        let mut beneath = watched.disk.volume.may_have.clone();
+        self.peers(side).filter(|_| shared).inspect(|peers| beneath.add(&peers.volume.may_have));
+        for &id in &self.live {
+            let write = &mut self.writes[id];
+            if write.side == side && write.over[side] == NEVER {
+                write.link = watched.link.or(write.link);
+                write.beneath.add(&beneath);
+                if !watched.claims.connected {
+                    self.counted.extend(write.pieces());
+                }
+            } else if shared && write.link.is_some() && write.link == watched.link {
+                write.beneath.add(&beneath);
+            }
+        }
+    }
+
+    /// A node that says so has all that its peer has.
+    fn is_connected(&mut self, side: Side, calm: bool, newly: bool) {
+        if newly {
+            let peers = self.peers(side).expect("it mirrors").clone();
+            let live = self.live.iter().flat_map(|&write| self.writes[write].pieces()).collect();
+            let watched = &mut self.nodes[side];
+            let disk = &mut watched.disk;
+            disk.volume.has.add(&peers.volume.has);
+            disk.volume.has.remove(&self.link.waived);
+            disk.somewhere.add(&peers.somewhere);
+            disk.settled.add(&disk.volume.may_have.without(&live));
+            disk.before.clear();
+            (disk.empty, disk.bypassed, disk.copied) = (false, false, false);
+            watched.switched_to = Pieces::default();
+            self.check_level_copies(side, &peers);
+        }
+        if self.is_level() {
+            self.since_level = SinceLevel::default();
+            self.nodes.iter_mut().filter(|_| calm).for_each(|n| n.on_its_own.set(false, self.tick));
+        }
+    }
+
+    /// Both nodes say `connected`, of the same link.
+    pub(crate) fn is_level(&self) -> bool {
+        self.nodes.iter().all(|watched| watched.claims.connected)
+    }
+
+    /// A write may be in doubt until later ones have carried its confirmation to both disks. So it
+    /// is beyond doubt after three more, each begun after the one before was acknowledged.
+    pub(super) fn confirm(&mut self, acknowledged: WriteId) {
+        if self.is_level() && self.writes[acknowledged].began > self.rounds[3] {
+            self.rounds.rotate_left(1);
+            self.rounds[3] = self.tick;
+            self.nodes.iter_mut().for_each(|watched| watched.disk.confirmed = self.rounds[0]);
+        }
+    }
+
+    /// Only blocks that changed or were in flight are sent, each once on a link.
+    fn check_resync_size(&self, side: Side, sent_bytes: u64) {
+        let sent = (sent_bytes - self.link.sent_before[side]) / BLOCK_BYTES as u64;
+        if sent == 0 || self.since_level.replacement || self.since_level.promotion {
+            return;
+        }
+        let written = self.writes.since(self.link.confirmed).flat_map(|w| blocks_of(&w.cells));
+        let damaged = self.damage.iter().map(|damage| damage.block);
+        let since = (self.link.first_write..self.writes.next_id()).map(|id| &self.writes[id]);
+        let again: usize = since.map(|write| blocks_of(&write.cells).len()).sum();
+        let most = BTreeSet::from_iter(written.chain(damaged)).len() + again;
+        assert!(sent <= most as u64, "{side} sends {sent} blocks, though only {most} changed");
+    }
+}
