@@ -24,7 +24,10 @@ impl World {
         // A node learns of a failed operation only once it runs.
         self.run_for(Duration::from_millis(5));
         for side in Side::BOTH {
-            if self.is_stopping(side) || self.disk_is_broken(side) || self.state(side) == Some(State::Failed) {
+            if self.is_stopping(side)
+                || self.disk_is_broken(side)
+                || self.state(side) == Some(State::Failed)
+            {
                 self.kill(side);
             }
             self.start(side);
@@ -84,7 +87,9 @@ impl World {
         assert_eq!(ours, theirs, "the nodes list different copies");
         ours.into_iter().for_each(|(id, ..)| self.read_all(&Side::BOTH, Export::Copy(id)));
         for side in Side::BOTH {
-            self.doubt_copies(side).into_iter().for_each(|id| self.read_all(&[side], Export::Copy(id)));
+            self.doubt_copies(side)
+                .into_iter()
+                .for_each(|id| self.read_all(&[side], Export::Copy(id)));
             self.audit(side, false);
         }
     }
@@ -110,10 +115,13 @@ impl World {
         self.lift_limits();
         let side = Side::any(&mut self.rng);
         let status = self.node(side).expect("it was started").status();
-        let is_refused = status.linked && !matches!(status.state, State::Connected | State::Resyncing);
+        let is_refused =
+            status.linked && !matches!(status.state, State::Connected | State::Resyncing);
         match status.rule.filter(|_| is_refused && self.oracle.may_lack_a_source()) {
             _ if status.state == State::Failed => self.mend_machines(),
-            Some(Rule::NoCurrentSource) if status.outdated => _ = self.command(side, Command::Accept),
+            Some(Rule::NoCurrentSource) if status.outdated => {
+                _ = self.command(side, Command::Accept)
+            }
             Some(Rule::NoSharedHistory) => {
                 self.empty_disk(side);
                 self.start(side);
@@ -143,7 +151,9 @@ impl World {
             if let Ok(values) = &values {
                 let (ours, theirs) = (&values[0], &values[values.len() - 1]);
                 let cell = ours.iter().zip(theirs).position(|(ours, theirs)| ours != theirs);
-                cell.inspect(|at| panic!("cell {} of {export:?} differs on a level pair", start + at));
+                cell.inspect(|at| {
+                    panic!("cell {} of {export:?} differs on a level pair", start + at)
+                });
             }
             // An unreadable block must not hide its neighbours.
             (start, blocks) = match values {

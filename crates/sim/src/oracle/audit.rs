@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use twinvol_mirror::{Export, Offline};
+use twinvol_mirror::{CopyId, Export, Offline};
 use twinvol_store::BLOCK_BYTES;
 
 use super::Oracle;
@@ -38,8 +38,9 @@ impl Oracle {
             offline.unwrap_or_else(|error| panic!("after a power loss on {side}: {error}"));
         let copies = offline.copies();
         let mut listed = BTreeSet::from_iter(copies.iter().map(|copy| copy.id));
-        let is_there = |id: &&_| offline.unreadable_blocks(Export::Copy(**id)).is_some();
-        listed.extend(watched.disk.copies.iter().filter(is_there));
+        listed.extend(
+            offline.doubt_copies().iter().filter_map(|copy| copy.id.parse::<CopyId>().ok()),
+        );
 
         let volume = self.recovered_volume(side, &listed);
         let mut versions = vec![self.export(side, &offline, disk, Export::Volume)];
@@ -58,9 +59,10 @@ impl Oracle {
         for copy in &copies {
             let contents = self.export(side, &offline, disk, Export::Copy(copy.id));
             let known = self.copies.get(&copy.id).filter(|known| !known.is_replica);
-            for (block, values) in contents.iter().enumerate().filter(|_| copy.complete) {
+            for (block, values) in contents.iter().enumerate() {
                 for (cell, &value) in (block * CELLS..).zip(values.iter().flatten()) {
-                    let objection = known.and_then(|k| k.version.objection(cell, value, &self.writes));
+                    let objection =
+                        known.and_then(|k| k.version.objection(cell, value, &self.writes));
                     objection.inspect(|it| panic!("copy {} on {side}'s disk has {it}", copy.id));
                 }
             }
@@ -88,8 +90,15 @@ impl Oracle {
         }
     }
 
-    fn export(&self, side: Side, offline: &Offline, disk: &mut SimDisk, export: Export) -> Contents {
-        let mut contents = vec![Some([0; CELLS]); self.layout.blocks.len()];
+    fn export(
+        &self,
+        side: Side,
+        offline: &Offline,
+        disk: &mut SimDisk,
+        export: Export,
+    ) -> Contents {
+        let blank = |&block: &u32| (!offline.lacks(export, block)).then_some([0; CELLS]);
+        let mut contents = Vec::from_iter(self.layout.blocks.iter().map(blank));
         let mut note = |offset: u64, data: Option<&[u8]>| {
             let block = u32::try_from(offset / BLOCK_BYTES as u64).expect("a block's number");
             let Some(index) = self.layout.index_of(block) else {
@@ -98,7 +107,8 @@ impl Oracle {
             };
             contents[index] = data.map(|data| {
                 let values = content::decode_block(index, data);
-                values.unwrap_or_else(|| panic!("{export:?} on {side} has garbage in block {block}"))
+                values
+                    .unwrap_or_else(|| panic!("{export:?} on {side} has garbage in block {block}"))
             });
             Ok(())
         };

@@ -84,7 +84,10 @@ impl Oracle {
     pub(super) fn is_evicting(&self, side: Side) -> bool {
         let evicts = |c: &Command| matches!(c, Command::Promote { .. } | Command::Accept);
         self.nodes[side].commands.values().any(evicts)
-            || self.orders.iter().any(|(_, o, _)| loser(o) == side && o.clients != LosersClients::Keep)
+            || self
+                .orders
+                .iter()
+                .any(|(_, o, _)| loser(o) == side && o.clients != LosersClients::Keep)
     }
 
     pub(super) fn is_emptying(&self, side: Side) -> bool {
@@ -141,11 +144,17 @@ impl Oracle {
                 // Two freezes may share an image, which then lasts until both are thawed.
                 let frozen = &mut self.nodes[side].frozen;
                 let releases = frozen.get(number).map_or(1, |held| held.releases.min(1)) - 1;
-                frozen.insert(*number, Image { version, releases, made: self.tick, ..Image::default() });
+                frozen.insert(
+                    *number,
+                    Image { version, releases, made: self.tick, ..Image::default() },
+                );
             }
             (Command::Verify, Some(Ok(Answer::Verified(found)))) => {
                 let damaged = BTreeSet::from_iter(self.damage.iter().map(|damage| damage.block));
-                assert!(found.differing_blocks <= damaged.len() as u64, "a level pair differs: {found:?}");
+                assert!(
+                    found.differing_blocks <= damaged.len() as u64,
+                    "a level pair differs: {found:?}"
+                );
             }
             _ => {}
         }
@@ -186,7 +195,8 @@ impl Oracle {
         let before = std::mem::take(&mut self.nodes[side].listed);
         for copy in &copies {
             if self.copies.get(&copy.id).is_none_or(|known| known.is_replica) {
-                let mut image = if copy.replica { self.unknown() } else { self.new_copy(side, copy) };
+                let mut image =
+                    if copy.replica { self.unknown() } else { self.new_copy(side, copy) };
                 image.releases = self.copies.get(&copy.id).map_or(0, |known| known.releases);
                 self.copies.insert(copy.id, Image { is_replica: copy.replica, ..image });
             }
@@ -208,7 +218,8 @@ impl Oracle {
 
     /// An image that may hold any write so far. What it must hold is for the audit to say.
     fn unknown(&self) -> Image {
-        let version = Version { may_have: self.writes.every_piece().collect(), ..Version::default() };
+        let version =
+            Version { may_have: self.writes.every_piece().collect(), ..Version::default() };
         Image { version, made: self.tick, may_be_orphaned: true, ..Image::default() }
     }
 

@@ -131,7 +131,8 @@ impl Oracle {
         watched.says_failed.set(state == State::Failed, tick);
         watched.evicting.set(evicting, tick);
         watched.not_connected.set(state != State::Connected, tick);
-        let is_troubled = [watched.failed, watched.full, watched.hung].iter().any(|s| s.since(tick));
+        let is_troubled =
+            [watched.failed, watched.full, watched.hung].iter().any(|s| s.since(tick));
         assert!(is_troubled || state != State::Failed, "{side} has failed, but its disk has not");
         if is_troubled && sight.disk_is_sound && state != State::Failed {
             let is_full = sight.node.problems().iter().any(|(it, _)| *it == Problem::DiskFull);
@@ -184,7 +185,11 @@ impl Oracle {
     }
 
     /// The damage to what `block` may hold in `version`.
-    pub(super) fn damage_in(&self, block: usize, version: &Version) -> impl Iterator<Item = &Damage> {
+    pub(super) fn damage_in(
+        &self,
+        block: usize,
+        version: &Version,
+    ) -> impl Iterator<Item = &Damage> {
         self.damage.iter().filter(move |damage| {
             let mut cells = (block * CELLS..).zip(damage.values);
             damage.block == block
@@ -224,13 +229,16 @@ impl Oracle {
                 (Export::Copy(id), _) => {
                     request.listed.is_none() || !watched.listed.contains_key(&id)
                 }
-                (_, image) => image.is_none_or(|image| image.is_released() || self.was_full(image.made)),
+                (_, image) => {
+                    image.is_none_or(|image| image.is_released() || self.was_full(image.made))
+                }
             },
             RequestError::Unavailable if watched.stopping => true,
             RequestError::Unavailable if export != Export::Volume => {
                 self.image(side, export).is_none_or(|image| {
                     let blocks = || blocks_of(&request.cells);
-                    let is_own = |block| self.writes.pieces_in(block).any(|p| image.own.contains(p));
+                    let is_own =
+                        |block| self.writes.pieces_in(block).any(|p| image.own.contains(p));
                     // The data is not on this disk yet, or never will be.
                     let is_elsewhere = request.listed != Some(true) || image.may_be_orphaned;
                     // A full disk keeps only what is nowhere else.

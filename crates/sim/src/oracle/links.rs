@@ -115,8 +115,8 @@ impl Oracle {
         }
         let watched = &mut self.nodes[side];
         watched.must_find_peer &= status.rule.is_none();
-        watched.told_old = behind
-            && (watched.told_old || (status.serving_through_peer && status.outdated));
+        watched.told_old =
+            behind && (watched.told_old || (status.serving_through_peer && status.outdated));
         watched.outdated.set(status.outdated, self.tick);
         Claims {
             connected: state == State::Connected,

@@ -28,8 +28,8 @@ use twinvol_mirror::{ClientId, Command, CommandId, Config, CopyId, LinkId, Reque
 
 use self::copies::Image;
 use self::excuses::{Damage, Spell};
-use self::links::{Claims, Link};
 pub(crate) use self::links::Sight;
+use self::links::{Claims, Link};
 pub(crate) use self::requests::Ask;
 use self::requests::{Client, Pending};
 use self::version::Version;
@@ -135,7 +135,8 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(setup: &Setup) -> Oracle {
-        let new = || Watched { disk: Owed { empty: true, ..Owed::default() }, ..Watched::default() };
+        let new =
+            || Watched { disk: Owed { empty: true, ..Owed::default() }, ..Watched::default() };
         Oracle {
             layout: setup.layout.clone(),
             config: setup.config.clone(),
@@ -198,10 +199,8 @@ impl Oracle {
         for (id, command) in std::mem::take(&mut self.nodes[side].commands) {
             self.concluded(side, id, &command, None);
         }
-        let Watched { disk, failed, full, hung, .. } =
-            std::mem::take(&mut self.nodes[side]);
-        self.nodes[side] =
-            Watched { disk, failed, full, hung, ..Watched::default() };
+        let Watched { disk, failed, full, hung, .. } = std::mem::take(&mut self.nodes[side]);
+        self.nodes[side] = Watched { disk, failed, full, hung, ..Watched::default() };
         self.disturbed(None);
     }
 

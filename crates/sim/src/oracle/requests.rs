@@ -78,7 +78,11 @@ impl Oracle {
     }
 
     /// For the trace.
-    pub(crate) fn asked(&self, side: Side, id: RequestId) -> Option<(Option<WriteId>, Range<usize>)> {
+    pub(crate) fn asked(
+        &self,
+        side: Side,
+        id: RequestId,
+    ) -> Option<(Option<WriteId>, Range<usize>)> {
         self.nodes[side].requests.get(&id).map(|pending| (pending.write, pending.cells.clone()))
     }
 
@@ -102,8 +106,9 @@ impl Oracle {
 
     /// A node closes one connection, or all.
     pub(crate) fn disconnects(&self, side: Side, client: Option<ClientId>) {
-        let went_through_peer =
-            client.and_then(|client| self.clients.get(&client)).is_some_and(|c| c.went_through_peer);
+        let went_through_peer = client
+            .and_then(|client| self.clients.get(&client))
+            .is_some_and(|c| c.went_through_peer);
         assert!(
             went_through_peer || self.nodes[side].evicting.holds(),
             "{side} closes a connection for no reason: {client:?}"
@@ -178,7 +183,8 @@ impl Oracle {
             assert!(!is_outdated, "{side} answers alone from a disk that it knows to be old");
         }
         let client = self.clients.entry(pending.client).or_default();
-        client.went_through_peer |= watched.claims.through_peer || watched.changed_at > pending.began;
+        client.went_through_peer |=
+            watched.claims.through_peer || watched.changed_at > pending.began;
     }
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {
@@ -306,7 +312,9 @@ impl Oracle {
         let seen = read.cells.clone().zip(values.iter().copied());
         let seen = Vec::from_iter(seen.filter(|(_, value)| *value != 0));
         for block in seen.chunk_by(|(one, _), (other, _)| one / CELLS == other / CELLS) {
-            for (&(_, new), &(cell, old)) in block.iter().flat_map(|a| block.iter().map(move |b| (a, b))) {
+            for (&(_, new), &(cell, old)) in
+                block.iter().flat_map(|a| block.iter().map(move |b| (a, b)))
+            {
                 let torn = self.writes[new].cells.contains(&cell)
                     && self.writes[old].over.iter().all(|&over| over < self.writes[new].began);
                 assert!(!torn, "{side} reads part of w{new} beside the older w{old}");
@@ -341,7 +349,10 @@ impl Oracle {
                     continue;
                 }
                 let changed = self.writes.to(cell).any(|(_, p)| must_be_changed.contains(p));
-                assert!(extent.changed || !changed, "{side} has no mark on cell {cell} of {export:?}");
+                assert!(
+                    extent.changed || !changed,
+                    "{side} has no mark on cell {cell} of {export:?}"
+                );
                 match export {
                     _ if !extent.zero => {}
                     Export::Volume => self.check_value(side, ask, cell, 0),

@@ -12,7 +12,8 @@ use crate::{Side, World};
 
 const WRITES: &[Act] = &[Act::Write, Act::Write, Act::PartialWrite, Act::Zero];
 const REQUESTS: &[Act] = &[Act::Write, Act::PartialWrite, Act::Read, Act::Read];
-const INTERRUPTIONS: &[Act] = &[Act::Cut, Act::Cut, Act::CutOneWay, Act::Reset, Act::Kill, Act::PowerLoss, Act::Blackout];
+const INTERRUPTIONS: &[Act] =
+    &[Act::Cut, Act::Cut, Act::CutOneWay, Act::Reset, Act::Kill, Act::PowerLoss, Act::Blackout];
 
 pub(super) fn is_one(act: Act) -> bool {
     use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk};
@@ -36,7 +37,11 @@ impl Schedule {
             }
             self.interrupt(&[INTERRUPTIONS, &[Act::EmptyDisk, Act::BreakDisk]].concat());
             self.separate();
-            self.ask(source.peer(), &[Act::Read, Act::Read, Act::Read, Act::ReadImage, Act::Write], 0..4);
+            self.ask(
+                source.peer(),
+                &[Act::Read, Act::Read, Act::Read, Act::ReadImage, Act::Write],
+                0..4,
+            );
             self.ask(source, WRITES, 0..2);
         }
         self.limit_resync(&[None]);
@@ -83,7 +88,11 @@ impl Schedule {
         let usual = (self.hot_blocks, self.partitioned);
         (self.hot_blocks, self.partitioned) = (self.hot_blocks.min(2), false);
         self.ask(side, WRITES, 0..3);
-        if hangs { self.world.hang_disk(side, true) } else { self.world.pause(side, true) }
+        if hangs {
+            self.world.hang_disk(side, true)
+        } else {
+            self.world.pause(side, true)
+        }
         self.ask(side, WRITES, 1..4);
         if self.rng.bool() {
             self.world.close_connection(side);

@@ -58,7 +58,10 @@ impl Schedule {
                     self.write(Act::Write);
                     self.world.run_for(self.world.setup.config.disk_timeout);
                 }
-                &[pick(&mut self.rng, &[Mend::Disk(side), Mend::Disk(side), Mend::Repair(side)]), Mend::Disk(side)]
+                &[
+                    pick(&mut self.rng, &[Mend::Disk(side), Mend::Disk(side), Mend::Repair(side)]),
+                    Mend::Disk(side),
+                ]
             }
             Act::FailDisk => {
                 world.fail_disk(side, Some(rng.u32(..8)));
@@ -92,7 +95,8 @@ impl Schedule {
             Act::BackUpOrRestore => {
                 let shelf = &mut self.shelf[side];
                 let wanted = spare_disk && !shelf.is_empty() && rng.u8(..4) > 0;
-                let chosen = wanted.then(|| if rng.bool() { shelf.len() - 1 } else { rng.usize(..shelf.len()) });
+                let chosen = wanted
+                    .then(|| if rng.bool() { shelf.len() - 1 } else { rng.usize(..shelf.len()) });
                 // The disk that comes out may be put back later.
                 if wanted {
                     world.kill(side);
@@ -192,7 +196,8 @@ impl Schedule {
                 }
             }
             Mend::Restart(side) | Mend::Repair(side) => {
-                let has_failed = world.state(side) == Some(State::Failed) || world.disk_is_broken(side);
+                let has_failed =
+                    world.state(side) == Some(State::Failed) || world.disk_is_broken(side);
                 if has_failed || world.is_stopping(side) {
                     world.kill(side);
                 }

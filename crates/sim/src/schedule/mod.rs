@@ -222,7 +222,11 @@ fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
         partitioned: blocks > 1 && rng.u8(..4) < if auto_merge { 3 } else { 1 },
         operator_percent: pick(&mut rng, &[0, 10, 50, 100]),
         hot_blocks: pick(&mut rng, &[blocks, blocks, blocks.min(2)]),
-        longest_request_blocks: if blocks < 64 { pick(&mut rng, &[1, 1, 3, 8]) } else { blocks / 3 },
+        longest_request_blocks: if blocks < 64 {
+            pick(&mut rng, &[1, 1, 3, 8])
+        } else {
+            blocks / 3
+        },
         mends: Vec::new(),
         clients: rng.usize(1..=CLIENTS),
         shelf: Default::default(),

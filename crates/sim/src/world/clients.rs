@@ -112,7 +112,9 @@ impl World {
                 let write = matches!(ask, Ask::Write | Ask::Zero).then(|| self.oracle.next_write());
                 let write = write.map_or(String::new(), |write| format!(" w{write}"));
                 let place = self.layout().describe(&cells);
-                self.trace(format_args!("{side} request {id} of client {client}: {ask:?}{write} {place}"));
+                self.trace(format_args!(
+                    "{side} request {id} of client {client}: {ask:?}{write} {place}"
+                ));
             }
             self.oracle.request(side, client, id, ask, cells);
             self.via_socket(side, Event::Request { id, client, sent_after, request });

@@ -268,7 +268,13 @@ impl World {
         self.damage(side, false, false, |owner| owner.is_none())
     }
 
-    fn damage(&mut self, side: Side, all: bool, unreadable: bool, aim: impl Fn(Option<usize>) -> bool) -> bool {
+    fn damage(
+        &mut self,
+        side: Side,
+        all: bool,
+        unreadable: bool,
+        aim: impl Fn(Option<usize>) -> bool,
+    ) -> bool {
         if !self.node(side).is_some_and(Node::is_at_rest) {
             return false;
         }
@@ -306,12 +312,7 @@ impl World {
         let mut disk = self.machines[side].disk.clone();
         disk.limit(None);
         disk.forget_dropped();
-        Backup {
-            side,
-            disk,
-            home: self.machines[side].home,
-            owed: self.oracle.back_up(side),
-        }
+        Backup { side, disk, home: self.machines[side].home, owed: self.oracle.back_up(side) }
     }
 
     /// Kills the node and rolls its disk back to the backup, which leaves no trace.

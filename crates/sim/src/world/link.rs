@@ -82,7 +82,10 @@ impl World {
         };
         assert!(bytes.len() <= twinvol_mirror::MAX_MESSAGE_BYTES, "an oversized message");
         if self.setup.trace_io {
-            self.trace(format_args!("{from}         sends on {id}: {}", trace::message(lane, &bytes)));
+            self.trace(format_args!(
+                "{from}         sends on {id}: {}",
+                trace::message(lane, &bytes)
+            ));
         }
         let due = self.now + self.delay(self.setup.link_latency);
         let queue = &mut self.link.towards[from.peer()].queue;

@@ -325,14 +325,16 @@ impl World {
     /// Shows the oracle a node that has just run, before it sees these effects of that.
     fn show(&mut self, side: Side, effects: &[Effect], tell: impl FnOnce(&mut Oracle, &Sight)) {
         let (machine, peer) = (&self.machines[side], &self.machines[side.peer()]);
-        let is_dropped = |id: &_| effects.iter().any(|e| matches!(e, Effect::DropLink(its) if its == id));
+        let is_dropped =
+            |id: &_| effects.iter().any(|e| matches!(e, Effect::DropLink(its) if its == id));
         let sight = Sight {
             node: machine.node.as_ref().expect("it just ran"),
             link: self.link.held[side].filter(|id| !is_dropped(id)),
             replies: effects.iter().any(|effect| matches!(effect, Effect::Reply { .. })),
             calm: self.now >= self.uneasy_until && self.has_no_fault(),
             disk_is_sound: machine.disk_is_sound(),
-            peer_is_frozen: peer.paused && self.now > peer.last_ran + self.setup.config.link_timeout,
+            peer_is_frozen: peer.paused
+                && self.now > peer.last_ran + self.setup.config.link_timeout,
         };
         if self.setup.trace {
             let line = trace::status(sight.node);

@@ -11,7 +11,9 @@ use crate::content::{self, WriteId};
 pub(super) fn status(node: &Node) -> String {
     let status = node.status();
     let mut line = format!("{:?}, {:?}", status.state, status.freshness);
-    for (flag, name) in [(status.serving_through_peer, "through peer"), (status.outdated, "outdated")] {
+    for (flag, name) in
+        [(status.serving_through_peer, "through peer"), (status.outdated, "outdated")]
+    {
         line += &if flag { format!(", {name}") } else { String::new() };
     }
     for (blocks, name) in [
