@@ -104,6 +104,7 @@ impl Node {
             resync_limit_bytes_per_second: self.parts.pacing.limit,
             used_bytes: versions.store().used_bytes(),
             history,
+            remembered_generations: versions.history().generations().count() as u64,
             counters: Counters {
                 disk_syncs_total: disk.syncs,
                 disk_written_bytes_total: disk.written_bytes,
