@@ -23,6 +23,8 @@ pub(crate) enum Breach {
     NeedlessDivergence,
     FullCopy,
     NotHeld,
+    NeverWhole,
+    ResolveMovedData,
     NeverLevel,
     Crash,
 }

@@ -5,7 +5,9 @@ use crate::clock::floor;
 use crate::outcome::{Breach, Cost, Figures, Outcome, Size};
 use crate::plan::Timeline;
 
-const MAX_GENERATIONS: f64 = 32.0;
+/// Each node's lone writes, and then each node's mirrored ones. A storm is far too short to fill
+/// a history, so it is the rate that says for how many flaps a backup is recognised.
+const GENERATIONS_PER_SPLIT: f64 = 4.0;
 /// With fewer writes than this, a 99th percentile is only the slowest one.
 const MIN_WRITES_FOR_P99: u64 = 100;
 /// A working set goes on filling for a while, and an allocator keeps some slack.
@@ -63,13 +65,15 @@ fn promises(storm: &Storm) -> Vec<Target> {
             storm.outcomes.iter().map(|it| (broken(it) as f64, format!("node {}", it.name())));
         never(name, &Spread::of(each))
     };
-    let promises: [(&str, &[Breach]); 7] = [
+    let promises: [(&str, &[Breach]); 9] = [
         ("No acknowledged write is lost", &[Breach::LostWrite]),
         ("No read is wrong", &[Breach::WrongRead]),
         ("No request fails, and no node crashes", &[Breach::FailedRequest, Breach::Crash]),
         ("No one-writer pair diverges", &[Breach::NeedlessDivergence]),
         ("No pair needs a full copy", &[Breach::FullCopy]),
         ("Every pair where both wrote is held", &[Breach::NotHeld]),
+        ("Every diverged pair has whole replicas", &[Breach::NeverWhole]),
+        ("No resolve moves data", &[Breach::ResolveMovedData]),
         ("Every pair ends level", &[Breach::NeverLevel]),
     ];
     promises.map(promise).into()
@@ -131,7 +135,8 @@ fn growth(storm: &Storm, what: &str, halves: impl Fn(&Figures) -> [f64; 2]) -> T
 fn sizes(storm: &Storm) -> Vec<Target> {
     let timeline = &storm.timeline;
     let history = Spread::of_nodes(storm.nodes(), |figures| {
-        figures.sizes.iter().map(|size| size.generations as f64).fold(f64::NAN, f64::max)
+        let most = figures.sizes.iter().map(|it| it.generations as f64).fold(f64::NAN, f64::max);
+        most / (1 + figures.tally.splits + figures.kills) as f64
     });
     let idle = |name, limit, of: fn(&Cost) -> f64, show| {
         let most = |it: &Figures| it.idle.iter().flatten().map(of).fold(f64::NAN, f64::max);
@@ -140,11 +145,11 @@ fn sizes(storm: &Storm) -> Vec<Target> {
     };
     vec![
         at_most(
-            "History is at most 32 generations",
-            MAX_GENERATIONS,
-            history.max(),
+            "A split adds at most 4 generations to the history",
+            GENERATIONS_PER_SPLIT,
+            history.mean(),
             &history,
-            count,
+            |generations| format!("{generations:.2}"),
         ),
         growth(storm, "Metadata", |figures| {
             halves(

@@ -20,7 +20,7 @@ use twinvol_rig::{Namespace, Node, Settings, Side, join};
 
 use self::load::{Load, Record, Write};
 use self::side_channel::SideChannel;
-use self::story::{Event, Story, Summary};
+use self::story::{Event, Sending, Story, Summary};
 use crate::clock::Clock;
 use crate::outcome::{Breach, Figures, Outcome};
 use crate::plan::{Plan, Role, Timeline, VOLUME_BYTES};
@@ -134,7 +134,10 @@ impl Room {
         let summary = story::summarise(&story.events, &timeline.load);
         self.measure(&record, &summary, &mut outcome.figures);
         outcome.breaches.absorb(std::mem::take(&mut record.breaches));
-        self.judge(&record, &story, &summary, outcome);
+        self.judge(&record, &story, outcome);
+        let mut sendings = self.side_channel.swap(&summary.sendings)?;
+        sendings.extend_from_slice(&summary.sendings);
+        self.judge_amounts(&record, &sendings, outcome);
         self.check_ending(&record.expected, outcome)?;
         ensure!(!role.is_cut || summary.tally.splits > 0, "the cuts never separated it");
         Ok(())
@@ -178,7 +181,7 @@ impl Room {
     }
 
     /// The promises that the log and the client's record decide.
-    fn judge(&self, record: &Record, story: &Story, summary: &Summary, outcome: &mut Outcome) {
+    fn judge(&self, record: &Record, story: &Story, outcome: &mut Outcome) {
         let breaches = &mut outcome.breaches;
         for (broke, why) in &record.breaks {
             let explains = |&(time, event): &(f64, Event)| {
@@ -198,14 +201,20 @@ impl Room {
         if let Some(time) = story.first(Event::Diverged) {
             breaches.add(Breach::NeedlessDivergence, format!("at {time:.2} s, with one writer"));
         }
+    }
+
+    /// Whichever node sends, the one writer's record bounds how much it may.
+    fn judge_amounts(&self, record: &Record, sendings: &[Sending], outcome: &mut Outcome) {
+        if self.role.both_write() || !self.role.writes[self.side.index()] {
+            return;
+        }
         let answered_by = |time: f64| record.writes.partition_point(|write| write.answered < time);
-        for (blocks, apart) in summary.debts.iter().filter(|_| self.role.writes[self.side.index()])
-        {
+        for (blocks, apart) in sendings {
             let writes =
                 answered_by(apart.end + NOTICE_SECONDS) - answered_by(apart.start - NOTICE_SECONDS);
             if *blocks > (writes + UNANSWERED_ALLOWANCE) as u64 {
                 let what = format!("at {:.2} s, {blocks} blocks for {writes} writes", apart.end);
-                breaches.add(Breach::FullCopy, what);
+                outcome.breaches.add(Breach::FullCopy, what);
             }
         }
     }

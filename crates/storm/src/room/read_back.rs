@@ -57,8 +57,15 @@ impl Room {
         }
     }
 
-    /// The volume must become the winner's image, and a copy must keep the loser's.
+    /// The volume must become the winner's image, and a copy must keep the loser's. Both replicas
+    /// must have become whole by themselves, so that this moves no data.
     fn resolve(&self, [winners, losers]: [&Image; 2], outcome: &mut Outcome) -> Result<()> {
+        let is_whole = |it: &Json| it["missing_blocks"] == 0 && it["unmirrored_blocks"] == 0;
+        let before = self.wait_until(SETTLE_LIMIT, is_whole);
+        if !is_whole(&before) {
+            outcome.breaches.add(Breach::NeverWhole, format!("its status is {before}"));
+        }
+        self.side_channel.swap(&())?;
         let refusal = (self.side == self.role.winner).then(|| self.decide().err()).flatten();
         let refusal = refusal.map(|error| format!("{error:#}"));
         if let Some(refusal) = self.side_channel.swap(&refusal)?.or(refusal) {
@@ -72,6 +79,13 @@ impl Room {
         let volume = self.read_back(&self.node.uri(), outcome)?;
         compare(outcome, "the resolved volume", &volume, winners);
         let status = self.node.try_status().unwrap_or_default();
+        for counter in ["resync_bytes_sent_total", "copy_bytes_sent_total"] {
+            if status[counter] != before[counter] {
+                let what =
+                    format!("{counter} went from {} to {}", before[counter], status[counter]);
+                outcome.breaches.add(Breach::ResolveMovedData, what);
+            }
+        }
         let newest = status["copies"].as_array().and_then(|copies| copies.last());
         match newest.and_then(|copy| copy["uri"].as_str()) {
             Some(uri) => {
@@ -96,12 +110,17 @@ impl Room {
 
     /// Returns the last state seen.
     pub(super) fn wait_for(&self, states: &[&str], limit: Duration) -> String {
+        let status = self.wait_until(limit, |it| states.iter().any(|state| it["state"] == *state));
+        status["state"].as_str().unwrap_or("not answering").to_owned()
+    }
+
+    /// Returns the last status seen.
+    fn wait_until(&self, limit: Duration, condition: impl Fn(&Json) -> bool) -> Json {
         let (start, mut pause) = (Instant::now(), Duration::from_millis(50));
         loop {
             let status = self.node.try_status().unwrap_or(Json::Null);
-            let state = status["state"].as_str().unwrap_or("not answering");
-            if states.contains(&state) || start.elapsed() > limit {
-                return state.to_owned();
+            if condition(&status) || start.elapsed() > limit {
+                return status;
             }
             thread::sleep(pause);
             pause = (pause * 2).min(Duration::from_secs(2));

@@ -21,11 +21,9 @@ pub(super) enum Event {
     Refilling,
     /// Any other verdict.
     Diverged,
-    Adopted {
-        to_receive: u64,
-        to_send: u64,
-    },
     Mirroring,
+    /// The peer has asked for this many blocks.
+    Sending(u64),
     Level,
     Killed,
 }
@@ -44,15 +42,10 @@ fn parse(message: &str) -> Option<Event> {
             Event::Refilling
         }
         _ if starts(&["verdict: "]) => Event::Diverged,
-        _ => {
-            let (_, amounts) = message.strip_prefix("adopted generation ")?.split_once(": ")?;
-            let (receive, send) = amounts.split_once(" to receive, ")?;
-            let count = |text: &str| match text.split_once(' ')?.0 {
-                "no" => Some(0),
-                number => number.parse().ok(),
-            };
-            Event::Adopted { to_receive: count(receive)?, to_send: count(send)? }
-        }
+        _ => match message.strip_prefix("resync: ")?.strip_suffix(" to send")?.split_once(' ')?.0 {
+            "no" => Event::Sending(0),
+            blocks => Event::Sending(blocks.parse().ok()?),
+        },
     })
 }
 
@@ -64,6 +57,9 @@ pub(super) struct Story {
     pub events: Vec<(f64, Event)>,
 }
 
+/// The blocks that a resync set out to send, and the time since the pair was last level.
+pub(super) type Sending = (u64, Range<f64>);
+
 /// The story of the time under load.
 #[derive(Default)]
 pub(super) struct Summary {
@@ -72,8 +68,7 @@ pub(super) struct Summary {
     pub apart: Vec<Range<f64>>,
     /// From a verdict until level, or until interrupted.
     pub resyncing: Vec<Range<f64>>,
-    /// The blocks that each resync set out to move, and the time since the pair was last level.
-    pub debts: Vec<(u64, Range<f64>)>,
+    pub sendings: Vec<Sending>,
     /// `None` if it is not level now.
     pub level_since: Option<f64>,
 }
@@ -99,8 +94,10 @@ impl Story {
         }
     }
 
+    /// The last event that both nodes of a pair log.
     pub(super) fn last(&self) -> Option<Event> {
-        self.events.last().map(|&(_, event)| event)
+        let mut events = self.events.iter().map(|&(_, event)| event);
+        events.rfind(|event| !matches!(event, Event::Sending(_)))
     }
 
     pub(super) fn first(&self, wanted: Event) -> Option<f64> {
@@ -118,20 +115,21 @@ pub(super) fn summarise(events: &[(f64, Event)], span: &Range<f64>) -> Summary {
         match event {
             Event::Separated | Event::Killed => {
                 tally.splits += counts * u64::from(event == Event::Separated);
-                tally.resyncs_cut += counts * u64::from(previous == Event::Mirroring);
+                let had_begun = matches!(previous, Event::Mirroring | Event::Sending(_));
+                tally.resyncs_cut += counts * u64::from(had_begun && resyncing.is_some());
                 apart.get_or_insert(time);
                 unlevel.get_or_insert(time);
                 summary.level_since = None;
             }
-            Event::MeetingEnded => {
-                tally.meetings_cut += counts * u64::from(previous != Event::Diverged);
-            }
+            Event::MeetingEnded => tally.meetings_cut += counts,
             Event::Reconciling | Event::Refilling => drop(resyncing.get_or_insert(time)),
             Event::Diverged => {}
-            Event::Adopted { to_receive, to_send } => {
-                tally.resyncs += counts * u64::from(to_send > 0);
-                tally.blocks_to_send += counts * to_send;
-                summary.debts.push((to_receive + to_send, unlevel.unwrap_or(time)..time));
+            // The log does not say when a diverged pair's replicas are whole, so those are left out.
+            Event::Sending(blocks) => {
+                let counts = counts * u64::from(resyncing.is_some());
+                tally.resyncs += counts * u64::from(blocks > 0);
+                tally.blocks_to_send += counts * blocks;
+                summary.sendings.push((blocks, unlevel.unwrap_or(time)..time));
             }
             Event::Mirroring => summary.apart.extend(apart.take().map(|since| since..time)),
             Event::Level => {
@@ -139,8 +137,8 @@ pub(super) fn summarise(events: &[(f64, Event)], span: &Range<f64>) -> Summary {
                 summary.level_since.get_or_insert(time);
             }
         }
-        use Event::{Adopted, Mirroring, Reconciling, Refilling};
-        if !matches!(event, Reconciling | Refilling | Adopted { .. } | Mirroring) {
+        use Event::{Mirroring, Reconciling, Refilling, Sending};
+        if !matches!(event, Reconciling | Refilling | Mirroring | Sending(_)) {
             summary.resyncing.extend(resyncing.take().map(|since| since..time));
         }
         previous = event;
@@ -163,21 +161,21 @@ mod tests {
             "separated, with 1 write(s) in flight: the other node fell silent",
             "lost the link: the other node fell silent",
             "verdict: only one side wrote alone, so it is the source",
-            "adopted generation 1f: no blocks to receive, 300 blocks (1.2 MiB) to send",
             "mirroring",
+            "resync: 300 blocks (1.2 MiB) to send",
             "separated, with 0 write(s) in flight: the connection was closed",
-            "verdict: neither side wrote alone",
-            "adopted generation 2e: no blocks to receive, 1 block (4 KiB) to send",
+            "verdict: only one side wrote alone, so it is the source",
             "mirroring",
+            "resync: 1 block (4 KiB) to send",
             "level with the other node",
         ];
         let events = Vec::from_iter((0..).map(f64::from).zip(log.map(|it| parse(it).unwrap())));
         let summary = summarise(&events, &(0.0..20.0));
         let Tally { splits, meetings_cut, resyncs, resyncs_cut, .. } = summary.tally;
         assert_eq!([splits, meetings_cut, resyncs, resyncs_cut], [2, 1, 2, 1]);
-        assert_eq!(summary.apart, [0.0..4.0, 5.0..8.0]);
+        assert_eq!(summary.apart, [0.0..3.0, 5.0..7.0]);
         assert_eq!(summary.resyncing, [2.0..5.0, 6.0..9.0]);
-        assert_eq!(summary.debts, [(300, 0.0..3.0), (1, 0.0..7.0)]);
+        assert_eq!(summary.sendings, [(300, 0.0..4.0), (1, 0.0..8.0)]);
         assert_eq!(summary.level_since, Some(9.0));
     }
 }

@@ -50,7 +50,7 @@ impl Reading {
 }
 
 pub(super) fn size(node: &Node, at: f64) -> Option<Size> {
-    let generations = node.try_status()?["history"].as_array()?.len() as u64;
+    let generations = node.try_status()?["remembered_generations"].as_u64()?;
     let mut size = Size { at, generations, metadata_bytes: 0, disk_bytes: 0 };
     for file in fs::read_dir(node.settings.dir.join("data")).ok()?.flatten() {
         let bytes = file.metadata().ok()?.blocks() * 512;
