@@ -20,7 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 
-use parts::{Through, Traffic, aged, cycle, full, large, peak, peers, steady};
+use parts::{Through, Traffic, aged, cycle, full, large, peak, peers, steady, switch};
 use report::Report;
 use setup::Subject;
 
@@ -72,6 +72,8 @@ enum Part {
     Full(full::Args),
     /// Memory, restarts, snapshots and meetings with a large synthetic map
     Large(large::Args),
+    /// How long a switch, resolve and a merge hold writes, at 18 million changed blocks a side
+    Switch(switch::Args),
     /// Only the load, against any NBD servers, with a line for each second
     Load(parts::load::Args),
 }
@@ -124,6 +126,7 @@ impl Cli {
             Part::Steady(args) => self.each("steady", |s| steady::run(args, s, report)),
             Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
             Part::Large(args) => self.each("large", |s| large::run(args, s, report)),
+            Part::Switch(args) => self.each("switch", |s| switch::run(args, s, report)),
             Part::Load(args) => parts::load::run(args, report),
             Part::All { unmarked } => {
                 self.subjects()?;
@@ -141,6 +144,7 @@ impl Cli {
                     Part::Aged(defaults()?),
                     Part::Steady(steady::Args { minutes, ..defaults()? }),
                     Part::Full(full::Args { blocks: 1_000_000, real: 400_000, ..defaults()? }),
+                    Part::Switch(defaults()?),
                 ];
                 rest.iter().try_for_each(|part| self.run(part, report))
             }
@@ -159,6 +163,9 @@ impl Cli {
                 text +=
                     &targets::table(&report, &subject.name, unmarked.as_ref().map(|_| UNMARKED));
             }
+        }
+        if let (Part::Switch(_), Ok(())) = (&self.part, &outcome) {
+            text += &targets::table_for_switch(&report, &self.subjects()?[0].name);
         }
         print!("{text}");
         std::fs::write(self.out.join("report.md"), text)?;

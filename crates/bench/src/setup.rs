@@ -2,9 +2,10 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tempfile::TempDir;
 use twinvol_rig::{Node, Pair, Side};
@@ -13,12 +14,15 @@ use crate::load::{BLOCK_BYTES, Endpoint, Load, now};
 use crate::report::{CPU, DISK_BYTES, SYNCS, Sheet};
 
 pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
+pub(crate) const VOLUME_BLOCKS: u64 = VOLUME_BYTES / BLOCK_BYTES as u64;
 /// A depot's peak, in writes a second.
 pub(crate) const DEPOT_RATE: u32 = 15_000;
 /// Followed by the id of the process that owns the directory.
 const SCRATCH_PREFIX: &str = "twinvol-bench-scratch.";
 /// No resync takes this long, even at full size.
-const LONG: Duration = Duration::from_secs(1800);
+pub(crate) const LONG: Duration = Duration::from_secs(1800);
+/// Each `status` starts a process, and many of those would show in the latency.
+const RARE_POLL: Duration = Duration::from_millis(200);
 
 /// A fault also delays the writes that were already in flight, so its phase begins this early.
 pub(crate) const FOREWARNING: Duration = Duration::from_millis(100);
@@ -132,6 +136,23 @@ impl Depot {
         }
     }
 
+    /// Waits until each node of a diverged pair has all of the other's version. Up to 3511fa8 a
+    /// diverged pair fetched nothing, so there this returns at once.
+    pub(crate) fn reach_whole_replicas(&self, load: Option<&Load>) {
+        self.reach("diverged", load);
+        let is_whole = |node: &Node| {
+            let status = node.status();
+            assert!(status["state"] == "diverged", "waiting for a replica, but it is {status}");
+            ["missing_blocks", "resync_remaining_blocks"].iter().all(|field| status[field] == 0)
+        };
+        let has_ended = || {
+            let is_done = self.pair.nodes().into_iter().all(is_whole);
+            thread::sleep(if is_done { Duration::ZERO } else { RARE_POLL });
+            is_done || load.is_some_and(Load::has_ended)
+        };
+        assert!(twinvol_rig::within(LONG, has_ended), "the replicas never became whole");
+    }
+
     /// Returns how many blocks the target still lacks, which is none if it was quicker than a poll.
     pub(crate) fn reach_halfway(&self, target: Side, blocks: u64) -> u64 {
         let missing = |status: &Value| status["missing_blocks"].as_u64().unwrap_or(0);
@@ -144,6 +165,25 @@ impl Depot {
     pub(crate) fn resolve(&self, winner: Side) {
         let arguments = ["--winner", winner.name(), "--keep-clients", "--yes"];
         self.pair.node(winner).run("resolve", &arguments).ok();
+    }
+
+    /// What both nodes have sent of volumes and copies, apart from their clients' writes.
+    pub(crate) fn moved_bytes(&self) -> u64 {
+        let sent = |status: Value| {
+            let fields = ["resync_bytes_sent_total", "copy_bytes_sent_total"];
+            fields.map(|field| status[field].as_u64().expect("the status has this counter"))
+        };
+        self.pair.nodes().into_iter().flat_map(|node| sent(node.status())).sum()
+    }
+
+    /// All that has crossed the link, both ways and with its headers, by the kernel's count.
+    pub(crate) fn link_bytes(&self) -> Result<u64> {
+        let pid = self.pair.a.pid().context("a is not running")?;
+        let devices = std::fs::read_to_string(format!("/proc/{pid}/net/dev"))?;
+        let counters = devices.lines().find_map(|line| line.trim().strip_prefix("fibre:"));
+        // Eight counters for each direction, of which the first is bytes.
+        let bytes = counters.context("a has no link")?.split_whitespace().step_by(8);
+        Ok(bytes.map(str::parse::<u64>).sum::<Result<_, _>>()?)
     }
 
     pub(crate) fn peak_rss_mib(&self) -> f64 {

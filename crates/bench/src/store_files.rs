@@ -1,4 +1,4 @@
-//! A stopped node's store, opened directly, so that `large` can give it a synthetic map.
+//! A stopped node's store, opened directly, so that `large` and `switch` can give it a synthetic map.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -25,7 +25,11 @@ impl StoreFiles {
 
     pub(crate) fn fill(mut self, shape: Shape) -> Result<()> {
         synthetic::fill(&mut self, shape, &Tuning::default())?;
-        // Direct writes would have to evict these pages one by one.
+        self.forget_pages()
+    }
+
+    /// Direct writes would have to evict them one by one.
+    pub(crate) fn forget_pages(&self) -> Result<()> {
         let forget = |file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
         Ok(self.0.iter().try_for_each(forget)?)
     }

@@ -1,9 +1,10 @@
 //! The project's speed and memory targets, each judged on the median run.
 
+use clap::ValueEnum;
 use twinvol_rig::Side;
 
 use crate::parts::peak::Case;
-use crate::parts::{aged, cycle, full, peers, steady};
+use crate::parts::{aged, cycle, full, peers, steady, switch};
 use crate::report::{CPU, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number};
 
 #[derive(Clone, Copy)]
@@ -63,8 +64,14 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
     let connected = cell(cycle::CONNECTED, P99);
     let bound = times(10.0, yardstick(Some(peers::DISK_ONE), P99)).map(AtMost);
     targets.push(Target::new("connected p99, us: 10 x the disk's", connected, bound));
-    let others =
-        [cycle::SEPARATED, cycle::RESYNC, cycle::BOTH_WRITE, cycle::DIVERGED, cycle::COPY_HELD];
+    let others = [
+        cycle::SEPARATED,
+        cycle::RESYNC,
+        cycle::BOTH_WRITE,
+        cycle::FETCH,
+        cycle::DIVERGED,
+        cycle::COPY_HELD,
+    ];
     for phase in others {
         let bound = times(2.0, connected).map(AtMost);
         targets.push(Target::new(
@@ -128,6 +135,7 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
         fixed(cycle::KILL_STALL, AtMost(1000.0)),
         fixed(cycle::RECONNECT_STALL, AtMost(100.0)),
         at_full_size(fixed(full::MEETING_STALL, AtMost(100.0))),
+        fixed(cycle::RESOLVE_MOVED, AtMost(0.0)),
         fixed(cycle::FALSE_SPLITS, AtMost(0.0)),
         Target {
             short_of: minutes.map(|minutes| format!("only {minutes} of 30 minutes")),
@@ -147,7 +155,30 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
             ..Target::new("4 TiB mapped: 9 GiB, serving in 30 s", None, None)
         },
     ]);
+    targets.extend(switches(report, subject));
+    render(subject, &targets)
+}
 
+pub(crate) fn table_for_switch(report: &Report, subject: &str) -> String {
+    render(subject, &switches(report, subject))
+}
+
+fn switches(report: &Report, subject: &str) -> Vec<Target> {
+    let target = |case: switch::Case, what: &str, measure, limit| {
+        let cell = |measure| report.find(subject, Some(case.name()), measure);
+        let blocks = cell(switch::BLOCKS).map(|blocks| blocks.worst);
+        let blocks = blocks.filter(|blocks| *blocks < full::FULL_SPLIT_BLOCKS as f64);
+        Target {
+            short_of: blocks.map(|blocks| format!("only {} blocks", number(blocks))),
+            ..Target::new(format!("{} {what}", case.name()), cell(measure), Some(AtMost(limit)))
+        }
+    };
+    let holds = switch::Case::value_variants().iter();
+    let holds = holds.map(|case| target(*case, "holds writes, ms", switch::HOLD, 20.0));
+    holds.chain([target(switch::Case::Resolve, "moves data, MiB", switch::MOVED, 0.0)]).collect()
+}
+
+fn render(subject: &str, targets: &[Target]) -> String {
     let heading = [&format!("targets for {subject}"), "bound", "median (worst)", "verdict"];
     let heading = heading.map(str::to_owned).to_vec();
     markdown(&[heading].into_iter().chain(targets.iter().map(Target::line)).collect::<Vec<_>>())

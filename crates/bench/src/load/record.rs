@@ -25,6 +25,7 @@ pub(super) struct Completion {
 #[derive(Clone, Copy)]
 pub(crate) struct Written {
     pub stamp: Stamp,
+    pub sent: Duration,
     pub answered: Duration,
 }
 
@@ -87,17 +88,30 @@ impl Record {
         let span = self.span.get_or_insert(done.due..done.answered);
         *span = span.start.min(done.due)..span.end.max(done.answered);
         if remember {
-            self.blocks.insert(done.block, Written { stamp: done.stamp, answered: done.answered });
+            let Completion { stamp, sent, answered, .. } = *done;
+            self.blocks.insert(done.block, Written { stamp, sent, answered });
         }
     }
 
-    fn due_in(&self, window: Range<Duration>) -> impl Iterator<Item = &Sample> {
+    /// The latencies of several loads, as if they had been one.
+    pub(crate) fn merged(records: Vec<Record>) -> Record {
+        let mut all = Record::default();
+        for Record { seconds, span, .. } in records {
+            all.seconds.resize_with(all.seconds.len().max(seconds.len()), Vec::new);
+            all.seconds.iter_mut().zip(seconds).for_each(|(all, more)| all.extend(more));
+            let spans = all.span.into_iter().chain(span);
+            all.span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        }
+        all
+    }
+
+    fn due_in(&self, window: Range<Duration>) -> impl Iterator<Item = (Duration, &Sample)> {
         let seconds = (0..).zip(&self.seconds).take(second(window.end) + 1);
         seconds.skip(second(window.start)).flat_map(move |(second, samples)| {
             let window = window.clone();
-            samples.iter().filter(move |sample| {
-                window.contains(&Duration::new(second, sample.due_subsec_nanos))
-            })
+            let dated =
+                samples.iter().map(move |it| (Duration::new(second, it.due_subsec_nanos), it));
+            dated.filter(move |(due, _)| window.contains(due))
         })
     }
 
@@ -120,7 +134,16 @@ impl Record {
 
     /// Of the requests that were due in `window`, whenever they were answered.
     pub(crate) fn latency(&self, window: Range<Duration>) -> Latency {
-        Latency::of(self.due_in(window).map(|sample| sample.latency_micros).collect())
+        Latency::of(self.due_in(window).map(|(_, sample)| sample.latency_micros).collect())
+    }
+
+    /// The longest latency of any request that was waiting at some moment of `window`.
+    pub(crate) fn longest_wait(&self, window: Range<Duration>) -> Duration {
+        let waits = self
+            .due_in(Duration::ZERO..window.end)
+            .map(|(due, sample)| (due, Duration::from_micros(sample.latency_micros.into())));
+        let reaching = waits.filter(|(due, wait)| *due + *wait >= window.start);
+        reaching.map(|(_, wait)| wait).max().unwrap_or_default()
     }
 
     pub(crate) fn overall(&self) -> Latency {
@@ -129,7 +152,7 @@ impl Record {
 
     /// How late requests were sent: the generator's share of the latency, unless a socket filled.
     pub(crate) fn lateness(&self) -> Latency {
-        Latency::of(self.due_in(self.span()).map(|sample| sample.late_micros).collect())
+        Latency::of(self.due_in(self.span()).map(|(_, sample)| sample.late_micros).collect())
     }
 }
 
@@ -149,6 +172,8 @@ mod tests {
         let during = record.latency(ms(1500)..ms(2000));
         assert_eq!((during.count, during.p50, during.max), (500, 251_000.0, 501_000.0));
         assert_eq!(record.latency(ms(2000)..ms(9000)).max, 1000.0);
+        assert_eq!(record.longest_wait(ms(1990)..ms(2100)), ms(501));
+        assert_eq!(record.longest_wait(ms(2002)..ms(2100)), ms(1));
         assert_eq!(record.lateness().max, 500_000.0);
     }
 }

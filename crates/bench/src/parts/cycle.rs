@@ -1,5 +1,6 @@
 //! The main job under one unbroken open-loop load: connected, cut, separated, resync, divergence,
-//! resolve, and a peer that dies. Then two resyncs with no load, the second with a crash.
+//! the fetch of both replicas, resolve, and a peer that dies. Then two resyncs with no load,
+//! the second with a crash.
 
 use std::ops::Range;
 use std::thread::sleep;
@@ -14,8 +15,8 @@ use crate::plot;
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
 use crate::setup::{
-    DEPOT_RATE, Depot, FOREWARNING, Meter, Subject, VOLUME_BYTES, bytes_of, copy_on, disk_usage,
-    mib,
+    DEPOT_RATE, Depot, FOREWARNING, Meter, Subject, VOLUME_BLOCKS, VOLUME_BYTES, bytes_of, copy_on,
+    disk_usage, mib,
 };
 
 pub(crate) const CONNECTED: &str = "connected";
@@ -26,6 +27,7 @@ pub(crate) const RESYNC: &str = "resync";
 pub(crate) const LEVEL: &str = "level";
 const SECOND_CUT: &str = "second cut";
 pub(crate) const BOTH_WRITE: &str = "both write";
+pub(crate) const FETCH: &str = "fetch replicas";
 pub(crate) const DIVERGED: &str = "diverged";
 const RESOLVE: &str = "resolve";
 pub(crate) const COPY_HELD: &str = "copy held";
@@ -37,6 +39,8 @@ pub(crate) const IDLE_DISK: Measure = Lower("idle fresh node, disk MiB");
 pub(crate) const CUT_STALL: Measure = Lower("stall at a silent cut, ms");
 pub(crate) const KILL_STALL: Measure = Lower("stall when the peer is killed, ms");
 pub(crate) const RECONNECT_STALL: Measure = Lower("stall at reconnect, ms");
+pub(crate) const RESOLVE_STALL: Measure = Lower("stall at resolve, ms");
+pub(crate) const RESOLVE_MOVED: Measure = Lower("data moved by resolve, MiB");
 pub(crate) const LEVEL_SHARE: Measure = Lower("time to level / length of split");
 pub(crate) const RESYNC_RATIO: Measure = Lower("resync bytes / bytes changed");
 pub(crate) const CRASH_EXTRA: Measure = Lower("extra resync after a crash, MiB");
@@ -104,6 +108,7 @@ impl Phases<'_> {
         };
         sheet.key(CUT_STALL, stall_ms(&[CUT, SECOND_CUT]));
         sheet.key(KILL_STALL, stall_ms(&[PEER_KILLED]));
+        sheet.key(RESOLVE_STALL, stall_ms(&[RESOLVE]));
         let held =
             self.meetings.iter().map(|at| record.latency(at.start..at.end + FOREWARNING).max);
         sheet.key(RECONNECT_STALL, held.fold(0.0, f64::max) / 1e3);
@@ -130,7 +135,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     let side = args.through.side();
     let variant = format!("{} through {}", args.traffic.name(), side.name());
     let sheet = &mut report.sheet(&subject.name, &format!("cycle, {variant}"));
-    let lasts = args.split + args.phase * 7 + Duration::from_secs(10);
+    let lasts = args.split + args.phase * 11 + Duration::from_secs(10);
     let depot = subject.depot(VOLUME_BYTES, bytes_of(lasts.as_secs() * u64::from(args.rate)))?;
     let (writer, peer) = (depot.pair.node(side), depot.pair.node(side.other()));
     sheet.key(IDLE_RSS, mib(writer.usage().rss_bytes));
@@ -144,7 +149,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     let mut cycle = Cycle { args, depot: &depot, writer, peer, spec, load, phases };
     sleep(args.phase * 2);
     cycle.one_side_writes(sheet);
-    let divergence = cycle.both_sides_write()?;
+    let divergence = cycle.both_sides_write(sheet)?;
     sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib());
     cycle.peer_dies(sheet);
     cycle.phases.begin("end");
@@ -194,21 +199,25 @@ impl Cycle<'_> {
         sheet.key(FALSE_SPLITS, (self.separations() - separations) as f64);
     }
 
-    fn both_sides_write(&mut self) -> Result<Divergence> {
+    fn both_sides_write(&mut self, sheet: &mut Sheet) -> Result<Divergence> {
         let cut_at = self.cut(SECOND_CUT);
         self.phases.begin(BOTH_WRITE);
         let rival = self.spec.start(&Endpoint::volume_of(self.peer))?;
         sleep(self.args.phase);
-        self.phases.begin(DIVERGED);
+        self.phases.begin(FETCH);
         self.meet(|| self.depot.pair.link().heal());
-        self.depot.reach("diverged", Some(&self.load));
+        self.depot.reach_whole_replicas(Some(&self.load));
+        self.phases.begin(DIVERGED);
         sleep(self.args.phase);
         let record = rival.finish()?;
 
-        self.phases.begin(RESOLVE);
+        let moved = self.depot.moved_bytes();
+        let asked_at = self.phases.begin(RESOLVE);
         self.depot.resolve(self.args.through.side());
         self.depot.reach("connected", Some(&self.load));
-        self.phases.begin(COPY_HELD);
+        let to_level = self.phases.begin(COPY_HELD) - asked_at;
+        sheet.key(Lower("resolve to level, s"), to_level.as_secs_f64());
+        sheet.key(RESOLVE_MOVED, mib(self.depot.moved_bytes() - moved));
         sleep(self.args.phase);
         Ok(Divergence { cut_at, record })
     }
@@ -289,6 +298,6 @@ fn idle_resync(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> 
         depot.reach("connected", None);
         sheet.key(RESUME_EXTRA, mib(source.count(SENT) - sent) - mib(bytes_of(blocks)));
     }
-    let expected = (0..2 * blocks).map(|index| (scatter(index, VOLUME_BYTES / bytes_of(1)), stamp));
+    let expected = (0..2 * blocks).map(|index| (scatter(index, VOLUME_BLOCKS), stamp));
     check("the idle resyncs' target", &Endpoint::volume_of(target), expected).map(drop)
 }

@@ -13,11 +13,14 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use twinvol_rig::{Node, PATIENCE, Side};
 
+use super::cycle::RESOLVE_MOVED;
 use super::phase;
-use crate::load::{Action, BLOCK_BYTES, Endpoint, Pattern, Spec, Stamp, check, now, scatter};
+use crate::load::{Action, Endpoint, Pattern, Spec, Stamp, check, now, scatter};
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
-use crate::setup::{DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BYTES, bytes_of, copy_on, mib};
+use crate::setup::{
+    DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BLOCKS, VOLUME_BYTES, bytes_of, copy_on, mib,
+};
 
 /// Twenty minutes at [`DEPOT_RATE`].
 pub(crate) const FULL_SPLIT_BLOCKS: u64 = 18_000_000;
@@ -26,13 +29,11 @@ pub(crate) const RSS: Measure = Lower("peak RSS with the split written, MiB");
 pub(crate) const MEETING_STALL: Measure = Lower("stall at reconnect after the long split, ms");
 pub(crate) const RESTART: Measure = Lower("crash to first read, no peer, s");
 
-const VOLUME_BLOCKS: u64 = VOLUME_BYTES / BLOCK_BYTES as u64;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum Case {
     /// One side wrote: resync under load, with a crash halfway
     Resync,
-    /// Both wrote: resolve under load
+    /// Both wrote: the fetch of both replicas, and resolve, under load
     Diverged,
 }
 
@@ -184,6 +185,8 @@ fn both_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     let judged_at = now();
     depot.pair.a.run("diff", &[]).ok();
     let compared_at = now();
+    depot.reach_whole_replicas(Some(&load));
+    let (moved, whole_at) = (depot.moved_bytes(), now());
     depot.resolve(Side::A);
     let resolved_at = now();
     depot.reach("connected", Some(&load));
@@ -193,11 +196,13 @@ fn both_wrote(args: &Args, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     for (row, window) in [
         ("meeting", healed_at..judged_at),
         ("diff command", judged_at..compared_at),
-        ("resolve command", compared_at..resolved_at),
-        ("resync and copy", resolved_at..level_at),
+        ("fetch replicas", compared_at..whole_at),
+        ("resolve command", whole_at..resolved_at),
+        ("until level", resolved_at..level_at),
     ] {
         phase(row, window, &record, sheet);
     }
+    sheet.key(RESOLVE_MOVED, mib(depot.moved_bytes() - moved));
     sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib());
     report_level(args, level_at - compared_at, sheet);
 

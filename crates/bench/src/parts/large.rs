@@ -37,8 +37,6 @@ pub(crate) enum Case {
     Flaps,
     /// Each side has changed all of its map: `diff`, again and again, under load
     Diff,
-    /// A cut near the end of that resync, and the write that makes the target go back to its image
-    Fork,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -75,7 +73,6 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
             )?,
             Case::Diff => diff(shape, &depot, &mut report.sheet(&subject.name, "large, diff"))?,
             Case::Flaps => flaps(shape, &depot, &mut report.sheet(&subject.name, "large, flaps"))?,
-            Case::Fork => fork(shape, &depot, &mut report.sheet(&subject.name, "large, fork"))?,
             Case::Resync => {
                 resync(args, shape, &depot, &mut report.sheet(&subject.name, "large, resync"))?
             }
@@ -194,30 +191,6 @@ fn diff(shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
     times.sort_by(f64::total_cmp);
     sheet.key(Lower("diff --json, median s"), times[RUNS / 2]);
     sheet.key(Lower("diff --json, slowest s"), times[RUNS - 1]);
-    Ok(())
-}
-
-fn fork(shape: Shape, depot: &Depot, sheet: &mut Sheet) -> Result<()> {
-    let (source, target) = (&depot.pair.a, &depot.pair.b);
-    StoreFiles::of(source)?.fill(shape)?;
-    StoreFiles::of(target)?.fill(Shape { changed: false, ..shape })?;
-    depot.pair.link().heal();
-    depot.pair.start();
-    let near_the_end = 1..=u64::from(shape.blocks / 20);
-    target.wait_until("most of the resync", 20 * PATIENCE, |status| {
-        status["missing_blocks"].as_u64().is_some_and(|missing| near_the_end.contains(&missing))
-    });
-    depot.pair.separate();
-    let mut client = Endpoint::volume_of(target).connect()?;
-    let mut write = || {
-        let began_at = now();
-        client.write(0, &[1; 4096]).map(|()| (now() - began_at).as_secs_f64() * 1000.0)
-    };
-    sheet.key(Lower("the write that forks, ms"), write()?);
-    let later = (0..5000).map(|_| write()).collect::<Result<Vec<_>, _>>()?;
-    sheet.key(Lower("longest of the next writes, ms"), later.into_iter().fold(0.0, f64::max));
-    ensure!(!target.copies().is_empty(), "the resync ended before the cut");
-    memory("target", target, sheet);
     Ok(())
 }
 

@@ -8,6 +8,7 @@ pub(crate) mod load;
 pub(crate) mod peak;
 pub(crate) mod peers;
 pub(crate) mod steady;
+pub(crate) mod switch;
 
 use std::ops::Range;
 use std::time::Duration;
