@@ -31,7 +31,9 @@ The core fails such a write if the daemon tells it two things: that a client has
 | Sends that command, and shuts down only its sending half, as libnbd does | Completed |
 
 To tell the last two apart, the rest of the input is read, past the quota if need be, and its headers are walked before anything is submitted.
-Over TCP a close looks like the last case until a reply is refused. Those writes keep their dates, so they still cannot overtake the other node's.
+Over TCP a close looks like the last case until a reply is refused. The first guess was that the dates would cover this. They protect only blocks that the peer wrote:
+of 500 writes sent to a paused node before `NBD_CMD_DISC` and a close, the 250 that overlapped failed, and the other 250 landed. So such a client now counts as gone
+once `link_timeout` has passed with no reply to try. One that really waits then sees its connection close, and none of those writes was acknowledged.
 
 ## Attach
 

@@ -59,6 +59,9 @@ pub struct Status {
     pub outdated: bool,
     /// Written on this side since the last version that both volumes had.
     pub changed_blocks: u64,
+    /// When the first of those was, by this node's clock.
+    #[serde(default)]
+    pub first_change_unix_seconds: Option<u64>,
     /// In flight when mirroring last ended, and not yet settled.
     pub doubt_blocks: u64,
     /// What this node has yet to fetch, of the peer's volume and of copies.

@@ -93,6 +93,9 @@ impl Node {
             serving_through_peer: session.is_some_and(Session::serves_through_peer),
             outdated: ledger.outdated && !ledger.empty,
             changed_blocks,
+            first_change_unix_seconds: versions
+                .first_change_unix_seconds()
+                .filter(|_| changed_blocks > 0),
             doubt_blocks,
             missing_blocks: missing + versions.missing_in_copies(),
             unmirrored_blocks: self.unmirrored_blocks(),

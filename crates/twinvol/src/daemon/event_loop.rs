@@ -148,7 +148,12 @@ impl EventLoop {
                 registry,
                 waker.clone(),
             )?,
-            clients: Clients::new(parts.nbd_listener, parts.nbd_tls, registry)?,
+            clients: Clients::new(
+                parts.nbd_listener,
+                parts.nbd_tls,
+                config.link_timeout,
+                registry,
+            )?,
             disk: Drive::new(engine, parts.files, registry, waker.clone())?,
             supervisor,
             machine: Machine::join(settings, config.scrub_bytes_per_second),

@@ -40,7 +40,7 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
         ("size_bytes", status.size_bytes, "The size of the volume"),
         ("used_bytes", status.used_bytes, "Data held for the volume, the replica and the copies"),
         ("changed_bytes", block_bytes(status.changed_blocks), "Written here, and not in the other node's volume"),
-        ("changed_age_seconds", age(report.first_lone_write_unix_seconds()), "Since the first of those writes"),
+        ("changed_age_seconds", age(status.first_change_unix_seconds), "Since the first of those writes"),
         ("missing_bytes", block_bytes(status.missing_blocks), "Yet to be fetched from the other node"),
         ("unmirrored_bytes", block_bytes(status.unmirrored_blocks), "Of this node's volume, on this disk only"),
         ("peer_unmirrored_bytes", block_bytes(status.peer_unmirrored_blocks), "Of the other node's volume, on its disk only, as far as this node knows"),

@@ -70,13 +70,6 @@ impl Report {
     pub(crate) fn has(&self, check: Check) -> bool {
         self.findings.iter().any(|finding| finding.id == check.id)
     }
-
-    /// Of the writes that the other node's volume lacks.
-    pub fn first_lone_write_unix_seconds(&self) -> Option<u64> {
-        let since_shared = self.status.history.iter().rev().take_while(|it| it.node.is_some());
-        let first = since_shared.last().filter(|_| self.status.changed_blocks > 0);
-        first.map(|generation| generation.began_unix_seconds)
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -82,8 +82,7 @@ pub fn render(report: &Report) -> String {
         row("resync", &progress(report));
     }
     if status.changed_blocks > 0 {
-        let since =
-            report.first_lone_write_unix_seconds().map(|time| format!(", since {}", ago(time)));
+        let since = status.first_change_unix_seconds.map(|time| format!(", since {}", ago(time)));
         let changed = format!(
             "{} that the other volume lacks{}",
             blocks(status.changed_blocks),
@@ -198,14 +197,16 @@ pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
         State::Failed if status.serving_through_peer => (
             "This node's disk is out of service. Its clients are served from the other node's \
              disk, and their writes are on that disk only.",
-            Some("See to this disk. Once it is repaired or replaced, run `twinvol attach`."),
+            Some(
+                "See to this disk. If it must be repaired or replaced, then run `twinvol attach`.",
+            ),
         ),
         State::Failed => (
             "This node's disk is out of service, and the other node is away or lacks some of its \
              writes, so clients are not served.",
             Some(
-                "Move clients to the other node, and see to this disk. Once it is repaired or \
-                 replaced, run `twinvol attach`.",
+                "Move clients to the other node, and see to this disk. If it must be repaired or \
+                 replaced, then run `twinvol attach`.",
             ),
         ),
     }

@@ -3,7 +3,8 @@
 //! A client has *gone* once nobody can be waiting for its replies: its socket is closed or reset,
 //! or its input ends without `NBD_CMD_DISC`. libnbd sends that command, shuts down only its sending
 //! half, and waits, so such a client is served to the end. Over TCP that looks the same as a close,
-//! until the first reply is refused; the date on each write covers that gap.
+//! until a reply is refused. So there it counts as gone too, once there has been no reply to try for
+//! as long as it takes the peer to go on alone.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -66,6 +67,8 @@ pub(super) struct Client {
     input_ended: bool,
     /// It has sent `NBD_CMD_DISC`, which may still lie in `input`.
     asked_to_disconnect: bool,
+    is_tcp: bool,
+    last_sent: Duration,
     /// Parsed, but not yet within the quota.
     held_back: Option<Request>,
     /// The size of the large payload that is being read.
@@ -99,6 +102,8 @@ impl Client {
             request_sent_after: Duration::ZERO,
             input_ended: false,
             asked_to_disconnect: false,
+            is_tcp,
+            last_sent: Duration::ZERO,
             held_back: None,
             reserved_bytes: 0,
             charged_bytes: 0,
@@ -233,6 +238,14 @@ impl Client {
         Ok(!self.asked_to_disconnect)
     }
 
+    /// If it may have closed without our seeing that: the last time that it was surely there, or
+    /// would have been found out.
+    pub(super) fn in_doubt_since(&self) -> Option<Duration> {
+        let has_requests = self.submitted != Load::NONE || self.is_waiting();
+        let is_hidden = self.is_tcp && self.stream.input_ends() && !self.has_unsent();
+        (has_requests && is_hidden).then(|| self.last_sent.max(self.read_sent_after))
+    }
+
     fn admit(&mut self, quota: &mut Quota, more: Load) -> bool {
         self.charge(quota);
         let allowed = quota.allows(self.submitted + Load::bytes(self.charged_bytes), more);
@@ -249,8 +262,11 @@ impl Client {
         self.charged_bytes = bytes;
     }
 
-    pub(super) fn send(&mut self, quota: &mut Quota) -> io::Result<()> {
+    pub(super) fn send(&mut self, now: Duration, quota: &mut Quota) -> io::Result<()> {
         self.charge(quota);
+        if self.has_unsent() {
+            self.last_sent = now;
+        }
         for _ in 0..WRITES_PER_TURN {
             self.moved_bytes += self.stream.send(self.nbd.output())?;
         }

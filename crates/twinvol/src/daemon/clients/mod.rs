@@ -40,6 +40,7 @@ pub(crate) struct Clients {
     /// Gone once the daemon is stopping.
     listener: Option<Listener>,
     tls: Option<Arc<ServerConfig>>,
+    link_timeout: Duration,
     clients: Slab<Client>,
     /// Those that may have something to do. An idle client costs a turn nothing.
     active: Vec<usize>,
@@ -70,11 +71,13 @@ impl Clients {
     pub(crate) fn new(
         listener: Socket,
         tls: Option<Arc<ServerConfig>>,
+        link_timeout: Duration,
         registry: &Registry,
     ) -> io::Result<Clients> {
         Ok(Clients {
             listener: Some(Listener::new(listener, registry, token::NBD_LISTENER)?),
             tls,
+            link_timeout,
             clients: Slab::new(),
             active: Vec::new(),
             submitted: Slab::new(),
@@ -141,8 +144,12 @@ impl Clients {
     pub(crate) fn submit(&mut self, now: Duration, node: &mut Node, scratch: &mut [u8]) {
         let mut ended = Vec::new();
         for &key in &self.active {
-            match self.clients[key].has_gone(&mut self.quota, scratch) {
-                Ok(false) => {}
+            let client = &mut self.clients[key];
+            match client.has_gone(&mut self.quota, scratch) {
+                Ok(false)
+                    if client
+                        .in_doubt_since()
+                        .is_none_or(|since| now <= since + self.link_timeout) => {}
                 outcome => ended.push((key, outcome.err())),
             }
         }
@@ -201,11 +208,12 @@ impl Clients {
         let mut ended = Vec::new();
         self.active.retain(|&key| {
             let client = &mut self.clients[key];
-            let failure = client.send(&mut self.quota).err();
+            let failure = client.send(now, &mut self.quota).err();
             if failure.is_some() || client.is_finished() {
                 ended.push((key, failure));
             }
-            client.active = client.has_work() || client.is_waiting();
+            client.active =
+                client.has_work() || client.is_waiting() || client.in_doubt_since().is_some();
             client.active
         });
         for (key, failure) in ended {
@@ -224,7 +232,7 @@ impl Clients {
     /// Replies that are already due are sent if the socket takes them at once.
     fn disconnect_where(&mut self, now: Duration, test: impl Fn(&Client) -> bool) {
         for key in self.keys_where(test) {
-            let _ = self.clients[key].send(&mut self.quota);
+            let _ = self.clients[key].send(now, &mut self.quota);
             self.close(now, key, None);
         }
     }
