@@ -77,7 +77,7 @@ fn both_logs_tell_the_story_with_who_asked_on_which_node_and_how_many_blocks() {
             json!({ "outcome": "diverged", "changed_blocks": own, "peer_changed_blocks": other });
         assert_one(&audit, "verdict", verdict);
         let resolve = json!({
-            "asker": root_for("alice", "b"), "winner": "a", "to_loser_blocks": 120,
+            "asker": root_for("alice", "b"), "winner": "a", "loser": "b",
             "copy": copy, "copy_blocks": 30,
         });
         assert_one(&audit, "resolve", resolve);
@@ -102,20 +102,20 @@ fn both_logs_tell_the_story_with_who_asked_on_which_node_and_how_many_blocks() {
 }
 
 #[test]
-fn a_revert_is_logged_with_who_asked() {
+fn a_promotion_is_logged_with_who_asked() {
     let pair = depot().cuttable().start();
-    pair.separate();
-    Record::written(&pair.a, 0..500);
-    pair.limit_resync(PAUSE);
-    pair.rejoin("resyncing");
-    Record::written(&pair.b, 1000..1007);
+    diverge(&pair);
+    pair.wait_for_replicas();
     pair.a.kill();
     pair.b.wait_for("separated");
-    sudo(&pair.b, "carol", "revert", &[]);
+    let replica = copy_id(&copy_of(&pair.b, "a")).to_owned();
+    sudo(&pair.b, "carol", "promote", &[&replica]);
     pair.b.kill();
-    let revert =
-        json!({ "asker": root_for("carol", "b"), "missing_blocks": 500, "copy_blocks": 7 });
-    assert_one(&pair.b.run("audit", &["--json"]).json(), "revert", revert);
+    let (audit, left) = (pair.b.run("audit", &["--json"]).json(), copy_of(&pair.b, "b"));
+    let promote =
+        json!({ "asker": root_for("carol", "b"), "promoted": replica, "copy": left["id"] });
+    assert_one(&audit, "promote", promote);
+    assert_one(&audit, "copy", json!({ "copy": left["id"], "writer": "b", "copy_blocks": 30 }));
 }
 
 /// What the log says is held must be what the store holds, and each copy must have its resolve.
@@ -123,7 +123,7 @@ fn a_revert_is_logged_with_who_asked() {
 fn assert_log_matches_store(node: &Node, audit: &Value) {
     let ids = |event| all(audit, event).into_iter().map(|entry| entry["copy"].clone());
     let mut held: Vec<_> = ids("copy").collect();
-    for gone in ids("release").chain(ids("undone")).filter(|copy| !copy.is_null()) {
+    for gone in ids("release") {
         held.remove(held.iter().position(|copy| *copy == gone).expect("only a copy can go"));
     }
     // The store lists by age, so a copy whose release was cut short returns to its old place.
@@ -158,10 +158,7 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
             assert_log_matches_store(node, &node.run("audit", &["--json"]).json());
         }
         pair.start();
-        wait_until("the pair settles", || {
-            let states = pair.nodes().map(Node::state);
-            states == ["connected"; 2] || states == ["diverged"; 2]
-        });
+        pair.settle();
         // Now, because the next round's load would write over a loss.
         record.assert_on(&pair.a);
         if pair.b.state() == "connected" {

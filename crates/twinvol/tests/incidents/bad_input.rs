@@ -180,7 +180,10 @@ fn commands_that_make_no_sense_now_are_refused() {
     let (pair, record) = pair_with_sales();
     assert_mentions(&resolve(&pair.a, "a", &[]).refused(), "not diverged");
     assert_mentions(&pair.a.run("release", &["0badc0de", "--yes"]).refused(), "no such");
-    pair.a.run("revert", &["--yes"]).refused();
+    assert_mentions(&pair.a.run("promote", &["0badc0de", "--yes"]).refused(), "no such");
+    for command in ["accept", "empty"] {
+        pair.a.run(command, &["--yes"]).refused();
+    }
     assert!(!pair.a.run("trust", &["not a key"]).succeeded());
 
     let precious = pair.scratch().join("precious");

@@ -135,19 +135,8 @@ assert extents(nbd.CMD_FLAG_REQ_ONE) == [4096, hole], extents(nbd.CMD_FLAG_REQ_O
 
 #[test]
 fn prometheus_and_a_browser_see_the_state() {
-    use std::io::{Read, Write};
     let pair = depot().http().start();
-    let get = |path: &str| {
-        let address = twinvol_rig::nbd::Address::Tcp(pair.a.settings.http.clone().unwrap());
-        let mut socket = pair.a.dial(&address, twinvol_rig::PATIENCE).unwrap();
-        let request =
-            format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
-        socket.write_all(request.as_bytes()).unwrap();
-        let mut response = String::new();
-        socket.read_to_string(&mut response).unwrap();
-        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
-        response
-    };
+    let get = |path| http_get(&pair.a, path);
     assert_mentions(&get("/metrics"), r#"state="connected"} 1"#);
     assert_mentions(&get("/metrics"), "twinvol_changed_bytes{");
     assert_mentions(&get("/metrics"), "# eof");

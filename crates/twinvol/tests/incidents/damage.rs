@@ -1,38 +1,13 @@
 //! Disks that flip bits, fail or hang.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::fs;
 
 use twinvol_rig::nbd::errno;
-use twinvol_rig::{Node, PATIENCE, Side};
+use twinvol_rig::{Node, PATIENCE, Pair, Side};
 
 use crate::support::*;
 
 const NO_SCRUB: &str = "scrub_per_second = '0'";
-
-fn flip_bit(path: &Path, offset: u64) {
-    let file = File::options().read(true).write(true).open(path).unwrap();
-    let mut byte = [0];
-    file.read_exact_at(&mut byte, offset).unwrap();
-    file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
-    file.sync_all().unwrap();
-}
-
-/// The offsets of the 4 KiB pages of a file that satisfy `wanted`.
-fn pages(path: &Path, wanted: impl Fn(&[u8]) -> bool) -> Vec<u64> {
-    let bytes = fs::read(path).unwrap();
-    let pages = (0..).step_by(4096).zip(bytes.chunks(4096));
-    pages.filter(|(_, page)| wanted(page)).map(|(offset, _)| offset).collect()
-}
-
-/// Flips a bit wherever the node's disk holds this block's content.
-fn rot(node: &Node, record: &Record, block: u64) {
-    let (path, content) = (data_dir(node).join("blocks"), record.content(block));
-    let found = pages(&path, |page| page == content);
-    assert!(!found.is_empty(), "block {block} is not on {}'s disk", node.settings.name);
-    found.iter().for_each(|offset| flip_bit(&path, offset + 2000));
-}
 
 #[track_caller]
 fn wait_for_repairs(node: &Node, count: u64) {
@@ -91,6 +66,51 @@ fn a_damaged_block_is_eio_if_the_peer_has_no_good_copy_of_that_version() {
     on_a.part(0..20).assert_on(&pair.a);
 }
 
+/// `a` wrote `new` alone, and can no longer read the `lost` blocks of it. Then it dies too.
+fn only_these_are_lost(pair: &Pair, mut new: Record, lost: &[u64]) {
+    pair.link().heal();
+    let status = pair.b.wait_for("connected");
+    assert_eq!(status["lost_blocks"], lost.len());
+    assert_ne!(status["health"], "ok");
+
+    pair.a.kill();
+    new.without(lost).assert_on(&pair.b);
+    let mut client = pair.b.client();
+    for block in lost {
+        let outcome = client.read(block * BLOCK, 4096).map(drop).map_err(|error| error.errno());
+        assert_eq!(outcome, Err(Some(errno::EIO)), "block {block} has only an older version here");
+    }
+
+    new.write(&pair.b, lost.iter().copied());
+    pair.a.start();
+    pair.assert_level(&new);
+    assert_eq!(pair.nodes().map(|node| node.count("lost_blocks")), [0, 0]);
+}
+
+#[test]
+fn rotten_blocks_on_the_source_hold_up_nothing_else() {
+    let pair = depot().cuttable().config(NO_SCRUB).start();
+    let mut record = Record::written(&pair.a, 0..2000);
+    pair.separate();
+    record.write(&pair.a, 0..2000);
+    let lost = Vec::from_iter((7..2000).step_by(100));
+    lost.iter().for_each(|&block| rot(&pair.a, &record, block));
+    only_these_are_lost(&pair, record, &lost);
+}
+
+#[test]
+fn an_unreadable_sector_on_the_source_does_not_take_its_neighbours_with_it() {
+    wait_for_turn();
+    let disk = ScratchedDisk::new();
+    let depot = depot().cuttable().config(NO_SCRUB).config("disk_timeout = '60s'");
+    let pair = depot.dir(Side::A, disk.join("a")).start();
+    let mut record = Record::written(&pair.a, 0..200);
+    pair.separate();
+    record.write(&pair.a, 0..200);
+    disk.scratch(&record.content(100));
+    only_these_are_lost(&pair, record, &[100]);
+}
+
 #[test]
 fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
     let pair = depot().config("peer_search = '100ms'").start();
@@ -139,7 +159,7 @@ fn a_flipped_bit_in_any_page_of_metadata_is_never_served() {
 }
 
 #[test]
-fn a_disk_that_fails_takes_its_node_out_while_the_peer_goes_on() {
+fn a_disk_that_fails_is_left_out_until_it_is_repaired_and_its_node_restarted() {
     wait_for_turn();
     let disk = FaultyDisk::new();
     let pair = depot().dir(Side::A, disk.join("a")).start();
@@ -149,10 +169,9 @@ fn a_disk_that_fails_takes_its_node_out_while_the_peer_goes_on() {
     pair.a.wait_for("failed");
     load.assert_advancing();
     assert_eq!(pair.b.state(), "separated");
-    if let Ok(mut client) = pair.a.connect(&pair.a.uri(), PATIENCE) {
-        assert!(client.write(0, b"sale").is_err());
-        assert!(client.read(0, 4096).is_err());
-    }
+    // Even with the whole directory on that disk, its clients go on through the peer.
+    record.write(&pair.a, 1000..1100);
+    record.part(1000..1100).assert_on(&pair.a);
 
     pair.a.kill();
     disk.repair();

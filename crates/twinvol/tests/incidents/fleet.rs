@@ -271,7 +271,7 @@ fn strangers_at_the_admin_port_keep_out_neither_operators_nor_clients() {
     let descriptors = held("fd");
 
     // Some say nothing, some begin a long handshake and never end it, and some speak in the clear.
-    let openings: [&[u8]; 3] = [b"", b"\x16\x03\x01\x40\x00\x01\x00\xff\x00", b"\"revert\"\n"];
+    let openings: [&[u8]; 3] = [b"", b"\x16\x03\x01\x40\x00\x01\x00\xff\x00", b"\"accept\"\n"];
     let mut strangers = Vec::from_iter(openings.iter().cycle().take(300).map(|opening| {
         let mut stream = TcpStream::connect(&address).unwrap();
         stream.write_all(opening).unwrap();

@@ -1,7 +1,7 @@
 //! A full disk refuses writes, loses nothing, and recovers once there is room.
 
 use twinvol_rig::nbd::errno;
-use twinvol_rig::{Node, Side};
+use twinvol_rig::{Node, PATIENCE, Side, wait_until};
 
 use crate::support::*;
 
@@ -21,6 +21,8 @@ fn a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers() {
     // Now the copy alone holds its surroundings, so giving them up would make room.
     record.write(&pair.a, 0..3000);
 
+    // With the link up, the writes would go on through the peer.
+    pair.separate();
     disk.fill();
     let error = record.try_write(&mut pair.b.client(), 3000..100_000).unwrap_err();
     assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
@@ -40,7 +42,7 @@ fn a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers() {
     assert_copy(&pair.b);
 
     disk.make_room();
-    pair.wait_for("connected");
+    pair.rejoin("connected");
     record.write(&pair.b, 100_000..105_000);
     pair.assert_level(&record);
     pair.nodes().into_iter().for_each(assert_copy);
@@ -52,9 +54,12 @@ fn a_peer_whose_disk_is_full_does_not_stop_sales() {
     let disk = Mount::small(512 * MIB);
     let pair = depot().dir(Side::A, disk.join("a")).start();
     disk.fill();
-    let record = Record::written(&pair.b, 0..20_000);
+    let mut record = Record::written(&pair.b, 0..20_000);
     wait_for_problem(&pair.a, "full");
     assert_ne!(pair.b.state(), "connected");
+    // The full node's own clients go on too, through the other.
+    record.write(&pair.a, 19_000..25_000);
+    record.assert_on(&pair.a);
     disk.make_room();
     pair.assert_level(&record);
 }
@@ -83,17 +88,39 @@ fn a_node_that_filled_up_alone_still_hands_its_sales_to_the_peer() {
 }
 
 #[test]
-fn a_target_with_no_room_for_two_versions_gives_up_its_last_whole_image_and_gets_level() {
+fn a_target_with_no_room_for_a_replica_keeps_its_volume_until_an_operator_empties_it() {
     wait_for_turn();
     let disk = Mount::small(512 * MIB);
     let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
-    let mut record = Record::written(&pair.a, 0..20_000);
+    let old = Record::written(&pair.a, 0..20_000);
     pair.separate();
     disk.fill();
+    let mut record = old.clone();
     record.write(&pair.a, 0..20_000);
     pair.link().heal();
+    wait_for_problem(&pair.b, "twinvol empty");
+    wait_for_problem(&pair.a, "full");
+
+    // Without the link nothing shows that the peer still has those writes.
+    pair.link().cut();
+    pair.b.wait_until("the link is lost", PATIENCE, |status| status["linked"] == false);
+    pair.b.run("empty", &["--yes"]).refused();
+    old.assert_on(&pair.b);
+    pair.link().heal();
+    pair.b.wait_until("it is a guest", PATIENCE, |status| status["serving_through_peer"] == true);
+    record.assert_on(&pair.b);
+
+    let load = Load::start(&pair.a, &record, 0..1000);
+    pair.a.run("empty", &["--yes"]).refused();
+    assert_mentions(&pair.b.run("empty", &[]).refused(), "--yes");
+    pair.b.run("empty", &["--yes"]).ok();
+    pair.wait_for("connected");
+    load.finish(&mut record);
     pair.assert_level(&record);
-    assert_mentions(&pair.b.log(), "last whole image was given up");
+    pair.a.kill();
+    record.assert_on(&pair.b);
+    disk.make_room();
+    wait_until("it is on record", || pair.b.run("audit", &[]).ok().contains(" empty "));
 }
 
 #[test]
@@ -102,16 +129,21 @@ fn a_loser_too_full_to_take_the_winners_blocks_keeps_its_own() {
     let disk = Mount::small(512 * MIB);
     let pair = depot().cuttable().dir(Side::B, disk.join("b")).start();
     pair.separate();
-    let on_a = Record::written(&pair.a, 0..10_000);
+    let mut on_a = Record::written(&pair.a, 0..10_000);
     let on_b = Record::written(&pair.b, 0..10_000);
-    pair.rejoin("diverged");
     disk.fill();
-    resolve(&pair.a, "a", &[]).ok();
+    pair.link().heal();
     wait_for_problem(&pair.b, "full");
-    on_b.assert_in(&mut open_copy(&pair.b, &pair.b.copies()[0]), "the copy on the full disk");
+    wait_for_problem(&pair.a, "full");
+    resolve(&pair.a, "a", &[]).refused();
+    pair.b.run("empty", &["--yes"]).refused();
+    on_a.write(&pair.a, 0..100);
+    on_b.assert_on(&pair.b);
     on_a.assert_on(&pair.a);
 
     disk.make_room();
+    pair.wait_for_replicas();
+    resolve(&pair.a, "a", &[]).ok();
     pair.assert_level(&on_a);
     for node in pair.nodes() {
         on_b.assert_in(&mut open_copy(node, &node.copies()[0]), "the copy");
@@ -148,9 +180,8 @@ fn a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins() {
     disk.fill();
     record.write(&pair.b, 3000..10_000);
     pair.a.wait_for("failed");
-    let error = record.try_write(&mut pair.a.client(), 20_000..20_001).unwrap_err();
+    record.write(&pair.a, [20_000]);
     disk.make_room();
     pair.assert_level(&record);
-    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
     assert_mentions(&pair.a.log(), "the disk is full, and refused a write of");
 }

@@ -1,7 +1,6 @@
-//! A cut in the middle of a resync: the target never serves a mix of old and new.
+//! A cut in the middle of a resync leaves the target's volume as it was: old, whole and writable.
 
 use twinvol_rig::Pair;
-use twinvol_rig::nbd::errno;
 
 use crate::support::*;
 
@@ -11,15 +10,15 @@ const SPARE: u64 = BLOCKS;
 
 struct HalfWay {
     pair: Pair,
-    /// What `b` held before the resync: its last whole image.
+    /// What `b` itself acknowledged before the split.
     old: Record,
     new: Record,
 }
 
 /// `a` rewrote everything alone, and `b` has received part of it.
 fn half_way() -> HalfWay {
-    let pair = depot().cuttable().config("missing_wait = '300ms'").start();
-    let old = Record::written(&pair.a, 0..=SPARE);
+    let pair = depot().cuttable().start();
+    let old = Record::written(&pair.b, 0..=SPARE);
     pair.separate();
     let mut new = old.clone();
     new.write(&pair.a, 0..BLOCKS);
@@ -30,19 +29,60 @@ fn half_way() -> HalfWay {
 }
 
 #[test]
-fn an_unused_target_serves_its_last_whole_image_and_reading_it_changes_nothing() {
+fn a_target_that_nobody_used_serves_its_old_volume_and_says_that_it_is_behind() {
     let HalfWay { pair, old, new } = half_way();
     pair.separate();
-    assert_eq!(pair.b.status()["serving_whole_image"], true);
-    old.assert_on(&pair.b);
-    pair.b.kill();
-    pair.b.start();
-    old.assert_on(&pair.b);
+    for _ in 0..2 {
+        assert_eq!(pair.b.status()["freshness"], "behind");
+        old.assert_on(&pair.b);
+        pair.b.kill();
+        pair.b.start();
+    }
 
     pair.limit_resync(RESUME);
     pair.link().heal();
     pair.assert_level(&new);
-    assert_eq!(pair.b.status()["has_whole_image"], false);
+    assert_eq!(pair.b.status()["freshness"], "current");
+    assert!(pair.b.copies().is_empty());
+}
+
+#[test]
+fn one_read_on_the_target_before_the_cut_leaves_every_block_readable() {
+    let HalfWay { pair, old, new } = half_way();
+    let mut reader = pair.b.client();
+    new.try_read(&mut reader, [1500], "the target").unwrap();
+    pair.separate();
+
+    old.without(&[1500]).assert_on(&pair.b);
+    let data = pair.b.client().read(1500 * BLOCK, 4096).unwrap();
+    assert!(data == old.content(1500) || data == new.content(1500));
+    // This connection may be closed, but must not see the block go back, which would panic.
+    let _ = new.try_read(&mut reader, [1500], "the first connection");
+
+    pair.limit_resync(RESUME);
+    pair.link().heal();
+    pair.assert_level(&new);
+    assert!(pair.b.copies().is_empty());
+}
+
+#[test]
+fn a_target_reads_its_own_writes_after_the_cut_and_they_make_no_divergence() {
+    let HalfWay { pair, mut old, mut new } = half_way();
+    let own = Record::written(&pair.b, (0..=SPARE).step_by(100));
+    old.add(own.clone());
+    new.add(own);
+    pair.separate();
+    for _ in 0..2 {
+        old.assert_on(&pair.b);
+        new.assert_on(&pair.a);
+        pair.b.kill();
+        pair.b.start();
+    }
+
+    new.write(&pair.a, 50..150);
+    pair.limit_resync(RESUME);
+    pair.link().heal();
+    pair.assert_level(&new);
     assert!(pair.b.copies().is_empty());
 }
 
@@ -59,21 +99,23 @@ fn an_export_on_the_target_is_refused_until_the_resync_is_over() {
 }
 
 #[test]
-fn writing_on_the_last_whole_image_forks_and_an_operator_decides() {
-    let HalfWay { pair, old: mut forked, new } = half_way();
+fn writing_on_the_old_volume_is_a_divergence_and_an_operator_decides() {
+    let HalfWay { pair, old: mut on_b, new } = half_way();
     pair.separate();
-    forked.write(&pair.b, [SPARE]);
-    forked.assert_on(&pair.b);
+    on_b.write(&pair.b, [SPARE]);
+    // A part of a block needs the rest of it.
+    pair.b.client().write((SPARE - 1) * BLOCK, &on_b.content(SPARE - 1)[..100]).unwrap();
+    on_b.assert_on(&pair.b);
 
     // `a` has not written since the cut, yet `b` must not become the source.
     pair.limit_resync(RESUME);
     pair.rejoin("diverged");
     new.assert_on(&pair.a);
-    forked.assert_on(&pair.b);
+    on_b.assert_on(&pair.b);
 
     // Even the wrong choice loses nothing: all that `a` wrote before the resync counts as its own.
     resolve(&pair.a, "b", &[]).ok();
-    pair.assert_level(&forked);
+    pair.assert_level(&on_b);
     for node in pair.nodes() {
         let copy = node.copies().pop().unwrap();
         assert_eq!((&copy["node"], &copy["changed_blocks"]), (&"a".into(), &BLOCKS.into()));
@@ -82,71 +124,51 @@ fn writing_on_the_last_whole_image_forks_and_an_operator_decides() {
 }
 
 #[test]
-fn a_used_target_stays_on_the_new_data_and_gives_eio_for_what_it_lacks() {
-    let HalfWay { pair, mut new, .. } = half_way();
-    new.write(&pair.b, [SPARE]);
-    pair.separate();
-    assert_eq!(pair.b.status()["serving_whole_image"], false);
-
-    // Each block is either new or an error; `try_read` panics on an old one.
-    let mut client = pair.b.client();
-    let samples = (0..BLOCKS).step_by(300).chain([BLOCKS - 1]);
-    let outcomes = samples.map(|block| (block, new.try_read(&mut client, [block], "the target")));
-    let (held, lacked): (Vec<_>, Vec<_>) = outcomes.partition(|(_, outcome)| outcome.is_ok());
-    assert!(!held.is_empty() && !lacked.is_empty(), "held {held:?}, lacked {lacked:?}");
-    for (_, outcome) in &lacked {
-        assert_eq!(outcome.as_ref().unwrap_err().errno(), Some(errno::EIO));
-    }
-
-    // A whole block can be written without its old content; a part of one cannot.
-    let block = lacked[0].0;
-    assert_eq!(client.write(block * BLOCK, b"part").unwrap_err().errno(), Some(errno::EIO));
-    new.write(&pair.b, [block]);
-    new.try_read(&mut client, [block, SPARE], "the target").unwrap();
-
-    pair.limit_resync(RESUME);
-    pair.link().heal();
-    pair.assert_level(&new);
-}
-
-#[test]
-fn when_the_source_is_gone_for_good_revert_goes_back_and_keeps_what_is_set_aside() {
-    let HalfWay { pair, mut old, mut new } = half_way();
-    new.write(&pair.b, [SPARE]);
-    assert_mentions(&pair.b.run("revert", &["--yes"]).refused(), "reachable");
-
+fn when_the_source_is_gone_the_partial_replica_has_what_was_acknowledged_on_both_disks() {
+    let HalfWay { pair, mut old, new } = half_way();
+    let mirrored = Record::written(&pair.a, 4000..4100);
     pair.a.kill();
     pair.b.wait_for("separated");
-    pair.b.run("revert", &["--yes"]).ok();
     old.assert_on(&pair.b);
     old.write(&pair.b, 0..10);
-
     pair.b.kill();
     pair.b.start();
     old.assert_on(&pair.b);
-    let mut set_aside = open_copy(&pair.b, &pair.b.copies()[0]);
-    new.try_read(&mut set_aside, [SPARE], "what was set aside").unwrap();
+
+    let replica = copy_of(&pair.b, "a");
+    assert_eq!(replica["partial"], true);
+    mirrored.assert_in(&mut open_copy(&pair.b, &replica), "the replica");
+    let promote = [copy_id(&replica), "--yes"];
+    assert_mentions(&pair.b.run("promote", &promote).refused(), "--force");
+    old.assert_on(&pair.b);
+
+    pair.b.run("promote", &[&promote[..], &["--force"]].concat()).ok();
+    mirrored.assert_on(&pair.b);
+    let mut client = pair.b.client();
+    let arrived = (10..BLOCKS).filter(|&block| {
+        let data = client.read(block * BLOCK, 4096).unwrap();
+        assert!(data == old.content(block) || data == new.content(block), "block {block}");
+        data == new.content(block)
+    });
+    assert!(arrived.count() as u64 >= BLOCKS / 4);
+    old.assert_in(&mut open_copy(&pair.b, &copy_of(&pair.b, "b")), "what the volume was");
 }
 
 #[test]
-fn a_winner_that_cannot_be_made_whole_needs_force() {
-    let HalfWay { pair, mut new, .. } = half_way();
-    let mut on_b = new.clone();
-    on_b.write(&pair.b, [SPARE]);
+fn a_target_can_win_although_the_source_has_overwritten_what_it_never_received() {
+    let HalfWay { pair, old: mut on_b, mut new } = half_way();
+    let through_the_peer = Record::written(&pair.b, [SPARE]);
+    on_b.add(through_the_peer.clone());
+    new.add(through_the_peer);
     pair.separate();
-    // `a` overwrites blocks that `b` never received, so that version of them is gone.
     new.write(&pair.a, 0..BLOCKS);
     on_b.write(&pair.b, [SPARE]);
     pair.limit_resync(RESUME);
     pair.rejoin("diverged");
 
-    assert_mentions(&resolve(&pair.a, "b", &[]).refused(), "--force");
-    resolve(&pair.a, "b", &["--force"]).ok();
-    pair.assert_level(&on_b.part(SPARE..SPARE + 1));
-    let mut client = pair.b.client();
-    for block in 0..BLOCKS {
-        let data = client.read(block * BLOCK, 4096).unwrap();
-        assert!(data == on_b.content(block) || data == new.content(block), "block {block}");
+    resolve(&pair.a, "b", &[]).ok();
+    pair.assert_level(&on_b);
+    for node in pair.nodes() {
+        new.assert_in(&mut open_copy(node, &copy_of(node, "a")), "a's copy");
     }
-    new.part(0..BLOCKS).assert_in(&mut open_copy(&pair.b, &pair.b.copies()[0]), "a's copy");
 }

@@ -3,8 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
+use twinvol_rig::Side;
 use twinvol_rig::nbd::Request;
-use twinvol_rig::{PATIENCE, Side};
 
 use crate::support::*;
 
@@ -31,22 +31,9 @@ fn no_write_is_acknowledged_while_either_disk_has_yet_to_take_it() {
     for slow in Side::BOTH {
         let mut disk = FaultyDisk::new();
         let pair = depot().dir(slow, disk.join("node")).config(NEVER_GIVE_UP).start();
-        for writer in pair.nodes() {
-            let (mut sender, mut receiver) = writer.client().split();
-            let hang = disk.hang();
-            sender.send(0, Request::Write { offset: 0, data: &[1; 4096], fua: false }).unwrap();
-            receiver.stream().set_timeout(Duration::from_millis(500)).unwrap();
-            let early = receiver.try_receive().unwrap();
-            assert!(early.is_none(), "{} did not wait for {slow:?}'s disk", writer.settings.name);
-            drop(hang);
-            receiver.stream().set_timeout(PATIENCE).unwrap();
-            receiver.receive().unwrap().result.unwrap();
-        }
+        assert_writes_wait_for(&mut disk, &pair);
     }
 }
-
-/// Keeps a pair connected however long a test holds up one of its nodes.
-const NEVER_GIVE_UP: &str = "link_timeout = '60s'\ndisk_timeout = '60s'";
 
 #[test]
 fn a_write_that_reached_only_one_disk_before_both_nodes_died_ends_the_same_on_both() {

@@ -1,5 +1,6 @@
 //! Disks that are empty, restored from a backup, or cloned.
 
+use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -55,13 +56,7 @@ fn restored_after(take_backup: impl Fn(&Pair) -> PathBuf, age: impl Fn(&Pair, &m
 
 #[test]
 fn a_snapshot_from_the_same_generation_is_recognised() {
-    // A copy of an idle, running node's files is what a snapshot of its disk would be.
-    let snapshot = |pair: &Pair| {
-        let backup = pair.scratch().join("snapshot");
-        copy_dir(&pair.b.settings.dir, &backup);
-        backup
-    };
-    restored_after(snapshot, |_, _| ());
+    restored_after(|pair| snapshot(pair, &pair.b), |_, _| ());
 }
 
 #[test]
@@ -70,7 +65,7 @@ fn a_backup_from_one_generation_back_is_recognised() {
 }
 
 #[test]
-fn a_backup_from_beyond_the_history_is_recognised() {
+fn a_backup_from_beyond_the_history_that_status_shows_is_recognised() {
     restored_after(back_up, |pair, record| {
         let ids = |node: &Node| -> Vec<_> {
             node.status()["history"].as_array().unwrap().iter().map(|g| g["id"].clone()).collect()
@@ -90,6 +85,73 @@ fn a_backup_from_beyond_the_history_is_recognised() {
 }
 
 #[test]
+fn a_backup_from_a_split_is_recognised_after_many_flaps() {
+    let pair = depot().cuttable().start();
+    let mut record = Record::written(&pair.a, 0..500);
+    pair.separate();
+    record.write(&pair.a, 0..100);
+    let backups = pair.nodes().map(|node| snapshot(&pair, node));
+    for flap in 0..20 {
+        record.write(&pair.a, flap * 10..flap * 10 + 50);
+        pair.rejoin("connected");
+        pair.separate();
+    }
+    pair.rejoin("connected");
+
+    for (node, backup) in pair.nodes().into_iter().zip(backups) {
+        restore(node, &backup);
+        record.assert_on(node);
+        pair.assert_level(&record);
+        assert!(node.copies().is_empty());
+    }
+}
+
+/// `a` sells alone before and after a backup. It is restored from that, and the pair levels. After
+/// `meanwhile`, its original disk is put back. Returns the pair's volume, and that disk's.
+fn original_disk_put_back(meanwhile: impl Fn(&Pair, &mut Record)) -> (Pair, Record, Record) {
+    let pair = depot().cuttable().start();
+    let mut level = Record::written(&pair.a, 0..100);
+    pair.separate();
+    level.write(&pair.a, [1]);
+    let backup = snapshot(&pair, &pair.a);
+    let mut original = level.clone();
+    original.write(&pair.a, [2]);
+
+    let (dir, shelf) = (&pair.a.settings.dir, pair.scratch().join("shelf"));
+    pair.a.kill();
+    fs::rename(dir, &shelf).unwrap();
+    copy_dir(&backup, dir);
+    pair.a.start();
+    pair.link().heal();
+    pair.assert_level(&level);
+    meanwhile(&pair, &mut level);
+
+    pair.a.stop();
+    fs::remove_dir_all(dir).unwrap();
+    fs::rename(&shelf, dir).unwrap();
+    pair.a.start();
+    (pair, level, original)
+}
+
+#[test]
+fn an_original_disk_that_replaces_its_backup_brings_its_last_sale_back() {
+    let (pair, _, original) = original_disk_put_back(|_, _| ());
+    pair.assert_level(&original);
+}
+
+#[test]
+fn an_original_disk_that_replaces_its_backup_after_more_sales_keeps_its_last_one() {
+    let (pair, level, original) = original_disk_put_back(|pair, level| level.write(&pair.b, [3]));
+    assert_eq!(pair.settle(), "diverged");
+    original.assert_on(&pair.a);
+    resolve(&pair.b, "b", &[]).ok();
+    pair.assert_level(&level);
+    for node in pair.nodes() {
+        original.assert_in(&mut open_copy(node, &copy_of(node, "a")), "the copy");
+    }
+}
+
+#[test]
 fn a_restore_of_only_some_files_is_refused_or_recognised() {
     for files in [&["blocks"][..], &["checkpoint-a", "checkpoint-b"]] {
         let pair = depot().start();
@@ -100,7 +162,7 @@ fn a_restore_of_only_some_files_is_refused_or_recognised() {
         pair.b.stop();
         for name in files {
             let (old, new) = (backup.join("data").join(name), data_dir(&pair.b).join(name));
-            std::fs::copy(old, new).unwrap();
+            fs::copy(old, new).unwrap();
         }
         match pair.b.try_start() {
             Err(exit) => assert_eq!(exit.code(), Some(1), "a crash, not a refusal"),
@@ -133,79 +195,6 @@ fn sales_made_on_a_restored_backup_are_kept() {
     for node in pair.nodes() {
         restored.assert_in(&mut open_copy(node, &node.copies()[0]), "the copy");
     }
-}
-
-struct LastSale {
-    pair: Pair,
-    /// Of `a`'s directory, from just before the sale.
-    snapshot: PathBuf,
-    before: Record,
-    after: Record,
-}
-
-/// `a` acknowledges a sale of block 7 just after a cut, so `b` never hears that `a` has it.
-fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
-    let config = "link_timeout = '4s'\ndisk_timeout = '60s'\npeer_search = '0s'";
-    let pair = depot().dir(Side::A, disk.join("a")).cuttable().config(config).start();
-    let before = Record::written(&pair.a, 0..100);
-    let is_at_rest = |node: &Node| {
-        let syncs = node.count("disk_syncs_total");
-        !twinvol_rig::within(Duration::from_millis(500), || node.count("disk_syncs_total") > syncs)
-    };
-    twinvol_rig::wait_until("both disks rest", || pair.nodes().into_iter().all(is_at_rest));
-    let snapshot = pair.scratch().join("snapshot");
-    copy_dir(&pair.a.settings.dir, &snapshot);
-
-    let (mut after, syncs) = (before.clone(), pair.b.count("disk_syncs_total"));
-    std::thread::scope(|scope| {
-        let _hang = disk.hang();
-        scope.spawn(|| after.write(&pair.a, [7]));
-        twinvol_rig::wait_until("b has the sale", || {
-            pair.b.count("disk_syncs_total") > syncs && is_at_rest(&pair.b)
-        });
-        pair.link().cut();
-    });
-    assert_eq!(pair.a.count("changed_blocks"), 0, "the sale was acknowledged alone");
-    pair.a.kill();
-    pair.b.wait_for("separated");
-    LastSale { pair, snapshot, before, after }
-}
-
-#[test]
-fn copied_files_that_lack_only_the_last_sale_are_recognised() {
-    wait_for_turn();
-    let mut disk = FaultyDisk::new();
-    let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
-    restore(&pair.a, &snapshot);
-    before.write(&pair.a, [8]);
-    pair.rejoin("diverged");
-    after.assert_on(&pair.b);
-    before.assert_on(&pair.a);
-}
-
-#[test]
-fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_doubt_copy() {
-    wait_for_turn();
-    let mut disk = FaultyDisk::new();
-    let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
-    // Into the same files, as when a disk is rolled back.
-    copy_dir(&snapshot.join("data"), &data_dir(&pair.a));
-    pair.a.start();
-    before.write(&pair.a, [8]);
-    pair.link().heal();
-    pair.assert_level(&before);
-    assert!(pair.b.copies().is_empty());
-
-    let id = copy_id(&pair.b.status()["doubt_copies"][0]).to_owned();
-    assert_mentions(&pair.b.run("status", &[]).ok(), &id);
-    let export = |name: &str| {
-        let image = pair.scratch().join(name);
-        pair.b.run("export", &["--copy", &id, text(&image)]).ok();
-        after.part(7..8).assert_in_image(&image);
-    };
-    export("running");
-    pair.b.kill();
-    export("stopped");
 }
 
 #[test]

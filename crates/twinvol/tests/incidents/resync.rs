@@ -130,6 +130,25 @@ fn a_resync_resumes_after_both_crash() {
 }
 
 #[test]
+fn a_flap_in_mid_resync_resends_only_what_changed_in_it() {
+    const BLOCKS: u64 = 9000;
+    let (pair, mut record) = resyncing(Side::A, BLOCKS);
+    for flap in 0..3 {
+        pair.advance_resync(&pair.b);
+        // These are on both disks before their reply, so no resync need ever send them.
+        record.write(&pair.a, BLOCKS..BLOCKS + 1000);
+        pair.separate();
+        record.write(&pair.a, flap * 500..(flap + 1) * 500);
+        pair.rejoin("resyncing");
+    }
+    pair.limit_resync(RESUME);
+    pair.assert_level(&record);
+    // The last mirrored writes may not have been confirmed when the link went.
+    let sent = pair.resync_bytes() / BLOCK;
+    assert!(sent <= BLOCKS + 3 * (500 + 64), "{sent} blocks were sent");
+}
+
+#[test]
 fn a_target_killed_again_and_again_while_blocks_stream_in_still_gets_level() {
     let (pair, mut record) = resyncing(Side::B, 20_000);
     let load = Load::start(&pair.b, &record, 0..2000);

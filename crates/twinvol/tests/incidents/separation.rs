@@ -122,14 +122,14 @@ fn a_node_restarted_while_separated_still_knows_and_mirrors_nothing() {
     assert_eq!(pair.nodes().map(|node| node.count("changed_blocks")), [100, 10]);
     on_a.write(&pair.a, 100..120);
 
-    // Even with the link back, a write stays on its own side until there is a direction.
+    // Even with the link back, a write stays out of the other volume until there is a direction.
     pair.link().heal();
     on_a.write(&pair.a, 120..140);
     pair.wait_for("diverged");
     on_a.write(&pair.a, 140..160);
+    pair.wait_for_replicas();
     on_a.assert_on(&pair.a);
     on_b.assert_on(&pair.b);
-    assert_eq!(pair.resync_bytes(), 0);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use twinvol_rig::{Node, Process, run, tied_command, wait_until};
 
-use super::{text, tool};
+use super::{pages, text, tool};
 
 /// An NBD export as a file, through nbdfuse. This needs no NBD driver in the kernel.
 pub(crate) struct FuseFile {
@@ -29,6 +29,10 @@ impl FuseFile {
 
     pub(crate) fn path(&self) -> PathBuf {
         self.mount_point.path().join("disk")
+    }
+
+    fn drop_cache(&self) {
+        tool("dd", &[&format!("if={}", text(&self.path())), "iflag=nocache", "count=0"]);
     }
 }
 
@@ -158,7 +162,7 @@ impl FaultyDisk {
 
     /// The device's file has a cache of its own, which would hide a failed write or a hung read.
     pub(crate) fn drop_cache(&self) {
-        tool("dd", &[&format!("if={}", text(&self.device.path())), "iflag=nocache", "count=0"]);
+        self.device.drop_cache();
     }
 
     /// Ends the failure and mounts afresh, in the same place, as after a reboot.
@@ -179,5 +183,47 @@ impl FaultyDisk {
         }
         assert!(self.device.nbdfuse.pause(), "a thread of nbdfuse did not stop");
         Hung(&mut self.device.nbdfuse)
+    }
+}
+
+/// A file system whose device can lose one sector. It is slow: a shell serves each request.
+pub(crate) struct ScratchedDisk {
+    mount: Mount,
+    device: FuseFile,
+    /// Holds the `image`, and the offset of the `bad` sector.
+    files: TempDir,
+}
+
+impl ScratchedDisk {
+    pub(crate) fn new() -> ScratchedDisk {
+        let files = TempDir::with_prefix("twinvol-scratched-").unwrap();
+        let (image, bad) = (files.path().join("image"), files.path().join("bad"));
+        File::create(&image).unwrap().set_len(256 << 20).unwrap();
+        Mount::format(&image);
+        fs::write(&bad, "-1").unwrap();
+        let (image, bad) = (text(&image), text(&bad));
+        let read = format!(
+            "pread=read bad <{bad}; \
+             if [ $bad -ge $4 ] && [ $bad -lt $(($4 + $3)) ]; then echo EIO >&2; exit 1; fi; \
+             dd if={image} skip=$4 count=$3 bs=1M iflag=skip_bytes,count_bytes status=none"
+        );
+        let write =
+            format!("pwrite=dd of={image} seek=$4 bs=1M oflag=seek_bytes conv=notrunc status=none");
+        let size = format!("get_size=stat -c %s {image}");
+        let server = ["--command", "nbdkit", "-s", "--log=null", "eval", &size, &read, &write];
+        let device = FuseFile::new(&server);
+        ScratchedDisk { mount: Mount::new(&device.path()), device, files }
+    }
+
+    pub(crate) fn join(&self, name: &str) -> PathBuf {
+        self.mount.join(name)
+    }
+
+    /// From now on, any read that touches the sector which holds `content` fails.
+    pub(crate) fn scratch(&self, content: &[u8]) {
+        let found = pages(&self.files.path().join("image"), |page| page == content);
+        assert_eq!(found.len(), 1, "the block is on the disk once");
+        fs::write(self.files.path().join("bad"), found[0].to_string()).unwrap();
+        self.device.drop_cache();
     }
 }

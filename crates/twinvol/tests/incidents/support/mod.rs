@@ -6,23 +6,29 @@ mod fleet;
 mod load;
 mod office;
 mod record;
+mod rot;
 mod steps;
 mod terminal;
 mod turns;
 
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
-use twinvol_rig::nbd::{Client, Uri};
+use twinvol_rig::nbd::{Address, Client, Uri};
 use twinvol_rig::{Builder, Node, PATIENCE, Pair, run, tied_command};
 
 pub(crate) use browser::Browser;
-pub(crate) use disks::{FaultyDisk, FuseFile, Mount, copy_part, partition};
+pub(crate) use disks::{FaultyDisk, FuseFile, Mount, ScratchedDisk, copy_part, partition};
 pub(crate) use fleet::Fleet;
 pub(crate) use load::Load;
 pub(crate) use office::{Office, sales_in, sales_on, selling};
 pub(crate) use record::Record;
-pub(crate) use steps::{Incident, PAUSE, RESUME, back_up, diverge_by_turns, resolve, restore};
+pub(crate) use rot::{flip_bit, pages, rot};
+pub(crate) use steps::{
+    Incident, NEVER_GIVE_UP, PAUSE, RESUME, assert_writes_wait_for, back_up, diverge_by_turns,
+    resolve, restore, snapshot, wait_for_rest,
+};
 pub(crate) use terminal::{on_a_terminal, on_a_terminal_after};
 pub(crate) use turns::wait_for_turn;
 
@@ -94,4 +100,24 @@ pub(crate) fn copy_uri(copy: &Value) -> Uri {
 #[track_caller]
 pub(crate) fn copy_id(copy: &Value) -> &str {
     copy["id"].as_str().expect("a copy has an id")
+}
+
+/// The newest copy on `node` that holds `writer`'s writes.
+#[track_caller]
+pub(crate) fn copy_of(node: &Node, writer: &str) -> Value {
+    let copies = node.copies();
+    let found = copies.iter().rfind(|copy| copy["node"] == writer);
+    found.unwrap_or_else(|| panic!("no copy has {writer}'s writes: {copies:?}")).clone()
+}
+
+#[track_caller]
+pub(crate) fn http_get(node: &Node, path: &str) -> String {
+    let address = Address::Tcp(node.settings.http.clone().expect("the node serves HTTP"));
+    let mut socket = node.dial(&address, PATIENCE).unwrap();
+    let request = format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
+    socket.write_all(request.as_bytes()).unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    response
 }

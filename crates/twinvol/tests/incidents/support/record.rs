@@ -46,27 +46,41 @@ impl Record {
         client: &mut Client,
         blocks: impl IntoIterator<Item = u64>,
     ) -> nbd::Result<()> {
-        let (sender, receiver) = client.halves();
         for batch in Vec::from_iter(blocks).chunks(IN_FLIGHT) {
-            for &block in batch {
-                let version = NEXT_VERSION.fetch_add(1, Ordering::Relaxed);
-                self.0.entry(block).or_insert_with(|| vec![0]).push(version);
-                let data = &content(block, version);
-                sender.queue(block, Request::Write { offset: block * BLOCK, data, fua: false })?;
-            }
-            sender.push()?;
-            let mut outcome = Ok(());
-            for _ in batch {
-                let reply = receiver.receive()?;
-                let versions = self.0.get_mut(&reply.cookie).expect("the cookie is one we sent");
-                match reply.result {
-                    Ok(_) => drop(versions.drain(..versions.len() - 1)),
-                    Err(errno) => outcome = Err(nbd::Error::Failed(errno)),
-                }
-            }
-            outcome?;
+            self.send(client, batch.iter().copied())?;
+            self.receive(client, batch.len())?;
         }
         Ok(())
+    }
+
+    /// Sends new versions of distinct blocks, and does not wait for the replies.
+    pub(crate) fn send(
+        &mut self,
+        client: &mut Client,
+        blocks: impl IntoIterator<Item = u64>,
+    ) -> nbd::Result<()> {
+        let (sender, _) = client.halves();
+        for block in blocks {
+            let version = NEXT_VERSION.fetch_add(1, Ordering::Relaxed);
+            self.0.entry(block).or_insert_with(|| vec![0]).push(version);
+            let data = &content(block, version);
+            sender.queue(block, Request::Write { offset: block * BLOCK, data, fua: false })?;
+        }
+        sender.push()
+    }
+
+    /// Takes the replies to so many writes. A refusal is returned only once all have come.
+    pub(crate) fn receive(&mut self, client: &mut Client, count: usize) -> nbd::Result<()> {
+        let mut outcome = Ok(());
+        for _ in 0..count {
+            let reply = client.halves().1.receive()?;
+            let versions = self.0.get_mut(&reply.cookie).expect("the cookie is one we sent");
+            match reply.result {
+                Ok(_) => drop(versions.drain(..versions.len() - 1)),
+                Err(errno) => outcome = Err(nbd::Error::Failed(errno)),
+            }
+        }
+        outcome
     }
 
     #[track_caller]
@@ -78,6 +92,18 @@ impl Record {
 
     pub(crate) fn part(&self, blocks: Range<u64>) -> Record {
         Record(self.0.range(blocks).map(|(block, versions)| (*block, versions.clone())).collect())
+    }
+
+    /// As if every write that was sent had been acknowledged.
+    pub(crate) fn landed(&self) -> Record {
+        let newest = |versions: &[u64]| versions[versions.len() - 1..].to_vec();
+        Record(self.0.iter().map(|(block, versions)| (*block, newest(versions))).collect())
+    }
+
+    pub(crate) fn without(&self, blocks: &[u64]) -> Record {
+        let mut rest = self.clone();
+        rest.0.retain(|block, _| !blocks.contains(block));
+        rest
     }
 
     /// Where both know a block, `later` is believed.

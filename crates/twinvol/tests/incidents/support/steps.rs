@@ -1,13 +1,17 @@
 //! What befalls a pair in many incidents, and what its operator does.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use twinvol_rig::{Node, Output, PATIENCE, Pair};
+use twinvol_rig::nbd::Request;
+use twinvol_rig::{Node, Output, PATIENCE, Pair, wait_until, within};
 
-use super::{BLOCK, Record, copy_dir};
+use super::{BLOCK, FaultyDisk, Record, copy_dir};
 
 pub(crate) const PAUSE: &[&str] = &["--pause"];
 pub(crate) const RESUME: &[&str] = &["--resume"];
+/// Keeps a pair linked however long a test holds up one of its nodes.
+pub(crate) const NEVER_GIVE_UP: &str = "link_timeout = '60s'\ndisk_timeout = '60s'";
 
 /// Steps that most incidents have.
 pub(crate) trait Incident {
@@ -16,6 +20,12 @@ pub(crate) trait Incident {
 
     /// Waits until the pair is level, and checks both nodes against the record and each other.
     fn assert_level(&self, record: &Record);
+
+    /// Waits until the pair is diverged, with both versions whole on both disks.
+    fn wait_for_replicas(&self);
+
+    /// Waits until the nodes agree that they are `connected` or `diverged`, and says which.
+    fn settle(&self) -> String;
 
     /// Lets the resync run at this rate, or not at all.
     fn limit_resync(&self, option: &[&str]);
@@ -42,6 +52,26 @@ impl Incident for Pair {
             record.assert_on(node);
         }
         self.a.run("verify", &[]).ok();
+    }
+
+    #[track_caller]
+    fn wait_for_replicas(&self) {
+        for node in self.nodes() {
+            node.wait_until("both versions are on both disks", PATIENCE, |status| {
+                let any = |field: &str| status[field].as_u64() > Some(0);
+                status["state"] == "diverged" && !any("missing_blocks") && !any("unmirrored_blocks")
+            });
+        }
+    }
+
+    #[track_caller]
+    fn settle(&self) -> String {
+        let mut states = [String::new(), String::new()];
+        wait_until("the pair settles", || {
+            states = self.nodes().map(Node::state);
+            states == ["connected"; 2] || states == ["diverged"; 2]
+        });
+        states[0].clone()
     }
 
     #[track_caller]
@@ -99,10 +129,41 @@ pub(crate) fn back_up(pair: &Pair) -> PathBuf {
     backup
 }
 
+/// Copies a running node's directory once its disk rests, which is what a snapshot would hold.
+pub(crate) fn snapshot(pair: &Pair, node: &Node) -> PathBuf {
+    let snapshot = pair.scratch().join(format!("{}-snapshot", node.settings.name));
+    wait_for_rest(node);
+    copy_dir(&node.settings.dir, &snapshot);
+    snapshot
+}
+
+pub(crate) fn wait_for_rest(node: &Node) {
+    wait_until("the disk rests", || {
+        let syncs = node.count("disk_syncs_total");
+        !within(Duration::from_millis(500), || node.count("disk_syncs_total") > syncs)
+    });
+}
+
 /// Kills the node, and starts it on a copy of `backup`.
 pub(crate) fn restore(node: &Node, backup: &Path) {
     node.kill();
     node.wipe();
     copy_dir(backup, &node.settings.dir);
     node.start();
+}
+
+/// No write on either node is answered while `disk` hangs. The pair must [`NEVER_GIVE_UP`].
+#[track_caller]
+pub(crate) fn assert_writes_wait_for(disk: &mut FaultyDisk, pair: &Pair) {
+    for writer in pair.nodes() {
+        let (mut sender, mut receiver) = writer.client().split();
+        let hang = disk.hang();
+        sender.send(0, Request::Write { offset: 0, data: &[1; 4096], fua: false }).unwrap();
+        receiver.stream().set_timeout(Duration::from_millis(500)).unwrap();
+        let early = receiver.try_receive().unwrap();
+        assert!(early.is_none(), "{} did not wait for the disk", writer.settings.name);
+        drop(hang);
+        receiver.stream().set_timeout(PATIENCE).unwrap();
+        receiver.receive().unwrap().result.unwrap();
+    }
 }

@@ -1,0 +1,172 @@
+//! A node stands still with writes in flight, and its peer's clients rewrite those blocks. The
+//! old writes must never land on top of the new ones.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use twinvol_rig::nbd::{Client, Error};
+use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side, wait_until};
+
+use crate::support::*;
+
+/// What each connection sends: little enough to fit in the socket of a node that reads nothing.
+const EACH: u64 = 25;
+/// The peer's clients rewrite these.
+const CONTESTED: Range<u64> = 0..3 * EACH;
+const ALL: Range<u64> = 0..4 * EACH;
+
+#[derive(Clone, Copy)]
+enum Tills {
+    GiveUp,
+    KeepWaiting,
+}
+
+/// Four connections to the node that stands still, and what they have sent.
+struct Stale {
+    clients: Vec<Client>,
+    sent: Record,
+}
+
+impl Stale {
+    fn connect(victim: &Node) -> Stale {
+        let sent = Record::written(victim, ALL);
+        Stale { clients: (0..4).map(|_| victim.client()).collect(), sent }
+    }
+
+    fn send(&mut self, connections: Range<usize>) {
+        for n in connections {
+            let first = n as u64 * EACH;
+            self.sent.send(&mut self.clients[n], first..first + EACH).unwrap();
+        }
+    }
+
+    /// The peer rewrites the contested blocks, and then `wake` lets the victim go on.
+    #[track_caller]
+    fn overtake(mut self, pair: &Pair, victim: Side, tills: Tills, wake: impl FnOnce()) {
+        if let Tills::GiveUp = tills {
+            for mut client in self.clients.drain(..) {
+                client.set_timeout(Duration::from_millis(100)).unwrap();
+                let _ = self.sent.receive(&mut client, EACH.try_into().unwrap());
+            }
+        }
+        let newer = Record::written(pair.node(victim.other()), CONTESTED);
+        wake();
+        for client in &mut self.clients {
+            let outcome = self.sent.receive(client, EACH.try_into().unwrap());
+            assert!(matches!(outcome, Ok(()) | Err(Error::Failed(_))), "no reply: {outcome:?}");
+        }
+        let (mut record, victim) = (self.sent, pair.node(victim));
+        record.add(newer);
+        victim.wait_until("the closed connections are gone", PATIENCE, |status| {
+            status["clients"] == self.clients.len()
+        });
+        pair.assert_level(&record);
+
+        // What is sent after the wake is not late.
+        let mut client = self.clients.pop().unwrap_or_else(|| victim.client());
+        record.try_write(&mut client, ALL).unwrap();
+        pair.assert_level(&record);
+        assert!(victim.copies().is_empty());
+    }
+}
+
+fn unread_through_a_pause(depot: Builder, tills: Tills) {
+    let pair = depot.start();
+    for side in Side::BOTH {
+        let victim = pair.node(side);
+        let mut stale = Stale::connect(victim);
+        assert!(victim.pause());
+        stale.send(0..4);
+        stale.overtake(&pair, side, tills, || victim.resume());
+    }
+}
+
+#[test]
+fn writes_abandoned_in_the_socket_of_a_paused_node_do_not_land_late() {
+    unread_through_a_pause(depot(), Tills::GiveUp);
+    unread_through_a_pause(depot().nbd_over_tcp(), Tills::GiveUp);
+}
+
+#[test]
+fn writes_that_wait_in_the_socket_of_a_paused_node_do_not_land_late() {
+    unread_through_a_pause(depot(), Tills::KeepWaiting);
+    unread_through_a_pause(depot().nbd_over_tcp(), Tills::KeepWaiting);
+}
+
+/// The victim has taken the writes, and is paused while it waits for a peer that never gets them.
+fn half_done_at_a_pause(tills: Tills) {
+    let pair = depot().cuttable().config("link_timeout = '3s'").start();
+    for side in Side::BOTH {
+        let victim = pair.node(side);
+        let mut stale = Stale::connect(victim);
+        let taken = victim.count("client_writes_total");
+        pair.link().cut();
+        stale.send(0..4);
+        wait_until("the writes are taken", || victim.count("client_writes_total") > taken);
+        assert!(victim.pause());
+        stale.overtake(&pair, side, tills, || {
+            pair.link().heal();
+            victim.resume();
+        });
+    }
+}
+
+#[test]
+fn writes_abandoned_half_done_on_a_paused_node_do_not_land_late() {
+    half_done_at_a_pause(Tills::GiveUp);
+}
+
+#[test]
+fn writes_that_wait_half_done_on_a_paused_node_do_not_land_late() {
+    half_done_at_a_pause(Tills::KeepWaiting);
+}
+
+fn behind_a_hung_disk(tills: Tills) {
+    wait_for_turn();
+    for side in Side::BOTH {
+        let mut disk = FaultyDisk::new();
+        let pair = depot().dir(side, disk.join("node")).start();
+        let mut stale = Stale::connect(pair.node(side));
+        let hang = disk.hang();
+        // Some come before the node has noticed, and some after.
+        stale.send(0..2);
+        pair.node(side).wait_for("failed");
+        let taken = pair.node(side).count("client_writes_total");
+        stale.send(2..4);
+        // A write that is only just being read could rightly come after one that starts later.
+        twinvol_rig::within(Duration::from_secs(2), || {
+            pair.node(side).count("client_writes_total") >= taken + 2 * EACH
+                && pair.node(side.other()).count("changed_blocks") >= 2 * EACH
+        });
+        stale.overtake(&pair, side, tills, || drop(hang));
+    }
+}
+
+#[test]
+fn writes_abandoned_behind_a_hung_disk_do_not_land_late() {
+    behind_a_hung_disk(Tills::GiveUp);
+}
+
+#[test]
+fn writes_that_wait_behind_a_hung_disk_do_not_land_late() {
+    behind_a_hung_disk(Tills::KeepWaiting);
+}
+
+#[test]
+fn abandoned_writes_make_no_divergence_on_a_node_that_wakes_without_its_peer() {
+    let pair = depot().cuttable().start();
+    for side in Side::BOTH {
+        let victim = pair.node(side);
+        let mut stale = Stale::connect(victim);
+        assert!(victim.pause());
+        stale.send(0..4);
+        stale.overtake(&pair, side, Tills::GiveUp, || {
+            pair.link().cut();
+            victim.resume();
+            // This is answered only once the node has given up looking for its peer.
+            victim.client().read(0, 4096).unwrap();
+            assert_eq!(victim.count("changed_blocks"), 0);
+            pair.link().heal();
+        });
+    }
+}

@@ -1,0 +1,144 @@
+//! A crash and a rollback can leave the same bytes, so a write that looks unacknowledged is kept.
+
+use std::path::PathBuf;
+
+use serde_json::Value;
+use twinvol_rig::{Node, Pair, Side, wait_until};
+
+use crate::support::*;
+
+struct LastSale {
+    pair: Pair,
+    /// Of `a`'s directory, from just before the sale.
+    snapshot: PathBuf,
+    before: Record,
+    after: Record,
+}
+
+/// `a` acknowledges a sale of block 7 just after a cut, so `b` never hears that `a` has it.
+fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
+    let config = "link_timeout = '4s'\ndisk_timeout = '60s'\npeer_search = '0s'";
+    let pair = depot().dir(Side::A, disk.join("a")).cuttable().config(config).start();
+    let before = Record::written(&pair.a, 0..100);
+    let snapshot = snapshot(&pair, &pair.a);
+    wait_for_rest(&pair.b);
+
+    let (mut after, syncs) = (before.clone(), pair.b.count("disk_syncs_total"));
+    std::thread::scope(|scope| {
+        let _hang = disk.hang();
+        scope.spawn(|| after.write(&pair.a, [7]));
+        wait_until("b has the sale", || pair.b.count("disk_syncs_total") > syncs);
+        wait_for_rest(&pair.b);
+        pair.link().cut();
+    });
+    assert_eq!(pair.a.count("changed_blocks"), 0, "the sale was acknowledged alone");
+    pair.a.kill();
+    pair.b.wait_for("separated");
+    LastSale { pair, snapshot, before, after }
+}
+
+#[test]
+fn copied_files_that_lack_only_the_last_sale_are_recognised() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
+    restore(&pair.a, &snapshot);
+    before.write(&pair.a, [8]);
+    pair.rejoin("diverged");
+    after.assert_on(&pair.b);
+    before.assert_on(&pair.a);
+}
+
+#[test]
+fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
+    // Into the same files, as when a disk is rolled back.
+    copy_dir(&snapshot.join("data"), &data_dir(&pair.a));
+    pair.a.start();
+    before.write(&pair.a, [8]);
+    pair.link().heal();
+    pair.assert_level(&before);
+    for node in pair.nodes() {
+        after.assert_in(&mut open_copy(node, &copy_of(node, "b")), "the copy");
+    }
+}
+
+/// `a` dies with a write to `block` on its disk that `b` never gets, and `b` writes alone.
+/// Returns the write that was in flight.
+fn crash_in_mid_write(pair: &Pair, level: &mut Record, block: u64) -> Record {
+    let mut client = pair.a.client();
+    wait_for_rest(&pair.a);
+    let syncs = pair.a.count("disk_syncs_total");
+    pair.link().cut();
+    let mut in_flight = Record::default();
+    in_flight.send(&mut client, [block]).unwrap();
+    wait_until("a has the write", || pair.a.count("disk_syncs_total") > syncs);
+    pair.a.kill();
+    assert!(in_flight.receive(&mut client, 1).is_err(), "the write was acknowledged alone");
+
+    level.write(&pair.b, [block]);
+    pair.link().heal();
+    pair.a.start();
+    pair.assert_level(level);
+    in_flight
+}
+
+fn doubt_copies(node: &Node) -> Vec<Value> {
+    node.status()["doubt_copies"].as_array().unwrap().clone()
+}
+
+#[test]
+fn a_sale_just_before_both_nodes_stop_outlasts_a_rollback_and_any_number_of_crashes() {
+    let pair = depot().cuttable().config("link_timeout = '3s'\npeer_search = '1s'").start();
+    let mut level = Record::written(&pair.a, 0..100);
+    let snapshot = snapshot(&pair, &pair.b);
+    let mut client = pair.a.client();
+    let mut sale = Record::default();
+    sale.try_write(&mut client, [7]).unwrap();
+    pair.pause();
+    pair.nodes().iter().for_each(|node| node.kill());
+
+    copy_dir(&snapshot.join("data"), &data_dir(&pair.b));
+    pair.b.start();
+    level.write(&pair.b, [8]);
+    pair.a.start();
+    // If `a` had time to record that `b` had the sale, it knows that `b` was rolled back.
+    if pair.settle() == "diverged" {
+        resolve(&pair.a, "b", &[]).ok();
+    }
+    pair.assert_level(&level);
+    let assert_kept = || {
+        for node in pair.nodes() {
+            sale.assert_in(&mut open_copy(node, &copy_of(node, "a")), "the copy");
+            assert_mentions(&node.run("health", &[]).stdout, "copies_held");
+        }
+    };
+    assert_kept();
+
+    (20..29).for_each(|block| drop(crash_in_mid_write(&pair, &mut level, block)));
+    assert_kept();
+    assert_eq!(doubt_copies(&pair.a).len(), 9, "none is evicted");
+}
+
+#[test]
+fn a_write_in_flight_at_an_ordinary_crash_goes_into_a_doubt_copy_and_raises_no_alarm() {
+    let pair = depot().size_bytes(64 * MIB).cuttable().config("link_timeout = '3s'").start();
+    let mut level = Record::written(&pair.a, 0..100);
+    let in_flight = crash_in_mid_write(&pair, &mut level, 7);
+    pair.a.run("health", &[]).ok();
+    assert!(pair.a.copies().is_empty());
+
+    let id = copy_id(&doubt_copies(&pair.a)[0]).to_owned();
+    assert_mentions(&pair.a.run("status", &[]).ok(), &id);
+    assert_mentions(&pair.a.run("audit", &[]).ok(), &id);
+    let export = |name: &str| {
+        let image = pair.scratch().join(name);
+        pair.a.run("export", &["--copy", &id, text(&image)]).ok();
+        in_flight.landed().assert_in_image(&image);
+    };
+    export("running");
+    pair.a.kill();
+    export("stopped");
+}
