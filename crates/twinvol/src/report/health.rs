@@ -146,12 +146,13 @@ pub(crate) fn serves_old_data(status: &Status) -> bool {
 }
 
 fn replica_held(report: &Report) -> Option<Finding> {
-    report.replica().map(|replica| {
+    // A node with no room lists its replica too, though the source is there and has it all.
+    report.replica().filter(|_| !report.status.serving_through_peer).map(|replica| {
         REPLICA_HELD.finding(format!(
-            "{}replica {} has {} that {} wrote, and that this volume lacks; bring that node back, \
+            "replica {} has {}{} that {} wrote, and that this volume lacks; bring that node back, \
              or if it is gone for good, see `twinvol copies` and `twinvol promote`",
-            if replica.partial { "the partial " } else { "" },
             replica.id,
+            if replica.partial { "only part of the " } else { "" },
             blocks(replica.changed_blocks),
             replica.node
         ))

@@ -129,7 +129,7 @@ impl CopyReport {
             self.partial.then(|| {
                 "partial: it never arrived whole, and mixes older and newer blocks".into()
             }),
-            (!self.complete).then(|| "still being copied to this node".into()),
+            (!self.complete && !self.replica).then(|| "still being copied to this node".into()),
             (self.unreadable_blocks > 0).then(unreadable),
         ]
         .into_iter()

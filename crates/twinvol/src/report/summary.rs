@@ -61,7 +61,7 @@ pub fn render(report: &Report) -> String {
     let since = report.state_since_unix_seconds.map(|time| format!(", since {}", ago(time)));
     row("state", &format!("{}{}", state_name(status.state), since.unwrap_or_default()));
     row("data", &wrap(&describe_freshness(status)));
-    let (meaning, action) = explain(status);
+    let (meaning, action) = explain(report);
     row("status", &wrap(meaning));
     if let Some(action) = action {
         row("action", &wrap(action));
@@ -146,7 +146,8 @@ fn ago(unix_seconds: u64) -> String {
     format!("{} ({} ago)", units::date(unix_seconds), units::span(age))
 }
 
-pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
+pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
+    let status = &report.status;
     match status.state {
         State::Joining => (
             "This node is new or was emptied. Clients wait until it has met the other node.",
@@ -176,6 +177,11 @@ pub(crate) fn explain(status: &Status) -> (&'static str, Option<&'static str>) {
             "The link was lost during a resync. This node serves its own volume, which is older \
              than the other node's.",
             Some("Restore the link. Writing here before then makes the pair diverge."),
+        ),
+        State::Separated if report.replica().is_some() && status.changed_blocks > 0 => (
+            "Both nodes wrote while they were apart, and the other is now away. Writes go to this \
+             disk only, and are marked.",
+            Some("Restore the link or the other node, and then choose with `twinvol resolve`."),
         ),
         State::Separated => (
             "This node is not mirroring. Writes go to its own disk only, and are marked.",

@@ -1,7 +1,7 @@
 //! The generations as a graph: shared ones along the middle, and each node's own in its lane.
 
 use maud::{Markup, html};
-use twinvol_mirror::GenerationInfo;
+use twinvol_mirror::{GenerationInfo, Status};
 
 use super::moment;
 use crate::report::Report;
@@ -23,9 +23,8 @@ struct Dot {
 
 pub(super) fn draw(names: [&str; 2], reports: &[&Report], writers: &[&SideReport]) -> Markup {
     let mut all = merge(reports.iter().map(|report| &report.status.history[..]));
-    // A node learns its peer's generations only when they are reconciled. Until then it knows just
-    // when the peer began to write.
-    let base = all.iter().rfind(|generation| generation.node.is_none()).map(|base| base.id.clone());
+    // A node reports only its own volume's generations, and of its peer's just when they began.
+    let base = reports.first().and_then(|report| last_common(&report.status));
     let is_asked = |name: &str| reports.iter().any(|report| report.status.node == name);
     for side in writers.iter().filter(|side| !is_asked(&side.node)) {
         all.extend(side.first_write_unix_seconds.map(|began_unix_seconds| GenerationInfo {
@@ -65,6 +64,17 @@ pub(super) fn draw(names: [&str; 2], reports: &[&Report], writers: &[&SideReport
     }
 }
 
+/// The generation from which this node went its own way.
+fn last_common(status: &Status) -> Option<String> {
+    let is_own = |generation: &&GenerationInfo| {
+        generation.node.as_ref() == Some(&status.node)
+            && status
+                .first_change_unix_seconds
+                .is_some_and(|first| generation.began_unix_seconds >= first)
+    };
+    status.history.iter().rev().find(|generation| !is_own(generation)).map(|it| it.id.clone())
+}
+
 /// Both nodes' histories as one list, in which each keeps its order.
 fn merge<'a>(histories: impl Iterator<Item = &'a [GenerationInfo]>) -> Vec<GenerationInfo> {
     let mut all: Vec<GenerationInfo> = Vec::new();
@@ -88,17 +98,20 @@ fn merge<'a>(histories: impl Iterator<Item = &'a [GenerationInfo]>) -> Vec<Gener
 
 /// Between two shared generations, the two nodes' own run side by side.
 fn place(generations: Vec<GenerationInfo>, first_node: &str) -> Vec<Dot> {
-    let mut free = [0; 3];
-    let place = |generation: GenerationInfo| {
+    let (mut free, mut dots) = ([0; 3], Vec::<Dot>::new());
+    for generation in generations {
         let lane = generation.node.as_ref().map_or(SHARED, |n| if n == first_node { 0 } else { 2 });
         let column = if lane == SHARED { free.into_iter().fold(0, usize::max) } else { free[lane] };
+        // A resync leaves no shared generation unless something is then written.
+        let parent = dots.iter().find(|dot| generation.parent.as_ref() == Some(&dot.generation.id));
+        let column = column.max(parent.map_or(0, |parent| parent.column + 1));
         free[lane] = column + 1;
         if lane == SHARED {
             free = [column + 1; 3];
         }
-        Dot { generation, lane, column }
-    };
-    generations.into_iter().map(place).collect()
+        dots.push(Dot { generation, lane, column });
+    }
+    dots
 }
 
 /// From each parent; and from each branch that is nobody's parent, to the meeting that ended it.
@@ -172,6 +185,12 @@ mod tests {
             }
         };
         words.split(' ').map(generation).collect()
+    }
+
+    #[test]
+    fn a_generation_follows_its_parent_in_the_other_lane() {
+        let dots = place(history("A aA xa ba"), "a");
+        assert_eq!(Vec::from_iter(dots.iter().map(|dot| dot.column)), [0, 1, 2, 2]);
     }
 
     #[test]

@@ -35,7 +35,7 @@ struct Headline<'a> {
 /// As one node sees it.
 pub(crate) fn node(report: &Report, diff: Option<&Diff>) -> Reply {
     let status = &report.status;
-    let (meaning, action) = explain(status);
+    let (meaning, action) = explain(report);
     let headline = Headline {
         title: &status.volume,
         state: state_name(status.state),
@@ -150,10 +150,10 @@ fn link(reports: &[&Report]) -> Markup {
         [] => ("unknown", "unknown"),
         _ if reports.iter().all(is_mirroring) => ("OK", "mirroring"),
         _ if reports.iter().all(|report| report.status.state == State::Diverged) => {
-            ("WARN", "each replicates the other")
+            ("WARN", "replicating")
         }
         _ if reports.iter().any(|report| report.status.serving_through_peer) => {
-            ("WARN", "one serves through the other")
+            ("WARN", "forwarding")
         }
         _ if reports.iter().all(|report| report.status.linked) => ("WARN", "linked, not mirroring"),
         _ => ("ERR", "no link"),
