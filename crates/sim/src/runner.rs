@@ -68,7 +68,7 @@ impl Report {
         let mut text = String::new();
         for (place, failures) in kinds {
             text += &format!("{} {place}\n", failures.len());
-            for (case, message) in failures.into_iter().take(3) {
+            for (case, message) in failures.into_iter().take(8) {
                 let what = message[place.len()..].trim_start_matches(": ");
                 let command = "cargo run --profile sim -p twinvol-sim --";
                 text += &format!("    {what}\n        {command} {}\n", replay(case));

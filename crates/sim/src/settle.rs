@@ -119,9 +119,7 @@ impl World {
             status.linked && !matches!(status.state, State::Connected | State::Resyncing);
         match status.rule.filter(|_| is_refused && self.oracle.may_lack_a_source()) {
             _ if status.state == State::Failed => self.mend_machines(),
-            Some(Rule::NoCurrentSource) if status.outdated => {
-                _ = self.command(side, Command::Accept)
-            }
+            Some(Rule::NoCurrentSource) => _ = self.command(side, Command::Accept),
             Some(Rule::NoSharedHistory) => {
                 self.empty_disk(side);
                 self.start(side);

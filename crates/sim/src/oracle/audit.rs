@@ -112,7 +112,9 @@ impl Oracle {
             });
             Ok(())
         };
-        offline.read_all(disk, export, &mut note).expect("it is listed");
+        if offline.unreadable_blocks(export).is_some() {
+            offline.read_all(disk, export, &mut note).expect("it is there");
+        }
         contents
     }
 }

@@ -96,7 +96,14 @@ impl Oracle {
 
     pub(crate) fn answer(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {
         let command = self.nodes[side].commands.remove(&id).expect("one answer for each command");
-        let known = Some(result).filter(|result| !matches!(result, Err(Refusal::Interrupted)));
+        let known = Some(result).filter(|result| !match result {
+            Err(Refusal::Interrupted) => true,
+            // The disk has failed under the commit.
+            Err(Refusal::NotServing) => {
+                self.nodes[side].failed.holds() || self.nodes[side].hung.holds()
+            }
+            _ => false,
+        });
         self.concluded(side, id, &command, known);
     }
 
@@ -126,16 +133,15 @@ impl Oracle {
             (Command::Promote { copy, .. }, Some(Ok(Answer::Promoted { copy: left }))) => {
                 self.promoted(side, *copy, *left);
             }
-            (Command::Accept, Some(Ok(_)) | None) => {
-                let watched = &mut self.nodes[side];
-                (watched.as_guest, watched.told_old) = (Pieces::default(), false);
-                self.forget_what_clients_saw();
-            }
             (Command::Empty, Some(Ok(_)) | None) => {
                 // Its writes are now the peer's to keep.
                 let somewhere = std::mem::take(&mut self.nodes[side].disk.somewhere);
                 self.nodes[side.peer()].disk.somewhere.add(&somewhere);
-                self.nodes[side].disk.empty = true;
+                let before = self.nodes[side].disk.volume.clone();
+                self.throw_volume_away(side);
+                let disk = &mut self.nodes[side].disk;
+                result.is_none().then(|| disk.volume.or(&before));
+                disk.empty = true;
                 self.since_level.replacement = true;
             }
             (Command::Freeze, Some(Ok(Answer::Frozen(Export::Frozen(number))))) => {
@@ -245,7 +251,10 @@ impl Oracle {
                 next.has.keep(&winners.has);
             } else {
                 // The loser gives way only in blocks that the winner wrote too.
-                let written = winners.may_have.without(&left.has).without(&watched.disk.settled);
+                let in_flight = self.writes.since(0).filter(|write| write.interrupted);
+                let common =
+                    left.has.without(&in_flight.flat_map(|write| write.pieces()).collect());
+                let written = winners.may_have.without(&common).without(&watched.disk.settled);
                 let blocks = written.iter().map(|piece| self.writes.locate(piece).1 / CELLS);
                 let blocks = BTreeSet::from_iter(blocks).into_iter();
                 let overlap: Pieces = blocks.flat_map(|b| self.writes.pieces_in(b)).collect();

@@ -129,6 +129,7 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         watched.peer_is_frozen = sight.peer_is_frozen;
         watched.says_failed.set(state == State::Failed, tick);
+        watched.through_peer.set(watched.claims.through_peer, tick);
         watched.evicting.set(evicting, tick);
         watched.not_connected.set(state != State::Connected, tick);
         let is_troubled =
@@ -162,21 +163,26 @@ impl Oracle {
 
     pub(super) fn had_writes_in_flight(&self) -> bool {
         let confirmed = self.nodes.iter().map(|node| node.disk.confirmed).min().unwrap_or(0);
-        self.since_level.replacement || self.writes.since(confirmed).any(|w| !w.acknowledged)
+        self.since_level.replacement
+            || self.writes.since(confirmed).any(|w| !w.acknowledged || w.interrupted)
     }
 
     /// Whether a node may make an ordinary copy that no operator asked for.
     pub(super) fn may_copy_unasked(&self) -> bool {
         let since = &self.since_level;
-        since.replacement || since.promotion || (since.restart && self.had_writes_in_flight())
+        let is_suspect = since.restart && self.had_writes_in_flight();
+        since.replacement || since.promotion || is_suspect || self.may_have_forgotten()
     }
 
     /// Whether the pair may be diverged although one side has no write that the other lacks.
     pub(super) fn history_may_prove_nothing(&self) -> bool {
-        // No generation outlasts a link, and each has a write.
-        let has_forgotten = self.writes.next_id() as usize > self.config.history_generations;
         let since = &self.since_level;
-        since.promotion || has_forgotten || (since.replacement && self.rewritten)
+        since.promotion || self.may_have_forgotten() || (since.replacement && self.rewritten)
+    }
+
+    /// Every generation has a write.
+    pub(super) fn may_have_forgotten(&self) -> bool {
+        self.writes.next_id() as usize > self.config.history_generations
     }
 
     pub(super) fn has_room_for_replica(&self, side: Side) -> bool {
@@ -209,25 +215,36 @@ impl Oracle {
         match error {
             RequestError::OutOfRange => false,
             RequestError::DiskFailed => disk_is_out && has_no_other_disk,
-            RequestError::NoSpace => watched.full.since(began) && has_no_other_disk,
+            // The peer's disk may be the only one with the newest data.
+            RequestError::NoSpace => {
+                let peer_is_full = peer.full.since(began) && watched.through_peer.since(began);
+                (watched.full.since(began) && has_no_other_disk) || peer_is_full
+            }
             // Nobody is there to see it.
             RequestError::Abandoned => self.clients[&request.client].gone,
-            // The operator asked for it.
-            RequestError::Replaced => export == Export::Volume && watched.evicting.since(began),
+            // The operator asked for it, or this client would see a block go back, and is closed.
+            RequestError::Replaced => {
+                let is_ahead = self.clients[&request.client].went_through_peer;
+                (export == Export::Volume && watched.evicting.since(began))
+                    || (is_ahead && !watched.claims.through_peer)
+            }
             // Applying it would undo a later write.
             RequestError::Overtaken => {
                 let blocks = blocks_of(&request.cells);
-                let pieces = blocks.flat_map(|block| self.writes.pieces_in(block));
-                let mut theirs = pieces.filter(|&piece| !watched.disk.settled.contains(piece));
-                let stood_still = [watched.paused, watched.hung].iter().any(|s| s.since(began));
-                request.write.is_some()
-                    && stood_still
-                    && theirs.any(|piece| self.writes[self.writes.locate(piece).0].side != side)
+                let mut pieces = blocks.flat_map(|block| self.writes.pieces_in(block));
+                let stall = [watched.paused, watched.hung].into_iter().find(|it| it.since(began));
+                let is_news = |piece: usize| {
+                    let write = &self.writes[self.writes.locate(piece).0];
+                    let is_since = stall.is_some_and(|stall| write.over[write.side] > stall.began);
+                    write.side != side && (is_since || !request.volume.has.contains(piece))
+                };
+                request.write.is_some() && stall.is_some() && pieces.any(is_news)
             }
             RequestError::NoSuchExport => match (export, self.image(side, export)) {
                 (Export::Volume, _) => false,
                 (Export::Copy(id), _) => {
-                    request.listed.is_none() || !watched.listed.contains_key(&id)
+                    let is_listed = request.listed.is_some() && watched.listed.contains_key(&id);
+                    !is_listed || disk_is_out || self.copies[&id].is_released()
                 }
                 (_, image) => {
                     image.is_none_or(|image| image.is_released() || self.was_full(image.made))

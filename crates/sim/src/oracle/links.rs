@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use twinvol_mirror::{Freshness, LinkId, Node, Rule, State};
+use twinvol_mirror::{Command, Freshness, LinkId, Node, Rule, State};
 use twinvol_store::BLOCK_BYTES;
 
 use super::version::Version;
@@ -29,6 +29,8 @@ pub(crate) struct Sight<'a> {
 pub(super) struct Claims {
     pub(super) connected: bool,
     pub(super) diverged: bool,
+    /// It is diverged, or was until a merge that shows in nothing until the pair is connected.
+    merging: bool,
     /// It and its peer serve one volume.
     pub(super) sharing: bool,
     /// That volume is the peer's.
@@ -65,7 +67,8 @@ pub(super) struct Link {
 }
 
 impl Oracle {
-    /// Called after each turn of a node, before its replies.
+    /// Called after each turn of a node: after its acknowledgements, which rest on earlier turns,
+    /// and before its other replies.
     pub(crate) fn observe(&mut self, side: Side, sight: &Sight) {
         let (tick, state) = (self.tick(), sight.node.state());
         let (held, was) = (self.nodes[side].link, self.nodes[side].claims);
@@ -74,11 +77,11 @@ impl Oracle {
         }
         self.check_copies(side, sight.node);
         let claims = self.read_claims(side, sight, state);
-        self.nodes[side].claims = claims;
-        self.note_spells(side, sight, state);
         if claims != was {
-            self.nodes[side].changed_at = tick;
+            self.widen_open_reads(side);
+            (self.nodes[side].claims, self.nodes[side].changed_at) = (claims, tick);
         }
+        self.note_spells(side, sight, state);
         if claims.diverged && !was.diverged {
             self.check_divergence();
         }
@@ -101,7 +104,10 @@ impl Oracle {
         let was = self.nodes[side].claims;
         assert!(sight.link.is_some() || !is_mirroring(state), "{side} is {state:?} with no link");
         let has_link = self.nodes[side].link.is_some();
-        if (state == State::Connected && was.connected) || !(has_link || sight.replies) {
+        let is_accepting =
+            self.nodes[side].commands.values().any(|it| matches!(it, Command::Accept));
+        let has_news = has_link || sight.replies || is_accepting;
+        if (state == State::Connected && was.connected) || !has_news {
             return was;
         }
         let status = sight.node.status();
@@ -110,6 +116,13 @@ impl Oracle {
         let generations = status.history.len();
         assert!(generations <= self.config.history_generations, "{side}'s history is unbounded");
         self.check_verdict(side, status.rule.filter(|_| sight.link.is_some()), status.outdated);
+        if state != State::Joining && !status.outdated && !status.serving_through_peer {
+            if is_accepting && self.nodes[side].outdated.holds() {
+                self.accepted(side);
+            } else if status.rule == Some(Rule::BothNew) && !was.through_peer {
+                self.founds_volume(side);
+            }
+        }
         if has_link {
             self.check_resync_size(side, status.counters.resync_bytes_sent_total);
         }
@@ -117,11 +130,18 @@ impl Oracle {
         watched.must_find_peer &= status.rule.is_none();
         watched.told_old =
             behind && (watched.told_old || (status.serving_through_peer && status.outdated));
-        watched.outdated.set(status.outdated, self.tick);
+        watched.outdated.set(status.outdated || state == State::Joining, self.tick);
+        let history = Vec::from_iter(status.history.into_iter().map(|it| (it.id, it.writes)));
+        watched.history_moved = history != watched.history;
+        watched.history = history;
+        let merging = self.config.auto_merge
+            && (state, status.rule) == (State::Resyncing, Some(Rule::BothWrote))
+            && (was.merging || !(was.diverged || was.sharing));
         Claims {
             connected: state == State::Connected,
-            diverged: state == State::Diverged,
-            sharing: is_mirroring(state) || status.serving_through_peer,
+            diverged: state == State::Diverged || merging,
+            merging,
+            sharing: (is_mirroring(state) && !merging) || status.serving_through_peer,
             through_peer: status.serving_through_peer,
             behind,
             guest: status.serving_through_peer && !is_mirroring(state),
@@ -132,7 +152,37 @@ impl Oracle {
         let may_be_old = self.since_level.replacement || self.nodes[side].disk.bypassed;
         assert!(!outdated || may_be_old, "{side} is outdated, but nobody replaced a disk");
         let is_old = matches!(rule, Some(Rule::OldDisk | Rule::OldDiskWrote));
-        assert!(!is_old || self.has_had_a_backup, "{side} finds an old disk, but none was put in");
+        assert!(
+            !is_old || self.has_had_a_backup || self.rewritten || self.may_have_forgotten(),
+            "{side} finds an old disk, but none was put in"
+        );
+    }
+
+    /// Not even the zeros of a new volume can have reached it.
+    pub(super) fn is_blank(&self, side: Side) -> bool {
+        let disk = &self.nodes[side].disk;
+        disk.empty && !self.writes[BLANK].pieces().all(|it| disk.volume.may_have.contains(it))
+    }
+
+    /// The first of two empty nodes starts with zeros.
+    fn founds_volume(&mut self, side: Side) {
+        let Some(peers) = self.peers(side).filter(|_| self.is_blank(side)) else { return };
+        assert!(peers.empty || peers.volume.has.is_empty(), "{side} takes its peer for a new one");
+        let disk = &mut self.nodes[side].disk;
+        disk.volume.may_have.extend(self.writes[BLANK].pieces());
+        disk.empty = false;
+    }
+
+    /// An operator has let an outdated node serve what it has.
+    fn accepted(&mut self, side: Side) {
+        self.widen_open_reads(side);
+        self.forget_what_clients_saw();
+        let watched = &mut self.nodes[side];
+        (watched.as_guest, watched.told_old) = (Pieces::default(), false);
+        if std::mem::take(&mut watched.disk.empty) {
+            watched.disk.volume.may_have.extend(self.writes[BLANK].pieces());
+            watched.disk.volume.ruled_out = Pieces::default();
+        }
     }
 
     fn join_link(&mut self, side: Side, sight: &Sight) {
@@ -150,13 +200,13 @@ impl Oracle {
         if self.nodes[side].link.is_none() {
             return;
         }
-        self.widen_open_reads(side);
         let (tick, watched) = (self.tick(), &mut self.nodes[side]);
         self.link.parted[side] = Some(watched.disk.clone());
         (watched.link, watched.changed_at) = (None, tick);
         watched.claims = Claims { behind: watched.claims.behind, ..Claims::default() };
         self.live.retain(|&id| {
             let write = &mut self.writes[id];
+            write.interrupted = true;
             if write.side != side && write.over[write.side] != NEVER {
                 write.over[side] = tick;
             }
@@ -225,32 +275,28 @@ impl Oracle {
                 self.writes.describe(theirs)
             );
         }
-        let both_new = ours.empty && theirs.empty;
         news.iter().filter(|(_, waived)| *waived).for_each(|(news, _)| self.link.waived.add(news));
-        if both_new {
-            for watched in self.nodes.iter_mut().filter(|watched| watched.link.is_some()) {
-                watched.disk.volume.may_have.extend(self.writes[BLANK].pieces());
-            }
-        }
     }
 
     /// Widens `side`'s volume by what this turn may have brought it.
     fn take_from_peer(&mut self, side: Side, was: Claims, leaving: bool) {
         let (watched, claims) = (&self.nodes[side], self.nodes[side].claims);
-        let is_merging = self.config.auto_merge || self.orders.iter().any(|(_, o, _)| o.merge);
-        let may_have_merged = was.diverged && !claims.diverged && !claims.behind && is_merging;
+        let is_merge_ordered = self.orders.iter().any(|(_, order, _)| order.merge);
+        let may_have_merged =
+            claims.merging || was.merging || (was.diverged && !claims.diverged && is_merge_ordered);
         let Some(peers) = self.peers(side).filter(|_| self.link.shared || may_have_merged) else {
             return;
         };
         let mut theirs = peers.volume.clone();
-        let has_switched = was.behind && !claims.behind && !claims.guest && !was.guest;
-        let is_level = !claims.behind && !claims.guest && (claims.sharing || was.sharing);
-        if claims.behind && !claims.guest {
+        let has_switched = was.through_peer && !claims.through_peer && claims.sharing;
+        let may_have_switched = was.through_peer && leaving && watched.history_moved;
+        let is_level = [was, claims].iter().any(|it| it.sharing && !it.through_peer);
+        if is_level || may_have_merged || (may_have_switched && !claims.behind) {
+        } else if was.through_peer || claims.through_peer {
             // Fetching never touches the volume. A write of part of a block brings the rest of it.
             let open = watched.requests.values().filter_map(|pending| pending.write);
             let edges = open.flat_map(|write| self.writes[write].edges());
             theirs.may_have.keep(&edges.flat_map(|block| self.writes.pieces_in(block)).collect());
-        } else if is_level || has_switched || may_have_merged {
         } else if leaving || self.nodes[side.peer()].claims.through_peer {
             theirs.may_have.remove(&theirs.has);
         } else {
@@ -258,7 +304,7 @@ impl Oracle {
         }
         theirs.ruled_out.keep(&theirs.may_have);
         let watched = &mut self.nodes[side];
-        if has_switched || claims.behind || !std::mem::replace(&mut self.link.joined[side], true) {
+        if has_switched || !is_level || !std::mem::replace(&mut self.link.joined[side], true) {
             watched.disk.volume.admit(&theirs);
         } else {
             watched.disk.volume.receive(&theirs);
@@ -274,7 +320,8 @@ impl Oracle {
         if self.live.is_empty() {
             return;
         }
-        let (watched, shared) = (&self.nodes[side], self.link.shared);
+        let (watched, shared) =
+            (&self.nodes[side], self.link.shared || self.nodes[side].claims.merging);
         let mut beneath = watched.disk.volume.may_have.clone();
         self.peers(side).filter(|_| shared).inspect(|peers| beneath.add(&peers.volume.may_have));
         for &id in &self.live {

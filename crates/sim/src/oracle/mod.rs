@@ -64,6 +64,9 @@ pub(crate) struct Owed {
 struct Watched {
     disk: Owed,
     claims: Claims,
+    /// Its generations, with their counts of writes, and whether its last turn changed them.
+    history: Vec<(String, u64)>,
+    history_moved: bool,
     link: Option<LinkId>,
     /// When it last began to serve something else.
     changed_at: Tick,
@@ -85,6 +88,7 @@ struct Watched {
     paused: Spell,
     says_failed: Spell,
     outdated: Spell,
+    through_peer: Spell,
     not_connected: Spell,
     /// Something other than its own disk has gone wrong since the pair was last connected.
     on_its_own: Spell,
@@ -135,8 +139,12 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub(crate) fn new(setup: &Setup) -> Oracle {
-        let new =
-            || Watched { disk: Owed { empty: true, ..Owed::default() }, ..Watched::default() };
+        let new = || {
+            let mut watched = Watched::default();
+            watched.disk.empty = true;
+            watched.on_its_own.set(true, 0);
+            watched
+        };
         Oracle {
             layout: setup.layout.clone(),
             config: setup.config.clone(),
@@ -174,11 +182,19 @@ impl Oracle {
     /// The running node has been given its own disk again, or an empty one.
     pub(crate) fn attached(&mut self, side: Side, sight: &Sight, empty: bool) {
         if empty {
-            let watched = &mut self.nodes[side];
-            watched.as_guest.add(&watched.disk.volume.has);
+            self.throw_volume_away(side);
+            let volume = std::mem::take(&mut self.nodes[side].disk.volume);
             self.replaced(side, None);
+            self.nodes[side].disk.volume = volume;
         }
         self.reopened(side, sight);
+    }
+
+    fn throw_volume_away(&mut self, side: Side) {
+        let watched = &mut self.nodes[side];
+        (watched.disk.volume, watched.as_guest) = Default::default();
+        let open = watched.requests.values().filter_map(|pending| pending.write);
+        watched.disk.volume.may_have.extend(open.flat_map(|write| self.writes[write].pieces()));
     }
 
     fn reopened(&mut self, side: Side, sight: &Sight) {
@@ -188,7 +204,7 @@ impl Oracle {
         watched.frozen.clear();
         watched.listed.clear();
         self.check_recovered_copies(side, sight.node);
-        self.observe(side, sight);
+        self.observe(side, &Sight { replies: true, ..*sight });
     }
 
     pub(crate) fn stopped(&mut self, side: Side) {

@@ -36,7 +36,7 @@ pub(super) struct Pending {
 pub(super) struct Client {
     pub(super) gone: bool,
     /// It has asked for something while its node served through the peer.
-    went_through_peer: bool,
+    pub(super) went_through_peer: bool,
     /// Acknowledged pieces that it has seen a later write in place of.
     replaced: Pieces,
 }
@@ -149,6 +149,7 @@ impl Oracle {
             (Ask::Write | Ask::Zero, Reply::Done) => {
                 let write = pending.write.expect("it is a write");
                 self.acknowledged(side, write);
+                pending.cells.clone().for_each(|cell| self.client_saw(&pending, cell, &[write]));
                 Ok(vec![write])
             }
             (Ask::Read(export), Reply::Data(parts)) => {
@@ -177,21 +178,20 @@ impl Oracle {
         assert!(!watched.must_find_peer, "{side} answers before it has met a peer that is there");
         // It may have been served through the peer a moment before the link was lost.
         if !watched.claims.sharing && watched.changed_at < pending.began {
-            let is_blank = !watched.disk.volume.may_have.contains(0);
-            assert!(!is_blank, "{side} answers alone from an empty disk");
+            assert!(!self.is_blank(side), "{side} answers alone from an empty disk");
             let is_outdated = watched.told_old || watched.outdated.holds();
             assert!(!is_outdated, "{side} answers alone from a disk that it knows to be old");
         }
         let client = self.clients.entry(pending.client).or_default();
-        client.went_through_peer |=
-            watched.claims.through_peer || watched.changed_at > pending.began;
+        client.went_through_peer |= watched.through_peer.since(pending.began);
     }
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {
         let (claims, pieces) = (self.nodes[side].claims, self.writes[id].pieces());
         let on_both_disks = !claims.guest
             && (claims.sharing || (claims.diverged && self.has_room_for_replica(side.peer())));
-        let in_both_volumes = claims.connected || claims.through_peer;
+        let is_connected = claims.sharing && self.nodes.iter().any(|node| node.claims.connected);
+        let in_both_volumes = claims.connected || claims.through_peer || is_connected;
         self.writes[id].acknowledged = true;
         self.counted.extend(pieces.clone());
 
@@ -199,9 +199,11 @@ impl Oracle {
         if claims.guest {
             watched.as_guest.extend(pieces.clone());
         } else {
-            // Its commit follows that of any switch.
             let disk = &mut watched.disk;
-            disk.volume.has.add(&std::mem::take(&mut watched.switched_to));
+            // Its commit follows that of the switch.
+            if self.writes[id].began > watched.changed_at {
+                disk.volume.has.add(&std::mem::take(&mut watched.switched_to));
+            }
             disk.volume.has.extend(pieces.clone());
             disk.somewhere.extend(pieces.clone());
         }
@@ -245,7 +247,8 @@ impl Oracle {
         for &other in &self.live {
             let write = &mut self.writes[other];
             let is_late = write.awaited_until < began || write.began < still_since;
-            if write.side != side && is_late {
+            let is_on_its_way = write.link.is_some() && write.link == self.nodes[side].link;
+            if write.side != side && is_late && !is_on_its_way {
                 write.overtaken_by.push(id);
             }
         }
@@ -269,21 +272,17 @@ impl Oracle {
         }
         self.check_value(side, read, cell, value);
         let writes = &self.writes;
-        let shown = || writes.behind(cell, value);
-        let client = self.clients.entry(read.client).or_default();
+        let shown = writes.behind(cell, value).filter(|&(_, it)| read.volume.may_have.contains(it));
+        let shown = shown.filter(|&(_, piece)| !read.replaced.contains(piece)).map(|(id, _)| id);
+        let shown = Vec::from_iter(shown);
+        let is_gone = self.clients[&read.client].gone;
         assert!(
-            client.gone || shown().any(|(_, piece)| !read.replaced.contains(piece)),
+            is_gone || !shown.is_empty(),
             "a connection to {side} sees cell {cell} go back to w{value}"
         );
-        let is_replaced = |&(old, _): &(WriteId, usize)| {
-            writes[old].acknowledged
-                && writes[old].over.iter().all(|&over| over < read.began)
-                && shown().all(|(new, _)| new != old)
-                && shown().any(|(new, _)| writes.may_cover(new, old, cell))
-        };
-        let known = writes.to(cell).filter(|&(_, piece)| read.volume.may_have.contains(piece));
-        client.replaced.extend(known.filter(is_replaced).map(|(_, piece)| piece));
+        self.client_saw(read, cell, &shown);
 
+        let writes = &self.writes;
         let (claims, changed_at) = (self.nodes[side].claims, self.nodes[side].changed_at);
         if changed_at > read.began {
             return;
@@ -299,6 +298,17 @@ impl Oracle {
         if (claims.connected || claims.through_peer) && peer.link.is_some() {
             peer.disk.volume.pin(cell, value, writes, was_over);
         }
+    }
+
+    /// `cell` held one of `shown`, so this client must never again see what was under them all.
+    fn client_saw(&mut self, request: &Pending, cell: usize, shown: &[WriteId]) {
+        let (writes, client) = (&self.writes, self.clients.entry(request.client).or_default());
+        let is_replaced = |&(old, _): &(WriteId, usize)| {
+            writes[old].acknowledged
+                && writes[old].over.iter().all(|&over| over < request.began)
+                && shown.iter().all(|&new| new != old && writes.may_cover(new, old, cell))
+        };
+        client.replaced.extend(writes.to(cell).filter(is_replaced).map(|(_, piece)| piece));
     }
 
     fn check_value(&self, side: Side, read: &Pending, cell: usize, value: WriteId) {

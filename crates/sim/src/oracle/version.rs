@@ -62,7 +62,8 @@ impl Version {
 
     /// It may be this version or the other.
     pub(super) fn or(&mut self, other: &Version) {
-        self.admit(other);
         self.has.keep(&other.has);
+        self.may_have.add(&other.may_have);
+        self.ruled_out.keep(&other.ruled_out);
     }
 }

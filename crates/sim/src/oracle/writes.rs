@@ -85,6 +85,8 @@ pub(super) struct Write {
     /// The last link that its node held while it was open.
     pub(super) link: Option<LinkId>,
     pub(super) acknowledged: bool,
+    /// It was open when its node lost a link.
+    pub(super) interrupted: bool,
     /// What its volume may have held when it was applied.
     pub(super) beneath: Pieces,
     /// The peer's writes that it must not replace, since it would be landing late.
@@ -142,6 +144,7 @@ impl Writes {
             over: [NEVER; 2],
             link: None,
             acknowledged: false,
+            interrupted: false,
             beneath: Pieces::default(),
             overtaken_by: Vec::new(),
             never_read: false,

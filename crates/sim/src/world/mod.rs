@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{
-    Anchor, Answer, ClientId, CommandId, Config, Effect, Event, Node, Notice, Refusal, Reply,
-    RequestError, RequestId, State,
+    Anchor, Answer, ClientId, CommandId, Config, Effect, Event, LinkLoss, Node, Notice, Refusal,
+    Reply, RequestError, RequestId, State,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
@@ -330,7 +330,7 @@ impl World {
         let sight = Sight {
             node: machine.node.as_ref().expect("it just ran"),
             link: self.link.held[side].filter(|id| !is_dropped(id)),
-            replies: effects.iter().any(|effect| matches!(effect, Effect::Reply { .. })),
+            replies: effects.iter().any(|it| matches!(it, Effect::Reply { .. })),
             calm: self.now >= self.uneasy_until && self.has_no_fault(),
             disk_is_sound: machine.disk_is_sound(),
             peer_is_frozen: peer.paused
@@ -367,7 +367,13 @@ impl World {
         let wants_link = node.wants_link();
         let just_lost = !std::mem::replace(&mut machine.wanted_link, wants_link);
 
+        let is_done = |it: &mut Effect| matches!(it, Effect::Reply { result: Ok(Reply::Done), .. });
+        let acknowledged =
+            effects.extract_if(.., is_done).map(|it| self.carry_out(side, it)).count();
         self.show(side, &effects, |oracle, sight| oracle.observe(side, sight));
+        for _ in 0..acknowledged {
+            Side::BOTH.into_iter().for_each(|side| self.sample(side, false));
+        }
         effects.drain(..).for_each(|effect| self.carry_out(side, effect));
         self.effects = effects;
         if wants_link {
@@ -385,11 +391,7 @@ impl World {
                 if let Err(error) = result {
                     self.coverage.error(error);
                 }
-                let acknowledged = result == Ok(Reply::Done);
                 let outcome = self.oracle.reply(side, id, result);
-                if acknowledged {
-                    Side::BOTH.into_iter().for_each(|side| self.sample(side, false));
-                }
                 self.outcomes.insert(id, outcome);
             }
             Effect::Answer { id, result } => {
@@ -410,6 +412,9 @@ impl World {
             Effect::Disconnect(client) => self.disconnect(side, Some(client)),
             Effect::Notice(notice) => {
                 self.trace(format_args!("{side} {notice:?}"));
+                let is_garbled =
+                    matches!(notice, Notice::LinkLost { cause: LinkLoss::BadMessage, .. });
+                assert!(!is_garbled, "{side} takes its peer's message for a bad one");
                 self.coverage.notice(&notice);
                 self.notices.push((side, notice));
             }
