@@ -45,6 +45,7 @@ pub(crate) struct Met {
     pub(crate) ours: Standing,
     pub(crate) theirs: Standing,
     pub(crate) peer: String,
+    pub(crate) peers_incarnation: u64,
     /// As of its hello.
     pub(crate) peers_tip: Tip,
     pub(crate) peers_replica: Option<Tip>,
@@ -71,6 +72,7 @@ impl Meeting {
             size_bytes: ledger.identity.size_bytes,
             disk_id: ledger.disk_id,
             lineage: ledger.lineage,
+            incarnation: versions.incarnation(),
             disk,
             generations: versions.history().generations().map(Into::into).collect(),
             tip: versions.tip().into(),
@@ -115,6 +117,7 @@ impl Meeting {
                     ours,
                     theirs,
                     peer: plain(&hello.node),
+                    peers_incarnation: hello.incarnation,
                     peers_tip: hello.tip.checked()?,
                     peers_replica: hello.replica.as_ref().map(twins::Tip::checked).transpose()?,
                     listed,

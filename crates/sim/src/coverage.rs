@@ -21,7 +21,7 @@ const EXPECTED: [(&str, &str); 8] = [
     ("recovery", "clean interrupted refused torn"),
     (
         "refusal",
-        "Busy CannotEmpty CannotMerge CopyHasHoles CopyIsPartial Interrupted LoserHasClients \
+        "Busy CannotEmpty CannotMerge CopyNotHere CopyIsPartial Interrupted LoserHasClients \
          NoLink NoSpace NoSuchCopy NotDiverged NotLevel NotOutdated NotServing ResyncPaused",
     ),
 ];

@@ -231,6 +231,12 @@ impl Store {
         self.commits.durable
     }
 
+    /// Whether this is the same store as `old`, opened again with every commit that was durable there.
+    pub fn continues(&self, old: &Store) -> bool {
+        self.checkpoints.superblock.store_id == old.checkpoints.superblock.store_id
+            && self.commits.durable_end.block >= old.commits.durable_end.block
+    }
+
     pub fn failure(&self) -> Option<&DiskError> {
         self.failure.as_ref()
     }

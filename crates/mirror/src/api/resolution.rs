@@ -63,15 +63,12 @@ pub enum Refusal {
     )]
     CannotMerge,
     #[error(
-        "that copy never arrived whole, so it is a mix of older and newer blocks; pass --force to \
-         use it all the same"
+        "this node lacks parts of that copy, so it would be a mix with blocks of this node's own \
+         volume; try the other node, or pass --force to use it all the same"
     )]
     CopyIsPartial,
-    #[error(
-        "this node lacks some blocks of that copy; try the other node, or save the rest with \
-         `twinvol export --copy ID --zero-unreadable`"
-    )]
-    CopyHasHoles,
+    #[error("this node is still fetching that copy; wait for `connected`, or use the other node")]
+    CopyNotHere,
     #[error("this node is not known to be outdated, so there is nothing to accept")]
     NotOutdated,
     #[error(

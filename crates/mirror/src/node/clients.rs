@@ -2,6 +2,8 @@
 //!
 //! What then happens to a request is in `requests`.
 
+use std::collections::BTreeSet;
+
 use twinvol_store::Set;
 
 use super::state::{DiskHealth, Node, Phase};
@@ -122,9 +124,11 @@ impl Node {
             return;
         }
         let asking = reads.waiting_clients().chain(writes.queued_clients());
-        for client in
-            std::collections::BTreeSet::from_iter(asking.filter(|it| reads.ahead().contains(it)))
-        {
+        self.close_clients(asking.filter(|it| reads.ahead().contains(it)).collect());
+    }
+
+    pub(super) fn close_clients(&mut self, clients: BTreeSet<ClientId>) {
+        for client in clients {
             self.drop_client(client, RequestError::Replaced);
             self.parts.out.effects.push(Effect::Disconnect(client));
         }

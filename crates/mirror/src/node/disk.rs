@@ -41,7 +41,7 @@ impl Node {
     }
 
     /// Takes another store in place of one whose disk has failed or hangs. Clients and their requests
-    /// stay. The driver must deliver no outcome of the old disk's operations after this.
+    /// stay, if the peer or the new disk has all that they have written. The driver must deliver no outcome of the old disk's operations after this.
     pub fn attach(&mut self, now: Duration, Opened(new): Opened) -> Result<(), AttachError> {
         self.set_clock(now);
         if !self.may_attach() {
@@ -50,8 +50,14 @@ impl Node {
         if new.ledger().identity != *self.identity() {
             return Err(AttachError::OtherIdentity);
         }
+        // Unless the peer serves them already, clients have seen writes that may now be nowhere.
+        let is_guest = self.phase.session().is_some_and(|session| session.follows());
+        let goes_back = !is_guest && new.is_older_than(&self.parts.versions);
         self.lose_link(LinkLoss::MeetAgain);
         let parts = &mut self.parts;
+        if goes_back {
+            parts.send_clients_away();
+        }
         let old = std::mem::replace(&mut parts.versions, *new);
         parts.versions.succeed(old);
         parts.writes.forget_disk(&mut parts.out);

@@ -75,6 +75,14 @@ impl Node {
         });
         self.parts.out.notice(Notice::Judged { rule });
         (self.memory.last_rule, self.timers.looking_until) = (Some(rule), None);
+        // The peer may be a backup, and only a replica that it continues would show that it is not.
+        if let Outcome::Pair(met) = &outcome
+            && self.memory.peers_incarnation.replace(met.peers_incarnation)
+                != Some(met.peers_incarnation)
+            && !(met.ours.has_replica && matches!(verdict, Verdict::Follow(_)))
+        {
+            self.close_clients(self.parts.reads.ahead().clone());
+        }
         self.phase = match outcome {
             Outcome::Strangers(rule) => Phase::Strangers(rule),
             Outcome::Pair(met) => {

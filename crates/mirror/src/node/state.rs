@@ -73,6 +73,7 @@ pub(super) struct Memory {
     pub(super) last_rule: Option<Rule>,
     /// What the peer had yet to fetch of this volume.
     pub(super) peer_missing_blocks: Option<u64>,
+    pub(super) peers_incarnation: Option<u64>,
     pub(super) freezes: u64,
 }
 

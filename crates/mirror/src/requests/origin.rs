@@ -31,15 +31,21 @@ impl Origin {
         if let Origin::Peer(token) = self { Some(token) } else { None }
     }
 
-    pub(super) fn reply_to_read(self, out: &mut Out, result: Result<Reply, RequestError>) {
+    pub(super) fn reply_to_read(
+        self,
+        out: &mut Out,
+        result: Result<Reply, RequestError>,
+        is_changed: bool,
+    ) {
         match self {
             Origin::Client(Caller { id, .. }) => out.effects.push(Effect::Reply { id, result }),
             Origin::Peer(token) => {
                 let message = match result {
-                    Ok(Reply::Data(parts)) => ClientMessage::Data { token, parts },
+                    Ok(Reply::Data(parts)) => ClientMessage::Data { token, parts, is_changed },
                     Ok(Reply::Extents(extents)) => ClientMessage::Extents {
                         token,
                         extents: extents.into_iter().map(Into::into).collect(),
+                        is_changed,
                     },
                     Ok(Reply::Done) => unreachable!("a read has a result"),
                     Err(error) => ClientMessage::Unread { token, error: error.into() },

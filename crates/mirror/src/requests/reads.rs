@@ -89,10 +89,14 @@ impl Read {
         }
     }
 
-    fn reply(self, out: &mut Out, result: Result<Reply, RequestError>) {
+    fn fail(self, out: &mut Out, error: RequestError) {
+        self.reply(out, Err(error), false);
+    }
+
+    fn reply(self, out: &mut Out, result: Result<Reply, RequestError>, is_changed: bool) {
         out.counters.client_reads_total +=
             u64::from(result.is_ok() && self.origin.client().is_some());
-        self.origin.reply_to_read(out, result);
+        self.origin.reply_to_read(out, result, is_changed);
     }
 
     /// The bytes asked for, from those of their blocks that are not zeros.
@@ -153,7 +157,7 @@ impl Reads {
             Wants::Data => Ok(Reply::Data(Vec::new())),
             Wants::Extents => Ok(Reply::Extents(Vec::new())),
         };
-        read.reply(out, result);
+        read.reply(out, result, false);
         None
     }
 
@@ -190,14 +194,14 @@ impl Reads {
     ) {
         for read in std::mem::take(&mut self.waiting) {
             match source(versions, &read) {
-                Source::Fail(error) => read.reply(out, Err(error)),
+                Source::Fail(error) => read.fail(out, error),
                 Source::Wait => self.waiting.push(read),
                 _ if read.export == Export::Volume && writes.is_interrupted(&read.blocks()) => {
                     self.waiting.push(read)
                 }
                 Source::Local(version) => self.start(versions, reader, writes, read, version),
                 Source::Peer if read.origin.token().is_some() => {
-                    read.reply(out, Err(RequestError::Unavailable))
+                    read.fail(out, RequestError::Unavailable)
                 }
                 Source::Peer => self.forward(out, read),
             }
@@ -226,10 +230,14 @@ impl Reads {
         require(result.as_ref().ok().is_none_or(|reply| read.fits(reply)))?;
         let read = self.forwarded.remove(&token).expect("it was just seen");
         if result.is_ok() && read.export == Export::Volume && is_newer(&read) {
-            self.ahead.extend(read.origin.client());
+            self.note_ahead(read.origin.client());
         }
-        read.reply(out, result);
+        read.reply(out, result, false);
         Ok(())
+    }
+
+    pub(crate) fn note_ahead(&mut self, client: Option<ClientId>) {
+        self.ahead.extend(client);
     }
 
     pub(crate) fn ahead(&self) -> &BTreeSet<ClientId> {
@@ -285,7 +293,9 @@ impl Reads {
             read.writes <= writes.completed() && versions.is_durable(read.made)
         };
         for Started { read, result, .. } in self.finished.extract_if(.., is_safe) {
-            read.reply(out, result.expect("it has finished"));
+            let is_changed =
+                read.origin.token().is_some() && versions.may_have_changed(read.blocks());
+            read.reply(out, result.expect("it has finished"), is_changed);
         }
     }
 
@@ -324,7 +334,7 @@ impl Reads {
         let reads = started
             .map(|started| started.read)
             .chain(self.waiting.extract_if(.., |read| is_meant(read)));
-        reads.for_each(|read| read.reply(out, Err(error)));
+        reads.for_each(|read| read.fail(out, error));
         self.ahead.retain(|&ahead| client.is_some_and(|meant| ahead != meant));
     }
 }

@@ -158,6 +158,11 @@ impl Writes {
         self.unapplied().any(|write| self.is_late(write))
     }
 
+    /// Some write that is on one disk only has yet to be acknowledged.
+    pub(crate) fn has_lone_replies(&self) -> bool {
+        self.applied.iter().any(|applied| applied.write.is_some() && applied.mirrored_at.is_none())
+    }
+
     pub(crate) fn waits_for_peer(&self) -> bool {
         self.applied.iter().any(|applied| applied.number.is_some())
     }
@@ -284,6 +289,10 @@ impl Writes {
             write.edges.extend(blocks);
             self.queue.push_front(write);
         }
+    }
+
+    pub(crate) fn forwarded_client(&self, token: u64) -> Option<ClientId> {
+        self.forwarded.get(&token)?.origin.client()
     }
 
     /// On a follower: the change of a write that it forwarded. The leader leaves that out if the

@@ -71,7 +71,7 @@ impl Session {
         message: ClientMessage,
     ) -> Result<(), LinkLoss> {
         let Parts { versions, out, writes, reads, .. } = parts;
-        let (token, result) = match message {
+        let (token, result, is_changed) = match message {
             ClientMessage::Write { token, span, late } => {
                 require(self.leads())?;
                 writes.push(versions, out, Origin::Peer(token), span, late);
@@ -81,6 +81,7 @@ impl Session {
                 // This node is about to acknowledge a write that its own volume lacks.
                 if result.is_ok() && self.inbound.is_none() && versions.ledger().lineage.is_some() {
                     versions.set_outdated();
+                    reads.note_ahead(writes.forwarded_client(token));
                 }
                 let after = (self.met.ours.disk != DiskState::Out).then(|| versions.ticket());
                 return writes.written(out, token, result.map_err(RequestError::from), after);
@@ -100,21 +101,25 @@ impl Session {
                 );
                 return Ok(());
             }
-            ClientMessage::Data { token, parts } => (token, Ok(Reply::Data(parts))),
-            ClientMessage::Extents { token, extents } => {
-                (token, Ok(Reply::Extents(extents.into_iter().map(Into::into).collect())))
+            ClientMessage::Data { token, parts, is_changed } => {
+                (token, Ok(Reply::Data(parts)), is_changed)
             }
-            ClientMessage::Unread { token, error } => (token, Err(error.into())),
+            ClientMessage::Extents { token, extents, is_changed } => (
+                token,
+                Ok(Reply::Extents(extents.into_iter().map(Into::into).collect())),
+                is_changed,
+            ),
+            ClientMessage::Unread { token, error } => (token, Err(error.into()), false),
         };
-        reads.answered(out, token, result, |read| self.may_be_newer(versions, read))
+        reads.answered(out, token, result, |read| self.may_be_newer(versions, read, is_changed))
     }
 
     /// Whether what the peer has read may be newer than what this node's volume has there. The peer
     /// answers only once our replica has every write that it saw, or knows that it is missing.
-    fn may_be_newer(&self, versions: &Versions, read: &Read) -> bool {
+    fn may_be_newer(&self, versions: &Versions, read: &Read, is_changed: bool) -> bool {
         match versions.replica().filter(|_| self.is_mirroring() && read.wants == Wants::Data) {
             _ if !self.serves_through_peer() => false,
-            None => true,
+            None => is_changed || !self.met.theirs.changed_covers_volume,
             Some(replica) => {
                 versions.set(Set::Missing(replica)).intersects(read.blocks())
                     || !versions
@@ -208,6 +213,13 @@ impl Session {
             return Ok(());
         }
         while let Some(next) = self.inbox.front_mut() {
+            // From the start on, this node says that writes are on both disks at their reply.
+            if matches!(next, Ordered::Start(_))
+                && self.outbound.is_none()
+                && parts.writes.has_lone_replies()
+            {
+                break;
+            }
             let mut slots = 0;
             if let Ordered::Write { token, change } = next {
                 if let Some(token) = *token {

@@ -74,9 +74,6 @@ impl Session {
         if follows && !is_fed {
             out.notice(Notice::ServingThroughPeer);
         }
-        if !theirs.has_more && (leads || follows) {
-            reads.caught_up();
-        }
         reads.restart();
         writes.begin(versions, out.now, woke_at, leads);
         pacing.limit = pacing.limit.into_iter().chain(theirs.resync_limit).min();

@@ -1,6 +1,7 @@
 //! What a node learns of its own disk from its peer's history, at the start of a meeting.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use twinvol_store::{BlockSet, Set, SetOp};
 
@@ -109,6 +110,13 @@ impl Versions {
     /// The blocks of the writes in doubt that `tip` lacks.
     pub(crate) fn doubt_beyond(&self, tip: &Tip) -> BlockSet {
         blocks_of(self.progress.doubt.iter().filter(|write| !self.history.has(tip, write.stamp)))
+    }
+
+    /// Whether some of these blocks may differ from the common version.
+    pub(crate) fn may_have_changed(&self, blocks: Range<u32>) -> bool {
+        let overlaps =
+            |write: &Doubt| write.blocks.start < blocks.end && blocks.start < write.blocks.end;
+        self.progress.doubt.iter().any(overlaps) || self.changed().intersects(blocks)
     }
 
     /// The blocks that are changed, in doubt, and missing in the replica.

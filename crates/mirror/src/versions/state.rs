@@ -36,6 +36,8 @@ pub(crate) struct Versions {
     pub(super) lone: Option<GenerationId>,
     /// The commit of the last switch. No client is shown the volume before it is durable.
     pub(super) switched: Ticket,
+    /// Renewed whenever the volume may have gone back: at a start, and by an operator.
+    pub(super) incarnation: u64,
     /// A write found no room, and the store is still short of it.
     full: bool,
     now: Duration,
@@ -123,6 +125,7 @@ impl Versions {
             step_bytes: 0,
             lone: None,
             switched: Ticket::default(),
+            incarnation: seed,
             full: false,
             now: Duration::ZERO,
             rng: fastrand::Rng::with_seed(seed),
@@ -138,12 +141,19 @@ impl Versions {
         Ok(versions)
     }
 
+    /// Whether this disk lacks writes that were durable on the one that it replaces.
+    pub(crate) fn is_older_than(&self, old: &Versions) -> bool {
+        !self.store.continues(&old.store)
+            && !old.history.contains(&self.progress.tip, &old.progress.tip)
+    }
+
     /// Carries on from a disk that has failed under a running node.
     pub(crate) fn succeed(&mut self, old: Versions) {
         // The old disk could not record that it had fallen behind, but this process remembers.
-        let is_older = !old.history.contains(&self.progress.tip, &old.progress.base);
+        let is_older = self.is_older_than(&old);
         (self.config, self.now, self.rng) =
             (Config { home: self.config.home, ..old.config }, old.now, old.rng);
+        self.incarnation = self.rng.u64(..);
         if self.ledger.lineage.is_some() && (old.ledger.outdated || is_older) {
             self.set_outdated();
         }
@@ -220,6 +230,10 @@ impl Versions {
     /// Everything is durable and vouched for.
     pub(crate) fn is_at_rest(&self) -> bool {
         self.store.is_at_rest() && self.steps.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    pub(crate) fn incarnation(&self) -> u64 {
+        self.incarnation
     }
 
     pub(crate) fn last_switch(&self) -> Ticket {

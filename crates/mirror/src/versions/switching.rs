@@ -82,6 +82,7 @@ impl Versions {
     ) -> Option<CopyId> {
         assert!(self.may_promote(id, force).is_ok());
         self.interrupt();
+        self.incarnation = self.rng.u64(..);
         let is_replica = self.progress.replica.as_ref().is_some_and(|replica| replica.id == id);
         let copy = if is_replica && self.replica_is_whole() {
             self.switch_to_replica(Means::Promote)
@@ -105,9 +106,8 @@ impl Versions {
             }
             _ => return Err(Refusal::NoSuchCopy),
         };
-        if version.is_none_or(|version| !self.set(Set::Unknown(version)).is_empty()) {
-            Err(Refusal::CopyHasHoles)
-        } else if is_partial && !force {
+        let Some(version) = version else { return Err(Refusal::CopyNotHere) };
+        if (is_partial || !self.is_whole(version)) && !force {
             Err(Refusal::CopyIsPartial)
         } else if self.catalogue.copies().len() + 2 > MAX_COPIES_EVER {
             Err(Refusal::TooManyCopies)
@@ -125,7 +125,10 @@ impl Versions {
     fn switch_to_copy(&mut self, id: CopyId) -> Option<CopyId> {
         let copy = self.catalogue.get(id).expect("the caller saw it");
         let (version, parents) = (copy.version.expect("it is here"), copy.listing.tip.clone());
+        let parents = parents.filter(|_| self.is_whole(version));
         let (old, new) = (self.leaving_volume(), self.store.branch(version));
+        // Under each of these lies what this node's own volume once had there.
+        self.clear(Set::Unknown(new));
         self.store.log(Record::MarkDifferences { of: old.version, from: new });
         let generation = self.new_generation(parents.clone().unwrap_or_default(), true);
         self.learn(&generation);

@@ -29,6 +29,7 @@ fn of_a_meeting() -> Vec<Message> {
         size_bytes: 4 << 40,
         disk_id: u64::MAX,
         lineage: Some(1),
+        incarnation: 26,
         disk: DiskState::Working,
         generations: vec![(&generation(2)).into()],
         tip: (&tip(11)).into(),
@@ -174,8 +175,9 @@ fn of_the_rest() -> Vec<Message> {
             extents: true,
         }
         .into(),
-        ClientMessage::Data { token: 1, parts: vec![data(), "more".into()] }.into(),
-        ClientMessage::Extents { token: 1, extents }.into(),
+        ClientMessage::Data { token: 1, parts: vec![data(), "more".into()], is_changed: true }
+            .into(),
+        ClientMessage::Extents { token: 1, extents, is_changed: true }.into(),
         ResyncMessage::Claim {
             target: Target::Volume,
             blocks: blocks(1),

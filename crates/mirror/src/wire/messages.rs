@@ -49,6 +49,8 @@ pub(crate) struct Hello {
     pub(crate) size_bytes: u64,
     pub(crate) disk_id: u64,
     pub(crate) lineage: Option<u64>,
+    /// Random. While it stays the same, the node's volume has lost no write that a client has read.
+    pub(crate) incarnation: u64,
     pub(crate) disk: DiskState,
     pub(crate) generations: Vec<Generation>,
     pub(crate) tip: Tip,
@@ -189,13 +191,16 @@ pub(crate) enum ClientMessage {
         length: u32,
         extents: bool,
     },
+    /// `is_changed`: the sender has written some of it since the common version.
     Data {
         token: u64,
         parts: Vec<Bytes>,
+        is_changed: bool,
     },
     Extents {
         token: u64,
         extents: Vec<Extent>,
+        is_changed: bool,
     },
     Unread {
         token: u64,

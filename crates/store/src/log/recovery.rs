@@ -160,7 +160,7 @@ impl Recovered {
         {
             let records: Option<Vec<_>> = records(&body, volume_blocks).collect();
             let records = records.ok_or(OpenError::Damaged("commit log"))?;
-            if self.end.block >= synced && !data_is_intact(disk, &records)? {
+            if self.end.block >= synced && !data_is_intact(disk, &records) {
                 break;
             }
             replay(&mut self.contents, &records).ok_or(OpenError::Damaged("commit log"))?;
@@ -310,12 +310,13 @@ fn records(mut body: &[u8], volume_blocks: u32) -> impl Iterator<Item = Option<R
     })
 }
 
-fn data_is_intact(disk: &mut dyn Disk, records: &[Record]) -> Result<bool, OpenError> {
+fn data_is_intact(disk: &mut dyn Disk, records: &[Record]) -> bool {
     let entries = records.iter().filter_map(|record| match *record {
         Record::Put { block, entry, .. } => Some((block, entry)),
         _ => None,
     });
-    // A commit that cannot be read may well be whole, so it must not be dropped as torn.
-    let (blocks, error) = read_now(disk, entries.collect());
-    error.map_or(Ok(blocks.iter().all(|block| block.data.is_some())), |error| Err(error.into()))
+    // A block that the disk cannot read says nothing of the commit, which may well have been
+    // acknowledged. It is damaged, like any other.
+    let (blocks, unreadable) = read_now(disk, entries.collect());
+    blocks.iter().filter(|block| block.data.is_none()).count() == unreadable
 }

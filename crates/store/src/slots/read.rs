@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::disk::{Disk, DiskError, File, Op, Outcome};
+use crate::disk::{Disk, File, Op, Outcome};
 use crate::io::{Io, Purpose};
 use crate::log::commit::Commits;
 use crate::{BLOCK_BYTES, Entry, Slot, checksum};
@@ -82,20 +82,17 @@ fn fill(blocks: &mut [Block], run: Range<usize>, outcome: &Outcome) -> Vec<Range
 }
 
 /// Reads from a store that is not running. Returns the blocks in the order of their numbers, and
-/// the disk's error if it failed to read one.
-pub fn read_now(
-    disk: &mut dyn Disk,
-    entries: Vec<(u32, Entry)>,
-) -> (Vec<Block>, Option<DiskError>) {
-    let ((mut blocks, runs), mut error) = (plan(entries, |_| None), None);
+/// how many of them the disk failed to read at all.
+pub fn read_now(disk: &mut dyn Disk, entries: Vec<(u32, Entry)>) -> (Vec<Block>, usize) {
+    let ((mut blocks, runs), mut unreadable) = (plan(entries, |_| None), 0);
     let mut runs = VecDeque::from(runs);
     while let Some(run) = runs.pop_front() {
         let outcome = disk.run(op_for(&blocks[run.clone()]));
         runs.extend(fill(&mut blocks, run.clone(), &outcome));
-        error = error.or(outcome.err().filter(|_| run.len() == 1));
+        unreadable += usize::from(outcome.is_err() && run.len() == 1);
     }
     blocks.sort_unstable_by_key(|block| block.number);
-    (blocks, error)
+    (blocks, unreadable)
 }
 
 impl Reads {
