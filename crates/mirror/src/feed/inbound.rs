@@ -147,9 +147,12 @@ impl Inbound {
                 && doubt.len() <= MAX_DOUBT
                 && versions.ledger().lineage.is_none_or(|lineage| lineage == start.lineage)
                 && generations[0].id != generations[1].id
-                && generations.iter().all(|it| history.get(it.id).is_none())
-                && versions.replica_tip().is_none_or(|old| history.contains(&tip, old)),
+                && generations.iter().all(|it| history.get(it.id).is_none()),
         )?;
+        // It did at the meeting, but the generations that proved it may have been forgotten since.
+        if versions.replica_tip().is_some_and(|old| !history.contains(&tip, old)) {
+            return Err(LinkLoss::MeetAgain);
+        }
         versions.join(start.lineage);
         versions.start_replica(self.new.take(), tip, doubt, self.by_hash);
         self.syncing.logged(versions, 0);

@@ -131,7 +131,7 @@ impl Node {
             _ if needs_peer => self.look_for_peer(),
             // A node that has written alone cannot be overwritten, so it has nothing to wait for.
             LinkLoss::Paused | LinkLoss::DiskFull if !has_written => self.look_for_peer(),
-            LinkLoss::Closed | LinkLoss::BadMessage if is_patient => {
+            LinkLoss::Closed | LinkLoss::BadMessage | LinkLoss::MeetAgain if is_patient => {
                 self.timers.grace_until = now + grace
             }
             _ => {}

@@ -300,7 +300,10 @@ impl Session {
         if writes.has_late() || versions.has_too_many_copies_to_switch() {
             return Ok(());
         }
-        require(versions.replica_tip().is_some_and(|tip| versions.is_within(tip)))?;
+        // Whatever the verdict was, this node's own history has the last word.
+        if !versions.replica_tip().is_some_and(|tip| versions.is_within(tip)) {
+            return Err(LinkLoss::MeetAgain);
+        }
         versions.switch_to_replica(Means::Resync);
         feed.switched();
         reads.caught_up();

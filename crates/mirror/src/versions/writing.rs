@@ -40,7 +40,8 @@ impl Versions {
         const DOUBTFUL_GENERATIONS: usize = 4;
         let doubt: Tip = self.progress.doubt.iter().map(|write| write.stamp).collect();
         let doubt = doubt.stamps().take(DOUBTFUL_GENERATIONS);
-        self.progress.tip.stamps().chain(self.progress.base.stamps()).chain(doubt).collect()
+        let tips = [&self.progress.tip, &self.progress.base, &self.progress.told];
+        tips.into_iter().flat_map(Tip::stamps).chain(doubt).collect()
     }
 
     /// Returns its position among the open generations.
