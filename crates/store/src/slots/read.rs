@@ -29,6 +29,9 @@ struct Read {
     /// In the order of their slots.
     blocks: Vec<Block>,
     ops_left: usize,
+    /// Blocks of runs that failed. They are read one at a time, or else the kernel would merge
+    /// neighbours into one request again, and fail them together.
+    retries: Vec<Range<usize>>,
 }
 
 #[derive(Default)]
@@ -115,7 +118,7 @@ impl Reads {
         io: &mut Io,
     ) -> ReadId {
         let (blocks, runs) = plan(entries, |slot| commits.unwritten(slot).cloned());
-        let id = self.register(Read { blocks, ops_left: 0 });
+        let id = self.register(Read { blocks, ops_left: 0, retries: Vec::new() });
         self.issue(id, runs, io);
         id
     }
@@ -129,8 +132,9 @@ impl Reads {
     ) {
         let read = self.pending.get_mut(&id).expect("a read is pending until its last operation");
         read.ops_left -= 1;
-        let again = fill(&mut read.blocks, run, outcome);
-        self.issue(id, again, io);
+        read.retries.extend(fill(&mut read.blocks, run, outcome));
+        let next = read.retries.pop_if(|_| read.ops_left == 0);
+        self.issue(id, Vec::from_iter(next), io);
     }
 
     fn issue(&mut self, id: ReadId, runs: Vec<Range<usize>>, io: &mut Io) {
@@ -147,7 +151,7 @@ impl Reads {
 
     /// Keeps slots from being reused, as a read does, until `unpin`.
     pub(crate) fn pin(&mut self) -> ReadId {
-        self.register(Read { blocks: Vec::new(), ops_left: 1 })
+        self.register(Read { blocks: Vec::new(), ops_left: 1, retries: Vec::new() })
     }
 
     pub(crate) fn unpin(&mut self, id: ReadId) {
