@@ -122,7 +122,10 @@ impl Node {
         };
         let (source, Parts { versions, out, reads, .. }) = (self.source(), &mut self.parts);
         match whose {
-            Whose::Own if source == Source::Wait => return Err(Refusal::NotServing),
+            // The search for the peer soon ends, and the other waits may not.
+            Whose::Own if source == Source::Wait && self.timers.looking_until.is_none() => {
+                return Err(Refusal::NotServing);
+            }
             Whose::Own => reads.push(versions, out, read),
             Whose::Peers if self.phase.peer_has_disk() => reads.ask_peer(versions, out, read),
             Whose::Peers => return Err(Refusal::NoLink),
@@ -204,7 +207,11 @@ impl Node {
     }
 
     fn freeze(&mut self, id: CommandId) -> Result<(), Refusal> {
-        let Source::Local(_) = self.source() else { return Err(Refusal::NotServing) };
+        match self.source() {
+            Source::Local(_) => {}
+            Source::Peer => return Err(Refusal::NotLevel),
+            Source::Wait | Source::Fail(_) => return Err(Refusal::NotServing),
+        }
         self.memory.freezes += 1;
         self.frozen.push((self.memory.freezes, self.parts.versions.branch()));
         self.answer_when_durable(id, Answer::Frozen(Export::Frozen(self.memory.freezes)));

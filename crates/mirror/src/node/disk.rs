@@ -37,7 +37,7 @@ impl Opened {
 
 impl Node {
     pub fn may_attach(&self) -> bool {
-        matches!(self.disk, DiskHealth::Failed | DiskHealth::Hung) && self.stopping.is_none()
+        self.disk.is_out() && self.stopping.is_none()
     }
 
     /// Takes another store in place of one whose disk has failed or hangs. Clients and their requests

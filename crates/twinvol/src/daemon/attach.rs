@@ -10,7 +10,7 @@ use super::handle::{Call, Handle};
 use crate::directory::Lock;
 use crate::disk::Files;
 
-pub(super) const NOT_NEEDED: &str = "this node's disk has neither failed nor hung, so there is \
+pub(super) const NOT_NEEDED: &str = "this node's disk is still in service, so there is \
     nothing to replace; see `twinvol status`";
 
 /// What it takes to open a store for this node.
