@@ -67,12 +67,13 @@ fn both_logs_tell_the_story_with_who_asked_on_which_node_and_how_many_blocks() {
     let copy = copy_id(&pair.a.copies()[0]).to_owned();
     sudo(&pair.a, "bob\n\x1b[2J", "release", &[&copy]);
 
-    for (node, own, other) in [(&pair.a, 100, 30), (&pair.b, 30, 100)] {
+    // Only `b` switches: to its first volume, and then as the loser.
+    for (node, own, other, switch) in [(&pair.a, 100, 30, ""), (&pair.b, 30, 100, "switch ")] {
         let audit = settled(node);
         let entries = audit["entries"].as_array().unwrap();
         let story: Vec<_> = entries.iter().map(|entry| entry["event"].as_str().unwrap()).collect();
-        let decided = "cut lone_generation verdict resolve shared_generation copy level release";
-        assert_eq!(story.join(" "), format!("start verdict shared_generation level {decided}"));
+        let decided = format!("cut lone_generation verdict copy {switch}resolve level release");
+        assert_eq!(story.join(" "), format!("start verdict {switch}level {decided}"));
         let verdict =
             json!({ "outcome": "diverged", "changed_blocks": own, "peer_changed_blocks": other });
         assert_one(&audit, "verdict", verdict);

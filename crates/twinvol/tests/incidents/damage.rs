@@ -48,7 +48,8 @@ fn a_damaged_block_is_eio_if_the_peer_has_no_good_copy_of_that_version() {
     let pair = depot().cuttable().config(NO_SCRUB).start();
     let mut on_a = Record::written(&pair.a, 0..100);
     let assert_eio = |block: u64| {
-        let error = pair.a.client().read(block * BLOCK, 4096).expect_err("damage was served");
+        let outcome = pair.a.client().read(block * BLOCK, 4096);
+        let error = outcome.map(drop).expect_err("damage was served");
         assert_eq!(error.errno(), Some(errno::EIO));
     };
     pair.nodes().iter().for_each(|node| rot(node, &on_a, 10));
@@ -58,10 +59,13 @@ fn a_damaged_block_is_eio_if_the_peer_has_no_good_copy_of_that_version() {
     pair.assert_level(&on_a);
 
     pair.separate();
-    on_a.write(&pair.a, [20]);
-    Record::written(&pair.b, [20]);
-    pair.rejoin("diverged");
-    rot(&pair.a, &on_a, 20);
+    on_a.write(&pair.a, [19, 20]);
+    Record::written(&pair.b, [19, 20]);
+    pair.link().heal();
+    pair.wait_for_replicas();
+    // The replica has that version, and the peer's volume has another.
+    rot(&pair.a, &on_a, 19);
+    pair.nodes().iter().for_each(|node| rot(node, &on_a, 20));
     assert_eio(20);
     on_a.part(0..20).assert_on(&pair.a);
 }

@@ -159,7 +159,7 @@ fn a_node_whose_disk_fails_with_sales_that_the_peer_lacks_does_not_serve_the_pee
     assert!(record.try_write(&mut pair.a.client(), 1000..1010).is_err());
     pair.a.wait_for("failed");
     pair.link().heal();
-    pair.a.wait_until("a verdict", PATIENCE, |status| status["rule"] == "no_current_source");
+    pair.b.wait_until("it knows", PATIENCE, |status| status["freshness"] == "behind");
     let mut client = pair.a.client();
     client.set_timeout(Duration::from_secs(4)).unwrap();
     // An old version would panic.

@@ -99,7 +99,7 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
     let fleet = Fleet::new();
     let [_bath, derby, hull, leeds, york] =
         ["bath", "derby", "hull", "leeds", "york"].map(|name| fleet.enlist(name, depot()));
-    diverge_by_turns(&york, 0..10, 5..20);
+    diverge_without_replicas(&york, 0..10, 5..20);
     hull.b.kill();
     Record::written(&hull.a, 0..3);
     assert!(leeds.b.pause());
@@ -124,7 +124,8 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
     assert_eq!(output.code, Some(1));
     let status: Value = serde_json::from_str(&output.stdout).unwrap();
     let expected: [(_, _, u64, &[_]); 7] = [
-        ("york", "diverged", 25, &[]),
+        // Each version of a block that either side wrote.
+        ("york", "diverged", 2 * 20, &[]),
         ("ayr", "unreachable", 0, &["no connection in time", "cannot be looked up"]),
         ("ely", "unreachable", 0, &["not twinvol's admin api", "line 14: this is not pair"]),
         ("leeds", "separated", 256, &["frozen"]),
@@ -148,7 +149,7 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
         Vec::from_iter(last_rows.into_iter().map(|words| Vec::from_iter(words).join(" "))),
         [
             "bath connected 0 B 0 a connected, b connected",
-            "york diverged 100 KiB 0 a diverged, b diverged"
+            "york diverged 160 KiB 0 a diverged, b diverged"
         ]
     );
 }

@@ -90,7 +90,7 @@ fn a_target_reads_its_own_writes_after_the_cut_and_they_make_no_divergence() {
 fn an_export_on_the_target_is_refused_until_the_resync_is_over() {
     let HalfWay { pair, new, .. } = half_way();
     let image = pair.scratch().join("target.img");
-    assert_mentions(&pair.b.run("export", &[text(&image)]).refused(), "says connected");
+    assert_mentions(&pair.b.run("export", &[text(&image)]).refused(), "become connected");
     assert!(!image.exists());
 
     pair.limit_resync(RESUME);

@@ -4,8 +4,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_rig::nbd::{Client, Error};
-use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side, wait_until};
+use twinvol_rig::nbd::{Address, Client, Error};
+use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side};
 
 use crate::support::*;
 
@@ -62,7 +62,11 @@ impl Stale {
         });
         pair.assert_level(&record);
 
-        // What is sent after the wake is not late.
+        // What is sent after the wake is not late. Over TCP, bytes that follow a backlog at once may
+        // have waited behind a closed window, and no server can tell: see journal/late-writes.md.
+        if let Address::Tcp(_) = victim.settings.nbd {
+            wait_for_rest(victim);
+        }
         let mut client = self.clients.pop().unwrap_or_else(|| victim.client());
         record.try_write(&mut client, ALL).unwrap();
         pair.assert_level(&record);
@@ -99,10 +103,12 @@ fn half_done_at_a_pause(tills: Tills) {
     for side in Side::BOTH {
         let victim = pair.node(side);
         let mut stale = Stale::connect(victim);
-        let taken = victim.count("client_writes_total");
         pair.link().cut();
         stale.send(0..4);
-        wait_until("the writes are taken", || victim.count("client_writes_total") > taken);
+        // Requests are read in order, so the reply to this shows that the writes have been taken.
+        for client in &mut stale.clients {
+            client.read(ALL.end * BLOCK, 4096).unwrap();
+        }
         assert!(victim.pause());
         stale.overtake(&pair, side, tills, || {
             pair.link().heal();

@@ -62,19 +62,14 @@ fn status_and_health_tell_each_state_and_what_to_do() {
     });
 
     pair.separate();
-    assert_health(&pair.b, "WARN", &["SERVING_OLD_IMAGE"]);
-    let never_arrived = pair.b.count("missing_blocks");
+    let behind = assert_health(&pair.b, "WARN", &["SERVING_OLD_IMAGE", "REPLICA_HELD"]);
+    assert_mentions(&behind, "only part of");
     Record::written(&pair.b, 0..1);
-    assert_eq!(pair.b.copies()[0]["unreadable_blocks"], never_arrived);
     pair.limit_resync(RESUME);
     pair.rejoin("diverged");
-    // The fork's copy keeps what had arrived, and lacks the rest.
-    let diverged = assert_health(&pair.b, "ERR", &["DIVERGED", "COPY_UNREADABLE", "COPIES_HELD"]);
-    assert_mentions(&diverged, "twinvol diff");
-    assert_mentions(&diverged, "--zero-unreadable");
+    assert_mentions(&assert_health(&pair.b, "ERR", &["DIVERGED"]), "twinvol diff");
     resolve(&pair.a, "a", &[]).ok();
     pair.wait_for("connected");
-    pair.a.run("release", &[copy_id(&pair.b.copies()[0]), "--yes"]).ok();
     assert_mentions(&assert_health(&pair.b, "WARN", &["COPIES_HELD"]), "1 held");
 
     pair.a.run("untrust", &[pair.key(Side::B)]).ok();
@@ -141,7 +136,10 @@ fn events_give_the_state_an_end_marker_and_then_each_change() {
     pair.separate();
     Record::written(&pair.a, 0..10);
     Record::written(&pair.b, 0..10);
+    pair.limit_resync(PAUSE);
     pair.rejoin("diverged");
+    wait_until("the fetch is told of", || outline(&events.output()).contains(&"resync".into()));
+    pair.limit_resync(RESUME);
     resolve(&pair.a, "a", &[]).ok();
     pair.wait_for("connected");
     let id = copy_id(&pair.b.copies()[0]).to_owned();
@@ -161,9 +159,9 @@ fn events_give_the_state_an_end_marker_and_then_each_change() {
         "state diverged",
         "problem_cleared SEPARATED",
         "problem DIVERGED",
-        &format!("resolve {id}"),
-        "state resyncing",
         "resync",
+        &format!("switch {id}"),
+        &format!("resolve {id}"),
         "state connected",
         &format!("release {id}"),
     ];

@@ -222,7 +222,7 @@ fn a_backup_from_a_resync_whose_source_then_died_is_not_overwritten() {
     pair.wait_for("diverged");
     resolve(&pair.a, "a", &[]).ok();
     pair.assert_level(&survivors);
-    lost.assert_in(&mut open_copy(&pair.a, &pair.a.copies()[0]), "the copy");
+    lost.assert_in(&mut open_copy(&pair.a, &copy_of(&pair.a, "b")), "the copy");
 }
 
 #[test]

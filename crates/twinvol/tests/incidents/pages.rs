@@ -29,7 +29,7 @@ fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
     pair.wait_for("connected");
     let on_a = Vec::from_iter(scattered(20, 45).chain(scattered(820, 14)));
     let on_b = Vec::from_iter(scattered(20, 6).chain(scattered(520, 32)));
-    diverge_by_turns(&pair, on_a, on_b);
+    diverge_without_replicas(&pair, on_a, on_b);
 
     let mut browser = Browser::start();
     browser.open(pair.a.settings.http.as_ref().unwrap());
@@ -49,16 +49,15 @@ fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
     assert_eq!(browser.evaluate(lanes), json!([2, 2, 1]));
     browser.screenshot("diverged");
 
-    pair.limit_resync(PAUSE);
-    resolve(&pair.a, "a", &[]).ok();
     browser.wait_for("#resync", "paused");
     pair.advance_resync(&pair.b);
     browser.wait_until("all('progress')[0].value >= 10 && text('#resync').includes('paused')");
-    assert_eq!(browser.text("#map"), "");
     browser.screenshot("resyncing");
 
     pair.limit_resync(RESUME);
+    resolve(&pair.a, "a", &[]).ok();
     browser.wait_for("h1", "connected");
+    assert_eq!(browser.text("#map"), "");
     assert_mentions(&browser.text("#copies"), copy_id(&pair.a.copies()[0]));
     assert_eq!(browser.evaluate(lanes), json!([2, 3, 1]));
     assert_eq!(browser.evaluate("all('path.ended.side-1').length"), 1);
@@ -97,9 +96,11 @@ fn the_fleets_page_needs_only_a_read_only_key_and_shows_markup_as_text() {
     diverge_by_turns(york, scattered(20, 30), scattered(60, 20));
     hull.b.stop();
     Record::written(&hull.a, 0..300);
-    diverge_by_turns(leeds, 0..900, 0..10);
+    leeds.b.stop();
+    Record::written(&leeds.a, 0..900);
     leeds.limit_resync(PAUSE);
-    resolve(&leeds.a, "a", &[]).ok();
+    leeds.b.start();
+    leeds.wait_for("resyncing");
 
     let address = unused_address();
     let mut command = fleet.command(BINARY);

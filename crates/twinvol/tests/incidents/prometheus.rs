@@ -98,26 +98,28 @@ fn each_alert_fires_when_it_should_and_not_before() {
 fn a_real_prometheus_follows_a_divergence_and_answers_every_shipped_query() {
     let pair = depot().http().config("peer_search = '100ms'").start();
     let prometheus = Prometheus::watching(&pair);
-    pair.b.stop();
-    Record::written(&pair.a, 0..100);
-    pair.a.stop();
-    pair.b.start();
-    Record::written(&pair.b, 90..120);
-    pair.a.start();
+    diverge_without_replicas(&pair, 0..100, 90..120);
     prometheus.wait_for(r#"count(ALERTS{alertname="TwinvolDiverged"}) == 2"#);
-    prometheus.wait_for("sum(twinvol_unmirrored_bytes) == 130 * 4096");
+    prometheus.wait_for("sum(twinvol_changed_bytes) == 130 * 4096");
+    prometheus.wait_for("sum(twinvol_unmirrored_bytes) == 2 * 120 * 4096");
     prometheus.wait_for(r#"twinvol_changed_age_seconds{node="a"} > 0 < 600"#);
 
-    pair.limit_resync(PAUSE);
+    pair.limit_resync(RESUME);
+    prometheus.wait_for("sum(twinvol_unmirrored_bytes) == 0");
     resolve(&pair.a, "a", &[]).ok();
+    pair.b.stop();
+    Record::written(&pair.a, 0..120);
+    pair.limit_resync(PAUSE);
+    pair.b.start();
+    pair.wait_for("resyncing");
     let mut client = pair.a.client();
     (0..50).for_each(|block| client.write((1000 + block) * BLOCK, b"sale").unwrap());
     client.read(0, 512).unwrap();
     let writes = r#"node="a",operation="write""#;
-    prometheus.wait_for(&format!("twinvol_request_duration_seconds_count{{{writes}}} == 50"));
+    prometheus.wait_for(&format!("twinvol_request_duration_seconds_count{{{writes}}} == 170"));
     prometheus.wait_for(&format!("twinvol_request_duration_seconds_sum{{{writes}}} > 0 < 60"));
     prometheus.wait_for("twinvol_disk_sync_duration_seconds_count >= 50");
-    prometheus.wait_for(r#"twinvol_unmirrored_bytes{node="b"} == 120 * 4096"#);
+    prometheus.wait_for(r#"twinvol_unmirrored_bytes{node="a"} == 120 * 4096"#);
     prometheus.wait_for(
         "twinvol_copy_changed_bytes == 30 * 4096 and twinvol_oldest_copy_age_seconds > 0 < 600",
     );

@@ -68,6 +68,7 @@ fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy() {
 /// `a` dies with a write to `block` on its disk that `b` never gets, and `b` writes alone.
 /// Returns the write that was in flight.
 fn crash_in_mid_write(pair: &Pair, level: &mut Record, block: u64) -> Record {
+    let_lead(pair, Side::A, level, block);
     let mut client = pair.a.client();
     wait_for_rest(&pair.a);
     let syncs = pair.a.count("disk_syncs_total");

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use twinvol_rig::{Node, Process, run, tied_command, wait_until};
+use twinvol_rig::{Node, Process, run, tied_command, wait_until, within};
 
 use super::{pages, text, tool};
 
@@ -127,7 +127,9 @@ impl Mount {
 
 impl Drop for Mount {
     fn drop(&mut self) {
-        if !run(tied_command("umount").arg(self.mount_point.path())).succeeded() {
+        // The kernel closes a killed process's io_uring files a little after the process is gone.
+        let unmount = || run(tied_command("umount").arg(self.mount_point.path())).succeeded();
+        if !within(Duration::from_secs(10), unmount) {
             run(tied_command("umount").arg("--lazy").arg(self.mount_point.path()));
             assert!(std::thread::panicking(), "a file system was still in use");
         }

@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use serde_json::Value;
 use twinvol_rig::nbd::Request;
-use twinvol_rig::{Node, Output, PATIENCE, Pair, wait_until, within};
+use twinvol_rig::{Node, Output, PATIENCE, Pair, Side, wait_until, within};
 
 use super::{BLOCK, FaultyDisk, Record, copy_dir};
 
@@ -83,7 +84,9 @@ impl Incident for Pair {
 
     #[track_caller]
     fn advance_resync(&self, target: &Node) {
-        let missing = target.wait_for("resyncing")["missing_blocks"].as_u64().unwrap();
+        let has_work = |status: &Value| status["missing_blocks"].as_u64() > Some(0);
+        let status = target.wait_until("blocks are missing", PATIENCE, has_work);
+        let missing = status["missing_blocks"].as_u64().unwrap();
         // Five seconds for all of it leaves a slow machine time to pause before the end.
         self.limit_resync(&["--limit", &(missing * BLOCK / 5).to_string()]);
         target.wait_until("a third has moved", PATIENCE, |status| {
@@ -109,14 +112,42 @@ pub(crate) fn diverge_by_turns(
     on_a: impl IntoIterator<Item = u64>,
     on_b: impl IntoIterator<Item = u64>,
 ) -> [Record; 2] {
+    let written = write_by_turns(pair, on_a, on_b);
+    pair.a.start();
+    pair.wait_for("diverged");
+    written
+}
+
+/// The same, but with the resync paused, so that each version stays on one disk.
+pub(crate) fn diverge_without_replicas(
+    pair: &Pair,
+    on_a: impl IntoIterator<Item = u64>,
+    on_b: impl IntoIterator<Item = u64>,
+) {
+    write_by_turns(pair, on_a, on_b);
+    pair.limit_resync(PAUSE);
+    pair.a.start();
+    pair.wait_for("diverged");
+}
+
+fn write_by_turns(
+    pair: &Pair,
+    on_a: impl IntoIterator<Item = u64>,
+    on_b: impl IntoIterator<Item = u64>,
+) -> [Record; 2] {
     pair.b.stop();
     let on_a = Record::written(&pair.a, on_a);
     pair.a.stop();
     pair.b.start();
-    let on_b = Record::written(&pair.b, on_b);
-    pair.a.start();
-    pair.wait_for("diverged");
-    [on_a, on_b]
+    [on_a, Record::written(&pair.b, on_b)]
+}
+
+/// The source of the last resync orders the pair's writes, so its own reach its disk first.
+pub(crate) fn let_lead(pair: &Pair, side: Side, record: &mut Record, block: u64) {
+    pair.node(side.other()).stop();
+    record.write(pair.node(side), [block]);
+    pair.node(side.other()).start();
+    pair.wait_for("connected");
 }
 
 /// Takes a backup of `b`'s directory, as an administrator would: with the daemon stopped.
