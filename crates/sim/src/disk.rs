@@ -241,6 +241,17 @@ impl SimDisk {
         covered.take(pages(bytes as u64)).flatten().cloned().collect()
     }
 
+    /// The pages that `op` would write over unreadable ones.
+    pub(crate) fn pages_at_risk(&self, op: &Op) -> Vec<Bytes> {
+        let Op::Write { file, offset, parts } = op else { return Vec::new() };
+        let unreadable = &self.files[*file as usize].unreadable;
+        if unreadable.is_empty() {
+            return Vec::new();
+        }
+        let placed = (pages(*offset)..).zip(split(parts.clone()));
+        placed.filter(|(index, _)| unreadable.contains(index)).map(|(_, page)| page).collect()
+    }
+
     pub(crate) fn make_unreadable(&mut self, file: File, index: usize) {
         self.files[file as usize].unreadable.insert(index);
     }

@@ -1,8 +1,6 @@
 //! Looking at what a disk would be worth by itself, after a power loss, without having one.
 
-use std::collections::BTreeSet;
-
-use twinvol_mirror::{CopyId, Export, Offline};
+use twinvol_mirror::{Export, Offline};
 use twinvol_store::BLOCK_BYTES;
 
 use super::Oracle;
@@ -30,19 +28,14 @@ impl Oracle {
     /// Returns its volume, if it has one.
     pub(crate) fn audit(&self, side: Side, disk: &mut SimDisk) -> Contents {
         let watched = &self.nodes[side];
-        if watched.disk.records_damaged || self.is_emptying(side) {
+        if watched.disk.records_damaged || watched.emptying {
             return Vec::new();
         }
         let offline = Offline::open(disk);
         let offline =
             offline.unwrap_or_else(|error| panic!("after a power loss on {side}: {error}"));
         let copies = offline.copies();
-        let mut listed = BTreeSet::from_iter(copies.iter().map(|copy| copy.id));
-        listed.extend(
-            offline.doubt_copies().iter().filter_map(|copy| copy.id.parse::<CopyId>().ok()),
-        );
-
-        let volume = self.recovered_volume(side, &listed);
+        let volume = self.recovered_volume(side, &copies, &offline.doubt_copies());
         let mut versions = vec![self.export(side, &offline, disk, Export::Volume)];
         for (block, values) in versions[0].iter().enumerate().filter(|_| !watched.disk.empty) {
             let Some(values) = values else {
@@ -58,7 +51,7 @@ impl Oracle {
         }
         for copy in &copies {
             let contents = self.export(side, &offline, disk, Export::Copy(copy.id));
-            let known = self.copies.get(&copy.id).filter(|known| !known.is_replica);
+            let known = self.copies.get(&copy.id).filter(|_| !copy.replica);
             for (block, values) in contents.iter().enumerate() {
                 for (cell, &value) in (block * CELLS..).zip(values.iter().flatten()) {
                     let objection =
@@ -75,8 +68,8 @@ impl Oracle {
     /// A doubt copy does not count, since it expires.
     fn check_nothing_is_lost(&self, side: Side, versions: &[Contents]) {
         let mut owed = self.nodes[side].disk.somewhere.clone();
-        let released = self.copies.values().filter(|copy| copy.is_released());
-        released.for_each(|copy| owed.remove(&copy.version.may_have));
+        let released = self.copies.iter().filter(|(id, _)| self.is_released(**id));
+        released.for_each(|(_, copy)| owed.remove(&copy.version.may_have));
         for (old, cell) in owed.iter().map(|piece| self.writes.locate(piece)) {
             let block = cell / CELLS;
             let damaged = self.damage.iter().filter(|damage| damage.block == block);

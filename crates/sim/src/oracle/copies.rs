@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use twinvol_mirror::{
-    Answer, Command, CommandId, CopyId, CopyInfo, Export, LosersClients, Node, Refusal, Resolution,
+    Answer, Command, CommandId, CopyId, CopyInfo, DoubtCopyInfo, Export, LosersClients, Node,
+    Refusal, Resolution,
 };
 
+use super::requests::{Ask, Pending};
 use super::version::Version;
 use super::writes::{Pieces, Tick};
 use super::{Oracle, Owed};
@@ -21,20 +23,21 @@ pub(super) struct Image {
     pub(super) loser: Option<Side>,
     /// Acknowledged pieces that are in no volume any more.
     pub(super) own: Pieces,
-    /// It is a replica, which changes whenever it is fed.
-    pub(super) is_replica: bool,
-    /// Commands to drop it that have not been refused. For a frozen image, thaws less freezes.
-    pub(super) releases: i32,
+    /// For a frozen image: the freezes that have not been thawed.
+    pub(super) freezes: u32,
     /// The pair has been level since it was made.
     pub(super) replicated: bool,
     /// A disk was replaced before that.
     pub(super) may_be_orphaned: bool,
 }
 
-impl Image {
-    pub(super) fn is_released(&self) -> bool {
-        self.releases > 0
-    }
+/// How a node lists a copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Listed {
+    Whole,
+    Incomplete,
+    /// It changes whenever it is fed, so only the audit says what it must hold.
+    Replica,
 }
 
 fn loser(order: &Resolution) -> Side {
@@ -52,13 +55,15 @@ impl Oracle {
                 self.rewritten |= order.merge;
             }
             Command::Release(copy) => {
-                self.copies.entry(*copy).and_modify(|copy| copy.releases += 1);
+                *self.releases.entry(*copy).or_default() += 1;
             }
             Command::Promote { copy, .. } => {
-                if let Some(copy) = self.copies.get(copy) {
-                    self.nodes[side].disk.volume.admit(&copy.version);
-                }
-                (self.rewritten, self.since_level.promotion) = (true, true);
+                let version = match (self.nodes[side].listed.get(copy), self.copies.get(copy)) {
+                    (Some(Listed::Replica), _) | (_, None) => self.unknown().version,
+                    (_, Some(copy)) => copy.version.clone(),
+                };
+                let other = self.nodes[side].promoting.replace(version);
+                assert!(other.is_none(), "the oracle follows one promotion at a time");
                 self.disturbed(None);
             }
             Command::Freeze => {
@@ -67,7 +72,10 @@ impl Oracle {
                 self.nodes[side].freezing.insert(id, volume);
             }
             Command::Thaw(image) => {
-                self.nodes[side].frozen.entry(*image).and_modify(|image| image.releases += 1);
+                self.nodes[side]
+                    .frozen
+                    .entry(*image)
+                    .and_modify(|it| it.freezes = it.freezes.saturating_sub(1));
             }
             Command::Stop => {
                 self.nodes[side].stopping = true;
@@ -90,8 +98,8 @@ impl Oracle {
                 .any(|(_, o, _)| loser(o) == side && o.clients != LosersClients::Keep)
     }
 
-    pub(super) fn is_emptying(&self, side: Side) -> bool {
-        self.nodes[side].commands.values().any(|command| matches!(command, Command::Empty))
+    pub(super) fn is_released(&self, copy: CopyId) -> bool {
+        self.releases.get(&copy).is_some_and(|&releases| releases > 0)
     }
 
     pub(crate) fn answer(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {
@@ -122,37 +130,48 @@ impl Oracle {
             }
         }
         let freezing = self.nodes[side].freezing.remove(&id);
+        let promoting =
+            self.nodes[side].promoting.take_if(|_| matches!(command, Command::Promote { .. }));
+        let emptying =
+            matches!(command, Command::Empty) && std::mem::take(&mut self.nodes[side].emptying);
         match (command, result) {
             (
                 Command::Resolve(order) | Command::ResolveExactly(order, _),
                 Some(Ok(Answer::Resolved { copy })),
             ) => self.resolved(order, *copy),
             (Command::Release(copy), Some(Err(_))) => {
-                self.copies.entry(*copy).and_modify(|copy| copy.releases -= 1);
+                *self.releases.entry(*copy).or_default() -= 1;
             }
-            (Command::Promote { copy, .. }, Some(Ok(Answer::Promoted { copy: left }))) => {
-                self.promoted(side, *copy, *left);
+            (Command::Promote { .. }, Some(Ok(Answer::Promoted { copy }))) => {
+                let watched = &mut self.nodes[side];
+                watched.disk.volume.has.add(&promoting.expect("it was asked for").has);
+                watched.disk.before.clear();
+                watched.disk.copies.extend(*copy);
             }
-            (Command::Empty, Some(Ok(_)) | None) => {
+            (Command::Empty, Some(Ok(_))) => {
+                assert!(emptying, "{side} empties a disk that has room, or that has no source");
                 // Its writes are now the peer's to keep.
                 let somewhere = std::mem::take(&mut self.nodes[side].disk.somewhere);
-                self.nodes[side.peer()].disk.somewhere.add(&somewhere);
-                let before = self.nodes[side].disk.volume.clone();
+                if !self.link.left_behind[side.peer()] {
+                    self.nodes[side.peer()].disk.somewhere.add(&somewhere);
+                }
                 self.throw_volume_away(side);
+                (self.nodes[side].disk.empty, self.since_level.replacement) = (true, true);
+            }
+            (Command::Empty, None) if emptying => {
                 let disk = &mut self.nodes[side].disk;
-                result.is_none().then(|| disk.volume.or(&before));
-                disk.empty = true;
-                self.since_level.replacement = true;
+                (disk.somewhere, disk.volume.has) = Default::default();
+                (disk.empty, self.since_level.replacement) = (true, true);
             }
             (Command::Freeze, Some(Ok(Answer::Frozen(Export::Frozen(number))))) => {
                 let mut version = freezing.expect("it was asked for");
                 version.or(&self.served(side));
                 // Two freezes may share an image, which then lasts until both are thawed.
                 let frozen = &mut self.nodes[side].frozen;
-                let releases = frozen.get(number).map_or(1, |held| held.releases.min(1)) - 1;
+                let freezes = frozen.get(number).map_or(0, |held| held.freezes) + 1;
                 frozen.insert(
                     *number,
-                    Image { version, releases, made: self.tick, ..Image::default() },
+                    Image { version, freezes, made: self.tick, ..Image::default() },
                 );
             }
             (Command::Verify, Some(Ok(Answer::Verified(found)))) => {
@@ -173,52 +192,53 @@ impl Oracle {
         assert!(is_losers, "{order:?} is confirmed, but copy {id} is not the loser's volume");
         if !self.link.left_behind[loser(order)] {
             let disk = &mut self.nodes[loser(order)].disk;
-            disk.before.retain(|(made, _)| *made != id);
+            disk.before.retain(|(made, _)| *made != Some(id));
             disk.copies.insert(id);
         }
     }
 
-    fn promoted(&mut self, side: Side, copy: CopyId, left: Option<CopyId>) {
-        let promoted = self.copies.get(&copy).unwrap_or_else(|| panic!("{side} promotes nothing"));
-        let (watched, mut version) = (&mut self.nodes[side], promoted.version.clone());
-        // Clients that came since.
-        let since = self.writes.since(watched.evicting.began()).filter(|write| write.side == side);
-        version.may_have.extend(since.flat_map(|write| write.pieces()));
-        version.has.add(&watched.disk.volume.has);
-        if left.is_none() {
-            version.admit(&watched.disk.volume);
-        }
-        watched.disk.volume = version;
-        watched.disk.before.clear();
-        watched.disk.copies.extend(left);
-        (watched.as_guest, watched.told_old) = (Pieces::default(), false);
-        self.forget_what_clients_saw();
-    }
-
-    /// Takes note of new copies, and checks that the others are still there.
-    pub(super) fn check_copies(&mut self, side: Side, node: &Node) {
-        let (copies, doubt_copies) = (node.copies(), node.doubt_copies());
+    /// Takes note of new copies and of switches, and checks that the other copies are still there.
+    pub(super) fn check_copies(&mut self, side: Side, node: &Node, was_sent_away: bool) {
         let before = std::mem::take(&mut self.nodes[side].listed);
+        let copies = node.copies();
         for copy in &copies {
-            if self.copies.get(&copy.id).is_none_or(|known| known.is_replica) {
-                let mut image =
-                    if copy.replica { self.unknown() } else { self.new_copy(side, copy) };
-                image.releases = self.copies.get(&copy.id).map_or(0, |known| known.releases);
-                self.copies.insert(copy.id, Image { is_replica: copy.replica, ..image });
-            }
-            self.nodes[side].listed.insert(copy.id, copy.complete);
+            let listed = match (copy.replica, copy.complete) {
+                (true, _) => Listed::Replica,
+                (false, true) => Listed::Whole,
+                (false, false) => Listed::Incomplete,
+            };
+            self.nodes[side].listed.insert(copy.id, listed);
         }
-        for copy in doubt_copies {
+        // A volume that is left becomes a new copy, or this node's version of an equal one.
+        let is_new = |copy: &&CopyInfo| !copy.replica && !self.copies.contains_key(&copy.id);
+        let (new, known): (Vec<_>, Vec<_>) = copies.iter().partition(is_new);
+        let was_filled = |copy: &&CopyInfo| {
+            copy.complete && !copy.replica && before.get(&copy.id) == Some(&Listed::Incomplete)
+        };
+        let left = new.iter().copied().rfind(|copy| copy.node == side.name());
+        let left = left.or(known.into_iter().find(was_filled)).map(|copy| copy.id);
+        if was_sent_away && self.is_promoting(side) && !self.nodes[side].disk_went_back {
+            self.promoted(side, left);
+        } else if let Some(left) = left.filter(|_| self.nodes[side].claims.diverged) {
+            self.lost(side, left);
+        }
+        for copy in new {
+            if !self.copies.contains_key(&copy.id) {
+                assert!(self.may_copy_unasked(), "{side} makes a copy for no reason: {copy:?}");
+                self.copies.insert(copy.id, self.unknown());
+            }
+        }
+        for copy in node.doubt_copies() {
             let id = copy.id.parse().expect("a copy's name");
             if !self.copies.contains_key(&id) {
                 assert!(self.had_writes_in_flight(), "{side} makes a doubt copy with no doubt");
                 self.copies.insert(id, self.unknown());
             }
-            self.nodes[side].listed.insert(id, true);
+            self.nodes[side].listed.insert(id, Listed::Whole);
         }
-        for id in before.keys().filter(|id| !self.nodes[side].listed.contains_key(id)) {
-            let copy = &self.copies[id];
-            assert!(copy.is_replica || copy.is_released(), "{side} drops copy {id} unasked");
+        for (id, listed) in before {
+            let is_kept = self.nodes[side].listed.contains_key(&id) || listed == Listed::Replica;
+            assert!(is_kept || self.is_released(id), "{side} drops copy {id} unasked");
         }
     }
 
@@ -229,92 +249,111 @@ impl Oracle {
         Image { version, made: self.tick, may_be_orphaned: true, ..Image::default() }
     }
 
-    fn new_copy(&mut self, side: Side, copy: &CopyInfo) -> Image {
-        let is_ours = copy.node == side.name();
-        let promoted = self.nodes[side].commands.values().filter_map(|command| match command {
-            Command::Promote { copy, .. } if is_ours => self.copies.get(copy),
-            _ => None,
-        });
-        let promoted = Vec::from_iter(promoted.map(|copy| copy.version.clone()));
-        let orders = self.orders.iter().filter(|(_, order, _)| is_ours && loser(order) == side);
+    /// `side` has left its volume as `copy`, which is right if it was to lose a decision.
+    fn lost(&mut self, side: Side, copy: CopyId) {
+        let orders = self.orders.iter().filter(|(_, order, _)| loser(order) == side);
         let merges = BTreeSet::from_iter(orders.map(|(_, order, _)| order.merge));
-        let winners = self.peers(side).filter(|_| !merges.is_empty() && !self.link.shared);
-
-        let watched = &self.nodes[side];
-        let mut left = watched.disk.volume.clone();
-        left.has.add(&watched.switched_to);
-        let mut next = left.clone();
-        if let Some(winners) = winners {
-            let winners = &winners.volume;
-            next.admit(winners);
-            if merges.contains(&false) {
-                next.has.keep(&winners.has);
-            } else {
-                // The loser gives way only in blocks that the winner wrote too.
-                let in_flight = self.writes.since(0).filter(|write| write.interrupted);
-                let common =
-                    left.has.without(&in_flight.flat_map(|write| write.pieces()).collect());
-                let written = winners.may_have.without(&common).without(&watched.disk.settled);
-                let blocks = written.iter().map(|piece| self.writes.locate(piece).1 / CELLS);
-                let blocks = BTreeSet::from_iter(blocks).into_iter();
-                let overlap: Pieces = blocks.flat_map(|b| self.writes.pieces_in(b)).collect();
-                next.has.remove(&overlap.without(&winners.has));
-            }
-            if !merges.contains(&true) {
-                let open = watched.requests.values().filter_map(|pending| pending.write);
-                next.may_have.clone_from(&winners.may_have);
-                next.may_have.extend(open.flat_map(|write| self.writes[write].pieces()));
-            }
-        } else if !promoted.is_empty() {
-            promoted.iter().for_each(|promoted| next.or(promoted));
-            self.link.left_behind[side] = true;
+        let Some(winners) = self.peers(side).filter(|_| !merges.is_empty()) else { return };
+        let (watched, winners) = (&self.nodes[side], &winners.volume);
+        let mut next = watched.disk.volume.clone();
+        next.admit(winners);
+        if merges.contains(&false) {
+            next.has.keep(&winners.has);
         } else {
-            assert!(self.may_copy_unasked(), "{side} makes a copy for no reason: {copy:?}");
-            return self.unknown();
+            // It gives way only in blocks that the winner wrote too, or may pass for having written.
+            let in_flight = self.writes.since(0).filter(|write| write.interrupted);
+            let common = next.has.without(&in_flight.flat_map(|write| write.pieces()).collect());
+            let written = winners.may_have.without(&common).without(&watched.disk.settled);
+            let blocks = written.iter().map(|piece| self.writes.locate(piece).1 / CELLS);
+            let blocks = BTreeSet::from_iter(blocks).into_iter();
+            let overlap: Pieces = blocks.flat_map(|block| self.writes.pieces_in(block)).collect();
+            next.has.remove(&overlap.without(&winners.has));
         }
-        let own = left.has.without(&next.may_have);
+        if !merges.contains(&true) {
+            next.may_have.clone_from(&winners.may_have);
+        }
+        self.switched(side, next, Some(copy));
+    }
+
+    pub(crate) fn is_promoting(&self, side: Side) -> bool {
+        self.nodes[side].promoting.is_some()
+    }
+
+    /// `side` has promoted the copy that it was told to, and has left its volume as `copy`.
+    fn promoted(&mut self, side: Side, copy: Option<CopyId>) {
+        self.accepted(side);
+        let watched = &mut self.nodes[side];
+        let mut next = watched.promoting.clone().expect("the caller saw it");
+        if copy.is_some() {
+            next.has.keep(&watched.disk.volume.has);
+        } else {
+            next.admit(&watched.disk.volume);
+            next.has.clone_from(&watched.disk.volume.has);
+        }
+        (self.rewritten, self.since_level.promotion) = (true, true);
+        self.link.left_behind[side] = true;
+        self.switched(side, next, copy);
+    }
+
+    /// An operator has had `next` put in place of the volume.
+    fn switched(&mut self, side: Side, mut next: Version, copy: Option<CopyId>) {
         self.widen_open_reads(side);
         self.forget_what_clients_saw();
         let watched = &mut self.nodes[side];
-        let before = std::mem::replace(&mut watched.disk.volume, next);
-        watched.disk.before.push((copy.id, before));
-        (watched.switched_to, watched.changed_at) = (Pieces::default(), self.tick);
-        Image { version: left, made: self.tick, loser: Some(side), own, ..Image::default() }
+        let open = watched.requests.values().filter_map(|pending| pending.write);
+        next.may_have.extend(open.flat_map(|write| self.writes[write].pieces()));
+        let version = std::mem::replace(&mut watched.disk.volume, next);
+        watched.disk.before.push((copy, version.clone()));
+        watched.changed_at = self.tick;
+        let own = version.has.without(&watched.disk.volume.may_have);
+        if let Some(copy) = copy {
+            let image = Image { version, made: self.tick, own, ..Image::default() };
+            self.copies.entry(copy).or_insert(image).loser = Some(side);
+        }
     }
 
     /// The volume of a disk that turns out to have these copies.
-    pub(super) fn recovered_volume(&self, side: Side, listed: &BTreeSet<CopyId>) -> Version {
-        let disk = &self.nodes[side].disk;
-        for id in disk.copies.difference(listed) {
-            assert!(self.copies[id].is_released(), "{side}'s disk has lost copy {id}");
+    pub(super) fn recovered_volume(
+        &self,
+        side: Side,
+        copies: &[CopyInfo],
+        doubt_copies: &[DoubtCopyInfo],
+    ) -> Version {
+        let (disk, copies) = (&self.nodes[side].disk, copies.iter().filter(|copy| !copy.replica));
+        let whole = Vec::from_iter(copies.clone().filter(|copy| copy.complete).map(|copy| copy.id));
+        let doubt_copies = doubt_copies.iter().filter_map(|copy| copy.id.parse().ok());
+        for id in disk.copies.difference(&copies.map(|copy| copy.id).chain(doubt_copies).collect())
+        {
+            assert!(self.is_released(*id), "{side}'s disk has lost copy {id}");
         }
         let mut volume = disk.volume.clone();
-        for (id, before) in disk.before.iter().rev().filter(|(id, _)| !listed.contains(id)) {
-            volume.or(before);
-            if !self.copies[id].is_released() {
-                volume.has.clone_from(&before.has);
+        for (copy, before) in disk.before.iter().rev() {
+            // Only a copy that this switch made, and that nobody has released, tells.
+            let copy = copy.filter(|&copy| !self.is_released(copy));
+            if copy.is_none_or(|copy| !whole.contains(&copy)) {
+                volume.or(before);
+                copy.inspect(|_| volume.has.clone_from(&before.has));
             }
         }
         volume
     }
 
     pub(super) fn check_recovered_copies(&mut self, side: Side, node: &Node) {
-        let doubt_copies = node.doubt_copies().into_iter().filter_map(|copy| copy.id.parse().ok());
-        let listed = node.copies().into_iter().map(|copy| copy.id).chain(doubt_copies).collect();
-        self.nodes[side].disk.volume = self.recovered_volume(side, &listed);
+        self.nodes[side].disk.volume =
+            self.recovered_volume(side, &node.copies(), &node.doubt_copies());
         self.nodes[side].disk.before.clear();
     }
 
     /// `side` says `connected`, so it has every copy that its peer must have.
     pub(super) fn check_level_copies(&mut self, side: Side, peers: &Owed) {
-        let watched = &mut self.nodes[side];
-        for id in peers.copies.iter().filter(|id| self.copies[id].loser.is_some()) {
-            let is_there = watched.listed.get(id) == Some(&true) || self.copies[id].is_released();
-            assert!(is_there, "{side} is connected, but lacks copy {id}");
+        for &id in peers.copies.iter().filter(|id| self.copies[id].loser.is_some()) {
+            let is_there = self.nodes[side].listed.get(&id) == Some(&Listed::Whole);
+            assert!(is_there || self.is_released(id), "{side} is connected, but lacks copy {id}");
         }
-        for id in watched.listed.keys() {
+        let watched = &mut self.nodes[side];
+        for (id, &listed) in &watched.listed {
+            assert!(listed != Listed::Replica, "{side} is connected, and lists a replica");
             let copy = self.copies.get_mut(id).expect("it was listed");
-            assert!(!copy.is_replica, "{side} is connected, and lists a replica");
             copy.replicated = true;
             watched.disk.copies.insert(*id);
         }
@@ -328,32 +367,48 @@ impl Oracle {
         }
     }
 
+    pub(super) fn reads_replica(&self, side: Side, read: &Pending) -> bool {
+        let (Ask::Read(Export::Copy(id)) | Ask::Extents(Export::Copy(id))) = read.ask else {
+            return false;
+        };
+        [read.listed, self.nodes[side].listed.get(&id).copied()].contains(&Some(Listed::Replica))
+    }
+
     /// Both nodes share one expectation of a copy, so they cannot answer differently.
-    pub(super) fn saw_in_image(&mut self, side: Side, export: Export, cell: usize, value: WriteId) {
+    pub(super) fn saw_in_image(
+        &mut self,
+        side: Side,
+        read: &Pending,
+        export: Export,
+        cell: usize,
+        value: WriteId,
+    ) {
+        if self.reads_replica(side, read) {
+            return;
+        }
         let image = match export {
             Export::Copy(id) => self.copies.get_mut(&id),
             Export::Frozen(number) => self.nodes[side].frozen.get_mut(&number),
             Export::Volume => None,
         };
         let image = image.unwrap_or_else(|| panic!("{side} invents {export:?}"));
-        if image.is_replica {
-            return;
-        }
         if let Some(objection) = image.version.objection(cell, value, &self.writes) {
             panic!("{export:?} on {side} has {objection}");
         }
         image.version.pin(cell, value, &self.writes, |_| true);
     }
 
-    /// The copies that either node has ever listed, oldest first.
+    /// The copies that either node has ever listed, oldest first, and then their replicas.
     pub(crate) fn known_copies(&self) -> Vec<CopyId> {
         let mut ids = Vec::from_iter(self.copies.keys().copied());
         ids.sort_by_key(|id| self.copies[id].made);
+        let listed = self.nodes.iter().flat_map(|watched| &watched.listed);
+        ids.extend(listed.filter(|(_, listed)| **listed == Listed::Replica).map(|(id, _)| *id));
         ids
     }
 
     pub(crate) fn frozen_images(&self, side: Side) -> Vec<u64> {
-        let held = self.nodes[side].frozen.iter().filter(|(_, image)| !image.is_released());
+        let held = self.nodes[side].frozen.iter().filter(|(_, image)| image.freezes > 0);
         held.map(|(&number, _)| number).collect()
     }
 }

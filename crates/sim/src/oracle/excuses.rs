@@ -15,8 +15,9 @@
 //! | 10 | [`Oracle::excuses`]: errors | Each says why |
 
 use bytes::Bytes;
-use twinvol_mirror::{Export, Problem, RequestError, State};
+use twinvol_mirror::{Command, Export, Problem, RequestError, State};
 
+use super::copies::Listed;
 use super::requests::{Ask, Pending};
 use super::version::Version;
 use super::writes::{NEVER, Pieces, Tick};
@@ -104,6 +105,12 @@ impl Oracle {
         self.note_damage(side, page, self.is_level());
     }
 
+    /// `page` is being written over an unreadable sector. If the power fails first, nothing shows
+    /// whether it was acknowledged and then went bad, so the node must take it for damaged.
+    pub(crate) fn page_at_risk(&mut self, side: Side, page: &[u8]) {
+        self.note_damage(side, page, false);
+    }
+
     fn note_damage(&mut self, side: Side, page: &[u8], mut has_spare: bool) {
         let Some(block) = content::owner(page) else { return };
         let Some(values) = content::decode_block(block, page) else { return };
@@ -130,7 +137,7 @@ impl Oracle {
         watched.peer_is_frozen = sight.peer_is_frozen;
         watched.says_failed.set(state == State::Failed, tick);
         watched.through_peer.set(watched.claims.through_peer, tick);
-        watched.evicting.set(evicting, tick);
+        watched.evicting.set(evicting | std::mem::take(&mut watched.disk_went_back), tick);
         watched.not_connected.set(state != State::Connected, tick);
         let is_troubled =
             [watched.failed, watched.full, watched.hung].iter().any(|s| s.since(tick));
@@ -141,6 +148,10 @@ impl Oracle {
             watched.failed.set(false, tick);
             watched.hung.set(false, tick);
         }
+        let is_told_to_empty = watched.commands.values().any(|it| matches!(it, Command::Empty));
+        watched.emptying |= is_told_to_empty
+            && watched.full.since(tick - 1)
+            && watched.through_peer.since(tick - 1);
         let has_writes = watched.requests.values().any(|pending| pending.write.is_some());
         watched.disk.bypassed |= watched.claims.guest && has_writes;
     }
@@ -181,7 +192,7 @@ impl Oracle {
     }
 
     /// Every generation has a write.
-    pub(super) fn may_have_forgotten(&self) -> bool {
+    pub(crate) fn may_have_forgotten(&self) -> bool {
         self.writes.next_id() as usize > self.config.history_generations
     }
 
@@ -226,7 +237,7 @@ impl Oracle {
             RequestError::Replaced => {
                 let is_ahead = self.clients[&request.client].went_through_peer;
                 (export == Export::Volume && watched.evicting.since(began))
-                    || (is_ahead && !watched.claims.through_peer)
+                    || (is_ahead && watched.on_its_own.since(began))
             }
             // Applying it would undo a later write.
             RequestError::Overtaken => {
@@ -244,25 +255,30 @@ impl Oracle {
                 (Export::Volume, _) => false,
                 (Export::Copy(id), _) => {
                     let is_listed = request.listed.is_some() && watched.listed.contains_key(&id);
-                    !is_listed || disk_is_out || self.copies[&id].is_released()
+                    !is_listed || disk_is_out || self.is_released(id)
                 }
                 (_, image) => {
-                    image.is_none_or(|image| image.is_released() || self.was_full(image.made))
+                    image.is_none_or(|image| image.freezes == 0 || self.was_full(image.made))
                 }
             },
             RequestError::Unavailable if watched.stopping => true,
+            // A replica is listed as partial, and a copy that was not listed is not promised.
+            RequestError::Unavailable if self.reads_replica(side, request) => true,
+            RequestError::Unavailable if matches!(export, Export::Copy(id) if request.listed.is_none() || self.is_released(id)) => {
+                true
+            }
             RequestError::Unavailable if export != Export::Volume => {
                 self.image(side, export).is_none_or(|image| {
                     let blocks = || blocks_of(&request.cells);
                     let is_own =
                         |block| self.writes.pieces_in(block).any(|p| image.own.contains(p));
                     // The data is not on this disk yet, or never will be.
-                    let is_elsewhere = request.listed != Some(true) || image.may_be_orphaned;
+                    let is_elsewhere =
+                        request.listed == Some(Listed::Incomplete) || image.may_be_orphaned;
                     // A full disk keeps only what is nowhere else.
                     let is_given_up = self.was_full(image.made) && !blocks().all(is_own);
                     is_elsewhere
                         || is_given_up
-                        || image.is_released()
                         || blocks().any(|block| self.damage_in(block, &image.version).count() > 0)
                 })
             }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use twinvol_mirror::{Command, Freshness, LinkId, Node, Rule, State};
 use twinvol_store::BLOCK_BYTES;
 
+use super::excuses::Damage;
 use super::version::Version;
 use super::writes::{BLANK, NEVER, Pieces, Tick};
 use super::{Oracle, Owed, SinceLevel};
@@ -17,6 +18,8 @@ pub(crate) struct Sight<'a> {
     pub(crate) link: Option<LinkId>,
     /// Clients are about to hear from it.
     pub(crate) replies: bool,
+    /// It is closing all their connections.
+    pub(crate) evicts: bool,
     /// No fault has been in force for longer than any link timeout.
     pub(crate) calm: bool,
     pub(crate) disk_is_sound: bool,
@@ -51,6 +54,8 @@ pub(super) struct Link {
     pub(super) began: Tick,
     /// A node has said that the two serve one volume.
     pub(super) shared: bool,
+    /// It has served through its peer.
+    has_followed: [bool; 2],
     /// It has taken in what was in flight on its peer.
     joined: [bool; 2],
     /// What a node that has let go of the link had then. Its peer may not know yet.
@@ -75,7 +80,7 @@ impl Oracle {
         if held.is_none() && sight.link.is_some() {
             self.join_link(side, sight);
         }
-        self.check_copies(side, sight.node);
+        self.check_copies(side, sight.node, sight.evicts);
         let claims = self.read_claims(side, sight, state);
         if claims != was {
             self.widen_open_reads(side);
@@ -89,6 +94,7 @@ impl Oracle {
             self.check_one_sided(side);
         }
         if self.nodes[side].link.is_some() {
+            self.link.has_followed[side] |= claims.through_peer;
             self.take_from_peer(side, was, sight.link.is_none());
         }
         self.follow_live_writes(side);
@@ -116,12 +122,16 @@ impl Oracle {
         let generations = status.history.len();
         assert!(generations <= self.config.history_generations, "{side}'s history is unbounded");
         self.check_verdict(side, status.rule.filter(|_| sight.link.is_some()), status.outdated);
-        if state != State::Joining && !status.outdated && !status.serving_through_peer {
-            if is_accepting && self.nodes[side].outdated.holds() {
-                self.accepted(side);
-            } else if status.rule == Some(Rule::BothNew) && !was.through_peer {
-                self.founds_volume(side);
-            }
+        let is_outdated = status.outdated || state == State::Joining;
+        if is_accepting
+            && self.nodes[side].outdated.holds()
+            && !is_outdated
+            && !was.through_peer
+            && !status.serving_through_peer
+        {
+            self.accepted(side);
+        } else if status.rule == Some(Rule::BothNew) && !behind && !was.through_peer {
+            self.founds_volume(side);
         }
         if has_link {
             self.check_resync_size(side, status.counters.resync_bytes_sent_total);
@@ -130,7 +140,7 @@ impl Oracle {
         watched.must_find_peer &= status.rule.is_none();
         watched.told_old =
             behind && (watched.told_old || (status.serving_through_peer && status.outdated));
-        watched.outdated.set(status.outdated || state == State::Joining, self.tick);
+        watched.outdated.set(is_outdated, self.tick);
         let history = Vec::from_iter(status.history.into_iter().map(|it| (it.id, it.writes)));
         watched.history_moved = history != watched.history;
         watched.history = history;
@@ -150,6 +160,7 @@ impl Oracle {
 
     fn check_verdict(&self, side: Side, rule: Option<Rule>, outdated: bool) {
         let may_be_old = self.since_level.replacement || self.nodes[side].disk.bypassed;
+        let may_be_old = may_be_old || self.may_have_forgotten();
         assert!(!outdated || may_be_old, "{side} is outdated, but nobody replaced a disk");
         let is_old = matches!(rule, Some(Rule::OldDisk | Rule::OldDiskWrote));
         assert!(
@@ -174,7 +185,7 @@ impl Oracle {
     }
 
     /// An operator has let an outdated node serve what it has.
-    fn accepted(&mut self, side: Side) {
+    pub(super) fn accepted(&mut self, side: Side) {
         self.widen_open_reads(side);
         self.forget_what_clients_saw();
         let watched = &mut self.nodes[side];
@@ -228,7 +239,6 @@ impl Oracle {
     pub(super) fn served(&self, side: Side) -> Version {
         let watched = &self.nodes[side];
         let mut served = watched.disk.volume.clone();
-        served.has.add(&watched.switched_to);
         served.has.add(&watched.as_guest);
         if let Some(peers) = self.peers(side).filter(|_| watched.claims.sharing) {
             if watched.claims.through_peer {
@@ -297,20 +307,23 @@ impl Oracle {
             let open = watched.requests.values().filter_map(|pending| pending.write);
             let edges = open.flat_map(|write| self.writes[write].edges());
             theirs.may_have.keep(&edges.flat_map(|block| self.writes.pieces_in(block)).collect());
-        } else if leaving || self.nodes[side.peer()].claims.through_peer {
+        } else if leaving || self.link.has_followed[side.peer()] {
             theirs.may_have.remove(&theirs.has);
         } else {
             return;
         }
         theirs.ruled_out.keep(&theirs.may_have);
         let watched = &mut self.nodes[side];
+        if has_switched || may_have_switched {
+            watched.disk.before.push((None, watched.disk.volume.clone()));
+        }
         if has_switched || !is_level || !std::mem::replace(&mut self.link.joined[side], true) {
             watched.disk.volume.admit(&theirs);
         } else {
             watched.disk.volume.receive(&theirs);
         }
         if has_switched {
-            watched.switched_to.add(&theirs.has.without(&self.link.waived));
+            watched.disk.volume.has.add(&theirs.has);
             watched.disk.volume.has.remove(&self.link.waived);
         }
     }
@@ -330,6 +343,9 @@ impl Oracle {
                 write.link = watched.link.or(write.link);
                 write.beneath.add(&beneath);
                 if !watched.claims.connected {
+                    let overwritten =
+                        |it: &&mut Damage| blocks_of(&write.cells).contains(&it.block);
+                    self.damage.iter_mut().filter(overwritten).for_each(|it| it.has_spare = false);
                     self.counted.extend(write.pieces());
                 }
             } else if shared && write.link.is_some() && write.link == watched.link {
@@ -351,7 +367,6 @@ impl Oracle {
             disk.settled.add(&disk.volume.may_have.without(&live));
             disk.before.clear();
             (disk.empty, disk.bypassed, disk.copied) = (false, false, false);
-            watched.switched_to = Pieces::default();
             self.check_level_copies(side, &peers);
         }
         if self.is_level() {

@@ -26,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use twinvol_mirror::{ClientId, Command, CommandId, Config, CopyId, LinkId, RequestId, Resolution};
 
-use self::copies::Image;
+use self::copies::{Image, Listed};
 use self::excuses::{Damage, Spell};
 pub(crate) use self::links::Sight;
 use self::links::{Claims, Link};
@@ -41,8 +41,8 @@ use crate::{Setup, Side};
 #[derive(Clone, Default)]
 pub(crate) struct Owed {
     volume: Version,
-    /// The volume before each switch that a crash may yet take back, by the copy that it made.
-    before: Vec<(CopyId, Version)>,
+    /// The volume before each switch that a crash may yet take back, with any copy that it made.
+    before: Vec<(Option<CopyId>, Version)>,
     /// Acknowledged pieces that must be in some version on this disk, or under a later write.
     somewhere: Pieces,
     copies: BTreeSet<CopyId>,
@@ -70,14 +70,14 @@ struct Watched {
     link: Option<LinkId>,
     /// When it last began to serve something else.
     changed_at: Tick,
-    /// The volume of this process has these too, though a crash may take them back.
-    switched_to: Pieces,
     /// Acknowledged by this process, and not on its present disk.
     as_guest: Pieces,
     /// A meeting has told this process that its disk is an old one.
     told_old: bool,
     /// Its peer has been in reach ever since it started.
     must_find_peer: bool,
+    /// It has just been given a disk that may lack what its clients have seen, with no peer to stand in.
+    disk_went_back: bool,
     stopping: bool,
     /// What [`Sight`] last said.
     peer_is_frozen: bool,
@@ -97,10 +97,13 @@ struct Watched {
 
     requests: BTreeMap<RequestId, Pending>,
     commands: BTreeMap<CommandId, Command>,
-    /// The copies that it lists, each with whether all of it is here.
-    listed: BTreeMap<CopyId, bool>,
+    listed: BTreeMap<CopyId, Listed>,
     frozen: BTreeMap<u64, Image>,
     freezing: BTreeMap<CommandId, Version>,
+    /// The copy that it has been told to promote.
+    promoting: Option<Version>,
+    /// It has been told to throw its volume away, and is in a state to obey.
+    emptying: bool,
 }
 
 /// What has happened since both nodes last said `connected`.
@@ -134,6 +137,8 @@ pub(crate) struct Oracle {
     rewritten: bool,
     has_had_a_backup: bool,
     copies: BTreeMap<CopyId, Image>,
+    /// For each copy, the commands to release it that have not been refused.
+    releases: BTreeMap<CopyId, u32>,
     damage: Vec<Damage>,
 }
 
@@ -162,6 +167,7 @@ impl Oracle {
             rewritten: setup.config.auto_merge,
             has_had_a_backup: false,
             copies: BTreeMap::new(),
+            releases: BTreeMap::new(),
             damage: Vec::new(),
         }
     }
@@ -181,6 +187,7 @@ impl Oracle {
 
     /// The running node has been given its own disk again, or an empty one.
     pub(crate) fn attached(&mut self, side: Side, sight: &Sight, empty: bool) {
+        let had_no_peer = !self.nodes[side].claims.through_peer;
         if empty {
             self.throw_volume_away(side);
             let volume = std::mem::take(&mut self.nodes[side].disk.volume);
@@ -188,11 +195,12 @@ impl Oracle {
             self.nodes[side].disk.volume = volume;
         }
         self.reopened(side, sight);
+        self.nodes[side].disk_went_back = had_no_peer;
     }
 
     fn throw_volume_away(&mut self, side: Side) {
         let watched = &mut self.nodes[side];
-        (watched.disk.volume, watched.as_guest) = Default::default();
+        (watched.disk.volume, watched.disk.before, watched.as_guest) = Default::default();
         let open = watched.requests.values().filter_map(|pending| pending.write);
         watched.disk.volume.may_have.extend(open.flat_map(|write| self.writes[write].pieces()));
     }
@@ -200,7 +208,6 @@ impl Oracle {
     fn reopened(&mut self, side: Side, sight: &Sight) {
         self.since_level.restart = true;
         let watched = &mut self.nodes[side];
-        watched.switched_to = Pieces::default();
         watched.frozen.clear();
         watched.listed.clear();
         self.check_recovered_copies(side, sight.node);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use twinvol_mirror::{ClientId, Export, Extent, Reply, RequestError, RequestId};
 
 use super::Oracle;
+use super::copies::Listed;
 use super::version::Version;
 use super::writes::{NEVER, Pieces, Tick, Write};
 use crate::content::{self, CELLS, WriteId};
@@ -28,8 +29,8 @@ pub(super) struct Pending {
     pub(super) volume: Version,
     /// What its connection had seen replaced by then.
     replaced: Pieces,
-    /// The copy that it reads was listed then, and all there.
-    pub(super) listed: Option<bool>,
+    /// How the copy that it reads was listed then.
+    pub(super) listed: Option<Listed>,
 }
 
 #[derive(Default)]
@@ -188,7 +189,9 @@ impl Oracle {
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {
         let (claims, pieces) = (self.nodes[side].claims, self.writes[id].pieces());
-        let on_both_disks = !claims.guest
+        // A guest's reply may still be waiting for its own disk when the link goes.
+        let is_guest = claims.guest || (!claims.sharing && self.nodes[side].outdated.holds());
+        let on_both_disks = !is_guest
             && (claims.sharing || (claims.diverged && self.has_room_for_replica(side.peer())));
         let is_connected = claims.sharing && self.nodes.iter().any(|node| node.claims.connected);
         let in_both_volumes = claims.connected || claims.through_peer || is_connected;
@@ -196,15 +199,19 @@ impl Oracle {
         self.counted.extend(pieces.clone());
 
         let watched = &mut self.nodes[side];
-        if claims.guest {
+        if is_guest {
             watched.as_guest.extend(pieces.clone());
         } else {
             let disk = &mut watched.disk;
-            // Its commit follows that of the switch.
+            // Its commit follows that of any earlier switch.
             if self.writes[id].began > watched.changed_at {
-                disk.volume.has.add(&std::mem::take(&mut watched.switched_to));
+                disk.before.clear();
             }
-            disk.volume.has.extend(pieces.clone());
+            let before = disk.before.iter_mut().map(|(_, version)| version);
+            for version in before.chain([&mut disk.volume]) {
+                version.has.extend(pieces.clone());
+                version.may_have.extend(pieces.clone());
+            }
             disk.somewhere.extend(pieces.clone());
         }
         // The confirmation may have come from a disk that has since been replaced.
@@ -268,7 +275,7 @@ impl Oracle {
 
     fn saw(&mut self, side: Side, read: &Pending, export: Export, cell: usize, value: WriteId) {
         if export != Export::Volume {
-            return self.saw_in_image(side, export, cell, value);
+            return self.saw_in_image(side, read, export, cell, value);
         }
         self.check_value(side, read, cell, value);
         let writes = &self.writes;
@@ -348,6 +355,7 @@ impl Oracle {
                 }
                 news
             }
+            Export::Copy(_) if self.reads_replica(side, ask) => Pieces::default(),
             Export::Copy(copy) => self.copies.get(&copy).map(|c| c.own.clone()).unwrap_or_default(),
             Export::Frozen(_) => Pieces::default(),
         };
@@ -366,7 +374,7 @@ impl Oracle {
                 match export {
                     _ if !extent.zero => {}
                     Export::Volume => self.check_value(side, ask, cell, 0),
-                    _ => self.saw_in_image(side, export, cell, 0),
+                    _ => self.saw_in_image(side, ask, export, cell, 0),
                 }
             }
             start = end;

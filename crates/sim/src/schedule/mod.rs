@@ -419,7 +419,9 @@ impl Schedule {
             Act::Compare => Command::Compare,
             Act::Release => Command::Release(self.any_copy()),
             Act::Verify => Command::Verify,
-            Act::Promote => Command::Promote { copy: self.any_copy(), force: self.rng.bool() },
+            Act::Promote if !self.world.oracle.is_promoting(side) => {
+                Command::Promote { copy: self.any_copy(), force: self.rng.bool() }
+            }
             Act::Accept => Command::Accept,
             Act::Empty => Command::Empty,
             Act::Freeze => match self.world.oracle.frozen_images(side).first() {

@@ -331,6 +331,7 @@ impl World {
             node: machine.node.as_ref().expect("it just ran"),
             link: self.link.held[side].filter(|id| !is_dropped(id)),
             replies: effects.iter().any(|it| matches!(it, Effect::Reply { .. })),
+            evicts: effects.iter().any(|effect| matches!(effect, Effect::DisconnectClients)),
             calm: self.now >= self.uneasy_until && self.has_no_fault(),
             disk_is_sound: machine.disk_is_sound(),
             peer_is_frozen: peer.paused
@@ -403,6 +404,9 @@ impl World {
             Effect::Disk { id, op } => {
                 let (key, latency) = (self.new_id(), self.delay(self.setup.disk_latency[side]));
                 let machine = &mut self.machines[side];
+                for page in machine.disk.pages_at_risk(&op) {
+                    self.oracle.page_at_risk(side, &page);
+                }
                 machine.outstanding.insert(key, (id, op, machine.disk.moment()));
                 self.schedule(latency, Due::Disk(side, key));
             }
@@ -414,7 +418,10 @@ impl World {
                 self.trace(format_args!("{side} {notice:?}"));
                 let is_garbled =
                     matches!(notice, Notice::LinkLost { cause: LinkLoss::BadMessage, .. });
-                assert!(!is_garbled, "{side} takes its peer's message for a bad one");
+                assert!(
+                    !is_garbled || self.oracle.may_have_forgotten(),
+                    "{side} takes its peer's message for a bad one"
+                );
                 self.coverage.notice(&notice);
                 self.notices.push((side, notice));
             }

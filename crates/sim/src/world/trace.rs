@@ -23,7 +23,11 @@ pub(super) fn status(node: &Node) -> String {
     ] {
         line += &if blocks > 0 { format!(", {blocks} {name}") } else { String::new() };
     }
-    for copy in node.copies() {
+    let copies = node.copies();
+    if copies.len() > 3 {
+        line += &format!(", {} older copies", copies.len() - 3);
+    }
+    for copy in &copies[copies.len().saturating_sub(3)..] {
         let kind = if copy.replica { "replica" } else { "copy" };
         line += &format!(", {kind} {} of {}", copy.id, copy.node);
         line += [" (incomplete)", ""][usize::from(copy.complete)];
