@@ -19,7 +19,8 @@ The core fails such a write if the daemon tells it two things: that a client has
 - Each such time is read from the clock before the system call. The loop looks once without sleeping before it sleeps, so that what wakes it
   is dated after the last turn. That costs one system call in a turn that was about to sleep anyway.
 - An empty TCP socket proves nothing just after a closed window: more waits in the client's kernel, with its FIN behind it. So after an old backlog of
-  32 KiB or more, the date stays until 8 MiB more have been read, or no large read has come for 50 ms. A link that loses packets just then can beat that limit.
+  32 KiB or more, the date stays until 8 MiB more have been read, no large read has come for 50 ms, or all that was read has been answered.
+  The last was missing at first, and a client that wrote again straight after its replies was refused. A client's link that loses packets just then can beat these limits.
 - A client that keeps its socket full would never get a later date. So the backlog is measured with `FIONREAD`, and the date moves on once it has been read.
 
 **Who has gone.** A turn reads its clients, looks at the sockets again if its last look is over a millisecond old, and only then submits.

@@ -148,7 +148,8 @@ pub(super) enum Command {
     /// Give a running node whatever is now in DIR/data, in place of a disk that failed or hangs
     ///
     /// If that directory is empty or absent, the node is filled from the other. Otherwise the store
-    /// there is recovered, as at a start. Clients stay connected.
+    /// there is recovered, as at a start. Clients that are being served through the other node
+    /// stay connected.
     Attach {
         #[command(flatten)]
         node: Node,

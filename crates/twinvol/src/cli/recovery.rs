@@ -25,7 +25,7 @@ pub(super) fn promote(
         format!("The volume on {} becomes copy {id}.", status.node),
         format!("That holds {}.", copy.describe()),
     ];
-    lines.extend(copy.caveats().map(|caveat| format!("It is {caveat}.")));
+    lines.extend(copy.caveats().map(|caveat| format!("Note, {caveat}.")));
     lines
         .push("The present volume is kept as a copy, if it has writes that this one lacks.".into());
     lines.push(format!("{} client(s) will be disconnected.", status.clients));

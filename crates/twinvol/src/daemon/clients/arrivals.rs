@@ -65,6 +65,12 @@ impl Arrivals {
         }
     }
 
+    /// All that was read has been answered, which after a pause takes a meeting with the peer. What
+    /// waited behind the window has had that long to arrive, and the client may now retry at once.
+    pub(super) fn all_answered(&mut self) {
+        self.backlog.iter_mut().for_each(|backlog| backlog.flows_until = Duration::ZERO);
+    }
+
     /// The socket was empty at `time`, or later.
     pub(super) fn was_empty(&mut self, time: Duration) {
         if self.backlog.as_ref().is_none_or(|backlog| time >= backlog.flows_until) {
@@ -102,6 +108,16 @@ mod tests {
             arrivals.was_empty(Duration::from_millis(5060));
             assert_eq!(read(&mut arrivals, 5070, 100), 5060);
         }
+    }
+
+    #[test]
+    fn what_is_sent_after_the_replies_to_a_backlog_is_new() {
+        let mut arrivals = Arrivals::new(true);
+        read(&mut arrivals, 10, 100);
+        assert_eq!(read(&mut arrivals, 5000, 50_000), 10);
+        arrivals.all_answered();
+        arrivals.was_empty(Duration::from_millis(5010));
+        assert_eq!(read(&mut arrivals, 5011, 50_000), 5010);
     }
 
     #[test]

@@ -266,6 +266,9 @@ impl Client {
         self.charge(quota);
         if self.has_unsent() {
             self.last_sent = now;
+            if self.submitted == Load::NONE && !self.stream.is_readable() {
+                self.arrivals.all_answered();
+            }
         }
         for _ in 0..WRITES_PER_TURN {
             self.moved_bytes += self.stream.send(self.nbd.output())?;

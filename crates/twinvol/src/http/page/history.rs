@@ -45,7 +45,7 @@ pub(super) fn draw(names: [&str; 2], reports: &[&Report], writers: &[&SideReport
         section #history .panel {
             h2 {
                 "Generations"
-                span.quiet { "oldest first, in UTC · ringed: current · dashed: merged, or kept as a copy" }
+                span.quiet { "oldest first, in UTC · ringed: current · dashed: merged" }
             }
             div.graph {
                 div.lanes {
@@ -114,7 +114,7 @@ fn place(generations: Vec<GenerationInfo>, first_node: &str) -> Vec<Dot> {
     dots
 }
 
-/// From each parent; and from each branch that is nobody's parent, to the meeting that ended it.
+/// From each parent; and from each branch that is nobody's parent, to the merge that took it in.
 fn edges(dots: &[Dot]) -> Vec<(&Dot, &Dot, bool)> {
     let mut edges = Vec::new();
     for (at, dot) in dots.iter().enumerate() {
@@ -194,8 +194,8 @@ mod tests {
     }
 
     #[test]
-    fn a_resolved_divergence_and_an_open_one_are_drawn_from_either_order() {
-        // a won the first, having restarted once. Each lists its own generations before the other's.
+    fn a_merged_divergence_and_an_open_one_are_drawn_from_either_order() {
+        // The first was merged after a had restarted once. Each lists its own generations first.
         let [on_a, on_b] = ["A aA ba xA Bb cB", "A xA aA ba Bb yB"].map(history);
         for both in [[&on_a[..], &on_b], [&on_b, &on_a]] {
             let dots = place(merge(both.into_iter()), "a");
