@@ -73,6 +73,7 @@ impl Meeting {
             disk_id: ledger.disk_id,
             lineage: ledger.lineage,
             incarnation: versions.incarnation(),
+            has_moved: versions.has_moved(),
             disk,
             generations: versions.history().generations().map(Into::into).collect(),
             tip: versions.tip().into(),
@@ -176,7 +177,12 @@ impl Meeting {
         let tip = theirs.tip.checked()?;
         let replica = theirs.replica.as_ref().map(twins::Tip::checked).transpose()?;
         let witnessed: Vec<_> = theirs.witnessed.iter().map(|&id| id.into()).collect();
-        let peer = PeerView { tip: &tip, replica: replica.as_ref(), witnessed: &witnessed };
+        let peer = PeerView {
+            tip: &tip,
+            replica: replica.as_ref(),
+            witnessed: &witnessed,
+            has_moved: theirs.has_moved,
+        };
         // Newest first, so that none is saved only to be forgotten.
         for generation in theirs.generations.iter().rev() {
             versions.learn(&generation.checked()?);

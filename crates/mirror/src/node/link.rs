@@ -1,5 +1,7 @@
 //! The peer's side of a node: messages in, and what a new or a lost link sets off.
 
+use std::time::Duration;
+
 use super::state::{DiskHealth, Node, Phase};
 use crate::api::{self, Act, Effect, LinkId, LinkLoss, Notice};
 use crate::meeting::{Circumstances, Meeting, Outcome};
@@ -127,10 +129,16 @@ impl Node {
         if cause == LinkLoss::DiskFull && self.disk == DiskHealth::Good {
             self.disk = DiskHealth::TooFullToMirror;
         }
+        // After a pause that was nearly too long, the link may end a moment later.
+        let was_paused = self.timers.woke_at > Duration::ZERO
+            && now < self.timers.woke_at + versions.config().link_timeout / 2;
         match cause {
             _ if needs_peer => self.look_for_peer(),
             // A node that has written alone cannot be overwritten, so it has nothing to wait for.
             LinkLoss::Paused | LinkLoss::DiskFull if !has_written => self.look_for_peer(),
+            LinkLoss::Silent | LinkLoss::Closed if was_paused && !has_written => {
+                self.look_for_peer()
+            }
             LinkLoss::Closed | LinkLoss::BadMessage | LinkLoss::MeetAgain if is_patient => {
                 self.timers.grace_until = now + grace
             }

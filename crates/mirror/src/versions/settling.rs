@@ -19,13 +19,16 @@ pub(crate) struct PeerView<'a> {
     pub(crate) replica: Option<&'a Tip>,
     /// The generations in which it has mirrored, of late, without restarting since.
     pub(crate) witnessed: &'a [GenerationId],
+    /// Its files are copies. If they lack a write, a restore is likelier than a crash.
+    pub(crate) has_moved: bool,
 }
 
 impl Versions {
     /// Whether the peer lacks this write, and never confirmed it as far as either disk shows.
     fn was_in_flight(&self, write: &Doubt, peer: &PeerView) -> bool {
         let is_in = |tip| self.history.has(tip, write.stamp);
-        !is_in(peer.tip) && (write.finding != Finding::None || !peer.replica.is_some_and(is_in))
+        let may_have_had_it = peer.has_moved || peer.replica.is_some_and(is_in);
+        !is_in(peer.tip) && (write.finding != Finding::None || !may_have_had_it)
     }
 
     /// The oldest generation with a write that the peer's volume lacks, and that may have been

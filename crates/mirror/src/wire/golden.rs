@@ -30,6 +30,7 @@ fn of_a_meeting() -> Vec<Message> {
         disk_id: u64::MAX,
         lineage: Some(1),
         incarnation: 26,
+        has_moved: true,
         disk: DiskState::Working,
         generations: vec![(&generation(2)).into()],
         tip: (&tip(11)).into(),

@@ -51,6 +51,8 @@ pub(crate) struct Hello {
     pub(crate) lineage: Option<u64>,
     /// Random. While it stays the same, the node's volume has lost no write that a client has read.
     pub(crate) incarnation: u64,
+    /// Its files are copies, and so may be a backup.
+    pub(crate) has_moved: bool,
     pub(crate) disk: DiskState,
     pub(crate) generations: Vec<Generation>,
     pub(crate) tip: Tip,
