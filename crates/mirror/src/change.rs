@@ -14,6 +14,10 @@ pub(crate) fn blocks_of(offset: u64, length: u64) -> Range<u32> {
     number(offset / BLOCK_BYTES as u64)..number((offset + length).div_ceil(BLOCK_BYTES as u64))
 }
 
+pub(crate) fn overlap(a: &Range<u32>, b: &Range<u32>) -> bool {
+    a.start < b.end && b.start < a.end
+}
+
 /// A client's write: any bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Span {

@@ -85,6 +85,15 @@ impl Node {
         {
             self.close_clients(self.parts.reads.ahead().clone());
         }
+        if let (Outcome::Pair(met), Verdict::Follow(_)) = (&outcome, verdict) {
+            let saw_doubt = self.parts.reads.take_saw_doubt();
+            // This volume has writes that were in flight, and the one that replaces it does not.
+            if met.ours.has_more {
+                self.close_clients(saw_doubt);
+            }
+        } else if self.parts.versions.doubt().is_empty() {
+            self.parts.reads.take_saw_doubt();
+        }
         self.phase = match outcome {
             Outcome::Strangers(rule) => Phase::Strangers(rule),
             Outcome::Pair(met) => {

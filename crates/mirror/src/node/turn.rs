@@ -195,7 +195,7 @@ impl Node {
         );
         for Finished { job, blocks, repaired } in finished {
             match (job, &mut self.phase) {
-                (Job::Client(token), _) => parts.reads.data_read(token, blocks),
+                (Job::Client(token), _) => parts.reads.data_read(&parts.versions, token, blocks),
                 (Job::Edges(token), _) => parts.writes.edges_read(token, blocks),
                 (Job::Scrub, _) => self.scrub.read(parts.out.now),
                 (Job::Session(link, job), Phase::Session(session)) if link == parts.out.link => {
@@ -204,6 +204,9 @@ impl Node {
                 (Job::Session(..) | Job::Lend(..) | Job::Mend, _) => {}
             }
         }
+        let is_level_follower =
+            self.phase.session().is_some_and(|it| it.follows() && !it.serves_through_peer());
+        parts.reads.give_up_damaged(&mut parts.out, is_level_follower);
     }
 
     /// What is left once clients have been served.

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, Ticket, VersionId, offset_of, zeros};
+use twinvol_store::{
+    BLOCK_BYTES, Block, BlockSet, Place, Set, Ticket, VersionId, offset_of, zeros,
+};
 
 use super::origin::Origin;
 use super::writes::Writes;
@@ -61,6 +63,8 @@ struct Started {
 #[derive(Default)]
 pub(crate) struct Reads {
     waiting: Vec<Read>,
+    /// They found a block that the peer could not repair.
+    damaged: Vec<Read>,
     /// Both by token.
     on_disk: BTreeMap<u64, Started>,
     forwarded: BTreeMap<u64, Read>,
@@ -68,6 +72,8 @@ pub(crate) struct Reads {
     /// They have their result, and wait until it is safe to show.
     finished: Vec<Started>,
     ahead: BTreeSet<ClientId>,
+    /// They have read a write that was in flight, which the peer may yet overrule.
+    saw_doubt: BTreeSet<ClientId>,
 }
 
 impl Read {
@@ -172,6 +178,7 @@ impl Reads {
 
     pub(crate) fn is_idle(&self) -> bool {
         self.waiting.is_empty()
+            && self.damaged.is_empty()
             && self.on_disk.is_empty()
             && self.forwarded.is_empty()
             && self.finished.is_empty()
@@ -262,6 +269,9 @@ impl Reads {
             Export::Volume => (writes.needed_for(&blocks), versions.last_switch()),
             Export::Copy(_) | Export::Frozen(_) => (0, versions.ticket()),
         };
+        if read.export == Export::Volume && versions.is_in_doubt(&blocks) {
+            self.saw_doubt.extend(read.origin.client());
+        }
         let result = if read.wants == Wants::Extents {
             Some(Ok(read.describe(versions, version)))
         } else if versions.set(Set::Unknown(version)).intersects(blocks.clone()) {
@@ -280,11 +290,35 @@ impl Reads {
         }
     }
 
-    pub(crate) fn data_read(&mut self, token: u64, blocks: Vec<Block>) {
-        if let Some(mut started) = self.on_disk.remove(&token) {
+    pub(crate) fn data_read(&mut self, versions: &Versions, token: u64, blocks: Vec<Block>) {
+        let Some(mut started) = self.on_disk.remove(&token) else { return };
+        let mut damaged = blocks.iter().filter(|block| block.data.is_none()).peekable();
+        let is_overwritten = |block: &Block| {
+            versions.contents().place(versions.volume(), block.number) != Place::Slot(block.entry)
+        };
+        if damaged.peek().is_none() || started.read.export != Export::Volume {
             started.result = Some(started.read.assemble(blocks));
             self.finished.push(started);
+        } else if damaged.any(is_overwritten) {
+            self.waiting.push(started.read);
+        } else {
+            self.damaged.push(started.read);
         }
+    }
+
+    /// A leader may lack our version of a damaged block only because a newer one is on its way here.
+    pub(crate) fn give_up_damaged(&mut self, out: &mut Out, follows: bool) {
+        for read in std::mem::take(&mut self.damaged) {
+            if follows && read.origin.token().is_none() {
+                self.forward(out, read);
+            } else {
+                read.fail(out, RequestError::Unavailable);
+            }
+        }
+    }
+
+    pub(crate) fn take_saw_doubt(&mut self) -> BTreeSet<ClientId> {
+        std::mem::take(&mut self.saw_doubt)
     }
 
     /// Replies to the reads whose result nothing can take back.
@@ -335,6 +369,7 @@ impl Reads {
             .map(|started| started.read)
             .chain(self.waiting.extract_if(.., |read| is_meant(read)));
         reads.for_each(|read| read.fail(out, error));
+        self.saw_doubt.retain(|&saw| client.is_some_and(|meant| saw != meant));
         self.ahead.retain(|&ahead| client.is_some_and(|meant| ahead != meant));
     }
 }

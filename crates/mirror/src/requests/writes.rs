@@ -25,7 +25,7 @@ use twinvol_store::{Block, BlockSet, Room, Ticket};
 use super::edges::Edges;
 use super::origin::Origin;
 use crate::api::{ClientId, Lane, LinkLoss, Notice, RequestError, RequestId};
-use crate::change::{Change, Span};
+use crate::change::{Change, Span, overlap};
 use crate::feed::Outbound;
 use crate::out::Out;
 use crate::reader::{Job, Reader};
@@ -91,10 +91,6 @@ pub(crate) struct Writes {
     /// Where the peer's late writes are refused, and until when that is remembered.
     contested: Option<(BlockSet, Duration)>,
     has_refused_late: bool,
-}
-
-fn overlap(a: &Range<u32>, b: &Range<u32>) -> bool {
-    a.start < b.end && b.start < a.end
 }
 
 impl Writes {

@@ -7,6 +7,7 @@ use twinvol_store::{BlockSet, Set, SetOp};
 
 use super::progress::{Doubt, Finding, blocks_of};
 use super::state::Versions;
+use crate::change::overlap;
 use crate::history::{GenerationId, Stamp, Tip};
 
 /// Beyond this, the oldest writes in doubt count as written alone, which errs on the safe side.
@@ -117,9 +118,11 @@ impl Versions {
 
     /// Whether some of these blocks may differ from the common version.
     pub(crate) fn may_have_changed(&self, blocks: Range<u32>) -> bool {
-        let overlaps =
-            |write: &Doubt| write.blocks.start < blocks.end && blocks.start < write.blocks.end;
-        self.progress.doubt.iter().any(overlaps) || self.changed().intersects(blocks)
+        self.is_in_doubt(&blocks) || self.changed().intersects(blocks)
+    }
+
+    pub(crate) fn is_in_doubt(&self, blocks: &Range<u32>) -> bool {
+        self.progress.doubt.iter().any(|write| overlap(&write.blocks, blocks))
     }
 
     /// The blocks that are changed, in doubt, and missing in the replica.
