@@ -145,7 +145,7 @@ pub(super) enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// Give a running node whatever is now in DIR/data, in place of a disk that failed or hangs
+    /// Give a running node whatever is now in DIR/data, in place of a disk that is out of service
     ///
     /// If that directory is empty or absent, the node is filled from the other. Otherwise the store
     /// there is recovered, as at a start. Clients that are being served through the other node

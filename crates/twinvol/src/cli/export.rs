@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use twinvol_mirror::{CopyId, Export, Freshness, Offline, Refusal};
+use twinvol_mirror::{CopyId, Export, Offline, Refusal};
 use twinvol_store::BLOCK_BYTES;
 
 use super::args;
@@ -14,6 +14,7 @@ use crate::control::client::{Connection, unexpected};
 use crate::control::{Query, Response};
 use crate::directory::{Directory, sync_directory};
 use crate::report::Report;
+use crate::report::health::serves_old_data;
 use crate::units::{blocks, size};
 
 /// Neighbouring blocks are gathered into writes of this size.
@@ -53,7 +54,7 @@ fn warn_of_old_data(args: &args::Export, report: &Report) {
         |id: CopyId| report.copies.iter().any(|copy| copy.partial && copy.id == id.to_string());
     if args.copy.is_some_and(is_partial) {
         eprintln!("WARNING: that copy never arrived whole, and mixes older and newer blocks.");
-    } else if args.copy.is_none() && report.status.freshness == Freshness::Behind {
+    } else if args.copy.is_none() && serves_old_data(&report.status) {
         eprintln!(
             "WARNING: this node is behind, so the image lacks the other node's latest writes."
         );

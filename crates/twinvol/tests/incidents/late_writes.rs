@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_rig::nbd::{Address, Client, Error};
+use twinvol_rig::nbd::{Client, Error};
 use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side};
 
 use crate::support::*;
@@ -62,11 +62,7 @@ impl Stale {
         });
         pair.assert_level(&record);
 
-        // What is sent after the wake is not late. Over TCP, bytes that follow a backlog at once may
-        // have waited behind a closed window, and no server can tell: see journal/late-writes.md.
-        if let Address::Tcp(_) = victim.settings.nbd {
-            wait_for_rest(victim);
-        }
+        // What is sent after the wake is not late.
         let mut client = self.clients.pop().unwrap_or_else(|| victim.client());
         record.try_write(&mut client, ALL).unwrap();
         pair.assert_level(&record);
