@@ -145,6 +145,10 @@ impl Node {
                 versions.release(copy, asker);
                 self.answer_when_durable(id, Answer::Done);
             }
+            // The winner may be about to make this very copy of its replica.
+            (Some(false), Phase::Session(session)) if session.is_deciding() => {
+                return Err(Refusal::Busy);
+            }
             (Some(false), Phase::Session(session)) if session.peer_has_disk() => {
                 session.release(&mut self.parts, id, copy, asker)
             }

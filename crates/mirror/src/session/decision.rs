@@ -75,6 +75,11 @@ impl Decisions {
         self.current.is_none()
     }
 
+    /// The loser may have switched.
+    pub(super) fn is_nearly_made(&self) -> bool {
+        self.current.as_ref().is_some_and(|decision| decision.stage > Stage::Preparing)
+    }
+
     pub(super) fn holds_writes(&self) -> bool {
         self.current
             .as_ref()

@@ -115,6 +115,10 @@ impl Session {
         matches!(self.met.verdict, Verdict::Diverged(_))
     }
 
+    pub(crate) fn is_deciding(&self) -> bool {
+        self.decisions.is_nearly_made()
+    }
+
     /// A feed is bringing this node the peer's volume, or is about to.
     pub(crate) fn is_fed(&self) -> bool {
         self.inbound.is_some()
