@@ -110,7 +110,7 @@ pub enum What {
     Start(Node),
     Pause(Node),
     Resume(Node),
-    /// The disk fails, is full or is emptied, at most until the node is next started.
+    /// The disk fails or is full, at most until the node is next started.
     DiskFault(Node),
     DiskHang(Node),
     /// The disk works again, or the running node is given another.

@@ -141,8 +141,15 @@ impl Disk {
     }
 
     fn mount(&self) -> Result<()> {
-        let options = ["-t", "ext4", "-o", "loop,noinit_itable"];
-        run(Command::new("mount").args(options).arg(&self.file).arg(&self.mount_point))
+        // `mount -o loop` would first look at every loop device, and wait for any that hangs.
+        let output = Command::new("losetup").args(["--find", "--show"]).arg(&self.file).output()?;
+        ensure!(output.status.success(), "no loop device: {output:?}");
+        let device = String::from_utf8(output.stdout)?;
+        let options = ["-t", "ext4", "-o", "noinit_itable", device.trim_end()];
+        let mounted = run(Command::new("mount").args(options).arg(&self.mount_point));
+        // While it is mounted, this only makes it go with the mount.
+        run(Command::new("losetup").args(["--detach", device.trim_end()]))?;
+        mounted
     }
 
     pub fn unmount(&self) -> Result<()> {

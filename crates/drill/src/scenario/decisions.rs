@@ -190,6 +190,10 @@ pub(super) fn promote(stage: &Stage, cast: &Cast) -> Result<()> {
 /// Half of the time, with a power loss in the middle. The volume must be the old one or the copy.
 fn promote_copy(stage: &Stage, tickets: &Tickets, node: Node, id: &str, whole: bool) -> Result<()> {
     let (old, copy) = (tickets.in_volume(node)?, tickets.in_copy(node, id)?);
+    // A volume has no holes, so where a partial copy has one, the old volume's block may stay.
+    let is_the_copy = |volume: &[bool]| {
+        (0..volume.len()).all(|n| volume[n] == copy[n] || (!whole && volume[n] && old[n]))
+    };
     let arguments = &[id, "--yes", "--force"][..if whole { 2 } else { 3 }];
     stage.reach(if whole {
         "promotions of a whole replica"
@@ -204,7 +208,7 @@ fn promote_copy(stage: &Stage, tickets: &Tickets, node: Node, id: &str, whole: b
         let log = stage.audit(node)?;
         recover(stage, &[node])?;
         let volume = tickets.in_volume(node)?;
-        let promoted = volume == copy;
+        let promoted = is_the_copy(&volume);
         stage.recorder.inspect(Promise::Promotes, promoted || volume == old, || {
             "after a power loss, the volume is neither the old one nor the copy".into()
         });
@@ -216,7 +220,7 @@ fn promote_copy(stage: &Stage, tickets: &Tickets, node: Node, id: &str, whole: b
         }
     }
     stage.order(node, "promote", arguments, Promise::Promotes)?;
-    let promoted = tickets.in_volume(node)? == copy;
+    let promoted = is_the_copy(&tickets.in_volume(node)?);
     stage.recorder.inspect(Promise::Promotes, promoted, || format!("the volume is not copy {id}"));
     Ok(())
 }

@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 
-use super::{Cast, await_meeting, calm, into_resync, recover};
+use super::{Cast, await_meeting, calm, recover};
 use crate::disk::Health;
 use crate::promise::Promise;
-use crate::record::{NODES, State, What, peer};
+use crate::record::{NODES, Node, State, What, peer};
 use crate::stage::Stage;
+
+const CHUNK_BYTES: u32 = 1 << 20;
 
 pub(super) fn old_disk(stage: &Stage, cast: &Cast) -> Result<()> {
     let victim = cast.victim;
@@ -119,28 +121,54 @@ pub(super) fn attach(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.move_data(victim, false)
 }
 
-/// The operator gives up a volume that is behind, and the node is filled afresh.
+/// A node has no room for its old volume and the replica together. The operator gives up the volume.
 pub(super) fn emptied(stage: &Stage, cast: &Cast) -> Result<()> {
-    let target = peer(cast.writer);
+    const CHUNKS: u64 = 256;
+    let (source, target) = (cast.writer, peer(cast.writer));
     stage.release_all_but(0, &mut stage.depot.memory().copies)?;
-    into_resync(stage, cast.writer, true)?;
+    let offsets: Vec<u64> = (0..CHUNKS).map(|n| stage.depot.area.spare().start + (n << 20)).collect();
+    let mut client = stage.client(source)?;
+    let mut write = |byte| offsets.iter().try_for_each(|&at| client.write(at, &vec![byte; CHUNK_BYTES as usize]));
+    write(1)?;
+    stage.linger(200..300);
+    stage.kill(target)?;
+    write(2)?;
+    Cast { both_write: false, ..*cast }.begin(stage);
+    let disk = &stage.depot.disks[target];
+    stage.recorder.event(What::DiskFault(target), || disk.fill())?;
+    stage.start(target);
     stage.load.read_on(target, true);
-    stage.linger(0..200);
-    stage.recorder.event(What::DiskFault(target), || ());
-    stage.order(target, "empty", &["--yes"], Promise::Settles)?;
-    stage.recorder.event(What::DiskBack(target), || ());
-    stage.reach("volumes emptied");
-    stage.load.write_on(target, cast.both_write);
-    stage.linger(0..300);
-    if stage.one_in(2) {
-        stage.power_loss(&[target])?;
-        recover(stage, &[target])?;
+    let full = stage.insist(Promise::Settles, "the target to be level, or say that it is full", || {
+        let status = stage.depot.node(target).try_status()?;
+        let full = status["findings"].as_array()?.iter().any(|finding| finding["id"] == "DISK_FULL");
+        ((full && status["linked"] == true) || status["state"] == "connected").then_some(full)
+    })?;
+    // Otherwise earlier rounds have left enough room inside the store's files.
+    if full {
+        stage.load.write_on(target, cast.both_write);
+        stage.linger(0..200);
+        stage.order(target, "empty", &["--yes"], Promise::Settles)?;
+        stage.reach("volumes emptied");
+        stage.linger(0..300);
+        if stage.one_in(2) {
+            stage.power_loss(&[target])?;
+            recover(stage, &[target])?;
+        }
+        stage.read_back(target)?;
     }
-    stage.read_back(target)
+    make_room(stage, target, offsets)
+}
+
+fn make_room(stage: &Stage, node: Node, chunks: Vec<u64>) -> Result<()> {
+    stage.recorder.event(What::DiskBack(node), || stage.depot.disks[node].make_room())?;
+    let mut client = stage.client(peer(node))?;
+    chunks.into_iter().try_for_each(|offset| {
+        let trim = || client.trim(offset, CHUNK_BYTES).ok();
+        stage.insist(Promise::StaysWritable, "a trim, now that there is room", trim)
+    })
 }
 
 pub(super) fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
-    const CHUNK_BYTES: u32 = 1 << 20;
     // A copy may give up its surroundings on a full disk, and the drill expects them.
     stage.release_all_but(0, &mut stage.depot.memory().copies)?;
     cast.begin(stage);
@@ -175,12 +203,7 @@ pub(super) fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
         stage.linger(2500..3000);
         stage.heal();
     }
-    stage.recorder.event(What::DiskBack(cast.victim), || disk.make_room())?;
-    let mut client = stage.client(peer(cast.victim))?;
-    offsets.into_iter().try_for_each(|offset| {
-        let trim = || client.trim(offset, CHUNK_BYTES).ok();
-        stage.insist(Promise::StaysWritable, "a trim, now that there is room", trim)
-    })
+    make_room(stage, cast.victim, offsets)
 }
 
 pub(super) fn flipped_bits(stage: &Stage, cast: &Cast) -> Result<()> {
