@@ -126,9 +126,12 @@ pub(super) fn emptied(stage: &Stage, cast: &Cast) -> Result<()> {
     const CHUNKS: u64 = 256;
     let (source, target) = (cast.writer, peer(cast.writer));
     stage.release_all_but(0, &mut stage.depot.memory().copies)?;
-    let offsets: Vec<u64> = (0..CHUNKS).map(|n| stage.depot.area.spare().start + (n << 20)).collect();
+    let offsets: Vec<u64> =
+        (0..CHUNKS).map(|n| stage.depot.area.spare().start + (n << 20)).collect();
     let mut client = stage.client(source)?;
-    let mut write = |byte| offsets.iter().try_for_each(|&at| client.write(at, &vec![byte; CHUNK_BYTES as usize]));
+    let mut write = |byte| {
+        offsets.iter().try_for_each(|&at| client.write(at, &vec![byte; CHUNK_BYTES as usize]))
+    };
     write(1)?;
     stage.linger(200..300);
     stage.kill(target)?;
@@ -138,13 +141,16 @@ pub(super) fn emptied(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.recorder.event(What::DiskFault(target), || disk.fill())?;
     stage.start(target);
     stage.load.read_on(target, true);
-    let full = stage.insist(Promise::Settles, "the target to be level, or say that it is full", || {
-        let status = stage.depot.node(target).try_status()?;
-        let full = status["findings"].as_array()?.iter().any(|finding| finding["id"] == "DISK_FULL");
-        ((full && status["linked"] == true) || status["state"] == "connected").then_some(full)
-    })?;
-    // Otherwise earlier rounds have left enough room inside the store's files.
-    if full {
+    let full =
+        stage.insist(Promise::Settles, "the target to be level, or say that it is full", || {
+            let status = stage.depot.node(target).try_status()?;
+            let full =
+                status["findings"].as_array()?.iter().any(|finding| finding["id"] == "DISK_FULL");
+            ((full && status["linked"] == true) || status["state"] == "connected").then_some(full)
+        })?;
+    // Earlier rounds may have left enough room inside the store's files. And a disk that is too
+    // full to record anything cannot record that it was emptied.
+    if full && stage.await_status(target, "it is linked", |s| s.linked)?.state != State::Failed {
         stage.load.write_on(target, cast.both_write);
         stage.linger(0..200);
         stage.order(target, "empty", &["--yes"], Promise::Settles)?;
