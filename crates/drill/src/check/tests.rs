@@ -431,6 +431,14 @@ fn a_node_that_is_behind_reads_nothing_old_while_linked() {
     };
     reads(1).keeps(ReadsThroughPeer);
     reads(OLD).breaks(&[ReadsThroughPeer]);
+
+    // Until the meeting is over, a link does not say where the newest data is.
+    let says = |story: Story, state| {
+        story.says_with(B, state, |s| (s.linked, s.freshness) = (true, Freshness::Behind))
+    };
+    let after = |state| says(says(behind.clone(), state).read(B, 1, OLD), State::Resyncing);
+    after(State::Separated).breaks(&[]);
+    after(State::Resyncing).breaks(&[ReadsThroughPeer]);
 }
 
 #[test]

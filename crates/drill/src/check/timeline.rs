@@ -67,7 +67,9 @@ impl<'a> Timeline<'a> {
         let samples = &self.samples[node];
         let next = samples.partition_point(|s| s.start < end);
         let before = samples[..next].iter().rfind(|s| s.end <= start);
-        let through = |s: &Sample| s.through_peer || (s.linked && s.freshness == Freshness::Behind);
+        let through = |s: &Sample| {
+            s.through_peer || (s.state == State::Resyncing && s.freshness == Freshness::Behind)
+        };
         before.zip(samples.get(next)).is_some_and(|(before, after)| {
             through(before)
                 && through(after)
