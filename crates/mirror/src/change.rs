@@ -144,6 +144,19 @@ impl Change {
         self.first_block..self.first_block + u32::try_from(self.block_count()).expect("it is valid")
     }
 
+    /// `None` if it writes no data to that block.
+    pub(crate) fn data_of(&self, block: u32) -> Option<&[u8; BLOCK_BYTES]> {
+        let mut at = block.checked_sub(self.first_block)? as usize * BLOCK_BYTES;
+        for piece in &self.pieces {
+            match (at.checked_sub(piece.length()), piece) {
+                (Some(beyond), _) => at = beyond,
+                (None, Body::Data(data)) => return data[at..].first_chunk(),
+                (None, Body::Zeros(_)) => break,
+            }
+        }
+        None
+    }
+
     pub(crate) fn data_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
         self.pieces.iter_mut().filter_map(Body::data_mut)
     }

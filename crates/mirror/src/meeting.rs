@@ -11,6 +11,7 @@ use twinvol_store::Ticket;
 
 use crate::api::{CopyId, Lane, LinkLoss, Rule, plain};
 use crate::history::{GenerationId, Tip};
+use crate::hold::Hold;
 use crate::out::Out;
 use crate::verdict::{Verdict, judge, mismatch};
 use crate::versions::{MAX_COPIES_EVER, PeerView, Versions};
@@ -23,13 +24,6 @@ pub(crate) struct Meeting {
     theirs: Option<Box<Hello>>,
     standing: Option<Standing>,
     began: Duration,
-}
-
-/// What a node says of itself besides what is on its disk.
-#[derive(Clone, Copy)]
-pub(crate) struct Circumstances {
-    pub(crate) has_clients: bool,
-    pub(crate) resync_limit: Option<u64>,
 }
 
 pub(crate) enum Outcome {
@@ -58,6 +52,7 @@ pub(crate) struct Met {
 impl Meeting {
     pub(crate) fn new(
         versions: &Versions,
+        hold: &Hold,
         disk: DiskState,
         witnessed: &[GenerationId],
         now: Duration,
@@ -75,6 +70,8 @@ impl Meeting {
             incarnation: versions.incarnation(),
             has_moved: versions.has_moved(),
             disk,
+            access: hold.setting().into(),
+            layout: hold.saved().layout.clone(),
             generations: versions.history().generations().map(Into::into).collect(),
             tip: versions.tip().into(),
             replica: versions.replica_tip().map(Into::into),
@@ -98,12 +95,13 @@ impl Meeting {
         message: Message,
         versions: &mut Versions,
         out: &mut Out,
-        us: Circumstances,
+        hold: &mut Hold,
+        resync_limit: Option<u64>,
     ) -> Result<Option<Outcome>, LinkLoss> {
         match (message, &self.theirs, self.standing) {
             (Message::Hello(hello), None, _) => {
                 self.theirs = Some(hello);
-                self.poll(versions, out, us)
+                self.poll(versions, out, hold, resync_limit)
             }
             (Message::Standing(theirs), Some(hello), Some(ours)) => {
                 require(theirs.disk == hello.disk && theirs.is_new == hello.lineage.is_none())?;
@@ -133,7 +131,8 @@ impl Meeting {
         &mut self,
         versions: &mut Versions,
         out: &mut Out,
-        us: Circumstances,
+        hold: &mut Hold,
+        resync_limit: Option<u64>,
     ) -> Result<Option<Outcome>, LinkLoss> {
         // A peer with a hung disk says so by itself. This is for whatever else might stop it.
         if out.now > self.began + 2 * versions.config().disk_timeout {
@@ -148,7 +147,7 @@ impl Meeting {
         if let Some(rule) = mismatch(&self.ours, theirs) {
             return Ok(Some(Outcome::Strangers(rule)));
         }
-        let standing = self.settle(theirs, versions, us)?;
+        let standing = self.settle(theirs, versions, hold, resync_limit)?;
         out.send(Lane::Control, Message::Standing(standing));
         self.standing = Some(standing);
         Ok(None)
@@ -172,7 +171,8 @@ impl Meeting {
         &self,
         theirs: &Hello,
         versions: &mut Versions,
-        us: Circumstances,
+        hold: &mut Hold,
+        resync_limit: Option<u64>,
     ) -> Result<Standing, LinkLoss> {
         let tip = theirs.tip.checked()?;
         let replica = theirs.replica.as_ref().map(twins::Tip::checked).transpose()?;
@@ -187,6 +187,7 @@ impl Meeting {
         for generation in theirs.generations.iter().rev() {
             versions.learn(&generation.checked()?);
         }
+        hold.learn(versions, Some(theirs.access.into()), theirs.layout.as_deref());
         let (copies, releases) = self.lists_from(theirs);
         for (id, asker) in releases {
             versions.release((*id).into(), asker.clone().map(Into::into));
@@ -196,6 +197,7 @@ impl Meeting {
             versions.learn_copy(listing.checked()?, *is_there);
         }
         if self.both_have_disks(theirs) {
+            versions.check_expected(&tip);
             versions.settle(&peer);
             versions.leave_replica_unless_within(&tip);
             versions.set_peer(&plain(&theirs.node));
@@ -209,17 +211,22 @@ impl Meeting {
         Ok(Standing {
             disk: self.ours.disk,
             is_new: self.ours.lineage.is_none(),
+            is_emptied: versions.is_emptied(),
             outdated: versions.ledger().outdated,
+            has_moved: versions.has_moved(),
             wrote: versions.first_own_write(&peer).map(first_write),
             has_more: !versions.history().contains(&tip, versions.tip()),
             changed_covers_volume: versions.changed_covers(&tip),
             changed_covers_replica: peer.replica.is_some_and(|tip| versions.changed_covers(tip)),
             unsent_covers_replica: peer.replica.is_some_and(|tip| versions.unsent_covers(tip)),
             has_replica: versions.replica().is_some(),
-            has_clients: us.has_clients,
-            auto_merge: versions.config().auto_merge,
+            has_clients: hold.clients() > 0,
+            holds: hold.holds(),
+            wrote_last: hold.saved().wrote_last,
+            evicts: hold.saved().evicts_peer,
+            auto_merge: versions.config().auto_merge && !hold.is_exclusive(),
             changed_blocks: versions.changed().len(),
-            resync_limit: us.resync_limit,
+            resync_limit,
         })
     }
 }

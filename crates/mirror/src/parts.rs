@@ -1,8 +1,11 @@
 //! What a node is made of, whatever its link is doing. Each part keeps its own state to itself. Only
 //! the node and its session see them all, and they hand each part just the others that it needs.
 
-use crate::api::Effect;
-use crate::api::RequestError::Replaced;
+use twinvol_store::OpenError;
+
+use crate::api::RequestError::{self, Replaced};
+use crate::api::{Asker, ClientId, Effect};
+use crate::hold::Hold;
 use crate::out::Out;
 use crate::reader::Reader;
 use crate::requests::{Reads, Writes};
@@ -16,18 +19,32 @@ pub(crate) struct Parts {
     pub(crate) writes: Writes,
     pub(crate) reads: Reads,
     pub(crate) pacing: Pacing,
-    /// How many have the volume open.
-    pub(crate) clients: u32,
+    pub(crate) hold: Hold,
 }
 
 impl Parts {
-    pub(crate) fn new(versions: Versions) -> Parts {
+    pub(crate) fn new(versions: Versions) -> Result<Parts, OpenError> {
+        let hold = Hold::new(&versions, versions.load_hold()?);
         let (out, reader, writes, reads, pacing) = Default::default();
-        Parts { versions, out, reader, writes, reads, pacing, clients: 0 }
+        Ok(Parts { versions, out, reader, writes, reads, pacing, hold })
+    }
+
+    pub(crate) fn drop_client(&mut self, client: ClientId, error: RequestError) {
+        self.writes.abandon(&mut self.out, client, error);
+        self.reads.fail(&mut self.out, Some(client), error);
+    }
+
+    /// See [`Hold::evict`].
+    pub(crate) fn evict(&mut self, asked: bool, asker: Option<Asker>) {
+        for client in self.hold.evict(&mut self.versions, asked, asker) {
+            self.drop_client(client, RequestError::Fenced);
+            self.out.effects.push(Effect::Disconnect(client));
+        }
     }
 
     /// The volume is being replaced under its clients, who must go before they ask for more.
-    pub(crate) fn send_clients_away(&mut self) {
+    pub(crate) fn send_clients_away(&mut self, asker: Option<Asker>) {
+        self.evict(false, asker);
         self.writes.fail_queued(&mut self.out, Replaced);
         self.reads.fail(&mut self.out, None, Replaced);
         self.out.effects.push(Effect::DisconnectClients);

@@ -68,6 +68,7 @@ fn claim_to_lead(node: &Standing, is_first: bool) -> impl Ord {
         !node.is_new,
         node.disk,
         node.has_more,
+        node.holds,
         node.has_clients,
         is_first,
     )
@@ -90,7 +91,11 @@ pub(crate) fn judge(ours: &Standing, theirs: &Standing, is_first: bool) -> Verdi
     };
     let both_wrote = other.wrote.is_some();
     let is_out = |node: &Standing| node.disk == DiskState::Out;
-    if leader.outdated || (both_wrote && other.outdated) {
+    // Only a disk that has stayed where it was can vouch for a backup, or two backups for each other.
+    let is_unvouched = leader.has_moved && (other.is_new || other.outdated || is_out(other));
+    if leader.is_new && (leader.is_emptied || other.is_emptied) {
+        Verdict::Refuse(Rule::BothEmptied)
+    } else if is_unvouched || leader.outdated || (both_wrote && other.outdated) {
         Verdict::Refuse(Rule::NoCurrentSource)
     } else if is_out(leader) || (both_wrote && is_out(other)) {
         Verdict::Apart(rule)
@@ -101,6 +106,39 @@ pub(crate) fn judge(ours: &Standing, theirs: &Standing, is_first: bool) -> Verdi
     } else {
         Verdict::Follow(rule)
     }
+}
+
+/// What becomes of a hold that the follower brings to a meeting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FollowersHold {
+    None,
+    /// The leader has no write that its holder does not know of.
+    Kept,
+    /// The leader's own clients have written. The holder keeps the old volume, which does not switch
+    /// until it leaves.
+    Pinned,
+    /// The same, but the old volume cannot serve it.
+    Lost,
+}
+
+pub(crate) fn followers_hold(leader: &Standing, follower: &Standing) -> FollowersHold {
+    let is_superseded = leader.wrote.is_some() && leader.wrote_last;
+    let can_serve = !is_old(follower, leader) && follower.disk != DiskState::Out;
+    if !follower.holds || leader.evicts {
+        FollowersHold::None
+    } else if is_superseded && can_serve {
+        FollowersHold::Pinned
+    } else if is_superseded || (leader.holds && !follower.evicts) {
+        FollowersHold::Lost
+    } else {
+        FollowersHold::Kept
+    }
+}
+
+/// Whether the follower's disk lacks writes that it once had. The leader's marks then count from a
+/// version that it no longer has.
+pub(crate) fn is_old(follower: &Standing, leader: &Standing) -> bool {
+    follower.outdated || !leader.changed_covers_volume || (follower.has_moved && leader.has_more)
 }
 
 /// For the feed from `source` to `target`. A new replica starts from the target's volume.
@@ -121,7 +159,7 @@ mod tests {
     fn every_standing() -> impl Iterator<Item = Standing> + Clone {
         let disks = [DiskState::Out, DiskState::Full, DiskState::Working];
         disks.into_iter().flat_map(|disk| {
-            (0..64).map(move |bits: u8| {
+            (0..=u8::MAX).map(move |bits: u8| {
                 let bit = |place: u8| bits >> place & 1 == 1;
                 Standing {
                     disk,
@@ -131,6 +169,11 @@ mod tests {
                     has_more: bit(3),
                     changed_covers_volume: bit(4),
                     has_clients: bit(5),
+                    is_emptied: bit(6),
+                    has_moved: bit(7),
+                    holds: false,
+                    wrote_last: false,
+                    evicts: false,
                     changed_covers_replica: false,
                     unsent_covers_replica: false,
                     has_replica: false,

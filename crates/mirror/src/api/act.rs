@@ -57,6 +57,9 @@ pub enum Act {
         winner: String,
         loser: String,
         merge: bool,
+        /// It merged two versions of an exclusive volume.
+        #[serde(default)]
+        force: bool,
         copy: Option<String>,
         copy_blocks: u64,
     },
@@ -121,6 +124,31 @@ pub enum Act {
         expected_entries: u64,
         expected_head: String,
     },
+    /// The volume was seen to hold this, and is exclusive from now on.
+    Exclusive {
+        layout: String,
+    },
+    /// The hold was taken from these clients of `node`. Without an asker, the other node had written,
+    /// or its operator had asked while the two were apart.
+    Evict {
+        asker: Option<Asker>,
+        node: String,
+        clients: Vec<String>,
+    },
+    Unfence {
+        asker: Option<Asker>,
+        clients: Vec<String>,
+    },
+    /// Writes that only `node` had are gone with its disk.
+    Loss {
+        node: String,
+        blocks: u64,
+    },
+    AcceptLoss {
+        asker: Option<Asker>,
+        node: String,
+        blocks: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +191,11 @@ impl Act {
             | Act::Release { .. }
             | Act::Expired { .. }
             | Act::GivenUp { .. }
+            | Act::Exclusive { .. }
+            | Act::Evict { .. }
+            | Act::Unfence { .. }
+            | Act::Loss { .. }
+            | Act::AcceptLoss { .. }
             | Act::Lost { .. } => true,
             Act::Start { .. }
             | Act::Stop {}

@@ -33,8 +33,14 @@ pub enum Command {
         /// Even if the copy is partial, and so a mix of older and newer blocks.
         force: bool,
     },
-    /// Lets an outdated node serve what it has, for want of anything better. Disconnects clients.
+    /// Accepts, on the record, whatever this node knows to be lost or out of reach. An outdated node
+    /// then serves what it has, and disconnects its clients.
     Accept,
+    /// Takes the hold from one side's clients, disconnects them and fences them. If the peer cannot be
+    /// reached, it is answered once this node has recorded it, and the peer hears at the next meeting.
+    Evict(Whose),
+    /// Lets this node's fenced clients write again.
+    Unfence,
     /// Throws away a volume that has no room for a replica beside it, so that the peer can fill the
     /// disk afresh. Refused unless the history proves that the peer has every write in it.
     Empty,
@@ -52,10 +58,17 @@ pub enum Command {
 impl Command {
     /// The audit log must say who asked for it.
     pub fn is_decision(&self) -> bool {
-        use Command::{Accept, Empty, Promote, Release, Resolve, ResolveExactly};
+        use Command::{Accept, Empty, Evict, Promote, Release, Resolve, ResolveExactly, Unfence};
         matches!(
             self,
-            Resolve(_) | ResolveExactly(..) | Release(_) | Promote { .. } | Accept | Empty
+            Resolve(_)
+                | ResolveExactly(..)
+                | Release(_)
+                | Promote { .. }
+                | Accept
+                | Empty
+                | Evict(_)
+                | Unfence
         )
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use twinvol_store::BlockSet;
 
 use super::ids::DivergenceId;
-use super::resolution::{LosersClients, Refusal, Resolution};
+use super::resolution::{Refusal, Resolution};
 use super::rule::Rule;
 
 #[derive(Debug)]
@@ -15,6 +15,8 @@ pub struct Comparison {
     pub(crate) sides: [Side; 2],
     /// What each node has yet to fetch of the other's volume.
     pub(crate) missing_blocks: [u64; 2],
+    /// Why the volume is exclusive, if it is.
+    pub exclusive: Option<String>,
     /// What would keep any decision from being carried out now.
     pub(crate) obstacle: Option<Refusal>,
 }
@@ -23,6 +25,8 @@ pub struct Comparison {
 pub struct Side {
     pub node: String,
     pub clients: u32,
+    /// One of them holds this side's version.
+    pub holds: bool,
     pub changed: BlockSet,
     /// By that node's clock. `None` if it has written nothing alone.
     pub first_write_unix_seconds: Option<u64>,
@@ -54,17 +58,18 @@ impl Comparison {
         self.divergence
     }
 
-    /// Which of the sides wins, unless the resolution would be refused.
+    /// Which of the sides wins, unless the resolution would be refused whatever clients there are.
     pub(crate) fn check(&self, resolution: &Resolution) -> Result<usize, Refusal> {
         let winner = self.sides.iter().position(|side| side.node == resolution.winner);
         let winner = winner.ok_or_else(|| Refusal::NoSuchNode(resolution.winner.clone()))?;
-        let Side { node, clients, .. } = &self.sides[1 - winner];
         if let Some(obstacle) = &self.obstacle {
             Err(obstacle.clone())
         } else if resolution.merge && self.rule != Rule::BothWrote {
             Err(Refusal::CannotMerge)
-        } else if resolution.clients == LosersClients::Refuse && *clients > 0 {
-            Err(Refusal::LoserHasClients { node: node.clone(), clients: *clients })
+        } else if let Some(reason) =
+            self.exclusive.clone().filter(|_| resolution.merge && !resolution.force)
+        {
+            Err(Refusal::MergeNeedsForce { reason })
         } else {
             Ok(winner)
         }
@@ -73,6 +78,12 @@ impl Comparison {
     pub fn preview(&self, resolution: &Resolution) -> Result<Preview, Refusal> {
         let won = self.check(resolution)?;
         let (winner, loser) = (&self.sides[won], &self.sides[1 - won]);
+        let holders = [(loser, true), (winner, resolution.merge)].into_iter();
+        let holder = holders
+            .filter(|(side, switches)| side.holds && *switches)
+            .map(|(side, _)| side.node.clone())
+            .next();
+        resolution.clients.check(holder, &loser.node, loser.clients)?;
         let leaving = if resolution.merge {
             &loser.changed.intersection(&winner.changed)
         } else {

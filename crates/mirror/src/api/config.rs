@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::access::Access;
+
 /// Fixed when the store is created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -21,6 +23,11 @@ pub struct Config {
     pub disk_timeout: Duration,
     /// How long a node that starts, or wakes from a pause, looks for its peer before it serves.
     pub peer_search: Duration,
+    pub access: Access,
+    /// How long a client that has gone without a clean disconnect keeps the hold.
+    pub hold_grace: Duration,
+    /// The driver knows that this node has had a volume, though its store may be a new one.
+    pub had_volume: bool,
     /// Merge a divergence without an operator if nothing overlaps. Both nodes must agree.
     pub auto_merge: bool,
     /// Keep deeds for an audit log. The driver must then take them: see `Node::take_deeds`.
@@ -50,6 +57,9 @@ impl Default for Config {
             link_timeout: Duration::from_millis(700),
             disk_timeout: Duration::from_secs(5),
             peer_search: Duration::from_secs(2),
+            access: Access::Auto,
+            hold_grace: Duration::from_secs(30),
+            had_volume: false,
             auto_merge: false,
             audited: false,
             // A full 4 TiB in seven weeks. Twice this takes an idle node past 0.5% of a core.

@@ -7,6 +7,7 @@ use twinvol_store::disk::{Op, OpId, Outcome};
 
 use twinvol_store::BLOCK_BYTES;
 
+use super::access::Client;
 use super::asker::Asker;
 use super::command::{Answer, Command};
 use super::ids::Export;
@@ -55,8 +56,16 @@ pub enum Event {
         command: Command,
         asker: Box<Asker>,
     },
-    /// How many clients now have the volume (not a copy) open.
-    Clients(u32),
+    /// A connection has opened the volume, not a copy. This comes before its first request.
+    ClientCame {
+        client: ClientId,
+        who: Box<Client>,
+    },
+    /// That connection is closed, by either end. `cleanly`: the client said that it had finished.
+    ClientLeft {
+        client: ClientId,
+        cleanly: bool,
+    },
     Disk {
         id: OpId,
         outcome: Outcome,
@@ -99,7 +108,7 @@ pub enum Effect {
     DropLink(LinkId),
     /// Close every client of the volume, and submit nothing more that they sent.
     DisconnectClients,
-    /// The same for one client, which has read newer data through the peer than the volume holds.
+    /// The same for one client, which has lost the hold, or has read newer data than the volume's.
     Disconnect(ClientId),
     Notice(Notice),
 }
@@ -179,4 +188,8 @@ pub enum RequestError {
         "the write waited while this node stood still, and the other node has since written there"
     )]
     Overtaken,
+    #[error("the volume is exclusive, and the other node holds it")]
+    Held,
+    #[error("this client has lost the hold, and its cache may be stale")]
+    Fenced,
 }

@@ -1,6 +1,7 @@
 //! Plain data: all that passes between a node and its *driver*, which is the daemon or the
 //! simulator, and through the driver to an operator. Nothing here imports the rest of the crate.
 
+mod access;
 mod act;
 mod asker;
 mod command;
@@ -14,6 +15,7 @@ mod resolution;
 mod rule;
 mod share;
 
+pub use self::access::{Access, Client, ClientInfo, Loss};
 pub use self::act::{Act, Anchor, Deed, Means, Outcome, Witness};
 pub use self::asker::Asker;
 pub(crate) use self::asker::plain;

@@ -41,6 +41,25 @@ pub enum Notice {
     Level,
     /// See [`RequestError::Overtaken`](crate::RequestError::Overtaken). Once for each link.
     LateWritesRefused,
+    /// The volume has been seen to hold this, so only one node may write from now on.
+    Exclusive {
+        layout: String,
+    },
+    /// The peer wrote while a client here held the volume. The switch waits until that client leaves.
+    SwitchWaits,
+    /// Its grace period has ended.
+    HoldLapsed {
+        client: String,
+    },
+    /// They have lost the hold, and are disconnected.
+    Evicted {
+        clients: Vec<String>,
+    },
+    /// See [`Loss`](crate::Loss).
+    WritesLost {
+        node: String,
+        blocks: u64,
+    },
     CopyMade {
         id: String,
         node: String,

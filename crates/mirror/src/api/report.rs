@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::access::{Access, ClientInfo, Loss};
 use super::ids::CopyId;
 use super::rule::Rule;
 
@@ -49,8 +50,39 @@ pub struct Status {
     /// Things that need an operator, each a sentence that ends with the next step.
     pub problems: Vec<String>,
     pub clients: u32,
+    /// Both nodes' clients, as far as this one knows. This node's come first.
+    #[serde(default)]
+    pub client_list: Vec<ClientInfo>,
+    /// `exclusive` or `shared`: what holds now, on both nodes.
+    #[serde(default)]
+    pub access: Access,
+    /// The stricter of the two nodes' settings.
+    #[serde(default)]
+    pub access_setting: Access,
+    #[serde(default)]
+    pub access_reason: String,
+    /// The nodes that hold the volume. Two only if each holds a version of its own. Without a link, a
+    /// node knows only of itself.
+    #[serde(default)]
+    pub holders: Vec<String>,
+    /// This node's clients that have lost the hold, and may not write.
+    #[serde(default)]
+    pub fenced: Vec<String>,
+    /// The switch to the peer's newer version waits for this node's holder to leave.
+    #[serde(default)]
+    pub switch_waits: bool,
     #[serde(default)]
     pub freshness: Freshness,
+    /// What this node knows and cannot know, as a sentence.
+    #[serde(default)]
+    pub freshness_reason: String,
+    /// When it last knew that it had every acknowledged write. `None` if it has not known since it
+    /// started, or was paused: the peer may then have written for as long as it was down.
+    #[serde(default)]
+    pub last_current_unix_seconds: Option<u64>,
+    /// Those that no operator has accepted yet.
+    #[serde(default)]
+    pub losses: Vec<Loss>,
     /// Clients' requests go to the peer's volume, since this one is behind or has no disk.
     #[serde(default)]
     pub serving_through_peer: bool,
@@ -106,6 +138,13 @@ pub enum Problem {
     BlocksLost,
     CopyUnreadable,
     TooManyCopies,
+    /// See [`Loss`].
+    WritesLost,
+    /// The same, if the peer that is now away never comes back.
+    WritesOutOfReach,
+    /// This node was down while its peer may have written, and has not met it since.
+    WasDown,
+    SwitchWaits,
 }
 
 /// Since this node started.

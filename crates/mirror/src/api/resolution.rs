@@ -7,6 +7,9 @@ pub struct Resolution {
     /// A node's name.
     pub winner: String,
     pub merge: bool,
+    /// Merge even two versions of an exclusive volume.
+    #[serde(default)]
+    pub force: bool,
     pub clients: LosersClients,
 }
 
@@ -16,6 +19,25 @@ pub enum LosersClients {
     Refuse,
     Keep,
     Disconnect,
+}
+
+impl LosersClients {
+    /// `holder`: a node whose volume would be switched under a client that holds it.
+    pub(crate) fn check(
+        self,
+        holder: Option<String>,
+        loser: &str,
+        clients: u32,
+    ) -> Result<(), Refusal> {
+        match (self, holder) {
+            (LosersClients::Disconnect, _) => Ok(()),
+            (_, Some(node)) => Err(Refusal::Held { node }),
+            (LosersClients::Refuse, None) if clients > 0 => {
+                Err(Refusal::LoserHasClients { node: loser.to_owned(), clients })
+            }
+            (LosersClients::Refuse | LosersClients::Keep, None) => Ok(()),
+        }
+    }
 }
 
 /// Why a command was not carried out. Each message ends with the next step.
@@ -69,8 +91,18 @@ pub enum Refusal {
     CopyIsPartial,
     #[error("this node is still fetching that copy; wait for `connected`, or use the other node")]
     CopyNotHere,
-    #[error("this node is not known to be outdated, so there is nothing to accept")]
+    #[error("this node knows of no loss, and is not outdated, so there is nothing to accept")]
     NotOutdated,
+    #[error(
+        "this volume is exclusive ({reason}), and a merge would mix two versions of it block by block, \
+         which corrupts a file system; choose a winner without --merge, or pass --force"
+    )]
+    MergeNeedsForce { reason: String },
+    #[error(
+        "a client of {node} holds this exclusive volume, and its cache would corrupt the new version; \
+         unmount and disconnect it, or pass --disconnect-clients"
+    )]
+    Held { node: String },
     #[error(
         "a volume is emptied only if its disk is full, it has no copies, and the other node is \
          linked and has every write in it; see `twinvol status` and `twinvol copies`"

@@ -20,10 +20,11 @@ pub enum Rule {
     OtherSize,
     SameNode,
     NoSharedHistory,
+    BothEmptied,
 }
 
 impl Rule {
-    pub const ALL: [Rule; 12] = [
+    pub const ALL: [Rule; 13] = [
         Rule::BothNew,
         Rule::NeitherWrote,
         Rule::OneWrote,
@@ -36,6 +37,7 @@ impl Rule {
         Rule::OtherSize,
         Rule::SameNode,
         Rule::NoSharedHistory,
+        Rule::BothEmptied,
     ];
 }
 
@@ -57,6 +59,10 @@ impl fmt::Display for Rule {
             Rule::NoCurrentSource => {
                 "the disk with the newest data is gone, has failed, or is known to be an old one; \
                  bring that disk back, or else run `twinvol accept` on the node whose data is to be used"
+            }
+            Rule::BothEmptied => {
+                "neither node has any data, though this pair has had a volume; check that the data \
+                 directories are mounted, or run `twinvol accept` to start again with a blank one"
             }
             Rule::OtherVolume => "the peer serves another volume; check both nodes' peer addresses",
             Rule::OtherSize => {

@@ -201,6 +201,7 @@ impl Inbound {
         self.unconfirmed.drain(..confirmed);
         versions.confirm(confirmed);
         if self.has_started() && self.whole_at.is_none() && versions.replica_is_whole() {
+            versions.expect_nothing();
             self.whole_at = Some(versions.ticket());
         }
         if let Some(count) = self.syncing.take_durable(versions) {

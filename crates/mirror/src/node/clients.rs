@@ -46,12 +46,6 @@ impl Node {
         }
     }
 
-    pub(super) fn drop_client(&mut self, client: ClientId, error: RequestError) {
-        let Parts { out, writes, reads, .. } = &mut self.parts;
-        writes.abandon(out, client, error);
-        reads.fail(out, Some(client), error);
-    }
-
     /// Starts the requests that may start, and replies to those that are complete.
     pub(super) fn serve_clients(&mut self) {
         if let Phase::Alone = self.phase {
@@ -84,8 +78,8 @@ impl Node {
             _ if self.timers.looking_until.is_some() => self.wait(),
             Some(_) if is_meeting => self.wait(),
             Some(source) => source,
-            None if ledger.empty || (ledger.outdated && is_meeting) => self.wait(),
-            None if ledger.outdated => Source::Fail(RequestError::Unavailable),
+            None if ledger.empty || (versions.is_suspect() && is_meeting) => self.wait(),
+            None if versions.is_suspect() => Source::Fail(RequestError::Unavailable),
             None => Source::Local(versions.volume()),
         }
     }
@@ -129,12 +123,40 @@ impl Node {
 
     pub(super) fn close_clients(&mut self, clients: BTreeSet<ClientId>) {
         for client in clients {
-            self.drop_client(client, RequestError::Replaced);
+            self.parts.drop_client(client, RequestError::Replaced);
             self.parts.out.effects.push(Effect::Disconnect(client));
         }
     }
 
+    /// On an exclusive volume that is behind. True if writes must wait for the switch.
+    fn defer_writes(&mut self) -> bool {
+        let Some(session) = self.phase.session().filter(|it| it.defers_writes(&self.parts)) else {
+            return false;
+        };
+        let (is_pinned, peer_holds, is_stopping) =
+            (session.is_pinned(&self.parts), session.peer_holds(), self.stopping.is_some());
+        let Parts { out, writes, hold, .. } = &mut self.parts;
+        let is_holder = |client| is_pinned && hold.is_holder(client);
+        writes.sift(out, |client, is_late| match hold.admit(Some(client)) {
+            _ if is_holder(client) => Ok(()),
+            Ok(()) if peer_holds => Err(RequestError::Held),
+            Ok(()) if is_late => Err(RequestError::Overtaken),
+            Ok(()) if is_stopping => Err(RequestError::Unavailable),
+            admitted => admitted,
+        });
+        // The holder has written to the old volume. So both sides wrote, which is the truth.
+        let diverges = writes.queued_clients().any(is_holder);
+        if diverges {
+            self.lose_link(LinkLoss::MeetAgain);
+            self.timers.grace_until = self.parts.out.now;
+        }
+        !diverges
+    }
+
     fn run_writes(&mut self) -> Result<(), LinkLoss> {
+        if self.defer_writes() {
+            return Ok(());
+        }
         let mut source = self.source();
         if let Source::Local(_) = source {
             self.close_clients_that_are_ahead();
@@ -143,14 +165,15 @@ impl Node {
                 source = self.wait();
             }
         }
-        let (wait, Parts { versions, out, reader, writes, .. }) = (self.wait(), &mut self.parts);
+        let (wait, Parts { versions, out, reader, writes, hold, .. }) =
+            (self.wait(), &mut self.parts);
         let route = match (source, &mut self.phase) {
             (Source::Wait | Source::Fail(_), _) => Err(source),
             (_, Phase::Session(session)) => session.route().ok_or(wait),
             (_, _) => Ok(Route::Alone(None)),
         };
         match route {
-            Ok(route) => return writes.run(versions, out, reader, route),
+            Ok(route) => return writes.run(versions, out, reader, hold, route),
             Err(Source::Fail(error)) => writes.fail_queued(out, error),
             Err(_) => {}
         }
@@ -168,8 +191,15 @@ impl Node {
         };
         let (wait, is_fed) =
             (self.wait(), self.phase.session().is_some_and(|session| session.is_fed()));
+        let is_pinned = self.phase.session().is_some_and(|session| session.is_pinned(&self.parts));
+        let Parts { versions, out, reader, writes, reads, hold, .. } = &mut self.parts;
         let source = |versions: &Versions, read: &Read| match read.export {
             Export::Volume if read.origin.client().is_some_and(|it| held.contains(&it)) => wait,
+            Export::Volume
+                if is_pinned && read.origin.client().is_some_and(|it| hold.is_holder(it)) =>
+            {
+                Source::Local(versions.volume())
+            }
             Export::Volume => volume,
             Export::Frozen(number) => {
                 let frozen = self.frozen.iter().find(|(it, _)| *it == number);
@@ -192,7 +222,6 @@ impl Node {
                 }
             }
         };
-        let Parts { versions, out, reader, writes, reads, .. } = &mut self.parts;
         reads.run(versions, out, reader, writes, source);
         reads.complete(versions, out, writes);
     }

@@ -43,9 +43,14 @@ impl Node {
                 self.parts.out.send(Lane::Control, Message::LimitResync(bytes_per_second));
                 return Ok(Some(Answer::Done));
             }
-            _ if self.disk.is_out() => return Err(Refusal::NotServing),
             _ if command.is_decision() && !self.parts.versions.outbox().takes_decisions() => {
                 return Err(Refusal::AuditBacklog);
+            }
+            _ if self.disk.is_out() => return Err(Refusal::NotServing),
+            Command::Evict(whose) => self.evict(id, whose, asker),
+            Command::Unfence => {
+                self.parts.hold.unfence(&mut self.parts.versions, asker);
+                self.answer_when_durable(id, Answer::Done);
             }
             Command::Compare => self.diverged()?.compare(id),
             Command::Resolve(resolution) => self.resolve(id, resolution, None, asker)?,
@@ -104,7 +109,8 @@ impl Node {
         let first = versions.first_change_unix_seconds();
         Side {
             node: ledger.identity.node.clone(),
-            clients: self.parts.clients,
+            clients: self.parts.hold.clients(),
+            holds: self.parts.hold.holds(),
             changed: versions.changed().clone(),
             first_write_unix_seconds: first,
             last_write_unix_seconds: first.and(ledger.last_own_write_unix_seconds),
@@ -159,11 +165,11 @@ impl Node {
     }
 
     /// The volume is about to become something that neither the peer nor the clients know.
-    fn start_afresh(&mut self) {
+    fn start_afresh(&mut self, asker: Option<Asker>) {
         self.lose_link(LinkLoss::MeetAgain);
         // These leave the volume before they are durable, so they must not be acknowledged.
         self.parts.writes.fail_applied(&mut self.parts.out, RequestError::Replaced);
-        self.parts.send_clients_away();
+        self.parts.send_clients_away(asker);
     }
 
     fn promote(
@@ -178,25 +184,61 @@ impl Node {
             return Err(Refusal::PeerReachable);
         }
         self.parts.versions.may_promote(copy, force)?;
-        self.start_afresh();
+        self.start_afresh(asker.clone());
         let copy = self.parts.versions.promote(copy, force, asker);
+        self.parts.hold.replaced_here(&mut self.parts.versions);
         self.memory.peer_missing_blocks = None;
         self.answer_when_durable(id, Answer::Promoted { copy });
         Ok(())
     }
 
     fn accept(&mut self, id: CommandId, asker: Option<Asker>) -> Result<(), Refusal> {
-        if !self.parts.versions.ledger().outdated {
-            return Err(Refusal::NotOutdated);
+        let (versions, follows) =
+            (&self.parts.versions, self.phase.session().is_some_and(Session::follows));
+        let is_suspect = (versions.is_suspect() || versions.is_emptied()) && !follows;
+        let is_gone = self.writes_out_of_reach().is_some();
+        if !(is_suspect || is_gone || self.was_down() || !versions.ledger().losses.is_empty()) {
+            return Err(if follows && versions.is_suspect() {
+                Refusal::PeerReachable
+            } else {
+                Refusal::NotOutdated
+            });
         }
-        if self.phase.session().is_some_and(Session::follows) {
-            return Err(Refusal::PeerReachable);
+        if is_suspect {
+            self.start_afresh(asker.clone());
+            self.timers.looking_until = None;
         }
-        self.start_afresh();
-        self.parts.versions.accept(asker);
-        self.timers.looking_until = None;
+        if is_suspect || self.was_down() {
+            self.parts.versions.accept(asker.clone());
+            self.memory.is_accepted = true;
+        }
+        self.parts.versions.accept_losses(asker, is_gone);
         self.answer_when_durable(id, Answer::Done);
         Ok(())
+    }
+
+    fn evict(&mut self, id: CommandId, whose: Whose, asker: Option<Asker>) {
+        let parts = &mut self.parts;
+        if whose == Whose::Own {
+            parts.evict(true, asker);
+            return self.answer_when_durable(id, Answer::Done);
+        }
+        let holders =
+            self.phase.session().into_iter().flat_map(Session::peers_clients).filter(|it| it.holds);
+        let (node, clients) = (
+            parts.versions.ledger().peer.clone().unwrap_or_default(),
+            holders.map(|it| it.name.clone()).collect(),
+        );
+        parts.versions.audit(Act::Evict { asker: asker.clone(), node, clients });
+        parts.hold.set_evicts_peer(&mut parts.versions, true);
+        match &mut self.phase {
+            Phase::Session(session) => session.evict_peer(&mut parts.out, id, asker),
+            _ => {
+                // Our standing may have gone out without it.
+                self.lose_link(LinkLoss::MeetAgain);
+                self.answer_when_durable(id, Answer::Done);
+            }
+        }
     }
 
     /// Its clients are served through the peer, before and after, and notice nothing.

@@ -56,10 +56,11 @@ impl Node {
         self.lose_link(LinkLoss::MeetAgain);
         let parts = &mut self.parts;
         if goes_back {
-            parts.send_clients_away();
+            parts.send_clients_away(None);
         }
         let old = std::mem::replace(&mut parts.versions, *new);
         parts.versions.succeed(old);
+        parts.hold.save(&mut parts.versions);
         parts.writes.forget_disk(&mut parts.out);
         parts.reads.restart();
         (parts.reader, self.scrub) = (Reader::default(), Scrub::new());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::state::{DiskHealth, Node, Phase};
 use crate::api::{self, Act, Effect, LinkId, LinkLoss, Notice};
-use crate::meeting::{Circumstances, Meeting, Outcome};
+use crate::meeting::{Meeting, Outcome};
 use crate::parts::Parts;
 use crate::session::Session;
 use crate::verdict::Verdict;
@@ -16,27 +16,35 @@ const GRACE_HEARTBEATS: u32 = 2;
 /// A few sessions' worth. The next meeting nearly always settles what the last had in flight.
 const MAX_WITNESSED: usize = 32;
 
-fn circumstances(parts: &Parts) -> Circumstances {
-    Circumstances { has_clients: parts.clients > 0, resync_limit: parts.pacing.limit }
-}
-
 impl Node {
     pub(super) fn link_up(&mut self, link: LinkId) {
-        let (Parts { versions, out, .. }, witnessed) = (&mut self.parts, &self.memory.witnessed);
+        let (Parts { versions, out, hold, .. }, witnessed) =
+            (&mut self.parts, &self.memory.witnessed);
         out.link = Some(link);
-        self.phase =
-            Phase::Meeting(Box::new(Meeting::new(versions, self.disk.state(), witnessed, out.now)));
+        self.phase = Phase::Meeting(Box::new(Meeting::new(
+            versions,
+            hold,
+            self.disk.state(),
+            witnessed,
+            out.now,
+        )));
         let now = out.now;
         (self.timers.last_heard, self.timers.next_heartbeat) = (now, now + self.heartbeat());
     }
 
     pub(super) fn receive(&mut self, message: Message) -> Result<(), LinkLoss> {
-        let (us, parts) = (circumstances(&self.parts), &mut self.parts);
+        let parts = &mut self.parts;
         match (message, &mut self.phase) {
             (Message::Heartbeat, _) | (_, Phase::Strangers(_)) => {}
             (Message::LimitResync(limit), _) => parts.pacing.limit = limit,
             (message, Phase::Meeting(meeting)) => {
-                let outcome = meeting.receive(message, &mut parts.versions, &mut parts.out, us)?;
+                let outcome = meeting.receive(
+                    message,
+                    &mut parts.versions,
+                    &mut parts.out,
+                    &mut parts.hold,
+                    parts.pacing.limit,
+                )?;
                 // The very next message may belong to the session.
                 outcome.into_iter().for_each(|outcome| self.conclude(outcome));
             }
@@ -48,8 +56,8 @@ impl Node {
 
     pub(super) fn serve_peer(&mut self) -> Result<(), LinkLoss> {
         if let Phase::Meeting(meeting) = &mut self.phase {
-            let us = circumstances(&self.parts);
-            let outcome = meeting.poll(&mut self.parts.versions, &mut self.parts.out, us)?;
+            let Parts { versions, out, hold, pacing, .. } = &mut self.parts;
+            let outcome = meeting.poll(versions, out, hold, pacing.limit)?;
             outcome.into_iter().for_each(|outcome| self.conclude(outcome));
         }
         match &mut self.phase {
@@ -104,6 +112,9 @@ impl Node {
 
     /// Every way of losing the link ends here. Does nothing if there is none.
     pub(super) fn lose_link(&mut self, cause: LinkLoss) {
+        if cause == LinkLoss::Paused {
+            (self.memory.last_current_unix_seconds, self.memory.is_accepted) = (None, false);
+        }
         let Some(link) = self.parts.out.link.take() else { return };
         self.parts.out.effects.push(Effect::DropLink(link));
         let (mut was_mirroring, mut was_guest, mut writes_in_flight) = (false, false, 0);

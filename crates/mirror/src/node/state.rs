@@ -74,6 +74,10 @@ pub(super) struct Memory {
     /// What the peer had yet to fetch of this volume.
     pub(super) peer_missing_blocks: Option<u64>,
     pub(super) peers_incarnation: Option<u64>,
+    /// When this node last knew that it had every acknowledged write, since it last stood still.
+    pub(super) last_current_unix_seconds: Option<u64>,
+    /// An operator has accepted that it may not have.
+    pub(super) is_accepted: bool,
     pub(super) freezes: u64,
 }
 

@@ -4,7 +4,8 @@ use twinvol_store::Set;
 
 use super::state::{DiskHealth, Node, Phase};
 use crate::api::{
-    CopyInfo, Counters, DoubtCopyInfo, Freshness, GenerationInfo, Problem, State, Status,
+    Access, CopyInfo, Counters, DoubtCopyInfo, Freshness, GenerationInfo, Loss, Problem, State,
+    Status,
 };
 use crate::history::Generation;
 use crate::session::Session;
@@ -36,23 +37,67 @@ impl Node {
         self.parts.versions.catalogue().describe_doubt()
     }
 
-    fn freshness(&self) -> Freshness {
-        let (versions, ledger) = (&self.parts.versions, self.parts.versions.ledger());
-        match self.phase.session() {
-            _ if ledger.outdated || ledger.empty => Freshness::Behind,
-            Some(session) if session.serves_through_peer() => Freshness::Behind,
-            Some(session)
-                if !matches!(session.met().verdict, Verdict::Apart(_) | Verdict::Refuse(_)) =>
-            {
-                Freshness::Current
-            }
-            Some(session)
-                if session.met().theirs.wrote.is_some() && session.met().ours.wrote.is_none() =>
-            {
-                Freshness::Behind
-            }
-            _ if versions.is_behind_replica() => Freshness::Behind,
-            _ => Freshness::PossiblyBehind,
+    /// The peer is there, and has no write that this node's clients cannot see.
+    pub(super) fn is_current(&self) -> bool {
+        self.phase.session().is_some_and(|session| {
+            !session.serves_through_peer()
+                && !matches!(session.met().verdict, Verdict::Apart(_) | Verdict::Refuse(_))
+        })
+    }
+
+    /// It has not met its peer since it started or was paused, and has had no word that it may go on.
+    pub(super) fn was_down(&self) -> bool {
+        self.memory.last_current_unix_seconds.is_none()
+            && !self.memory.is_accepted
+            && !self.parts.versions.ledger().empty
+            && self
+                .phase
+                .session()
+                .is_none_or(|session| !session.peer_has_disk() && !session.follows())
+    }
+
+    /// Writes that only the peer has, while nothing brings them here.
+    pub(super) fn writes_out_of_reach(&self) -> Option<Loss> {
+        self.parts.versions.expected().filter(|_| !self.phase.peer_has_disk())
+    }
+
+    fn freshness(&self) -> (Freshness, String) {
+        let (versions, session) = (&self.parts.versions, self.phase.session());
+        let missing = session
+            .filter(|session| session.is_fed())
+            .map(|session| session.missing_blocks(versions));
+        let behind_by = missing.or(versions.expected().map(|expected| expected.blocks));
+        let is_behind = session.is_some_and(Session::serves_through_peer)
+            || versions.is_behind_replica()
+            || (behind_by.is_some() && versions.changed().is_empty());
+        let (freshness, reason) = if self.is_current() {
+            (Freshness::Current, "the other node is linked, and is not ahead")
+        } else if versions.ledger().empty {
+            (Freshness::Behind, "this disk is empty")
+        } else if versions.ledger().outdated {
+            (Freshness::Behind, "this disk lacks writes that this node once had or acknowledged")
+        } else if is_behind {
+            (Freshness::Behind, "the other node has writes that this volume lacks")
+        } else if versions.has_moved() {
+            (
+                Freshness::PossiblyBehind,
+                "this node's files are copies, so they may be an old backup",
+            )
+        } else if self.memory.last_current_unix_seconds.is_none() {
+            (
+                Freshness::PossiblyBehind,
+                "this node was down, and cannot know what the other wrote meanwhile",
+            )
+        } else {
+            (
+                Freshness::PossiblyBehind,
+                "this node had every acknowledged write when it lost the other, and has run ever since; \
+                 it lacks something only if the other went on alone",
+            )
+        };
+        match behind_by.filter(|&blocks| blocks > 0 && freshness != Freshness::Current) {
+            Some(blocks) => (freshness, format!("{reason}; {blocks} block(s) had yet to arrive")),
+            None => (freshness, reason.to_owned()),
         }
     }
 
@@ -79,6 +124,12 @@ impl Node {
         let mut history: Vec<_> =
             versions.history().line(versions.tip()).take(SHOWN_GENERATIONS).map(describe).collect();
         history.reverse();
+        let (hold, (freshness, freshness_reason)) = (&self.parts.hold, self.freshness());
+        let mut client_list = hold.describe(&ledger.identity.node);
+        client_list.extend(session.into_iter().flat_map(Session::peers_clients).cloned());
+        let mut holders: Vec<_> =
+            client_list.iter().filter(|it| it.holds).map(|it| it.node.clone()).collect();
+        holders.dedup();
         Status {
             state,
             volume: ledger.identity.volume.clone(),
@@ -88,10 +139,20 @@ impl Node {
             linked: self.parts.out.link.is_some(),
             rule: self.memory.last_rule,
             problems: self.problems().into_iter().map(|(_, sentence)| sentence).collect(),
-            clients: self.parts.clients,
-            freshness: self.freshness(),
+            clients: hold.clients(),
+            client_list,
+            access: if hold.is_exclusive() { Access::Exclusive } else { Access::Shared },
+            access_setting: hold.access(),
+            access_reason: hold.reason(versions.config().auto_merge),
+            holders,
+            fenced: hold.saved().fenced.iter().map(|client| client.name.clone()).collect(),
+            switch_waits: session.is_some_and(|session| session.is_pinned(&self.parts)),
+            freshness,
+            freshness_reason,
+            last_current_unix_seconds: self.memory.last_current_unix_seconds,
+            losses: ledger.losses.clone(),
             serving_through_peer: session.is_some_and(Session::serves_through_peer),
-            outdated: ledger.outdated && !ledger.empty,
+            outdated: versions.is_suspect() && !ledger.empty,
             changed_blocks,
             first_change_unix_seconds: versions
                 .first_change_unix_seconds()
@@ -154,6 +215,38 @@ impl Node {
             versions.ledger().outdated && self.parts.out.link.is_none(),
             "this disk lacks acknowledged writes, and serves nothing until it has caught up; restore \
              the link, or if the other node is gone for good, run `twinvol accept`",
+        );
+        report(
+            Problem::OldDisk,
+            versions.has_moved() && !versions.ledger().outdated && self.parts.out.link.is_none(),
+            "this node's files are copies, and may be an old backup, so it serves nothing until it has met \
+             the other node; restore the link, or if that node is gone for good, run `twinvol accept`",
+        );
+        report(
+            Problem::WasDown,
+            self.was_down() && !versions.is_suspect() && self.timers.looking_until.is_none(),
+            "this node was down, and the other may have written meanwhile; restore the link, or if that node \
+             is gone for good, save its disk and run `twinvol accept`",
+        );
+        for Loss { node, blocks, .. } in &versions.ledger().losses {
+            let sentence = format!(
+                "{node} had up to {blocks} block(s) that never reached this node, and its disk no longer has them; \
+                 bring that disk back, or run `twinvol accept`"
+            );
+            report(Problem::WritesLost, true, &sentence);
+        }
+        if let Some(Loss { node, blocks, .. }) = self.writes_out_of_reach() {
+            let sentence = format!(
+                "{node} has up to {blocks} block(s) that have not reached this node; bring it back, or if it is \
+                 gone for good, run `twinvol accept`"
+            );
+            report(Problem::WritesOutOfReach, true, &sentence);
+        }
+        report(
+            Problem::SwitchWaits,
+            session.is_some_and(|session| session.is_pinned(&self.parts)),
+            "the other node wrote while a client here held the volume, and that client still has the old version; \
+             if it writes, the pair diverges, so send it away with `twinvol hold --release`",
         );
         let peers_disk = session.map(|session| session.met().theirs.disk);
         report(

@@ -34,7 +34,7 @@ impl Node {
         let [changed_blocks, in_flight_blocks, missing_blocks] = versions.counts();
         versions.audit(Act::Start { changed_blocks, in_flight_blocks, missing_blocks });
         Ok(Node {
-            parts: Parts::new(versions),
+            parts: Parts::new(versions)?,
             phase: Phase::Alone,
             disk: DiskHealth::Good,
             timers: Timers::default(),
@@ -53,13 +53,17 @@ impl Node {
             Event::Request { id, client, sent_after, request } => {
                 self.request(Caller { id, client, sent_after }, request)
             }
-            Event::ClientGone(client) => self.drop_client(client, RequestError::Abandoned),
+            Event::ClientGone(client) => self.parts.drop_client(client, RequestError::Abandoned),
             Event::Command { id, command } => self.command(id, command, None),
             Event::Order { id, command, mut asker } => {
                 asker.node = self.identity().node.clone();
                 self.command(id, command, Some(*asker));
             }
-            Event::Clients(clients) => self.parts.clients = clients,
+            Event::ClientCame { client, who } => self.parts.hold.came(client, &who),
+            Event::ClientLeft { client, cleanly } => {
+                self.parts.drop_client(client, RequestError::Abandoned);
+                self.parts.hold.left(&mut self.parts.versions, client, cleanly);
+            }
             Event::Disk { id, outcome } => self.parts.versions.complete(id, outcome),
             Event::LinkUp(link) if self.wants_link() => self.link_up(link),
             Event::LinkUp(link) => self.parts.out.effects.push(Effect::DropLink(link)),
@@ -83,6 +87,7 @@ impl Node {
         if now >= self.timers.last_heard + self.parts.versions.config().link_timeout {
             self.lose_link(LinkLoss::Silent);
         }
+        self.parts.hold.poll(&mut self.parts.versions, &mut self.parts.out);
         self.deliver_reads();
         self.serve_peer().unwrap_or_else(|cause| self.lose_link(cause));
         self.serve_clients();
@@ -215,6 +220,9 @@ impl Node {
         let heartbeat_is_due = now >= self.timers.next_heartbeat;
         if heartbeat_is_due {
             self.timers.next_heartbeat = now + self.heartbeat();
+        }
+        if self.is_current() {
+            self.memory.last_current_unix_seconds = Some(self.parts.versions.unix_time().as_secs());
         }
         let parts = &mut self.parts;
         if heartbeat_is_due && !self.disk.is_out() && self.stopping.is_none() {

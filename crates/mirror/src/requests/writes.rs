@@ -27,6 +27,7 @@ use super::origin::Origin;
 use crate::api::{ClientId, Lane, LinkLoss, Notice, RequestError, RequestId};
 use crate::change::{Change, Span, overlap};
 use crate::feed::Outbound;
+use crate::hold::Hold;
 use crate::out::Out;
 use crate::reader::{Job, Reader};
 use crate::versions::Versions;
@@ -159,6 +160,15 @@ impl Writes {
         self.applied.iter().any(|applied| applied.write.is_some() && applied.mirrored_at.is_none())
     }
 
+    pub(crate) fn has_forwarded(&self) -> bool {
+        !self.forwarded.is_empty()
+    }
+
+    /// Some write of a client that has gone is still with the peer.
+    pub(crate) fn has_abandoned(&self) -> bool {
+        self.forwarded.values().any(|write| write.is_abandoned)
+    }
+
     pub(crate) fn waits_for_peer(&self) -> bool {
         self.applied.iter().any(|applied| applied.number.is_some())
     }
@@ -191,6 +201,7 @@ impl Writes {
         versions: &mut Versions,
         out: &mut Out,
         reader: &mut Reader,
+        hold: &mut Hold,
         mut route: Route,
     ) -> Result<(), LinkLoss> {
         self.contested.take_if(|(_, until)| out.now >= *until);
@@ -207,12 +218,14 @@ impl Writes {
             }
             let write = self.queue.pop_front().expect("it was just seen");
             let is_contested = |(blocks, _): &(BlockSet, _)| blocks.intersects(write.span.blocks());
-            if room == Room::No {
+            if let Err(error) = hold.admit(write.origin.client()) {
+                self.finish(out, write, Err(error));
+            } else if room == Room::No {
                 self.finish(out, write, Err(RequestError::NoSpace));
             } else if write.is_late && self.contested.as_ref().is_none_or(is_contested) {
                 self.finish(out, write, Err(RequestError::Overtaken));
             } else {
-                self.start(versions, out, reader, &mut route, write);
+                self.start(versions, out, reader, hold, &mut route, write);
             }
         }
         Ok(())
@@ -230,6 +243,7 @@ impl Writes {
         versions: &mut Versions,
         out: &mut Out,
         reader: &mut Reader,
+        hold: &mut Hold,
         route: &mut Route,
         write: Write,
     ) {
@@ -239,6 +253,11 @@ impl Writes {
         match Edges::of(&write.span, &write.edges, versions) {
             Edges::Known(edges) => {
                 let change = write.span.expand(&edges);
+                hold.inspect(versions, &change);
+                match write.origin.client() {
+                    Some(client) => hold.written_by(versions, client),
+                    None => hold.written_by_peer(versions, true),
+                }
                 self.apply(versions, out.now, route, write, change, edges.is_empty());
             }
             Edges::OnDisk(entries) => {
@@ -428,6 +447,22 @@ impl Writes {
     /// Fails every write that has been neither applied nor forwarded.
     pub(crate) fn fail_queued(&mut self, out: &mut Out, error: RequestError) {
         self.take_unapplied().for_each(|write| self.finish(out, write, Err(error)));
+    }
+
+    /// For writes that must wait: fails those that `judge` finds no hope for. It is told whether each
+    /// is late.
+    pub(crate) fn sift(
+        &mut self,
+        out: &mut Out,
+        judge: impl Fn(ClientId, bool) -> Result<(), RequestError>,
+    ) {
+        for write in std::mem::take(&mut self.queue) {
+            match write.origin.client().map_or(Ok(()), |client| judge(client, self.is_late(&write)))
+            {
+                Ok(()) => self.queue.push_back(write),
+                Err(error) => self.finish(out, write, Err(error)),
+            }
+        }
     }
 
     /// Fails every write that has been applied and is not durable yet.

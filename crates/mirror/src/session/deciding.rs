@@ -18,6 +18,14 @@ fn means(choice: &Choice) -> Means {
     if choice.automatic { Means::AutoMerge } else { Means::Resolve }
 }
 
+fn clients_of(choice: &Choice) -> LosersClients {
+    match (choice.keep_clients, choice.disconnect_clients) {
+        (true, _) => LosersClients::Keep,
+        (false, true) => LosersClients::Disconnect,
+        (false, false) => LosersClients::Refuse,
+    }
+}
+
 impl Session {
     pub(crate) fn compare(&mut self, id: CommandId) {
         self.decisions.asked.push((id, Asked::Compare));
@@ -55,6 +63,7 @@ impl Session {
             let choice = Choice {
                 first_wins: true,
                 merge: true,
+                force: false,
                 automatic: true,
                 keep_clients: true,
                 disconnect_clients: false,
@@ -90,15 +99,15 @@ impl Session {
         if shown.is_some_and(|shown| shown != comparison.divergence()) {
             return Err(Refusal::AnotherDivergence);
         }
-        // Only the loser knows for sure whether it has clients.
-        let winner =
-            comparison.check(&Resolution { clients: LosersClients::Keep, ..resolution })?;
+        // The loser checks for clients, up to its switch.
+        let winner = comparison.check(&resolution)?;
         if !self.decisions.is_idle() || self.decisions.proposed.is_some() {
             return Err(Refusal::Busy);
         }
         let choice = Choice {
             first_wins: winner == 0,
             merge: resolution.merge,
+            force: resolution.merge && comparison.exclusive.is_some(),
             automatic: false,
             keep_clients: resolution.clients == LosersClients::Keep,
             disconnect_clients: resolution.clients == LosersClients::Disconnect,
@@ -228,18 +237,20 @@ impl Session {
     fn prepare_to_lose(&mut self, parts: &mut Parts, is_whole: bool) {
         let is_drained = self.is_drained(parts);
         let can_switch = is_whole && self.inbound.as_ref().is_some_and(|feed| feed.can_switch());
-        let (Parts { versions, out, clients, .. }, decision) =
+        let (Parts { versions, out, hold, .. }, decision) =
             (&mut *parts, self.decisions.current.as_mut());
         let decision = decision.expect("the caller saw it");
-        let Choice { merge, automatic, keep_clients, disconnect_clients, .. } = decision.choice;
+        let Choice { merge, automatic, .. } = decision.choice;
         if decision.stage == Stage::Holding {
             decision.finish_building(versions);
         }
-        let has_clients = *clients > 0 && !keep_clients && !disconnect_clients;
+        let node = &versions.ledger().identity.node;
+        let holders = [(node, hold.holds()), (&self.met.peer, merge && self.holding.peer_holds())];
+        let holder = holders.into_iter().find_map(|(node, holds)| holds.then(|| node.clone()));
+        let refusal = clients_of(&decision.choice).check(holder, node, hold.clients()).err();
         let overlaps = decision.union.as_ref().is_some_and(|union| union.overlaps(versions));
-        if has_clients || (automatic && overlaps) {
-            let (node, clients) = (versions.ledger().identity.node.clone(), *clients);
-            let refusal = has_clients.then_some(Refusal::LoserHasClients { node, clients });
+        if refusal.is_some() || (automatic && (overlaps || hold.is_exclusive())) {
+            let refusal = refusal.filter(|_| !automatic);
             self.decisions.abandon(versions, out, refusal.clone());
             return self.tell(out, DecisionMessage::Abandoned(refusal.map(Into::into)));
         }
@@ -278,8 +289,9 @@ impl Session {
         self.sender.finish_volume();
         parts.reads.caught_up();
         if !decision.choice.keep_clients {
-            parts.send_clients_away();
+            parts.send_clients_away(decision.choice.asker.clone().map(Into::into));
         }
+        parts.hold.written_by_peer(&mut parts.versions, false);
     }
 
     /// The loser's switch is durable.
@@ -314,7 +326,10 @@ impl Session {
             versions.leave_replica();
         }
         decision.record(versions, &self.met.peer);
-        decision.stage = Stage::Switching(versions.ticket());
+        if decision.choice.merge {
+            parts.evict(false, decision.choice.asker.clone().map(Into::into));
+        }
+        decision.stage = Stage::Switching(parts.versions.ticket());
         (self.inbound, self.met.verdict) = (None, Verdict::Lead(self.met.verdict.rule()));
         Ok(())
     }
@@ -382,6 +397,7 @@ impl Decision {
             winner,
             loser,
             merge: self.choice.merge,
+            force: self.choice.force,
             copy: self.copy.map(|id| id.to_string()),
             copy_blocks: listing.map_or(0, |listing| listing.changed_blocks),
         });

@@ -7,12 +7,13 @@
 //! | Diverged | one each way, to a disk that has room | ours, until a `decision` |
 //! | Apart, Refuse | none | ours |
 //!
-//! `state` has the session itself, and `peer` what it does with messages and in each turn. `copies`
-//! and `verify` are the work of a pair whose volumes are level.
+//! `state` has the session itself, and `peer` what it does with messages and in each turn. `holding`
+//! passes the hold. `copies` and `verify` are the work of a pair whose volumes are level.
 
 mod copies;
 mod deciding;
 mod decision;
+mod holding;
 mod peer;
 mod state;
 mod verify;

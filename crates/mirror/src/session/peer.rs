@@ -40,6 +40,7 @@ impl Session {
                 let feed = self.outbound.as_mut().filter(|feed| feed.is_level());
                 self.copies.receive(versions, feed, message)?;
             }
+            Message::Hold(message) => self.holding.receive(parts, &self.met.peer, message),
             Message::Repair(message) => reader.receive(versions, out, message)?,
             Message::Verify(message) if has_feed => {
                 self.verifier.receive(out, self.leads(), message)?
@@ -70,7 +71,7 @@ impl Session {
         parts: &mut Parts,
         message: ClientMessage,
     ) -> Result<(), LinkLoss> {
-        let Parts { versions, out, writes, reads, .. } = parts;
+        let Parts { versions, out, writes, reads, hold, .. } = parts;
         let (token, result, is_changed) = match message {
             ClientMessage::Write { token, span, late } => {
                 require(self.leads())?;
@@ -78,6 +79,9 @@ impl Session {
                 return Ok(());
             }
             ClientMessage::Written { token, result } => {
+                if let Some(client) = writes.forwarded_client(token).filter(|_| result.is_ok()) {
+                    hold.written_by(versions, client);
+                }
                 // This node is about to acknowledge a write that its own volume lacks.
                 if result.is_ok() && self.inbound.is_none() && versions.ledger().lineage.is_some() {
                     versions.set_outdated();
@@ -281,6 +285,14 @@ impl Session {
         require(self.decisions.written(change.blocks()))?;
         let feed = self.inbound.as_mut().ok_or(LinkLoss::BadMessage)?;
         let in_volume = feed.apply(&mut parts.versions, change, token.is_some())?;
+        let Parts { versions, writes, hold, .. } = parts;
+        if in_volume.is_some() {
+            hold.inspect(versions, change);
+            match token.and_then(|token| writes.forwarded_client(token)) {
+                Some(client) => hold.written_by(versions, client),
+                None => hold.written_by_peer(versions, false),
+            }
+        }
         parts.writes.followed(&parts.versions, parts.out.now, token, in_volume);
         self.sender.write_started(None);
         Ok(())
@@ -288,7 +300,8 @@ impl Session {
 
     /// A follower switches by itself once its replica is whole.
     fn switch_if_due(&mut self, parts: &mut Parts) -> Result<(), LinkLoss> {
-        let Parts { versions, out, writes, reads, .. } = parts;
+        let is_pinned = self.is_pinned(parts);
+        let Parts { versions, out, writes, reads, hold, .. } = parts;
         if self.switching.take_if(|ticket| versions.is_durable(*ticket)).is_some() {
             out.send(Lane::Control, FeedMessage::Switched);
         }
@@ -297,12 +310,15 @@ impl Session {
             return Ok(());
         };
         // Once it hears of the switch, the leader forgets which blocks it wrote alone.
-        if writes.has_late() || versions.has_too_many_copies_to_switch() {
+        if writes.has_late() || is_pinned || versions.has_too_many_copies_to_switch() {
             return Ok(());
         }
         // Whatever the verdict was, this node's own history has the last word.
         if !versions.replica_tip().is_some_and(|tip| versions.is_within(tip)) {
             return Err(LinkLoss::MeetAgain);
+        }
+        if !hold.holds() && versions.is_behind_replica() {
+            hold.written_by_peer(versions, false);
         }
         versions.switch_to_replica(Means::Resync);
         feed.switched();
@@ -333,6 +349,7 @@ impl Session {
         if self.is_mirroring() {
             self.sender.poll(versions, out, reader, pacing);
         }
+        self.holding.send(parts, self.met.ours.disk != DiskState::Out);
         self.send_pulse(parts, heartbeat_is_due);
 
         let is_level = self.is_level(&parts.versions);
@@ -364,7 +381,6 @@ impl Session {
             is_whole: self.inbound.as_ref().is_some_and(|feed| feed.is_whole(versions)),
             whole_copies: self.copies.whole(versions),
             is_short_of_space: versions.store().is_short_of_space(),
-            clients: parts.clients,
             last_own_write_unix_seconds: versions.ledger().last_own_write_unix_seconds,
         };
         let is_news = self
@@ -394,6 +410,7 @@ impl Session {
     pub(crate) fn end(mut self, parts: &mut Parts) -> usize {
         // What both disks are known to have needs no second try.
         self.complete_writes(parts);
+        self.holding.end(parts);
         let Parts { versions, out, writes, reads, .. } = parts;
         if let Some(mut feed) = self.inbound.take() {
             feed.confirm(versions, out);

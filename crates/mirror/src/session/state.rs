@@ -7,8 +7,11 @@ use twinvol_store::{BlockSet, Set, Ticket};
 
 use super::copies::Copies;
 use super::decision::Decisions;
+use super::holding::Holding;
 use super::verify::Verifier;
-use crate::api::{CommandId, Comparison, DivergenceId, Lane, Notice, Refusal, Side, State};
+use crate::api::{
+    Asker, ClientInfo, CommandId, Comparison, DivergenceId, Lane, Notice, Refusal, Side, State,
+};
 use crate::feed::{Inbound, Outbound};
 use crate::history::GenerationId;
 use crate::meeting::Met;
@@ -16,7 +19,7 @@ use crate::out::Out;
 use crate::parts::Parts;
 use crate::requests::Route;
 use crate::resync::{Receiver, Sender};
-use crate::verdict::Verdict;
+use crate::verdict::{Verdict, is_old};
 use crate::versions::{MAX_COPIES, Versions};
 use crate::wire::{DiskState, Ordered, Pulse, Standing};
 
@@ -33,6 +36,7 @@ pub(crate) struct Session {
     pub(super) receiver: Receiver,
     pub(super) copies: Copies,
     pub(super) decisions: Decisions,
+    pub(super) holding: Holding,
     pub(super) verifier: Verifier,
     pub(super) our_pulse: Option<Pulse>,
     pub(super) peers_pulse: Option<Pulse>,
@@ -52,6 +56,7 @@ pub(super) fn send_in_order(outbound: &mut Option<Outbound>, out: &mut Out, mess
 impl Session {
     /// This node last stood still until `woke_at`.
     pub(crate) fn new(parts: &mut Parts, met: Met, woke_at: Duration) -> Session {
+        let holding = Holding::new(parts, &met);
         let Parts { versions, out, writes, reads, pacing, .. } = parts;
         let Met { verdict, ours, theirs, .. } = met;
         let (leads, follows) =
@@ -66,10 +71,15 @@ impl Session {
         if leads && feeds {
             versions.leave_replica();
         }
-        // The peer's marks count from a version that this disk has had, and no longer has.
-        let is_old = !theirs.changed_covers_volume || (versions.has_moved() && theirs.has_more);
-        if follows && is_old && !ours.is_new && ours.disk != DiskState::Out {
+        if follows && is_old(&ours, &theirs) && !ours.is_new && ours.disk != DiskState::Out {
             versions.set_outdated();
+        }
+        if leads || follows || is_diverged {
+            versions.move_in();
+        }
+        if theirs.wrote.is_some() {
+            let is_durable = theirs.disk != DiskState::Out;
+            versions.expect(&met.peer, &met.peers_tip, theirs.changed_blocks.max(1), is_durable);
         }
         if follows && !is_fed {
             out.notice(Notice::ServingThroughPeer);
@@ -86,6 +96,7 @@ impl Session {
             receiver: Receiver::default(),
             copies: Copies::new(versions, &met),
             decisions: Decisions::default(),
+            holding,
             verifier: Verifier::default(),
             our_pulse: None,
             peers_pulse: None,
@@ -189,6 +200,31 @@ impl Session {
             && !versions.ledger().empty
     }
 
+    /// The switch waits for this node's holder, who is served from the old volume meanwhile.
+    pub(crate) fn is_pinned(&self, parts: &Parts) -> bool {
+        self.holding.is_pinned(parts)
+    }
+
+    /// The hold does not pass to a node that is behind. Writes through it would leave its volume a
+    /// mix of old and new, which no file system survives.
+    pub(crate) fn defers_writes(&self, parts: &Parts) -> bool {
+        let is_behind =
+            self.serves_through_peer() && self.is_fed() && self.met.theirs.wrote.is_some();
+        self.is_pinned(parts) || (is_behind && parts.hold.is_exclusive() && !parts.hold.holds())
+    }
+
+    pub(crate) fn peer_holds(&self) -> bool {
+        self.holding.peer_holds()
+    }
+
+    pub(crate) fn peers_clients(&self) -> &[ClientInfo] {
+        self.holding.peers_clients()
+    }
+
+    pub(crate) fn evict_peer(&mut self, out: &mut Out, id: CommandId, asker: Option<Asker>) {
+        self.holding.evict_peer(out, id, asker);
+    }
+
     /// `None` while writes must wait.
     pub(crate) fn route(&mut self) -> Option<Route<'_>> {
         let wrote = self.met.ours.wrote.is_some();
@@ -250,26 +286,31 @@ impl Session {
         let (Met { verdict, is_first, ours, theirs, .. }, versions) = (&self.met, &parts.versions);
         let replica = versions.replica().filter(|_| self.is_fed()).ok_or(Refusal::NoSpace)?;
         let pulse = self.peers_pulse.unwrap_or_default();
-        let side = |node: &str, standing: &Standing, clients, changed: &BlockSet, last| Side {
-            node: node.to_owned(),
-            clients,
-            changed: changed.clone(),
-            first_write_unix_seconds: standing.wrote.and_then(|first| first.unix_seconds),
-            last_write_unix_seconds: last,
-        };
-        let ledger = versions.ledger();
+        let side =
+            |node: &str, standing: &Standing, (clients, holds), changed: &BlockSet, last| Side {
+                node: node.to_owned(),
+                clients,
+                holds,
+                changed: changed.clone(),
+                first_write_unix_seconds: standing.wrote.and_then(|first| first.unix_seconds),
+                last_write_unix_seconds: last,
+            };
+        let (ledger, peers_clients) =
+            (versions.ledger(), self.peers_clients().iter().map(|it| it.connections));
+        let exclusive =
+            parts.hold.is_exclusive().then(|| parts.hold.reason(versions.config().auto_merge));
         let mut sides = [
             side(
                 &ledger.identity.node,
                 ours,
-                parts.clients,
+                (parts.hold.clients(), parts.hold.holds()),
                 versions.changed(),
                 ledger.last_own_write_unix_seconds,
             ),
             side(
                 &self.met.peer,
                 theirs,
-                pulse.clients,
+                (peers_clients.fold(0, u32::saturating_add), self.peer_holds()),
                 versions.set(Set::Changed(replica)),
                 pulse.last_own_write_unix_seconds,
             ),
@@ -290,6 +331,13 @@ impl Session {
                 .then_some(Refusal::ResyncPaused)
         };
         let divergence = DivergenceId(ids[0], ids[1]);
-        Ok(Comparison { rule: verdict.rule(), divergence, sides, missing_blocks, obstacle })
+        Ok(Comparison {
+            rule: verdict.rule(),
+            divergence,
+            sides,
+            missing_blocks,
+            exclusive,
+            obstacle,
+        })
     }
 }

@@ -8,7 +8,7 @@
 //!   that.
 
 use serde::{Deserialize, Serialize};
-use twinvol_store::{Contents, OpenError, Store, Ticket};
+use twinvol_store::{Store, Ticket};
 
 use super::notes::{self, AUDIT};
 use crate::api::{Act, Anchor, Deed, Witness};
@@ -43,13 +43,6 @@ struct Waiting {
 }
 
 impl Outbox {
-    pub(super) fn load(contents: &Contents) -> Result<Outbox, OpenError> {
-        match contents.note(AUDIT) {
-            [] => Ok(Outbox::default()),
-            bytes => notes::load(bytes),
-        }
-    }
-
     pub(crate) fn witness(&self, durable: Ticket) -> Witness {
         let happened = self.waiting.iter().filter(|waiting| waiting.commit <= durable);
         Witness { anchor: self.anchor, deeds: happened.map(|it| it.deed.clone()).collect() }

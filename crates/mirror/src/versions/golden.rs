@@ -3,13 +3,14 @@
 use twinvol_store::VersionId;
 
 use super::catalogue::{Copy, Listing};
-use super::notes::{Ledger, encode};
+use super::notes::{Expected, Ledger, encode};
 use super::progress::{Doubt, Finding, Mirrored, Progress, Replica, Step};
-use crate::api::{Act, Asker, CopyId, Deed, Identity, LinkLoss, Means, Outcome, Rule};
+use crate::api::{Act, Asker, CopyId, Deed, Identity, LinkLoss, Loss, Means, Outcome, Rule};
 use crate::golden::{assert_unchanged, generation, stamp, tip};
 
 #[test]
 fn the_golden_notes_of_format_2_are_unchanged() {
+    let loss = |blocks| Loss { node: "b".into(), blocks, seen_unix_seconds: blocks + 1 };
     let ledger = Ledger {
         identity: Identity { volume: "v".into(), node: "a".into(), size_bytes: 4 << 40 },
         disk_id: u64::MAX,
@@ -19,6 +20,8 @@ fn the_golden_notes_of_format_2_are_unchanged() {
         outdated: false,
         home: Some(2),
         last_own_write_unix_seconds: Some(3),
+        expected: Some(Expected { tip: tip(4), is_durable: true, what: loss(10) }),
+        losses: vec![loss(12)],
     };
     let doubt = |finding| Doubt { stamp: stamp(30), blocks: 33..34, common: true, finding };
     let replica = Replica {

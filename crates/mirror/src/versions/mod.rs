@@ -17,6 +17,7 @@ mod fetching;
 #[cfg(test)]
 mod golden;
 mod leaving;
+mod losses;
 mod merging;
 mod notes;
 mod offline;

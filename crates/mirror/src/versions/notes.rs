@@ -5,12 +5,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
-use crate::api::{CopyId, Identity};
-use crate::history::GenerationId;
+use crate::api::{CopyId, Identity, Loss};
+use crate::history::{GenerationId, Tip};
 
 pub(super) const LEDGER: NoteKey = NoteKey(0, 0);
 pub(super) const PROGRESS: NoteKey = NoteKey(0, 1);
 pub(super) const AUDIT: NoteKey = NoteKey(0, 2);
+pub(super) const HOLD: NoteKey = NoteKey(0, 3);
 pub(super) const GENERATIONS: u8 = 1;
 pub(super) const COPIES: u8 = 2;
 pub(super) const RELEASES: u8 = 3;
@@ -33,6 +34,17 @@ pub(crate) struct Ledger {
     /// [`Config::home`](crate::Config::home) when the volume was last known to be current.
     pub(crate) home: Option<u64>,
     pub(crate) last_own_write_unix_seconds: Option<u64>,
+    pub(super) expected: Option<Expected>,
+    /// Those that no operator has accepted yet.
+    pub(crate) losses: Vec<Loss>,
+}
+
+/// The peer was last seen with writes that this node has yet to get.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Expected {
+    pub(super) tip: Tip,
+    pub(super) is_durable: bool,
+    pub(super) what: Loss,
 }
 
 pub(super) fn generation_key(id: GenerationId) -> NoteKey {
@@ -57,6 +69,16 @@ pub(super) fn remove(store: &mut Store, key: NoteKey) {
 
 pub(super) fn load<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, OpenError> {
     postcard::from_bytes(bytes).map_err(|_| DAMAGED)
+}
+
+pub(super) fn load_or_default<T: DeserializeOwned + Default>(
+    contents: &Contents,
+    key: NoteKey,
+) -> Result<T, OpenError> {
+    match contents.note(key) {
+        [] => Ok(T::default()),
+        bytes => load(bytes),
+    }
 }
 
 pub(super) fn load_all<T: DeserializeOwned>(

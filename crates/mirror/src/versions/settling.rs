@@ -143,6 +143,24 @@ impl Versions {
         self.ledger.home.zip(self.config.home).is_some_and(|(then, now)| then != now)
     }
 
+    /// The peer has been met, and would have shown these files to be old if they were.
+    pub(crate) fn move_in(&mut self) {
+        if self.has_moved() {
+            self.ledger.home = self.config.home;
+            self.save_ledger();
+        }
+    }
+
+    /// The store is a new one, though this node has had a volume.
+    pub(crate) fn is_emptied(&self) -> bool {
+        self.ledger.lineage.is_none() && self.config.had_volume
+    }
+
+    /// The node serves nothing until it has caught up, or an operator accepts what it has.
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.ledger.outdated || self.has_moved()
+    }
+
     pub(crate) fn set_peer(&mut self, name: &str) {
         if self.ledger.peer.as_deref() != Some(name) {
             self.ledger.peer = Some(name.to_owned());

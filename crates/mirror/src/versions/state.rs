@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use twinvol_store::disk::{Disk, Op, OpId, Outcome};
 use twinvol_store::{
     Block, BlockSet, Contents, Entry, OpenError, ReadId, Record, Room, Set, SetOp, Store, Ticket,
@@ -10,7 +12,7 @@ use twinvol_store::{
 
 use super::audit::Outbox;
 use super::catalogue::Catalogue;
-use super::notes::{self, GENERATIONS, LEDGER, Ledger, PROGRESS, generation_key};
+use super::notes::{self, AUDIT, GENERATIONS, HOLD, LEDGER, Ledger, PROGRESS, generation_key};
 use super::progress::{Progress, Step};
 use crate::api::{Act, Anchor, Config, Deed, Identity, Notice};
 use crate::history::{Generation, GenerationId, History, Tip};
@@ -74,7 +76,8 @@ impl Found {
         }
         let mut history = History::default();
         generations.into_iter().for_each(|it| _ = history.insert(it, usize::MAX));
-        let (ledger, outbox) = (notes::load(contents.note(LEDGER))?, Outbox::load(contents)?);
+        let (ledger, outbox) =
+            (notes::load(contents.note(LEDGER))?, notes::load_or_default(contents, AUDIT)?);
         Ok(Found { ledger, history, progress, catalogue, outbox })
     }
 }
@@ -96,6 +99,8 @@ impl Versions {
             outdated: false,
             home: None,
             last_own_write_unix_seconds: None,
+            expected: None,
+            losses: Vec::new(),
         };
         let note = (LEDGER, notes::encode(&ledger));
         twinvol_store::create(disk, identity.size_bytes, note, tuning, rng.u64(..))
@@ -151,9 +156,12 @@ impl Versions {
     pub(crate) fn succeed(&mut self, old: Versions) {
         // The old disk could not record that it had fallen behind, but this process remembers.
         let is_older = self.is_older_than(&old);
+        let had_volume = old.config.had_volume || old.ledger.lineage.is_some();
         (self.config, self.now, self.rng) =
-            (Config { home: self.config.home, ..old.config }, old.now, old.rng);
+            (Config { home: self.config.home, had_volume, ..old.config }, old.now, old.rng);
         self.incarnation = self.rng.u64(..);
+        self.ledger.losses = old.ledger.losses;
+        self.save_ledger();
         if self.ledger.lineage.is_some() && (old.ledger.outdated || is_older) {
             self.set_outdated();
         }
@@ -248,7 +256,7 @@ impl Versions {
         self.config.unix_time_at_zero = unix_time.saturating_sub(now);
     }
 
-    pub(super) fn unix_time(&self) -> Duration {
+    pub(crate) fn unix_time(&self) -> Duration {
         self.config.unix_time_at_zero + self.now
     }
 
@@ -301,6 +309,18 @@ impl Versions {
 
     pub(super) fn save_ledger(&mut self) {
         notes::save(&mut self.store, LEDGER, &self.ledger);
+    }
+
+    pub(crate) fn load_hold<T: DeserializeOwned + Default>(&self) -> Result<T, OpenError> {
+        notes::load_or_default(self.contents(), HOLD)
+    }
+
+    pub(crate) fn save_hold(&mut self, hold: &impl Serialize) {
+        notes::save(&mut self.store, HOLD, hold);
+    }
+
+    pub(crate) fn announce(&mut self, notice: Notice) {
+        self.notices.push(notice);
     }
 
     /// A session has ended, by a cut or by a crash.

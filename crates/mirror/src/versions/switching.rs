@@ -143,6 +143,9 @@ impl Versions {
 
     /// An operator accepts what this disk has, for want of anything better.
     pub(crate) fn accept(&mut self, asker: Option<Asker>) {
+        if self.ledger.lineage.is_none() {
+            self.found();
+        }
         self.set_current();
         self.audit(Act::Accept { asker });
     }

@@ -32,6 +32,8 @@ fn of_a_meeting() -> Vec<Message> {
         incarnation: 26,
         has_moved: true,
         disk: DiskState::Working,
+        access: api::Access::Auto.into(),
+        layout: Some("l".into()),
         generations: vec![(&generation(2)).into()],
         tip: (&tip(11)).into(),
         replica: Some((&tip(17)).into()),
@@ -54,6 +56,11 @@ fn of_a_meeting() -> Vec<Message> {
             has_replica: bit(6),
             has_clients: bit(7),
             auto_merge: bit(8),
+            is_emptied: bit(9),
+            has_moved: bit(10),
+            holds: bit(11),
+            wrote_last: bit(12),
+            evicts: bit(13),
             changed_blocks: 3,
             resync_limit: Some(4),
         })
@@ -64,10 +71,14 @@ fn of_a_meeting() -> Vec<Message> {
         is_whole: true,
         whole_copies: 3,
         is_short_of_space: false,
-        clients: 4,
         last_own_write_unix_seconds: Some(5),
     };
-    let patterns = [(0xaa, DiskState::Out), (0xcc, DiskState::Full), (0xf0, DiskState::Working)];
+    let patterns = [
+        (0xaaaa, DiskState::Out),
+        (0xcccc, DiskState::Full),
+        (0xf0f0, DiskState::Working),
+        (0xff00, DiskState::Working),
+    ];
     let mut messages =
         vec![Message::Heartbeat, Message::Hello(Box::new(hello)), Message::LimitResync(Some(1))];
     messages.extend(patterns.map(standing));
@@ -112,6 +123,7 @@ fn of_a_decision() -> Vec<Message> {
             automatic: bit(2),
             keep_clients: bit(3),
             disconnect_clients: bit(4),
+            force: bit(5),
             asker: asker(),
         })
     };
@@ -124,12 +136,13 @@ fn of_a_decision() -> Vec<Message> {
         Refusal::NoSpace,
         Refusal::ResyncPaused,
         Refusal::CannotMerge,
+        Refusal::Held { node: "b".into() },
     ];
     let (copy, generation) = (Some(Box::new(listing())), Some(Box::new((&generation(20)).into())));
     let steps = [
-        DecisionMessage::Propose(choice(0xa)),
+        DecisionMessage::Propose(choice(0x2a)),
         DecisionMessage::Begin { choice: choice(0xc), proposed: true },
-        DecisionMessage::Begin { choice: choice(0x10), proposed: false },
+        DecisionMessage::Begin { choice: choice(0x30), proposed: false },
         DecisionMessage::Prepared(1),
         DecisionMessage::Hold,
         DecisionMessage::Held(2),
@@ -143,7 +156,7 @@ fn of_a_decision() -> Vec<Message> {
 }
 
 fn of_the_rest() -> Vec<Message> {
-    use RequestError::{NoSpace, NoSuchExport, Overtaken, Unavailable};
+    use RequestError::{Held, NoSpace, NoSuchExport, Overtaken, Unavailable};
     let (data, copy, hashes) = (|| Bytes::from("data"), CopyId(9).into(), vec![(2, hash(b"x"))]);
     let batch = Batch {
         id: 1,
@@ -153,6 +166,8 @@ fn of_the_rest() -> Vec<Message> {
         lost: vec![(4, 5)],
         unknown: blocks(6),
     };
+    let client =
+        api::ClientInfo { node: "a".into(), name: "c".into(), connections: 2, holds: true };
     let extents = vec![Extent { length: 2, zero: true, changed: false }.into()];
     let verification = api::Verification {
         compared_blocks: 1,
@@ -199,11 +214,14 @@ fn of_the_rest() -> Vec<Message> {
         CopiesMessage::Surveyed.into(),
         RepairMessage::Ask { token: 1, blocks: vec![(2, 3)] }.into(),
         RepairMessage::Found { token: 1, data: vec![(2, data())] }.into(),
+        HoldMessage::Clients { claims: true, clients: vec![client.into()], layout: None }.into(),
+        HoldMessage::Evict(asker()).into(),
+        HoldMessage::Evicted.into(),
         VerifyMessage::Start.into(),
         VerifyMessage::Checked { start: 1, hashes: vec![(2, None)], repaired: 3 }.into(),
         VerifyMessage::Finished(verification.into()).into(),
     ];
-    let errors = [Unavailable, NoSuchExport, NoSpace, Overtaken];
+    let errors = [Unavailable, NoSuchExport, NoSpace, Overtaken, Held];
     messages
         .extend(errors.map(|error| ClientMessage::Unread { token: 1, error: error.into() }.into()));
     messages

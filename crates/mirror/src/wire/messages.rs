@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use twinvol_store::BlockSet;
 
 use super::twins::{
-    Asker, CopyId, Doubt, Export, Extent, Generation, GenerationId, Listing, Refusal, RequestError,
-    Tip, Verification,
+    Access, Asker, Client, CopyId, Doubt, Export, Extent, Generation, GenerationId, Listing,
+    Refusal, RequestError, Tip, Verification,
 };
 use crate::change::{Change, Span};
 
@@ -29,6 +29,7 @@ pub(crate) enum Message {
     Repair(RepairMessage),
     Verify(VerifyMessage),
     LimitResync(Option<u64>),
+    Hold(HoldMessage),
 }
 
 /// What a node's disk can do. If that changes, the nodes meet again.
@@ -54,6 +55,9 @@ pub(crate) struct Hello {
     /// Its files are copies, and so may be a backup.
     pub(crate) has_moved: bool,
     pub(crate) disk: DiskState,
+    pub(crate) access: Access,
+    /// What the volume has been seen to hold.
+    pub(crate) layout: Option<String>,
     pub(crate) generations: Vec<Generation>,
     pub(crate) tip: Tip,
     pub(crate) replica: Option<Tip>,
@@ -70,7 +74,11 @@ pub(crate) struct Hello {
 pub(crate) struct Standing {
     pub(crate) disk: DiskState,
     pub(crate) is_new: bool,
+    /// It is new, though it has had a volume.
+    pub(crate) is_emptied: bool,
     pub(crate) outdated: bool,
+    /// Its files are copies, and so may be a backup.
+    pub(crate) has_moved: bool,
     /// Its volume has a write that the peer's lacks, and that may have been acknowledged.
     pub(crate) wrote: Option<FirstWrite>,
     /// It has any write that the peer's lacks, even one that was only in flight.
@@ -81,6 +89,11 @@ pub(crate) struct Standing {
     pub(crate) unsent_covers_replica: bool,
     pub(crate) has_replica: bool,
     pub(crate) has_clients: bool,
+    pub(crate) holds: bool,
+    /// The last write in its volume was by its own clients.
+    pub(crate) wrote_last: bool,
+    /// Its operator has taken the hold from the peer.
+    pub(crate) evicts: bool,
     pub(crate) auto_merge: bool,
     pub(crate) changed_blocks: u64,
     pub(crate) resync_limit: Option<u64>,
@@ -105,7 +118,6 @@ pub(crate) struct Pulse {
     /// The copies of which it has all that there is.
     pub(crate) whole_copies: usize,
     pub(crate) is_short_of_space: bool,
-    pub(crate) clients: u32,
     pub(crate) last_own_write_unix_seconds: Option<u64>,
 }
 
@@ -277,6 +289,8 @@ pub(crate) enum CopiesMessage {
 pub(crate) struct Choice {
     pub(crate) first_wins: bool,
     pub(crate) merge: bool,
+    /// The volume is exclusive, and is merged all the same.
+    pub(crate) force: bool,
     /// It holds only if nothing overlaps.
     pub(crate) automatic: bool,
     /// What happens to the loser's clients. If neither, it is refused while there are any.
@@ -331,6 +345,20 @@ pub(crate) enum VerifyMessage {
     Finished(Verification),
 }
 
+/// These go in the lane of the writes, behind those that the sender has forwarded.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum HoldMessage {
+    /// Sent whenever it changes. Unless it `claims` the hold, the sender has given that up.
+    Clients {
+        claims: bool,
+        clients: Vec<Client>,
+        layout: Option<String>,
+    },
+    Evict(Option<Asker>),
+    /// That is durable, and none of those clients' writes is under way.
+    Evicted,
+}
+
 macro_rules! into_message {
     ($($variant:ident($part:ty)),*) => {$(
         impl From<$part> for Message {
@@ -348,5 +376,6 @@ into_message!(
     Resync(ResyncMessage),
     Copies(CopiesMessage),
     Repair(RepairMessage),
-    Verify(VerifyMessage)
+    Verify(VerifyMessage),
+    Hold(HoldMessage)
 );

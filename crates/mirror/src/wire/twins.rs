@@ -212,6 +212,7 @@ pub(crate) enum RequestError {
     NoSuchExport,
     NoSpace,
     Overtaken,
+    Held,
 }
 
 impl From<api::RequestError> for RequestError {
@@ -220,6 +221,7 @@ impl From<api::RequestError> for RequestError {
             api::RequestError::NoSuchExport => RequestError::NoSuchExport,
             api::RequestError::NoSpace => RequestError::NoSpace,
             api::RequestError::Overtaken => RequestError::Overtaken,
+            api::RequestError::Held => RequestError::Held,
             _ => RequestError::Unavailable,
         }
     }
@@ -232,6 +234,7 @@ impl From<RequestError> for api::RequestError {
             RequestError::NoSuchExport => api::RequestError::NoSuchExport,
             RequestError::NoSpace => api::RequestError::NoSpace,
             RequestError::Overtaken => api::RequestError::Overtaken,
+            RequestError::Held => api::RequestError::Held,
         }
     }
 }
@@ -247,6 +250,7 @@ pub(crate) enum Refusal {
     NoSpace,
     ResyncPaused,
     CannotMerge,
+    Held { node: String },
 }
 
 impl From<api::Refusal> for Refusal {
@@ -261,6 +265,7 @@ impl From<api::Refusal> for Refusal {
             api::Refusal::NoSpace => Refusal::NoSpace,
             api::Refusal::ResyncPaused => Refusal::ResyncPaused,
             api::Refusal::CannotMerge => Refusal::CannotMerge,
+            api::Refusal::Held { node } => Refusal::Held { node },
             _ => Refusal::Interrupted,
         }
     }
@@ -279,6 +284,7 @@ impl From<Refusal> for api::Refusal {
             Refusal::NoSpace => api::Refusal::NoSpace,
             Refusal::ResyncPaused => api::Refusal::ResyncPaused,
             Refusal::CannotMerge => api::Refusal::CannotMerge,
+            Refusal::Held { node } => api::Refusal::Held { node: plain(&node) },
         }
     }
 }
@@ -297,5 +303,49 @@ impl From<Verification> for api::Verification {
     fn from(Verification(counts, examples): Verification) -> api::Verification {
         let [compared_blocks, differing_blocks, repaired_blocks] = counts;
         api::Verification { compared_blocks, differing_blocks, examples, repaired_blocks }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Access {
+    Shared,
+    Auto,
+    Exclusive,
+}
+
+impl From<api::Access> for Access {
+    fn from(access: api::Access) -> Access {
+        match access {
+            api::Access::Shared => Access::Shared,
+            api::Access::Auto => Access::Auto,
+            api::Access::Exclusive => Access::Exclusive,
+        }
+    }
+}
+
+impl From<Access> for api::Access {
+    fn from(access: Access) -> api::Access {
+        match access {
+            Access::Shared => api::Access::Shared,
+            Access::Auto => api::Access::Auto,
+            Access::Exclusive => api::Access::Exclusive,
+        }
+    }
+}
+
+/// Its name, its connections, and whether it holds the volume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Client(String, u32, bool);
+
+impl From<api::ClientInfo> for Client {
+    fn from(it: api::ClientInfo) -> Client {
+        Client(it.name, it.connections, it.holds)
+    }
+}
+
+impl Client {
+    pub(crate) fn on(self, node: &str) -> api::ClientInfo {
+        let Client(name, connections, holds) = self;
+        api::ClientInfo { node: node.to_owned(), name: plain(&name), connections, holds }
     }
 }

@@ -1,0 +1,93 @@
+//! Recognising what only one host may use at a time: a file system, a partition table, LVM or LUKS.
+//!
+//! Each test asks for a structure, not just a magic number. The weakest, for an MBR, passes one block
+//! of random bytes in 2^44, and only the volume's first block is put to it.
+
+use twinvol_store::BLOCK_BYTES;
+
+/// The blocks that [`recognise`] looks at.
+pub(crate) const TELLING_BLOCKS: [u32; 2] = [0, 16];
+
+const SECTOR_BYTES: usize = 512;
+
+fn has(data: &[u8], at: usize, bytes: &[u8]) -> bool {
+    data[at..].starts_with(bytes)
+}
+
+fn le32(data: &[u8], at: usize) -> u32 {
+    u32::from_le_bytes(*data[at..].first_chunk().expect("it is inside the block"))
+}
+
+fn is_ext(superblock: &[u8]) -> bool {
+    let [inodes, log_block_size, blocks_per_group, revision] =
+        [0, 24, 32, 76].map(|at| le32(superblock, at));
+    has(superblock, 56, &[0x53, 0xef])
+        && inodes > 0
+        && log_block_size <= 6
+        && blocks_per_group > 0
+        && revision <= 1
+}
+
+fn is_xfs(data: &[u8]) -> bool {
+    let (block_size, its_log) = (le32(data, 4).swap_bytes(), data[120]);
+    has(data, 0, b"XFSB") && (9..=16).contains(&its_log) && block_size == 1 << its_log
+}
+
+fn is_mbr(data: &[u8]) -> bool {
+    let entries = data[446..510].as_chunks::<16>().0;
+    let is_used = |entry: &[u8; 16]| entry[4] != 0 && le32(entry, 8) > 0 && le32(entry, 12) > 0;
+    entries.iter().any(is_used)
+        && entries.iter().all(|entry| entry[0] & 0x7f == 0 && (is_used(entry) || entry[4] == 0))
+}
+
+/// What a volume holds, if it has `data` in this block.
+pub(crate) fn recognise(block: u32, data: &[u8; BLOCK_BYTES]) -> Option<&'static str> {
+    if block != 0 {
+        let is_btrfs = has(data, 64, b"_BHRfS_M")
+            && u64::from(le32(data, 48)) == twinvol_store::offset_of(block);
+        return is_btrfs.then_some("a Btrfs file system");
+    }
+    let is_boot_sector = has(data, 510, &[0x55, 0xaa]);
+    let is_fat = [(54, b"FAT12   "), (54, b"FAT16   "), (82, b"FAT32   "), (3, b"EXFAT   ")];
+    let mut sectors = data.as_chunks::<SECTOR_BYTES>().0.iter().take(4);
+    let tests = [
+        (is_ext(&data[1024..]), "an ext2, ext3 or ext4 file system"),
+        (is_xfs(data), "an XFS file system"),
+        (le32(data, 1024) == 0xf2f5_2010 && le32(data, 1040) == 12, "an F2FS file system"),
+        (is_boot_sector && has(data, 3, b"NTFS    "), "an NTFS file system"),
+        (
+            is_boot_sector && is_fat.iter().any(|(at, name)| has(data, *at, *name)),
+            "a FAT file system",
+        ),
+        (
+            has(data, SECTOR_BYTES, b"EFI PART\0\0\x01\0") || (is_boot_sector && is_mbr(data)),
+            "a partition table",
+        ),
+        (
+            sectors.any(|sector| has(sector, 0, b"LABELONE") && has(sector, 24, b"LVM2 001")),
+            "an LVM volume",
+        ),
+        (has(data, 0, b"LUKS\xba\xbe\0") && matches!(data[7], 1 | 2), "a LUKS volume"),
+    ];
+    tests.into_iter().find_map(|(passes, name)| passes.then_some(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Real ones are made, by the real tools, in the daemon's tests.
+    #[test]
+    fn random_data_is_nothing_even_with_the_short_magic_numbers_in_place() {
+        let (mut rng, mut data) = (fastrand::Rng::with_seed(1), [0; BLOCK_BYTES]);
+        assert_eq!(recognise(0, &data), None);
+        for _ in 0..200_000 {
+            rng.fill(&mut data);
+            data[..4].copy_from_slice(b"XFSB");
+            data[510..512].copy_from_slice(&[0x55, 0xaa]);
+            data[1024..1028].copy_from_slice(&0xf2f5_2010_u32.to_le_bytes());
+            data[1080..1082].copy_from_slice(&[0x53, 0xef]);
+            assert_eq!(TELLING_BLOCKS.map(|block| recognise(block, &data)), [None; 2]);
+        }
+    }
+}

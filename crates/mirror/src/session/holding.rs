@@ -1,0 +1,121 @@
+//! The hold, between two linked nodes.
+
+use twinvol_store::Ticket;
+
+use crate::api::{Answer, Asker, ClientInfo, CommandId, Lane, Notice, Refusal};
+use crate::meeting::Met;
+use crate::out::Out;
+use crate::parts::Parts;
+use crate::verdict::{FollowersHold, Verdict, followers_hold};
+use crate::wire::HoldMessage;
+
+#[derive(Default)]
+pub(super) struct Holding {
+    /// This node follows, but its holder has a cache of the old volume, and keeps that.
+    pinned: bool,
+    /// As the peer last said.
+    peer_holds: bool,
+    peers_clients: Vec<ClientInfo>,
+    /// What the peer has been told: the revision, and whether this node claims the hold.
+    told: Option<(u64, bool)>,
+    /// The peer has asked for an eviction, which is durable at this commit.
+    evicting: Option<Ticket>,
+    /// Our operators', until the peer confirms.
+    commands: Vec<CommandId>,
+}
+
+impl Holding {
+    pub(super) fn new(parts: &mut Parts, met: &Met) -> Holding {
+        let mut holding =
+            Holding { peer_holds: met.theirs.holds && !met.ours.evicts, ..Holding::default() };
+        if met.theirs.evicts {
+            holding.evict(parts, None);
+        }
+        match met.verdict {
+            Verdict::Lead(_) => {
+                parts
+                    .hold
+                    .set_peer_holds(followers_hold(&met.ours, &met.theirs) == FollowersHold::Kept);
+            }
+            Verdict::Follow(_) => match followers_hold(&met.theirs, &met.ours) {
+                FollowersHold::Pinned => {
+                    holding.pinned = true;
+                    parts.out.notice(Notice::SwitchWaits);
+                }
+                FollowersHold::Lost => parts.evict(false, None),
+                FollowersHold::None | FollowersHold::Kept => {}
+            },
+            Verdict::Diverged(_) | Verdict::Apart(_) | Verdict::Refuse(_) => {}
+        }
+        holding
+    }
+
+    pub(super) fn is_pinned(&self, parts: &Parts) -> bool {
+        self.pinned && parts.hold.holds()
+    }
+
+    pub(super) fn peer_holds(&self) -> bool {
+        self.peer_holds
+    }
+
+    pub(super) fn peers_clients(&self) -> &[ClientInfo] {
+        &self.peers_clients
+    }
+
+    fn evict(&mut self, parts: &mut Parts, asker: Option<Asker>) {
+        parts.evict(true, asker);
+        self.evicting = Some(parts.versions.ticket());
+    }
+
+    pub(super) fn evict_peer(&mut self, out: &mut Out, command: CommandId, asker: Option<Asker>) {
+        out.send(Lane::Writes, HoldMessage::Evict(asker.map(Into::into)));
+        self.commands.push(command);
+    }
+
+    pub(super) fn receive(&mut self, parts: &mut Parts, peer: &str, message: HoldMessage) {
+        match message {
+            HoldMessage::Clients { claims, clients, layout } => {
+                self.peers_clients = clients.into_iter().map(|client| client.on(peer)).collect();
+                self.peer_holds = self.peers_clients.iter().any(|client| client.holds);
+                parts.hold.learn(&mut parts.versions, None, layout.as_deref());
+                if !claims {
+                    parts.hold.set_peer_holds(false);
+                }
+            }
+            HoldMessage::Evict(asker) => self.evict(parts, asker.map(Into::into)),
+            HoldMessage::Evicted => {
+                parts.hold.set_evicts_peer(&mut parts.versions, false);
+                self.commands.drain(..).for_each(|id| parts.out.answer(id, Ok(Answer::Done)));
+            }
+        }
+    }
+
+    /// Tells the peer what has changed. It goes behind the writes that this node has forwarded.
+    pub(super) fn send(&mut self, parts: &mut Parts, has_disk: bool) {
+        let Parts { versions, out, hold, writes, .. } = parts;
+        self.pinned &= hold.holds();
+        // The leader may have granted the hold for a write whose answer is still on its way.
+        let claims = hold.holds() || (hold.is_exclusive() && writes.has_forwarded());
+        if self.told.replace((hold.revision(), claims)) != Some((hold.revision(), claims)) {
+            let clients = hold.describe("").into_iter().map(Into::into).collect();
+            out.send(
+                Lane::Writes,
+                HoldMessage::Clients { claims, clients, layout: hold.saved().layout.clone() },
+            );
+        }
+        if self
+            .evicting
+            .take_if(|ticket| {
+                !writes.has_abandoned() && (!has_disk || versions.is_durable(*ticket))
+            })
+            .is_some()
+        {
+            out.send(Lane::Writes, HoldMessage::Evicted);
+        }
+    }
+
+    pub(super) fn end(self, parts: &mut Parts) {
+        parts.hold.set_peer_holds(false);
+        self.commands.into_iter().for_each(|id| parts.out.answer(id, Err(Refusal::Interrupted)));
+    }
+}

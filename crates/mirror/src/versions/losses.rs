@@ -1,0 +1,79 @@
+//! What the peer had, and this node never got. If the peer's disk then goes, only this node can say
+//! that those writes ever existed, so it remembers until an operator accepts the loss.
+
+use super::notes::Expected;
+use super::state::Versions;
+use crate::api::{Act, Asker, Loss, Notice};
+use crate::history::Tip;
+
+/// Later ones are added to the last.
+const MAX_LOSSES: usize = 16;
+
+impl Versions {
+    /// The peer has writes that this node lacks. `is_durable`: its disk has all of `tip`.
+    pub(crate) fn expect(&mut self, node: &str, tip: &Tip, blocks: u64, is_durable: bool) {
+        if is_durable || self.ledger.expected.is_none() {
+            let what = Loss {
+                node: node.to_owned(),
+                blocks,
+                seen_unix_seconds: self.unix_time().as_secs(),
+            };
+            self.ledger.expected = Some(Expected { tip: tip.clone(), is_durable, what });
+            self.save_ledger();
+        }
+    }
+
+    /// They are here, in the replica or the volume.
+    pub(crate) fn expect_nothing(&mut self) {
+        if self.ledger.expected.take().is_some() {
+            self.save_ledger();
+        }
+    }
+
+    /// What would be lost if the peer never came back.
+    pub(crate) fn expected(&self) -> Option<Loss> {
+        let Expected { tip, what, .. } = self.ledger.expected.as_ref()?;
+        let has_all_marks =
+            self.replica_tip().is_some_and(|replica| self.history.contains(replica, tip));
+        let blocks = if has_all_marks { self.missing_in_replica() } else { what.blocks };
+        (blocks > 0).then(|| Loss { blocks, ..what.clone() })
+    }
+
+    /// At a meeting, once the peer's copies are listed here: finds out whether it still has them.
+    pub(crate) fn check_expected(&mut self, peers_tip: &Tip) {
+        let Some(Expected { tip, is_durable, .. }) = &self.ledger.expected else { return };
+        let copies = self.catalogue.copies().iter().filter_map(|copy| copy.listing.tip.as_ref());
+        let exists = copies.chain([peers_tip, self.tip()]).any(|it| self.history.contains(it, tip));
+        // A disk that was failing may come back without its last writes, which nobody had acknowledged.
+        let nearly_exists =
+            !is_durable && !self.history.contains(self.tip(), &self.history.common(tip, peers_tip));
+        if !exists && !nearly_exists {
+            self.record_loss();
+        }
+        self.expect_nothing();
+    }
+
+    fn record_loss(&mut self) {
+        let Some(loss) = self.expected() else { return };
+        self.audit(Act::Loss { node: loss.node.clone(), blocks: loss.blocks });
+        self.notices.push(Notice::WritesLost { node: loss.node.clone(), blocks: loss.blocks });
+        let losses = &mut self.ledger.losses;
+        match losses.get_mut(MAX_LOSSES - 1) {
+            Some(last) => last.blocks = last.blocks.saturating_add(loss.blocks),
+            None => losses.push(loss),
+        }
+        self.save_ledger();
+    }
+
+    /// An operator accepts every loss so far. With `is_gone`, the peer is taken never to come back.
+    pub(crate) fn accept_losses(&mut self, asker: Option<Asker>, is_gone: bool) {
+        if is_gone {
+            self.record_loss();
+            self.expect_nothing();
+        }
+        for Loss { node, blocks, .. } in std::mem::take(&mut self.ledger.losses) {
+            self.audit(Act::AcceptLoss { asker: asker.clone(), node, blocks });
+            self.save_ledger();
+        }
+    }
+}

@@ -1,0 +1,39 @@
+# Who may write, and who is behind
+
+**Problem.** At 3511fa8 every block could be right and sales still vanish, because a file system's cache is a second copy of the
+volume. An automatic resync changed 347 blocks under an idle mount, and the next insert destroyed 100 committed sales. Two mounts on a
+connected pair corrupted each other. A node that had been down looked like an up-to-date survivor. In most of these, health said OK.
+
+## What it does
+
+**Access.** `shared`, `exclusive`, or `auto`, which is shared until a write to block 0 or 16 shows a file system, a partition table, LVM or LUKS, and then
+exclusive for good. With `auto_merge`, `auto` is shared. If the two nodes' settings differ, the stricter holds on both.
+
+**The hold.** On an exclusive volume a client's first write makes its node the holder, in that write's own commit. While there is a leader, it refuses the other
+node's writes. Separated or diverged, each node may hold its own version. A client is known by a *key*: its process where the daemon can tell, and otherwise its address. The hold ends when the last
+connection of the last holder disconnects cleanly, 30 s after it has gone in any other way (also counted from a restart), or by an operator.
+
+**Fencing.** A client that is evicted is disconnected, and its key may never write on that node again, until an operator lifts that. A process whose grace period ran out may come back, unless
+somebody else has written meanwhile. An address that merely ran out is not fenced, since the next mount after a reboot has the same one.
+
+**At a meeting** (`verdict::followers_hold`), a follower's holder keeps its hold unless the leader's own clients have written. If they have, the holder is *pinned*: it goes on reading the old volume, the replica is
+fetched, and the switch waits until it leaves. If it writes, the pair diverges. If the old volume cannot serve it, it is evicted. A node that is behind does not get the hold: its
+client's write waits for the switch, or is refused if the peer holds. A holder whose disk fails keeps the hold, and writes through its peer.
+
+**Decisions.** `resolve` does not switch a volume under its holder without `--disconnect-clients`, which evicts it; in a merge that goes for the winner too. A merge of an exclusive volume needs `--force`.
+
+**What a node knows.** It is *current* only while linked. Otherwise it is *behind* or *possibly behind*, and says whether it has run ever since it was last current, or was down. It records that its
+peer has writes which it has yet to get. If the peer comes back without them, that is a *loss*, until `accept`. A node whose files are copies serves nothing until it has met a peer that can vouch for them, and two
+new stores on nodes that have had a volume do not form a blank pair; `accept` overrules both.
+
+## Options
+
+They were weighed by reasoning, not measured.
+
+| Question | Taken | Not taken, and why |
+|---|---|---|
+| Who grants the hold | The leader, which sees every write anyway. Passing the hold costs no round trip | A token that is handed over durably: two more syncs for a move, and a state in which neither node has it |
+| How to fence a client that reconnects by itself | By its key | Fencing the whole node: a later failover to it would need an operator, against "separated, both take writes". A new export name: clients use the default export |
+| Whether a survivor is `current` | No. It says that it had every write when it lost its peer | A refused connection looks like proof that the peer is down, but a firewall or a proxy refuses in the same way |
+| A connection that read before the other side wrote | May still take the hold | Refusing it would stop a standby whose device is attached all the time. The guide says to attach at the mount |
+| The two settings differ | The stricter holds | Refusing to mirror would put a setting above a second disk |
