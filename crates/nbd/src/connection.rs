@@ -104,6 +104,12 @@ impl Connection {
         matches!(self.expecting, Expecting::Header)
     }
 
+    /// Whether the very next request in `input` is the one to disconnect.
+    pub fn disconnects_next(&self, input: &[u8]) -> bool {
+        self.is_between_requests()
+            && input.get(..HEADER_BYTES).is_some_and(|header| self.leads_to_disconnect(header))
+    }
+
     /// Whether polling all of `input` would end in [`Event::Closed`]. It tells a client that has
     /// asked to disconnect from one that has merely gone, before any of its requests is handed out.
     pub fn leads_to_disconnect(&self, input: &[u8]) -> bool {
@@ -148,6 +154,12 @@ impl Connection {
     pub fn reply_error(&mut self, ticket: Ticket, errno: Errno) {
         let (output, session) = self.answering();
         reply::error(output, session, &ticket.0, errno);
+    }
+
+    /// The same, with a message for people, which only structured replies can carry.
+    pub fn reply_explained_error(&mut self, ticket: Ticket, errno: Errno, message: &str) {
+        let (output, session) = self.answering();
+        reply::explained_error(output, session, &ticket.0, errno, message);
     }
 
     fn answering(&mut self) -> (&mut Output, &Session) {

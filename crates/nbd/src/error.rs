@@ -4,7 +4,7 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u32)]
 pub enum Errno {
-    /// `EPERM`: the export is read-only.
+    /// `EPERM`: the export is read-only, or this client may not write to it.
     NotPermitted = 1,
     /// `EIO`
     Io = 5,

@@ -1,7 +1,8 @@
 //! Replies to requests.
 //!
-//! Once structured replies are agreed, reads and block status use them, even to fail. All else
-//! keeps the shorter simple reply. A read is always one chunk, which is all that DF asks for.
+//! Once structured replies are agreed, reads and block status use them, even to fail. So does
+//! an error that has a message. All else keeps the shorter simple reply. A read is always one chunk,
+//! which is all that DF asks for.
 
 use bytes::{BufMut, Bytes, BytesMut};
 
@@ -12,6 +13,8 @@ use crate::{Errno, Extent, Output};
 
 /// Keeps one context's answer to 512 KiB. The client asks again for the rest.
 const MAX_RUNS: usize = 1 << 16;
+/// The protocol's limit for any string.
+const MAX_MESSAGE_BYTES: usize = 4096;
 
 pub(crate) fn done(output: &mut Output, request: &Header) {
     assert!(!returns_data(request), "command {} needs data in its reply", request.command);
@@ -19,10 +22,23 @@ pub(crate) fn done(output: &mut Output, request: &Header) {
 }
 
 pub(crate) fn error(output: &mut Output, session: &Session, request: &Header, errno: Errno) {
-    if session.structured_replies && returns_data(request) {
-        let out = start_chunk(output, request, chunk::FLAG_DONE, chunk::ERROR, 6);
+    explained_error(output, session, request, errno, "");
+}
+
+pub(crate) fn explained_error(
+    output: &mut Output,
+    session: &Session,
+    request: &Header,
+    errno: Errno,
+    message: &str,
+) {
+    if session.structured_replies && (returns_data(request) || !message.is_empty()) {
+        let fits = |&length: &usize| message.is_char_boundary(length);
+        let length = (0..=message.len().min(MAX_MESSAGE_BYTES)).rfind(fits).unwrap_or(0);
+        let out = start_chunk(output, request, chunk::FLAG_DONE, chunk::ERROR, 6 + length);
         out.put_u32(errno as u32);
-        out.put_u16(0); // The length of the message.
+        out.put_u16(length.try_into().expect("it is within the limit"));
+        out.put_slice(&message.as_bytes()[..length]);
     } else {
         simple(output, request, errno as u32);
     }

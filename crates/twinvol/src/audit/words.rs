@@ -56,10 +56,14 @@ fn describe(act: &Act) -> String {
             left(copy.as_deref())
         ),
         Act::Level { moved_blocks } => format!("level, after moving {}", blocks(*moved_blocks)),
-        Act::Resolve { asker, winner, loser, merge, copy, copy_blocks } => format!(
+        Act::Resolve { asker, winner, loser, merge, force, copy, copy_blocks } => format!(
             "{} {} {winner}{}",
             who(asker.as_ref()),
-            if *merge { "merged both sides, overlaps going to" } else { "chose" },
+            match (merge, force) {
+                (true, true) => "merged both sides by force, overlaps going to",
+                (true, false) => "merged both sides, overlaps going to",
+                (false, _) => "chose",
+            },
             copy.as_ref().map_or(String::new(), |copy| {
                 format!("; copy {copy} keeps {} that {loser} wrote", blocks(*copy_blocks))
             })
@@ -71,8 +75,31 @@ fn describe(act: &Act) -> String {
             left(copy.as_deref())
         ),
         Act::Accept { asker } => {
-            format!("{} accepted this outdated volume as it is", who(asker.as_ref()))
+            format!(
+                "{} accepted this volume as it is, though it may lack writes",
+                who(asker.as_ref())
+            )
         }
+        Act::Exclusive { layout } => {
+            format!("the volume holds {layout}, so only one node may write")
+        }
+        Act::Evict { asker: None, node, clients } => {
+            format!("{} on node {node} lost the hold to the other node", names(clients))
+        }
+        Act::Evict { asker, node, clients } => {
+            format!("{} took the hold from {} on node {node}", who(asker.as_ref()), names(clients))
+        }
+        Act::Unfence { asker, clients } => {
+            format!("{} let {} write again", who(asker.as_ref()), names(clients))
+        }
+        Act::Loss { node, blocks: lost } => {
+            format!("up to {} that only {node} had are gone with its disk", blocks(*lost))
+        }
+        Act::AcceptLoss { asker, node, blocks: lost } => format!(
+            "{} accepted the loss of up to {} that only {node} had",
+            who(asker.as_ref()),
+            blocks(*lost)
+        ),
         Act::Empty { asker } => {
             format!("{} emptied this volume, to be filled from the other node", who(asker.as_ref()))
         }
@@ -123,6 +150,10 @@ pub(crate) fn loss(cause: LinkLoss) -> &'static str {
 
 fn who(asker: Option<&Asker>) -> String {
     asker.map_or("somebody".into(), |asker| format!("{asker} on node {}", asker.node))
+}
+
+fn names(clients: &[String]) -> String {
+    if clients.is_empty() { "any client".into() } else { clients.join(", ") }
 }
 
 fn left(copy: Option<&str>) -> String {

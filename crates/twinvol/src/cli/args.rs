@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Parser, Subcommand};
-use twinvol_mirror::{CopyId, LosersClients, Resolution};
+use twinvol_mirror::{Access, CopyId, LosersClients, Resolution};
 
 use super::fleet::FleetCommand;
 use super::operators::OperatorCommand;
@@ -63,6 +64,12 @@ pub(super) enum Command {
     },
     /// Print the audit log and verify it, with the daemon running or stopped; exit 0 if it is intact
     Audit(Audit),
+    /// Show who holds an exclusive volume, or take the hold from a client that is gone or hung
+    ///
+    /// A planned move needs none of this: unmount and disconnect on one node, and mount on the other.
+    /// A client that loses the hold by this command is disconnected and fenced, so that it can never
+    /// write there again, even if it reconnects by itself.
+    Hold(Hold),
     /// Show when and where each side wrote, what overlaps, and the ways to decide
     ///
     /// Amounts are given by partition if the volume has a GPT or an MBR. On a node that is merely
@@ -128,7 +135,11 @@ pub(super) enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// Let an outdated node serve what it has, when the newer disk is gone for good
+    /// Accept, on the record, that writes which only the other node had are or may be lost
+    ///
+    /// It shows what is being accepted, and then asks. Use it when the other node's disk is gone for
+    /// good: to end the alarm about a loss, or about a node that was down; to let an outdated node or
+    /// a restored backup serve what it has; or to start again when both disks are empty.
     Accept {
         #[command(flatten)]
         node: Node,
@@ -239,10 +250,31 @@ pub(super) struct Init {
     /// Let anyone who can reach the NBD address read and overwrite the volume
     #[arg(long, conflicts_with = "nbd_tls_certificate")]
     pub(super) nbd_insecure: bool,
+    /// Who may write while the nodes are linked; auto, the default, is shared until the volume holds
+    /// a file system, a partition table, LVM or LUKS
+    #[arg(long, value_parser = access())]
+    pub(super) access: Option<Access>,
     /// Merge a divergence without an operator when nothing overlaps. Set it on both nodes, and
     /// only where each writes its own partition
     #[arg(long)]
     pub(super) auto_merge: bool,
+}
+
+#[derive(Args)]
+pub(super) struct Hold {
+    #[command(flatten)]
+    pub(super) node: Node,
+    /// Take the hold from the other node's client, so that a client here can write
+    #[arg(long, group = "action")]
+    pub(super) take: bool,
+    /// Take the hold from this node's client
+    #[arg(long, group = "action")]
+    pub(super) release: bool,
+    /// Let this node's fenced clients write again; stop or unmount them first
+    #[arg(long, group = "action")]
+    pub(super) unfence: bool,
+    #[command(flatten)]
+    pub(super) consent: Consent,
 }
 
 #[derive(Args)]
@@ -268,10 +300,13 @@ pub(super) struct Terms {
     /// Keep both sides' blocks; the winner's stay where they overlap. Never for one file system
     #[arg(long)]
     merge: bool,
+    /// Merge even an exclusive volume, although that corrupts a file system that both sides wrote to
+    #[arg(long, requires = "merge")]
+    force: bool,
     /// Leave the loser's clients connected, although the volume changes under them
     #[arg(long, conflicts_with = "disconnect_clients")]
     keep_clients: bool,
-    /// Close the loser's clients first
+    /// Close the loser's clients first, and fence any client whose hold is in the way
     #[arg(long)]
     disconnect_clients: bool,
 }
@@ -283,7 +318,7 @@ impl Terms {
             (_, true) => LosersClients::Disconnect,
             _ => LosersClients::Refuse,
         };
-        Resolution { winner, merge: self.merge, clients }
+        Resolution { winner, merge: self.merge, force: self.force, clients }
     }
 }
 
@@ -341,6 +376,11 @@ pub(super) struct Pace {
     /// Lift the limit or the pause
     #[arg(long)]
     pub(super) resume: bool,
+}
+
+fn access() -> impl TypedValueParser<Value = Access> {
+    PossibleValuesParser::new(["auto", "exclusive", "shared"])
+        .try_map(|name| serde_json::from_value::<Access>(name.into()))
 }
 
 fn volume_size(text: &str) -> Result<Size, String> {

@@ -124,16 +124,32 @@ fn print_choices(directory: &Directory, diff: &Diff, sides: [&SideReport; 2]) ->
     say!("\nTo decide (each asks first, and takes --dry-run):");
     for (winner, loser) in [(first, second), (second, first)] {
         let (amount, clients) = (blocks(loser.changes.changed_blocks), loser.clients);
-        let (winner, loser) = (&winner.node, &loser.node);
+        let (holds, winner, loser) = (loser.holds, &winner.node, &loser.node);
         say!("  {resolve} {winner}");
         say!("      Keeps {winner}'s volume. A divergence copy keeps {amount} that {loser} wrote.");
-        if clients > 0 {
+        if holds {
+            say!(
+                "      First unmount and disconnect {loser}'s holder, or add --disconnect-clients."
+            );
+        } else if clients > 0 {
             say!("      First stop {loser}'s {clients} client(s), or add --disconnect-clients.");
         }
     }
-    match objection_to_merging(diff) {
-        Some(objection) => say!("  Do not use --merge: {objection}."),
-        None => {
+    match (objection_to_merging(diff), &diff.exclusive) {
+        (Some(objection), _) => say!("  Do not use --merge: {objection}."),
+        (None, Some(_)) if diff.tables.is_empty() => {
+            say!("  Do not use --merge: it would mix two versions of one file system.");
+        }
+        (None, Some(_)) => {
+            say!("  {resolve} {} --merge --force", first.node);
+            say!(
+                "      Keeps both sides' writes. No partition was written by both sides, but make"
+            );
+            say!(
+                "      sure that no file system spans partitions. Disconnect both sides' clients."
+            );
+        }
+        (None, None) => {
             let clients = if second.clients > 0 { " --keep-clients" } else { "" };
             say!("  {resolve} {} --merge{clients}", first.node);
             say!("      Keeps both sides' writes, and needs no copy.");
@@ -142,6 +158,9 @@ fn print_choices(directory: &Directory, diff: &Diff, sides: [&SideReport; 2]) ->
                 false => say!("      No partition was written by both sides."),
             }
         }
+    }
+    if let Some(reason) = diff.exclusive.as_ref().filter(|_| diff.rule == Some(Rule::BothWrote)) {
+        say!("      The volume is exclusive ({reason}), so a merge needs --force.");
     }
     Ok(())
 }

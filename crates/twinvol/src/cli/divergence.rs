@@ -45,6 +45,13 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
     } else {
         format!("The volume becomes what {winner} has.")
     }];
+    if resolution.force {
+        lines.push(
+            "This is by force. A file system that both sides wrote to becomes a mix of two versions, \
+             and is corrupt even if no block overlaps."
+                .into(),
+        );
+    }
     for (node, count) in [(loser, plan.to_loser_blocks), (winner, plan.to_winner_blocks)] {
         if count > 0 {
             lines.push(format!("First {node} has to fetch {}.", blocks(count)));
@@ -62,6 +69,10 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
         (count, LosersClients::Disconnect) => {
             lines.push(format!("{count} client(s) of {loser} are disconnected."));
         }
+    }
+    if resolution.clients == LosersClients::Disconnect {
+        let nodes = if resolution.merge { "either node" } else { loser };
+        lines.push(format!("Any client that holds the volume on {nodes} is fenced."));
     }
     lines.join("\n  ")
 }

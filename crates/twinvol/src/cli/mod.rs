@@ -15,6 +15,7 @@ mod divergence;
 mod export;
 mod fleet;
 mod health;
+mod hold;
 mod inspect;
 mod manual;
 mod operators;
@@ -76,6 +77,7 @@ fn run(command: Command) -> Result<()> {
         Command::Audit(args) => audit::audit(&args),
         Command::Verify(node) => inspect::verify(&node.directory()),
         Command::Resync { node, pace } => inspect::pace_resync(&node.directory(), &pace),
+        Command::Hold(args) => hold::run(&args),
         Command::Diff { node, json, ranges } => diff::diff(&node.directory(), json, ranges),
         Command::Resolve(args) => divergence::resolve(&args),
         Command::Copies { node, json } => divergence::copies(&node.directory(), json),

@@ -2,15 +2,17 @@
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use twinvol_mirror::{CopyId, Refusal, Status};
+use twinvol_mirror::{CopyId, Refusal, State, Status};
 
 use super::args::Consent;
 use super::{confirm, print_json};
 use crate::control::client::{self, Connection, unexpected};
 use crate::control::{Query, Response};
 use crate::directory::Directory;
-use crate::report::Report;
+use crate::report::health::{WAS_DOWN, WRITES_OUT_OF_REACH};
+use crate::report::{Report, access};
 use crate::system::service;
+use crate::units::blocks;
 
 pub(super) fn promote(
     directory: &Directory,
@@ -50,21 +52,49 @@ pub(super) fn promote(
 }
 
 pub(super) fn accept(directory: &Directory, consent: &Consent) -> Result<()> {
-    let Status { node, clients, outdated, .. } = Connection::require(directory)?.report()?.status;
-    ensure!(outdated, Refusal::NotOutdated);
-    let consequences = format!(
-        "The outdated volume on {node} will be served as it is.\n  It lacks writes that were \
-         acknowledged, and that stay on the other node's disk only.\n  If that disk returns after \
-         clients have written here, the pair is diverged.\n  {clients} client(s) will be \
-         disconnected."
-    );
-    confirm(&consequences, consent.yes)?;
+    let report = Connection::require(directory)?.report()?;
+    let accepted = to_accept(&report);
+    ensure!(!accepted.is_empty(), Refusal::NotOutdated);
+    let heading =
+        format!("This is accepted for {}, and recorded in its audit log:", report.status.node);
+    confirm(&format!("{heading}\n  {}", accepted.join("\n  ")), consent.yes)?;
     client::ask(directory, &Query::Accept)?;
     if consent.json {
         return print_json(&json!({ "accepted": true }));
     }
-    say!("Accepted. Check the volume's file systems, and then replace the other node's disk.");
+    say!("Accepted. Check the volume's file systems; `twinvol status` shows what is left to do.");
     Ok(())
+}
+
+/// A sentence for each thing that the node's `Accept` would accept now.
+fn to_accept(report: &Report) -> Vec<String> {
+    let (status, peer) = (&report.status, access::peer(&report.status));
+    let loss = |loss| format!("The loss of {}.", access::describe_loss(loss));
+    let mut lines = Vec::from_iter(status.losses.iter().map(loss));
+    if report.has(WRITES_OUT_OF_REACH) {
+        let amount = blocks(status.peer_unmirrored_blocks);
+        lines
+            .push(format!("The loss of what {peer} wrote and this node has yet to get: {amount}."));
+    }
+    // A node that has just started is still looking for its peer, and does not complain yet.
+    let has_just_started =
+        lines.is_empty() && !status.linked && status.last_current_unix_seconds.is_none();
+    let is_empty = status.state == State::Joining && report.had_volume;
+    if is_empty {
+        lines.push(format!(
+            "The loss of the whole volume: this node starts a blank one, to which no old disk can be \
+             joined. Check first that its data directory is mounted, and that {peer} has no data."
+        ));
+    } else if status.outdated || has_just_started || report.has(WAS_DOWN) {
+        lines.push(format!("The volume is used as it is, although {}.", status.freshness_reason));
+        lines.push(format!(
+            "If {peer} returns with newer writes after clients have written here, the pair is diverged."
+        ));
+    }
+    if is_empty || status.outdated {
+        lines.push(format!("{} client(s) will be disconnected.", status.clients));
+    }
+    lines
 }
 
 pub(super) fn empty(directory: &Directory, consent: &Consent) -> Result<()> {

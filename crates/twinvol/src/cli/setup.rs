@@ -40,6 +40,8 @@ pub(super) fn init(args: Init) -> Result<()> {
         admin: args.admin,
         trusted_keys: Vec::new(),
         operators: Vec::new(),
+        access: args.access,
+        hold_grace: None,
         auto_merge: args.auto_merge.then_some(true),
         link_timeout: None,
         disk_timeout: None,

@@ -4,6 +4,8 @@ use anyhow::{Result, ensure};
 use socket2::Socket;
 use twinvol_mirror::Asker;
 
+use crate::system::process;
+
 /// The caller's user id, as the kernel tells it, if that user may control the daemon.
 pub(super) fn admit(socket: &Socket) -> Result<u32> {
     // The socket's mode says the same, but is set only after it has begun to listen.
@@ -15,11 +17,7 @@ pub(super) fn admit(socket: &Socket) -> Result<u32> {
     Ok(caller.as_raw())
 }
 
-/// The name comes from the local file, since a directory server may be behind the cut.
 pub(super) fn asker(uid: u32, sudo_user: Option<&str>) -> Asker {
-    let (passwd, uid) =
-        (std::fs::read_to_string("/etc/passwd").unwrap_or_default(), uid.to_string());
-    let account = passwd.lines().find(|account| account.split(':').nth(2) == Some(&uid));
-    let name = account.and_then(|account| account.split(':').next()).unwrap_or(&uid);
-    Asker::new(name, &format!("uid {uid} on the control socket"), sudo_user)
+    let name = process::user_names().remove(&uid).unwrap_or_else(|| uid.to_string());
+    Asker::new(&name, &format!("uid {uid} on the control socket"), sudo_user)
 }

@@ -57,6 +57,9 @@ impl Connection {
                 | Query::Release(_)
                 | Query::Promote { .. }
                 | Query::Accept
+                | Query::TakeHold
+                | Query::ReleaseHold
+                | Query::Unfence
                 | Query::Empty
                 | Query::Attach
         );

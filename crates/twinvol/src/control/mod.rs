@@ -41,6 +41,11 @@ pub enum Query {
         force: bool,
     },
     Accept,
+    /// From the other node's clients.
+    TakeHold,
+    /// From this node's.
+    ReleaseHold,
+    Unfence,
     Empty,
     /// Takes whatever is now in the data directory, in place of a disk that has failed.
     Attach,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use socket2::Socket;
-use twinvol_mirror::{Answer, Asker, Command, Comparison};
+use twinvol_mirror::{Answer, Asker, Command, Comparison, Whose};
 
 use super::admin::Roster;
 use super::{Query, Response, caller, events, export, read_query, write_line};
@@ -82,6 +82,9 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         Query::Verify => Command::Verify,
         Query::Promote { copy, force } => Command::Promote { copy, force },
         Query::Accept => Command::Accept,
+        Query::TakeHold => Command::Evict(Whose::Peers),
+        Query::ReleaseHold => Command::Evict(Whose::Own),
+        Query::Unfence => Command::Unfence,
         Query::Empty => Command::Empty,
         Query::Attach => return Ok(Response::Attached { empty: handle.attach(asker)? }),
         Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },

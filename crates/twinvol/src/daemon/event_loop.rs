@@ -17,7 +17,7 @@ use signal_hook_mio::v1_0::Signals;
 use socket2::Socket;
 use twinvol_mirror::{
     Answer, ClientId, Command, CommandId, Config, Effect, Event, Node, Notice, Problem, Refusal,
-    Reply, RequestError, RequestId,
+    Reply, RequestError, RequestId, State,
 };
 use twinvol_store::disk::{Op, OpId};
 
@@ -94,6 +94,8 @@ pub(super) struct EventLoop {
     machine: Option<Machine>,
     supervisor: Supervisor,
     observers: Observers,
+    /// Until it has been marked as that of a node that has had a volume.
+    unmarked: Option<Directory>,
     settings: Settings,
 
     poll: Poll,
@@ -139,6 +141,7 @@ impl EventLoop {
         let audit_log = Log { path: parts.directory.audit_log(), identity, anchor };
         let event_loop = EventLoop {
             observers: Observers::new(&parts.node, audit_log, waker.clone())?,
+            unmarked: (!config.had_volume).then(|| parts.directory.clone()),
             node: parts.node,
             link: Link::new(
                 parts.link_listener,
@@ -153,6 +156,7 @@ impl EventLoop {
                 parts.nbd_tls,
                 config.link_timeout,
                 registry,
+                waker.clone(),
             )?,
             disk: Drive::new(engine, parts.files, registry, waker.clone())?,
             supervisor,
@@ -297,6 +301,7 @@ impl EventLoop {
     /// What no client is waiting for: observers, tidying, the machine's budget and finding a link.
     /// Returns when the next turn is due.
     fn do_chores(&mut self, now: Duration) -> Duration {
+        self.mark_directory();
         let is_news = self.observers.follow(now, &mut self.node);
         if is_news || (now >= self.next_tidy && self.observers.has_readers()) {
             self.observers.post_report(self.report(now));
@@ -317,6 +322,21 @@ impl EventLoop {
             .fold(self.next_tidy, Duration::min)
     }
 
+    /// Once, and on a thread of its own, since that directory's disk may be slow.
+    fn mark_directory(&mut self) {
+        let has_volume = |_: &mut _| {
+            matches!(self.node.state(), State::Connected | State::Separated | State::Diverged)
+        };
+        let Some(directory) = self.unmarked.take_if(has_volume) else { return };
+        std::thread::spawn(move || {
+            if let Err(error) = directory.mark_had_volume() {
+                log!(
+                    "WARNING: {error:#}; until a restart does, an empty disk here passes for a new one"
+                );
+            }
+        });
+    }
+
     fn route_effects(&mut self, now: Duration) {
         let mut effects = std::mem::take(&mut self.effects);
         effects.drain(..).for_each(|effect| self.route(now, effect));
@@ -326,7 +346,9 @@ impl EventLoop {
     fn route(&mut self, now: Duration, effect: Effect) {
         // An operator who has gone away needs no answer.
         match effect {
-            Effect::Reply { id, result } if id < FIRST_CALL => self.clients.reply(now, id, result),
+            Effect::Reply { id, result } if id < FIRST_CALL => {
+                self.clients.reply(now, &self.node, id, result)
+            }
             Effect::Reply { id, result } => {
                 let _ = self.requests.remove(&id).expect("one reply each").send(result);
             }
@@ -450,6 +472,7 @@ impl EventLoop {
             findings,
             state_since_unix_seconds: Some(self.observers.state_since_unix_seconds()),
             space: None,
+            had_volume: self.unmarked.is_none(),
             audit: self.observers.audit_report(&self.node),
             requests: self.clients.requests.clone(),
             syncs: self.syncs.took.clone(),

@@ -79,7 +79,8 @@ pub fn serve(directory: &Directory) -> Result<()> {
 
     supervisor.recovering();
     let origin = Instant::now();
-    let config = Config { home: files.home(), ..settings.node_config(units::unix_time()) };
+    let (home, had_volume) = (files.home(), directory.had_volume()?);
+    let config = Config { home, had_volume, ..settings.node_config(units::unix_time()) };
     let node = Node::open(&mut files, config.clone(), keys::random_seed()?)
         .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
     directory.check_identity(&settings, node.identity())?;

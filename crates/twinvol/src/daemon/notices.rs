@@ -1,6 +1,6 @@
 //! The node's notices, as lines for the log.
 
-use twinvol_mirror::{Command, Notice};
+use twinvol_mirror::{Command, Notice, Whose};
 
 use crate::audit::words::loss;
 use crate::units::{blocks, size};
@@ -15,7 +15,10 @@ pub(super) fn wish(command: &Command) -> String {
         Command::Verify => "verify the pair".to_owned(),
         Command::Promote { copy, force: false } => format!("make copy {copy} the volume"),
         Command::Promote { copy, force: true } => format!("make copy {copy} the volume, by force"),
-        Command::Accept => "serve this outdated volume as it is".to_owned(),
+        Command::Accept => "accept what this node lacks".to_owned(),
+        Command::Evict(Whose::Peers) => "take the hold from the other node's clients".to_owned(),
+        Command::Evict(Whose::Own) => "take the hold from this node's clients".to_owned(),
+        Command::Unfence => "let this node's fenced clients write again".to_owned(),
         Command::Empty => "empty this volume".to_owned(),
         Command::LimitResync { bytes_per_second: Some(limit) } => {
             format!("limit the resync to {}/s", size(*limit))
@@ -56,6 +59,22 @@ pub(super) fn describe(notice: &Notice) -> String {
              has written the same blocks"
                 .into()
         }
+        Notice::Exclusive { layout } => {
+            format!("the volume holds {layout}, so it is exclusive from now on")
+        }
+        Notice::SwitchWaits => {
+            "WARNING: the other node wrote while a client here held the volume; the switch waits until \
+             that client leaves, so see `twinvol hold`"
+                .into()
+        }
+        Notice::HoldLapsed { client } => {
+            format!("{client} did not come back within hold_grace, and no longer holds the volume")
+        }
+        Notice::Evicted { clients } => format!("WARNING: took the hold from {}", clients.join(", ")),
+        Notice::WritesLost { node, blocks: count } => format!(
+            "ERROR: up to {} that only {node} had are lost; see `twinvol status`",
+            blocks(*count)
+        ),
         Notice::CopyMade { id, node, changed_blocks } => {
             format!("divergence copy {id} keeps {} that {node} wrote", blocks(*changed_blocks))
         }

@@ -5,6 +5,7 @@
 //! key            the secret key; `key.next` is its successor during a rotation
 //! data/          the store's files; appears whole or not at all
 //! audit.log      what happened and who asked for it, hash-chained
+//! had-volume     says that an empty `data/` is a lost disk or a missing mount, and no new pair
 //! lock           held by whoever has the store open
 //! control        the running daemon's socket
 //! ```
@@ -36,6 +37,7 @@ const KEY: &str = "key";
 const NEXT_KEY: &str = "key.next";
 const DATA: &str = "data";
 const AUDIT_LOG: &str = "audit.log";
+const HAD_VOLUME: &str = "had-volume";
 const LOCK: &str = "lock";
 const CONTROL: &str = "control";
 /// Lies in `data/` while the store is being formatted, when there is nothing in it to lose.
@@ -96,7 +98,7 @@ impl Directory {
     pub(crate) fn owns(&self, path: &Path) -> bool {
         let inode = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
         let Some(holder) = inode(&path.with_file_name(".")) else { return false };
-        let own = [SETTINGS, KEY, NEXT_KEY, DATA, AUDIT_LOG, LOCK, CONTROL];
+        let own = [SETTINGS, KEY, NEXT_KEY, DATA, AUDIT_LOG, HAD_VOLUME, LOCK, CONTROL];
         inode(&self.data()) == Some(holder)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))
     }
@@ -133,6 +135,9 @@ impl Directory {
         let lock = self.lock()?;
         ensure_unused()?;
 
+        if self.had_volume()? {
+            fs::remove_file(self.path.join(HAD_VOLUME))?;
+        }
         let key = SecretKey::generate()?;
         self.replace(KEY, &key.to_text(), 0o600)?;
         self.create_store(&lock, &settings.identity())?;
@@ -233,6 +238,18 @@ impl Directory {
             self.path.display()
         );
         Ok(Lock { _file: file })
+    }
+
+    pub fn had_volume(&self) -> Result<bool> {
+        let path = self.path.join(HAD_VOLUME);
+        path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
+    }
+
+    /// The file is empty, so that it takes effect at once, and fits on a full disk.
+    pub fn mark_had_volume(&self) -> Result<()> {
+        let path = self.path.join(HAD_VOLUME);
+        File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        sync_directory(&self.path)
     }
 
     /// False for a new or emptied node. Part of a store is an error, never an empty node.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{Config, CopyId, Identity, MAX_VOLUME_BYTES};
+use twinvol_mirror::{Access, Config, CopyId, Identity, MAX_VOLUME_BYTES};
 
 use super::keys::PublicKey;
 pub use super::names::check_name;
@@ -41,6 +41,9 @@ pub struct Settings {
     pub operators: Vec<Operator>,
 
     // What follows is optional, and described in `OPTIONAL_KEYS`.
+    pub access: Option<Access>,
+    #[serde(default, with = "humantime_serde")]
+    pub hold_grace: Option<Duration>,
     pub auto_merge: Option<bool>,
     #[serde(default, with = "humantime_serde")]
     pub link_timeout: Option<Duration>,
@@ -59,6 +62,16 @@ pub struct Settings {
 /// Ends a new file, as its documentation, and goes into twinvol.toml(5).
 pub(crate) const OPTIONAL_KEYS: &str = r#"
 # Optional, shown with their defaults. Restart the daemon after a change.
+
+# Who may write while the nodes are linked. With "shared", clients of both may. With "exclusive",
+# the node with a writing client holds the volume, and the other refuses writes. "auto" is shared
+# until the volume is seen to hold a file system, a partition table, LVM or LUKS; with auto_merge it
+# stays shared. Use the same value on both nodes: if they differ, the stricter holds.
+# access = "auto"
+
+# How long a client that has gone without a clean disconnect keeps the hold, so that it can
+# reconnect. It is also counted from a restart of the daemon.
+# hold_grace = "30s"
 
 # Merge a divergence without an operator when nothing overlaps. Set it on both nodes, and only
 # where each writes its own partition: a merge of two versions of one file system is neither.
@@ -132,6 +145,7 @@ impl Settings {
         for (name, value, least) in [
             ("link_timeout", self.link_timeout, Duration::from_millis(50)),
             ("disk_timeout", self.disk_timeout, Duration::from_millis(100)),
+            ("hold_grace", self.hold_grace, Duration::ZERO),
             ("peer_search", self.peer_search, Duration::ZERO),
             ("busy_poll", self.busy_poll, Duration::ZERO),
         ] {
@@ -164,6 +178,8 @@ impl Settings {
             link_timeout: self.link_timeout.unwrap_or(default.link_timeout),
             disk_timeout: self.disk_timeout.unwrap_or(default.disk_timeout),
             peer_search: self.peer_search.unwrap_or(default.peer_search),
+            access: self.access.unwrap_or(default.access),
+            hold_grace: self.hold_grace.unwrap_or(default.hold_grace),
             auto_merge: self.auto_merge.unwrap_or(default.auto_merge),
             scrub_bytes_per_second: self
                 .scrub_per_second

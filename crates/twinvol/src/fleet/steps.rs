@@ -137,11 +137,15 @@ fn resolution_for(
 }
 
 fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
-    let Resolution { winner, merge, clients } = resolution;
+    let Resolution { winner, merge, force, clients } = resolution;
     let Preview { divergence, loser, losers_clients, .. } = plan;
     let action = format!(
         "{winner} wins divergence {divergence}{}{}",
-        if *merge { ", merging" } else { "" },
+        match (merge, force) {
+            (true, true) => ", merging by force",
+            (true, false) => ", merging",
+            (false, _) => "",
+        },
         match clients {
             LosersClients::Refuse => "",
             LosersClients::Keep => ", keeping the loser's clients",

@@ -4,7 +4,7 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{Answer, BlockSet, Command, Refusal, Rule, Side, Whose};
+use twinvol_mirror::{Access, Answer, BlockSet, Command, Refusal, Rule, Side, Whose};
 use twinvol_store::{BLOCK_BYTES, offset_of};
 
 use super::Range;
@@ -17,6 +17,9 @@ const MAX_REGIONS: u32 = 512;
 pub struct Diff {
     /// `None`, like `overlap`, while this node is merely separated.
     pub rule: Option<Rule>,
+    /// Why the volume is exclusive, if it is. A merge then needs `--force`.
+    #[serde(default)]
+    pub exclusive: Option<String>,
     pub size_bytes: u64,
     /// The length of each of `regions`. The last may be shorter.
     pub region_bytes: u64,
@@ -32,6 +35,9 @@ pub struct Diff {
 pub struct SideReport {
     pub node: String,
     pub clients: u32,
+    /// A client holds this side's version.
+    #[serde(default)]
+    pub holds: bool,
     /// By that node's own clock.
     pub first_write_unix_seconds: Option<u64>,
     pub last_write_unix_seconds: Option<u64>,
@@ -110,12 +116,14 @@ pub fn gather(handle: &Handle, max_ranges: usize) -> Result<Diff> {
     let report = |side: &Side| SideReport {
         node: side.node.clone(),
         clients: side.clients,
+        holds: side.holds,
         first_write_unix_seconds: side.first_write_unix_seconds,
         last_write_unix_seconds: side.last_write_unix_seconds,
         changes: changes(&side.changed),
     };
     Ok(Diff {
         rule,
+        exclusive: (status.access == Access::Exclusive).then_some(status.access_reason),
         size_bytes: status.size_bytes,
         region_bytes: offset_of(region_blocks),
         sides: sides.iter().map(report).collect(),

@@ -4,7 +4,7 @@
 //! explained in docs/monitoring.md.
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{Freshness, Problem, State, Status};
+use twinvol_mirror::{Freshness, Problem, Rule, State, Status};
 
 use super::Report;
 use crate::units::{blocks, size};
@@ -16,7 +16,8 @@ pub enum Health {
     Ok,
     /// Clients are served, but with less safety, or something awaits an operator.
     Warn,
-    /// Requests fail or wait, or the pair will not mirror again without an operator.
+    /// Requests fail or wait, acknowledged writes are or may be missing from the volume, or the pair
+    /// will not mirror again without an operator.
     Err,
 }
 
@@ -73,12 +74,16 @@ checks! {
     LINK_REFUSED: Err,
     BLOCKS_LOST: Err,
     TOO_MANY_COPIES: Err,
+    WRITES_LOST: Err,
+    WRITES_OUT_OF_REACH: Err,
+    REPLICA_HELD: Err,
+    WAS_DOWN: Err,
+    SWITCH_WAITS: Err,
     SEPARATED: Warn,
     SERVING_OLD_IMAGE: Warn,
     RESYNCING: Warn,
     RESYNC_PAUSED: Warn,
     COPIES_HELD: Warn,
-    REPLICA_HELD: Warn,
     COPY_UNREADABLE: Warn,
     DAMAGE_SEEN: Warn,
     SPACE_LOW: Warn,
@@ -102,6 +107,10 @@ pub(crate) fn of_problem((problem, sentence): (Problem, String)) -> Finding {
         Problem::TooManyCopies => TOO_MANY_COPIES,
         Problem::BlocksLost => BLOCKS_LOST,
         Problem::CopyUnreadable => COPY_UNREADABLE,
+        Problem::WritesLost => WRITES_LOST,
+        Problem::WritesOutOfReach => WRITES_OUT_OF_REACH,
+        Problem::WasDown => WAS_DOWN,
+        Problem::SwitchWaits => SWITCH_WAITS,
     };
     check.finding(sentence)
 }
@@ -118,6 +127,9 @@ fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
     Some(match status.state {
         // A failed node has a finding that says why.
         State::Connected | State::Failed => return None,
+        State::Joining if are_both_emptied(status) => JOINING.finding(
+            "both nodes are empty, and clients wait; check that DIR/data is mounted on each",
+        ),
         State::Joining => JOINING.finding(
             "this node is empty, and clients wait; start the other node, and check the keys",
         ),
@@ -125,8 +137,8 @@ fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
             "both nodes wrote while apart; see `twinvol diff`, and choose with `twinvol resolve`",
         ),
         State::Separated if serves_old_data(status) => SERVING_OLD_IMAGE.finding(
-            "this node is behind, and serves its volume as it was before an unfinished resync; \
-             restore the link",
+            "this node is behind, and serves a volume that is older than the other node's; restore \
+             the link",
         ),
         State::Separated => {
             SEPARATED.finding("writes go to one disk only; restore the link or the other node")
@@ -138,6 +150,10 @@ fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
             RESYNCING.finding("some blocks are on one disk only; wait for the resync to finish")
         }
     })
+}
+
+pub(crate) fn are_both_emptied(status: &Status) -> bool {
+    status.state == State::Joining && status.linked && status.rule == Some(Rule::BothEmptied)
 }
 
 /// It knows that the other node has newer data, and cannot reach that.

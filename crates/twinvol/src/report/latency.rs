@@ -38,6 +38,10 @@ impl Operation {
     /// In the order of the variants.
     pub(crate) const NAMES: [&str; 4] = ["read", "write", "zero", "block_status"];
 
+    pub(crate) fn is_change(self) -> bool {
+        matches!(self, Operation::Write | Operation::Zero)
+    }
+
     pub(crate) fn of(request: &Request) -> Operation {
         match request {
             Request::Read { .. } => Operation::Read,

@@ -1,9 +1,10 @@
 //! What a node tells operators. A [`Report`] is its status, [`health`] judges that, and [`summary`]
-//! puts it in words. [`diff`] is what each side wrote, divided up by [`partitions`].
+//! puts it in words, with `access`. [`diff`] is what each side wrote, divided up by [`partitions`].
 //!
 //! These types are what `--json` prints. Scripts rely on their fields: add to them, and never
 //! rename one. `twinvol fleet` reads older nodes' reports, so a new field needs `#[serde(default)]`.
 
+pub(crate) mod access;
 pub mod diff;
 pub mod health;
 pub mod latency;
@@ -38,6 +39,9 @@ pub struct Report {
     pub state_since_unix_seconds: Option<u64>,
     /// `None` if the file system would not say.
     pub space: Option<Space>,
+    /// The node's directory shows that it has had a volume, whatever its disk holds now.
+    #[serde(default)]
+    pub had_volume: bool,
     pub audit: AuditReport,
     #[serde(skip)]
     pub requests: Requests,

@@ -1,9 +1,9 @@
 //! A node's status for people: the state, what it means, and what to do next.
 
-use twinvol_mirror::{Freshness, State, Status};
+use twinvol_mirror::{ClientInfo, Freshness, State, Status};
 
-use super::health::{Finding, Health, OF_STATES, serves_old_data};
-use super::{Progress, Report};
+use super::health::{Finding, Health, OF_STATES, WAS_DOWN, are_both_emptied, serves_old_data};
+use super::{Progress, Report, access};
 use crate::units::{self, blocks, size};
 
 const MANUALS: &str = "/usr/share/doc/twinvol";
@@ -36,21 +36,49 @@ pub(crate) fn describe_freshness(status: &Status) -> String {
         Freshness::Current => "current",
         Freshness::Behind if status.outdated => "behind, and outdated",
         Freshness::Behind => "behind",
-        Freshness::PossiblyBehind => "possibly behind: the other node may have written",
+        Freshness::PossiblyBehind => "possibly behind",
+    };
+    let known = match status.freshness_reason.as_str() {
+        reason if reason.is_empty() || status.freshness == Freshness::Current => known.to_owned(),
+        reason => format!("{known}: {reason}"),
     };
     match status.serving_through_peer {
         true => format!("{known}; clients are served through the other node"),
-        false => known.to_owned(),
+        false => known,
     }
+}
+
+fn labelled(label: &str, value: &str) -> String {
+    let indent = format!("\n{:1$}", "", LABEL_WIDTH + 2);
+    format!("{label:>LABEL_WIDTH$}: {}\n", value.replace('\n', &indent))
+}
+
+/// What `twinvol hold` shows.
+pub(crate) fn render_access(status: &Status) -> String {
+    let clients = client_lines(status);
+    let clients = ("clients", if clients.is_empty() { "none".into() } else { clients.join("\n") });
+    access_rows(status).chain([clients]).map(|(label, value)| labelled(label, &value)).collect()
+}
+
+fn access_rows(status: &Status) -> impl Iterator<Item = (&'static str, String)> {
+    let rows = [
+        ("access", Some(wrap(&access::describe(status)))),
+        ("holder", access::describe_holder(status).map(|holder| wrap(&holder))),
+        ("fenced", (!status.fenced.is_empty()).then(|| status.fenced.join("\n"))),
+    ];
+    rows.into_iter().filter_map(|(label, value)| Some((label, value?)))
+}
+
+fn client_lines(status: &Status) -> Vec<String> {
+    let line =
+        |client: &ClientInfo| format!("on {}: {}", client.node, access::describe_client(client));
+    status.client_list.iter().map(line).collect()
 }
 
 pub fn render(report: &Report) -> String {
     let status = &report.status;
     let mut text = String::new();
-    let mut row = |label: &str, value: &str| {
-        let indent = format!("\n{:1$}", "", LABEL_WIDTH + 2);
-        text += &format!("{label:>LABEL_WIDTH$}: {}\n", value.replace('\n', &indent));
-    };
+    let mut row = |label: &str, value: &str| text += &labelled(label, value);
 
     let ids: Vec<_> = report.findings.iter().map(|finding| finding.id.as_str()).collect();
     let ids = if ids.is_empty() { String::new() } else { format!(" ({})", ids.join(", ")) };
@@ -61,6 +89,9 @@ pub fn render(report: &Report) -> String {
     let since = report.state_since_unix_seconds.map(|time| format!(", since {}", ago(time)));
     row("state", &format!("{}{}", state_name(status.state), since.unwrap_or_default()));
     row("data", &wrap(&describe_freshness(status)));
+    if let Some(time) = status.last_current_unix_seconds.filter(|_| !status.linked) {
+        row("current", &format!("last at {}", ago(time)));
+    }
     let (meaning, action) = explain(report);
     row("status", &wrap(meaning));
     if let Some(action) = action {
@@ -72,7 +103,7 @@ pub fn render(report: &Report) -> String {
         }
     }
     if report.health != Health::Ok {
-        let section = state_name(status.state);
+        let section = runbook_section(report);
         row("see", &format!("{MANUALS}/runbook.md#{section}\n{MANUALS}/monitoring.md"));
     }
     if let (State::Diverged | State::Resyncing, Some(rule)) = (status.state, status.rule) {
@@ -99,13 +130,18 @@ pub fn render(report: &Report) -> String {
     if status.lost_blocks > 0 {
         row("lost", &format!("{} that neither disk could read", blocks(status.lost_blocks)));
     }
+    for loss in &status.losses {
+        row("loss", &wrap(&access::describe_loss(loss)));
+    }
     let peer = status.peer.as_deref().unwrap_or("not met yet");
     match (status.linked, &report.dial_error) {
         (true, _) => row("peer", &format!("{peer}, linked")),
         (false, None) => row("peer", &format!("{peer}, no link")),
         (false, Some(error)) => row("peer", &wrap(&format!("{peer}, no link ({error})"))),
     }
-    row("clients", &format!("{} at {}", status.clients, report.uri));
+    access_rows(status).for_each(|(label, value)| row(label, &value));
+    let own = format!("{} at {}", status.clients, report.uri);
+    row("clients", &[vec![own], client_lines(status)].concat().join("\n"));
     if let Some(oldest) = report.held_copies().map(|copy| copy.created_unix_seconds).min() {
         let partial = match report.held_copies().filter(|copy| copy.partial).count() {
             0 => String::new(),
@@ -126,9 +162,19 @@ pub fn render(report: &Report) -> String {
     text
 }
 
+fn runbook_section(report: &Report) -> &'static str {
+    match &report.status {
+        status if !status.losses.is_empty() => "a-loss",
+        status if status.switch_waits => "the-switch-waits",
+        status if are_both_emptied(status) => "both-data-directories-are-empty",
+        _ if report.has(WAS_DOWN) => "a-node-that-was-down",
+        status => state_name(status.state),
+    }
+}
+
 /// How much of each version would be lost with its own node's disk.
 fn on_one_disk(status: &Status) -> Option<String> {
-    let peer = status.peer.as_deref().unwrap_or("the other node");
+    let peer = access::peer(status);
     let versions =
         [(status.node.as_str(), status.unmirrored_blocks), (peer, status.peer_unmirrored_blocks)];
     let at_risk = versions.into_iter().filter(|(_, count)| *count > 0);
@@ -149,6 +195,13 @@ fn ago(unix_seconds: u64) -> String {
 pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
     let status = &report.status;
     match status.state {
+        State::Joining if are_both_emptied(status) => (
+            "Both nodes' data directories are empty, but this pair has had a volume. Clients wait.",
+            Some(
+                "Stop the daemon, mount its data directory, and start it again. Only if both disks are \
+                 gone for good, `twinvol accept` starts a blank volume.",
+            ),
+        ),
         State::Joining => (
             "This node is new or was emptied. Clients wait until it has met the other node.",
             Some("Start the other node, and check that each trusts the other's key."),
@@ -156,6 +209,14 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
         State::Connected => {
             ("The nodes are level. Each write is on both disks before its reply.", None)
         }
+        State::Resyncing if status.switch_waits => (
+            "The other node wrote while a client here held the volume. That client still reads the old \
+             version, and this node does not switch to the new one under it.",
+            Some(
+                "Send that client away with `twinvol hold --release`. Do that before you unmount: an \
+                 unmount writes, and any write of that client makes the pair diverge.",
+            ),
+        ),
         State::Resyncing => (
             "New writes are mirrored while one node fetches the blocks that it lacks.",
             (status.resync_limit_bytes_per_second == Some(0))
@@ -166,6 +227,13 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
              node's disk, and their writes are on that disk only.",
             Some("Make room on this disk. The node then catches up by itself."),
         ),
+        State::Separated if status.outdated && status.freshness != Freshness::Behind => (
+            "This node's files are copies, and may be an old backup, so it serves nothing alone.",
+            Some(
+                "Restore the link. If the other node's disk is gone for good, `twinvol accept` \
+                 serves this one as it is.",
+            ),
+        ),
         State::Separated if status.outdated => (
             "This disk lacks writes that were acknowledged, so the node serves nothing alone.",
             Some(
@@ -174,14 +242,22 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
             ),
         ),
         State::Separated if serves_old_data(status) => (
-            "The link was lost during a resync. This node serves its own volume, which is older \
-             than the other node's.",
+            "The link was lost before this node had caught up. It serves its own volume, which is \
+             older than the other node's.",
             Some("Restore the link. Writing here before then makes the pair diverge."),
         ),
         State::Separated if report.replica().is_some() && status.changed_blocks > 0 => (
             "Both nodes wrote while they were apart, and the other is now away. Writes go to this \
              disk only, and are marked.",
             Some("Restore the link or the other node, and then choose with `twinvol resolve`."),
+        ),
+        State::Separated if report.has(WAS_DOWN) => (
+            "This node was down, and has not met the other since. It serves what it has, which lacks \
+             whatever the other wrote meanwhile.",
+            Some(
+                "Bring the other node or its disk back before clients write here. Do not replace that \
+                 disk: it may have the only copy of the latest writes.",
+            ),
         ),
         State::Separated => (
             "This node is not mirroring. Writes go to its own disk only, and are marked.",

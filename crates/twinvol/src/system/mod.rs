@@ -2,6 +2,7 @@
 
 pub mod memory;
 pub(crate) mod net;
+pub(crate) mod process;
 pub(crate) mod service;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

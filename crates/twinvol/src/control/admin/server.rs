@@ -93,7 +93,7 @@ mod tests {
     fn each_role_may_ask_just_so_much() {
         let key = SecretKey::generate().unwrap().public();
         let (winner, clients) = ("a".to_owned(), LosersClients::Keep);
-        let resolution = Resolution { winner, merge: false, clients };
+        let resolution = Resolution { winner, merge: true, force: true, clients };
         for (query, watcher_and_decider) in [
             (Query::Status, [true, true]),
             (Query::Diff { max_ranges: 0 }, [true, true]),
@@ -106,6 +106,9 @@ mod tests {
             (Query::Sudo { user: "root".into(), query: Query::Accept.into() }, [false, false]),
             (Query::Promote { copy: CopyId(1), force: false }, [false, false]),
             (Query::Accept, [false, false]),
+            (Query::TakeHold, [false, false]),
+            (Query::ReleaseHold, [false, false]),
+            (Query::Unfence, [false, false]),
             (Query::Empty, [false, false]),
             (Query::Attach, [false, false]),
             (Query::ReloadKeys, [false, false]),

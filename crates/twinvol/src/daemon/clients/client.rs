@@ -5,6 +5,9 @@
 //! half, and waits, so such a client is served to the end. Over TCP that looks the same as a close,
 //! until a reply is refused. So there it counts as gone too, once there has been no reply to try for
 //! as long as it takes the peer to go on alone.
+//!
+//! A client leaves *cleanly*, and so gives up the hold, if it sent `NBD_CMD_DISC` and all its writes
+//! were answered. QEMU and the kernel close the socket straight after that command.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -13,7 +16,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use rustls::{ServerConfig, ServerConnection};
 use twinvol_mirror::{ClientId, Export, Node};
-use twinvol_nbd::{Connection, Event, Request, TlsPolicy};
+use twinvol_nbd::{Command, Connection, Event, Request, TlsPolicy};
 
 use super::arrivals::Arrivals;
 use super::exports;
@@ -33,6 +36,8 @@ enum Phase {
     Waiting,
     /// The last plain text has yet to be sent.
     StartingTls,
+    /// It has asked for the volume. It gets the answer once it has a name.
+    Unnamed,
     /// Nothing more is read. It ends when its requests have been answered.
     Closing,
 }
@@ -50,8 +55,14 @@ pub(super) struct Client {
     pub(super) stream: Stream,
     pub(super) nbd: Connection,
     pub(super) export: Option<Export>,
+    /// Of a client of the volume, for people.
+    pub(super) name: String,
+    /// The log has said why it may not write.
+    pub(super) was_refused: bool,
     /// Its requests that the node has.
     pub(super) submitted: Load,
+    /// How many of those change the volume.
+    pub(super) unanswered_writes: u32,
     /// It is in the list of clients to look at in each turn.
     pub(super) active: bool,
     /// When it connected, until it opens an export. Then, when it last made progress.
@@ -67,6 +78,8 @@ pub(super) struct Client {
     input_ended: bool,
     /// It has sent `NBD_CMD_DISC`, which may still lie in `input`.
     asked_to_disconnect: bool,
+    /// No request before that command is left unparsed.
+    reached_disconnect: bool,
     is_tcp: bool,
     last_sent: Duration,
     /// Parsed, but not yet within the quota.
@@ -91,7 +104,10 @@ impl Client {
             stream,
             nbd: Connection::new(if tls.is_some() { TlsPolicy::Required } else { TlsPolicy::Off }),
             export: None,
+            name: String::new(),
+            was_refused: false,
             submitted: Load::NONE,
+            unanswered_writes: 0,
             active: false,
             progressed: now,
             tls,
@@ -102,6 +118,7 @@ impl Client {
             request_sent_after: Duration::ZERO,
             input_ended: false,
             asked_to_disconnect: false,
+            reached_disconnect: false,
             is_tcp,
             last_sent: Duration::ZERO,
             held_back: None,
@@ -147,6 +164,12 @@ impl Client {
                     // A large payload was admitted before it was read.
                     if std::mem::take(&mut self.reserved_bytes) > 0 || self.admit(quota, load) {
                         self.submitted += load;
+                        self.unanswered_writes += u32::from(matches!(
+                            request.command,
+                            Command::Write { .. }
+                                | Command::Trim { .. }
+                                | Command::WriteZeroes { .. }
+                        ));
                         quota.exchange(Load::NONE, load);
                         let sent_after =
                             std::mem::replace(&mut self.request_sent_after, self.read_sent_after);
@@ -163,9 +186,17 @@ impl Client {
                         self.read(now, scratch)?;
                     }
                 }
-                Event::Opened(export) => self.export = Some(exports::identify(&export)),
+                Event::Opened(export) => {
+                    self.export = Some(exports::identify(&export));
+                    if self.export == Some(Export::Volume) {
+                        self.phase = Phase::Unnamed;
+                    }
+                }
                 Event::StartTls => self.phase = Phase::StartingTls,
-                Event::Closed => (self.phase, self.asked_to_disconnect) = (Phase::Closing, true),
+                Event::Closed => {
+                    self.phase = Phase::Closing;
+                    (self.asked_to_disconnect, self.reached_disconnect) = (true, true);
+                }
             }
         }
         Ok(())
@@ -222,6 +253,10 @@ impl Client {
             return Ok(false);
         }
         if self.stream.is_hung_up() {
+            // Its last command may have come since the last read.
+            if self.phase == Phase::Reading && self.read_once(scratch).is_ok() {
+                self.reached_disconnect = self.nbd.disconnects_next(&self.input);
+            }
             return Ok(true);
         }
         if !self.asked_to_disconnect {
@@ -264,6 +299,9 @@ impl Client {
 
     pub(super) fn send(&mut self, now: Duration, quota: &mut Quota) -> io::Result<()> {
         self.charge(quota);
+        if self.is_unnamed() {
+            return Ok(());
+        }
         if self.has_unsent() {
             self.last_sent = now;
             if self.submitted == Load::NONE && !self.stream.is_readable() {
@@ -294,12 +332,23 @@ impl Client {
         }
     }
 
+    /// The daemon ends this connection, so it is no clean disconnect.
     pub(super) fn stop_reading(&mut self) {
-        self.phase = Phase::Closing;
+        (self.phase, self.reached_disconnect) = (Phase::Closing, false);
     }
 
-    pub(super) fn has_volume_open(&self) -> bool {
-        self.export == Some(Export::Volume) && self.phase != Phase::Closing
+    pub(super) fn is_unnamed(&self) -> bool {
+        self.phase == Phase::Unnamed
+    }
+
+    pub(super) fn set_name(&mut self, name: &str) {
+        (self.phase, self.name) = (Phase::Reading, name.replace(char::is_control, "?"));
+        // Requests may have been read along with the handshake.
+        self.stream.assume_readable();
+    }
+
+    pub(super) fn has_finished_cleanly(&self) -> bool {
+        self.reached_disconnect && self.unanswered_writes == 0
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -308,12 +357,12 @@ impl Client {
 
     pub(super) fn has_work(&self) -> bool {
         (self.phase == Phase::Reading && (self.stream.is_readable() || self.input_ended))
-            || (self.has_unsent() && self.stream.is_writable())
+            || (self.has_unsent() && self.stream.is_writable() && !self.is_unnamed())
     }
 
     pub(super) fn is_finished(&self) -> bool {
         match self.phase {
-            Phase::Reading | Phase::StartingTls => false,
+            Phase::Reading | Phase::StartingTls | Phase::Unnamed => false,
             Phase::Waiting => self.stream.is_hung_up(),
             Phase::Closing => {
                 self.stream.is_hung_up() || (self.submitted == Load::NONE && !self.has_unsent())

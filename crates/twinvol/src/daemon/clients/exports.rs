@@ -78,10 +78,11 @@ pub(super) fn reply(nbd: &mut Connection, ticket: Ticket, result: Result<Reply, 
     }
 }
 
-fn errno(error: RequestError) -> Errno {
+pub(super) fn errno(error: RequestError) -> Errno {
     match error {
         RequestError::OutOfRange => Errno::Invalid,
         RequestError::NoSpace => Errno::NoSpace,
+        RequestError::Held | RequestError::Fenced => Errno::NotPermitted,
         RequestError::NoSuchExport
         | RequestError::Unavailable
         | RequestError::DiskFailed

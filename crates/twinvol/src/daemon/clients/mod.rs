@@ -6,7 +6,9 @@
 mod arrivals;
 mod client;
 mod exports;
+mod names;
 mod quota;
+mod refusals;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tls;
@@ -15,7 +17,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use mio::{Registry, Token};
+use mio::{Registry, Token, Waker};
 use rustls::ServerConfig;
 use slab::Slab;
 use socket2::Socket;
@@ -23,7 +25,9 @@ use twinvol_mirror::{ClientId, Event, Export, Node, Reply, RequestError, Request
 use twinvol_nbd::{Request, Ticket};
 
 use self::client::{Client, Parsed};
+use self::names::Names;
 use self::quota::{Load, Quota};
+use self::refusals::Refusals;
 use crate::daemon::token;
 use crate::log::Throttle;
 use crate::report::latency::{Operation, Requests};
@@ -48,12 +52,12 @@ pub(crate) struct Clients {
     submitted: Slab<Submitted>,
     /// Each with its client's key.
     parsed: Vec<(usize, Parsed)>,
-    /// Closed since the node was last told.
-    gone: Vec<ClientId>,
+    /// Who has come and gone since the node was last told.
+    news: Vec<Event>,
+    names: Names,
+    refusals: Refusals,
     quota: Quota,
     last_serial: ClientId,
-    /// The node's count of clients may be out of date.
-    recount: bool,
     complaints: Throttle,
     pub(crate) requests: Requests,
 }
@@ -73,6 +77,7 @@ impl Clients {
         tls: Option<Arc<ServerConfig>>,
         link_timeout: Duration,
         registry: &Registry,
+        waker: Arc<Waker>,
     ) -> io::Result<Clients> {
         Ok(Clients {
             listener: Some(Listener::new(listener, registry, token::NBD_LISTENER)?),
@@ -82,10 +87,11 @@ impl Clients {
             active: Vec::new(),
             submitted: Slab::new(),
             parsed: Vec::new(),
-            gone: Vec::new(),
+            news: Vec::new(),
+            names: Names::new(waker)?,
+            refusals: Refusals::default(),
             quota: Quota::default(),
             last_serial: 0,
-            recount: false,
             complaints: Throttle::default(),
             requests: Requests::default(),
         })
@@ -103,8 +109,7 @@ impl Clients {
     pub(crate) fn deadline(&self) -> Duration {
         let can_go_on =
             |client: &Client| client.has_work() || (client.is_waiting() && self.quota.freed);
-        let has_news = self.recount || !self.gone.is_empty();
-        if has_news || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
+        if !self.news.is_empty() || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
             return Duration::ZERO;
         }
         self.listener.as_ref().map_or(Duration::MAX, Listener::deadline)
@@ -119,6 +124,11 @@ impl Clients {
         scratch: &mut [u8],
     ) {
         self.accept(now, registry);
+        while let Some(((key, serial), who)) = self.names.next_found() {
+            if self.activate(key).is_some_and(|it| it.serial == serial && it.is_unnamed()) {
+                self.introduce(key, who);
+            }
+        }
         self.quota.freed = false;
         if !self.active.is_empty() {
             // They take turns at being first for what is left of the quota.
@@ -128,19 +138,29 @@ impl Clients {
         for index in 0..self.active.len() {
             let key = self.active[index];
             let client = &mut self.clients[key];
-            let had_volume_open = client.has_volume_open();
+            let was_unnamed = client.is_unnamed();
             let pass_on = |parsed| self.parsed.push((key, parsed));
             if let Err(error) = client.receive(now, node, &mut self.quota, scratch, pass_on) {
                 failed.push((key, error));
+            } else if client.is_unnamed() && !was_unnamed {
+                match self.names.identify((key, client.serial), &client.stream) {
+                    Ok(who) => who.into_iter().for_each(|who| self.introduce(key, who)),
+                    Err(error) => failed.push((key, error)),
+                }
             }
-            self.recount |= client.has_volume_open() != had_volume_open;
         }
         for (key, error) in failed {
             self.close(now, key, Some(error));
         }
     }
 
-    /// Tells the node who has gone, and gives it the requests of the others.
+    fn introduce(&mut self, key: usize, who: twinvol_mirror::Client) {
+        let client = &mut self.clients[key];
+        client.set_name(&who.name);
+        self.news.push(Event::ClientCame { client: client.serial, who: who.into() });
+    }
+
+    /// Tells the node who has come and gone, and gives it the requests of the others.
     pub(crate) fn submit(&mut self, now: Duration, node: &mut Node, scratch: &mut [u8]) {
         let mut ended = Vec::new();
         for &key in &self.active {
@@ -156,11 +176,7 @@ impl Clients {
         for (key, failure) in ended {
             self.close(now, key, failure);
         }
-        self.gone.drain(..).for_each(|client| node.handle(now, Event::ClientGone(client)));
-        if std::mem::take(&mut self.recount) {
-            let count = self.clients.iter().map(|(_, client)| u32::from(client.has_volume_open()));
-            node.handle(now, Event::Clients(count.sum()));
-        }
+        self.news.drain(..).for_each(|event| node.handle(now, event));
         let mut parsed = std::mem::take(&mut self.parsed);
         parsed.drain(..).for_each(|(key, one)| self.submit_one(now, node, key, one));
         self.parsed = parsed;
@@ -188,6 +204,7 @@ impl Clients {
     pub(crate) fn reply(
         &mut self,
         now: Duration,
+        node: &Node,
         id: RequestId,
         result: Result<Reply, RequestError>,
     ) {
@@ -198,9 +215,21 @@ impl Clients {
             self.requests.record(operation, now.saturating_sub(since), result.is_err());
         }
         self.quota.exchange(load, Load::NONE);
-        if let Some(client) = self.activate(key).filter(|client| client.serial == serial) {
-            client.submitted -= load;
-            exports::reply(&mut client.nbd, ticket, result);
+        if self.activate(key).is_none_or(|client| client.serial != serial) {
+            return;
+        }
+        let client = &mut self.clients[key];
+        client.submitted -= load;
+        client.unanswered_writes -= u32::from(operation.is_change());
+        match result {
+            Err(error @ (RequestError::Held | RequestError::Fenced)) => {
+                let explanation = self.refusals.explain(now, node, error).to_owned();
+                client.nbd.reply_explained_error(ticket, exports::errno(error), &explanation);
+                if !std::mem::replace(&mut client.was_refused, true) {
+                    self.refusals.log(&client.name, &explanation);
+                }
+            }
+            result => exports::reply(&mut client.nbd, ticket, result),
         }
     }
 
@@ -233,6 +262,7 @@ impl Clients {
     fn disconnect_where(&mut self, now: Duration, test: impl Fn(&Client) -> bool) {
         for key in self.keys_where(test) {
             let _ = self.clients[key].send(now, &mut self.quota);
+            self.clients[key].stop_reading();
             self.close(now, key, None);
         }
     }
@@ -290,7 +320,7 @@ impl Clients {
         }
         if tcp {
             socket.set_tcp_nodelay(true)?;
-            // Or a client whose machine has died would block `resolve` for good.
+            // Or a client whose machine has died would keep the hold for good.
             socket.set_tcp_keepalive(&KEEPALIVE)?;
         }
         let entry = self.clients.vacant_entry();
@@ -315,8 +345,12 @@ impl Clients {
     fn close(&mut self, now: Duration, key: usize, failure: Option<io::Error>) {
         let client = self.clients.remove(key);
         self.active.retain(|&other| other != key);
-        self.recount |= client.has_volume_open();
-        self.gone.extend(client.export.map(|_| client.serial));
+        self.news.extend(client.export.map(|export| match export {
+            Export::Volume => {
+                Event::ClientLeft { client: client.serial, cleanly: client.has_finished_cleanly() }
+            }
+            _ => Event::ClientGone(client.serial),
+        }));
         client.close(&mut self.quota);
         if let Some(error) = failure
             && !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)

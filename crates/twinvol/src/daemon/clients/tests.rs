@@ -51,7 +51,9 @@ impl Scene {
         let mut scene = Scene { node, client, quota: Quota::default(), poll, waiter, origin };
         theirs.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
         scene.turn();
-        assert!(scene.client.has_volume_open());
+        assert!(scene.client.is_unnamed());
+        scene.client.set_name("a test");
+        scene.turn();
         (scene, theirs)
     }
 

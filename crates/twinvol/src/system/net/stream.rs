@@ -45,6 +45,10 @@ impl Stream {
         tls.set_buffer_limit(Some(Self::MAX_ENCRYPTED_BYTES));
     }
 
+    pub(crate) fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
     pub(crate) fn tls(&self) -> Option<&rustls::Connection> {
         self.tls.as_deref()
     }

@@ -1,0 +1,137 @@
+//! Who is at the other end of a connection. The node knows a holder, and fences one, by its key.
+//!
+//! A client is named before it gets the last reply of the handshake. `nbd-client` is still there
+//! then, though it ends as soon as it has handed its connections to the kernel.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use mio::Waker;
+use twinvol_mirror::{Client, ClientId};
+
+use super::MAX_CLIENTS;
+use crate::system::net::Stream;
+use crate::system::process::{self, Process, TcpEnd};
+
+pub(super) struct Names {
+    machine: Arc<Machine>,
+    searches: SyncSender<Search>,
+    found: Receiver<(Connection, Client)>,
+}
+
+/// Its place in the table, and its serial number.
+pub(super) type Connection = (usize, ClientId);
+
+/// For a TCP client on this machine.
+struct Search {
+    connection: Connection,
+    theirs: SocketAddr,
+    ours: SocketAddr,
+    /// Its name if no process is found.
+    address: Client,
+}
+
+/// Read once, since the event loop must not wait for a disk.
+struct Machine {
+    boot_id: String,
+    users: HashMap<u32, String>,
+}
+
+impl Names {
+    pub(super) fn new(waker: Arc<Waker>) -> io::Result<Names> {
+        let machine =
+            Arc::new(Machine { boot_id: process::boot_id(), users: process::user_names() });
+        let ((searches, queue), (results, found)) =
+            (mpsc::sync_channel(MAX_CLIENTS), mpsc::channel());
+        let names = Names { machine: machine.clone(), searches, found };
+        std::thread::Builder::new().name("names".into()).spawn(move || {
+            let mut last_pid = None;
+            for search in queue {
+                let _the_loop_has_ended = results.send(machine.search(search, &mut last_pid));
+                let _ = waker.wake();
+            }
+        })?;
+        Ok(names)
+    }
+
+    /// `None`: that takes a search, whose result comes from [`Self::next_found`].
+    pub(super) fn identify(
+        &self,
+        connection: Connection,
+        stream: &Stream,
+    ) -> io::Result<Option<Client>> {
+        let socket = stream.socket();
+        let Some(ours) = socket.local_addr()?.as_socket() else {
+            let peer =
+                nix::sys::socket::getsockopt(socket, nix::sys::socket::sockopt::PeerCredentials)?;
+            return Ok(Some(self.machine.unix_peer(peer.pid().cast_unsigned(), peer.uid())));
+        };
+        let theirs = socket.peer_addr()?.as_socket().expect("it is a TCP socket");
+        let (ip, address) = (theirs.ip().to_canonical(), by_address(theirs, stream));
+        if !ip.is_loopback() && theirs.ip() != ours.ip() {
+            return Ok(Some(address));
+        }
+        // Calling it by its address instead would let a fenced process write.
+        let queued = self.searches.try_send(Search { connection, theirs, ours, address });
+        queued.map(|()| None).map_err(|_| io::Error::other("too many are connecting at once"))
+    }
+
+    pub(super) fn next_found(&self) -> Option<(Connection, Client)> {
+        self.found.try_recv().ok()
+    }
+}
+
+/// A certificate stays the same when its host's address changes.
+fn by_address(address: SocketAddr, stream: &Stream) -> Client {
+    let ip = address.ip().to_canonical();
+    let (key, name) = match stream.tls().and_then(|tls| tls.peer_certificates()?.first()) {
+        Some(certificate) => {
+            let hash = hex::encode(digest(&SHA256, certificate));
+            (format!("certificate {hash}"), format!("{ip} with certificate {}", &hash[..8]))
+        }
+        None => (format!("address {ip}"), ip.to_string()),
+    };
+    Client { key, is_process: false, name }
+}
+
+impl Machine {
+    fn user(&self, uid: u32) -> String {
+        self.users.get(&uid).map_or_else(|| format!("uid {uid}"), |name| format!("user {name}"))
+    }
+
+    fn process(&self, pid: u32, process: Option<&Process>, uid: u32) -> Client {
+        let (command, started) = process.map_or(("a process", 0), |it| (&it.command, it.started));
+        Client {
+            key: format!("process {} {pid} {started}", self.boot_id),
+            is_process: true,
+            name: format!("{command} (pid {pid}, {})", self.user(uid)),
+        }
+    }
+
+    /// The kernel gives no pid for a process outside this one's namespace.
+    fn unix_peer(&self, pid: u32, uid: u32) -> Client {
+        if pid != 0 {
+            return self.process(pid, Process::with(pid).as_ref(), uid);
+        }
+        let name = format!("a process in another namespace ({})", self.user(uid));
+        Client { key: format!("uid {uid}"), is_process: false, name }
+    }
+
+    fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Client) {
+        let Search { connection, theirs, ours, address } = search;
+        let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, address) };
+        let client = match end.owner(*last_pid) {
+            Some(owner) => self.process(*last_pid.insert(owner.pid), Some(&owner), end.uid),
+            None => Client {
+                key: format!("{} uid {}", address.key, end.uid),
+                name: format!("{} ({})", address.name, self.user(end.uid)),
+                ..address
+            },
+        };
+        (connection, client)
+    }
+}
