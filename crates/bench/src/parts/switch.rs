@@ -119,9 +119,16 @@ impl Split {
         0..self.places[0].end.max(self.places[1].end)
     }
 
+    /// What only one side overwrote, so that a node with a replica still holds the older data.
+    fn overwritten(&self) -> [Range<u64>; 2] {
+        let [a, b] = self.places.clone();
+        if b.is_empty() { [a, b] } else { [a.start..b.start, a.end..b.end] }
+    }
+
+    /// On a node with a replica.
     fn slots(&self) -> u64 {
-        let older = if self.is_real { 0 } else { self.all().end };
-        older + self.places.iter().map(|places| places.end - places.start).sum::<u64>()
+        let older = self.overwritten().into_iter().filter(|_| !self.is_real);
+        older.chain(self.places.clone()).map(|places| places.end - places.start).sum()
     }
 
     /// The blocks that hold data, in a version that has these sides' writes. The first side wins.
@@ -175,8 +182,8 @@ impl Split {
         let mut store = Forgery::open(&mut files)?;
         let volume = store.contents().volume();
         let replica = store.contents().versions().into_iter().find(|version| *version != volume);
-        // Without a replica, nothing would hold on to what was overwritten.
-        let mut runs = Vec::from_iter(replica.map(|_| (SeenBy::All, self.all(), self.older)));
+        let older = self.overwritten().into_iter().filter(|_| replica.is_some());
+        let mut runs = Vec::from_iter(older.map(|places| (SeenBy::All, places, self.older)));
         for &writer in self.case.writers() {
             let version = if writer == side { volume } else { replica.context("no replica")? };
             let (places, stamp) =
