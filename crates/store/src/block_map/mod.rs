@@ -56,7 +56,9 @@ const GROUP_LEAVES: u32 = u64::BITS;
 struct Group {
     /// A bit for each of `leaves`.
     present: u64,
-    leaves: Vec<Leaf>,
+    /// Each is shared by itself. If a write copied a whole group, a second of scattered writes would
+    /// copy a whole map, and they would wait for it.
+    leaves: Vec<Arc<Leaf>>,
 }
 
 impl Group {
@@ -70,16 +72,16 @@ impl Group {
     }
 
     fn leaf(&self, place: u32) -> Option<&Leaf> {
-        self.has(place).then(|| &self.leaves[self.rank(place)])
+        self.has(place).then(|| &*self.leaves[self.rank(place)])
     }
 
     fn leaf_mut(&mut self, place: u32) -> &mut Leaf {
         let rank = self.rank(place);
         if !self.has(place) {
             self.present |= 1 << place;
-            self.leaves.insert(rank, Leaf::EMPTY);
+            self.leaves.insert(rank, Arc::new(Leaf::EMPTY));
         }
-        &mut self.leaves[rank]
+        Arc::make_mut(&mut self.leaves[rank])
     }
 }
 
@@ -101,7 +103,7 @@ fn key_in_leaf(block: u32) -> usize {
 }
 
 impl BlockMap {
-    /// A map with the same entries. The two share each group until one of them changes it.
+    /// A map with the same entries. The two share each leaf until one of them changes it.
     pub(crate) fn share(&self) -> BlockMap {
         BlockMap { groups: self.groups.clone(), scan: None }
     }
