@@ -40,8 +40,9 @@ impl Node {
         self.disk.is_out() && self.stopping.is_none()
     }
 
-    /// Takes another store in place of one whose disk has failed or hangs. Clients and their requests
-    /// stay, if the peer or the new disk has all that they have written. The driver must deliver no outcome of the old disk's operations after this.
+    /// Takes another store in place of one whose disk has failed, hangs, or can record nothing.
+    /// Clients and their requests stay, if the peer or the new disk has all that they have written.
+    /// The driver must deliver no outcome of the old disk's operations after this.
     pub fn attach(&mut self, now: Duration, Opened(new): Opened) -> Result<(), AttachError> {
         self.set_clock(now);
         if !self.may_attach() {

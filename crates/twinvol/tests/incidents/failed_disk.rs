@@ -112,6 +112,25 @@ fn clients_see_nothing_of_a_disk_too_full_to_record_anything_that_is_replaced() 
 }
 
 #[test]
+fn a_repaired_disk_is_attached_under_load_and_fetches_only_what_it_missed() {
+    wait_for_turn();
+    let disk = FaultyDisk::new();
+    let pair = with_data_in(depot(), Side::A, &disk.join("data"));
+    let mut record = Record::written(&pair.a, 0..6000);
+    let loads = sell_on_both(&pair, &record, 200);
+    disk.fail();
+    assert_served_through_peer(&pair, Side::A, &loads);
+    disk.repair();
+    pair.a.run("attach", &[]).ok();
+    pair.wait_for("connected");
+    loads.iter().for_each(Load::assert_advancing);
+    loads.into_iter().for_each(|load| load.finish(&mut record));
+    pair.assert_level(&record);
+    assert!(pair.resync_bytes() <= 400 * BLOCK, "{} bytes were sent", pair.resync_bytes());
+    assert!(pair.a.copies().is_empty());
+}
+
+#[test]
 fn a_working_disk_cannot_be_swapped_for_an_empty_one() {
     let pair = depot().start();
     let record = Record::written(&pair.a, 0..100);

@@ -24,11 +24,10 @@ fn flap(pair: &Pair, record: &mut Record) {
 }
 
 #[test]
-fn flapping_does_not_grow_history_files_or_memory() {
+fn flapping_does_not_grow_the_status_the_files_or_memory() {
     const FLAPS: usize = 20;
     let pair = depot().size_bytes(4 * TIB).cuttable().config("link_timeout = '250ms'").start();
     let mut record = Record::default();
-    // Each flap makes two generations, so these fill the history.
     (0..FLAPS).for_each(|_| flap(&pair, &mut record));
     let before = pair.nodes().map(|node| (node.disk_bytes(), node.usage().rss_bytes));
     (0..FLAPS).for_each(|_| flap(&pair, &mut record));
@@ -37,7 +36,9 @@ fn flapping_does_not_grow_history_files_or_memory() {
     for (node, (disk_bytes, rss_bytes)) in pair.nodes().into_iter().zip(before) {
         assert!(node.count("separations_total") >= 2 * FLAPS as u64);
         assert_eq!(node.status()["history"].as_array().unwrap().len(), 32);
-        node.wait_until("no image is left", PATIENCE, |status| status["used_bytes"] == 256 * BLOCK);
+        node.wait_until("no replica is left", PATIENCE, |status| {
+            status["used_bytes"] == 256 * BLOCK
+        });
         assert!(node.disk_bytes() <= disk_bytes + MIB, "{disk_bytes} to {}", node.disk_bytes());
         assert_shrinks_to(node, IDLE_BYTES.min(rss_bytes + 2 * MIB));
     }

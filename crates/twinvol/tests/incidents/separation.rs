@@ -138,7 +138,6 @@ fn forty_flaps_under_load_leave_a_short_history_and_need_no_operator() {
     // Most of the volume is never written again, so a full copy would stand out.
     let mut record = Record::written(&pair.a, 0..20_000);
     let load = Load::start(&pair.a, &record, 0..200);
-    let history = || pair.nodes().map(|node| node.status()["history"].as_array().unwrap().len());
     for flap in 0..40 {
         pair.link().cut();
         // Not the state: that is "separated" during a meeting too, before the cut is noticed.
@@ -155,13 +154,13 @@ fn forty_flaps_under_load_leave_a_short_history_and_need_no_operator() {
     pair.assert_level(&record);
     assert!(pair.a.log().matches("linked with").count() > 40);
     assert!(pair.a.count("separations_total") > 10, "the first flap, and each after a level one");
-    assert!(history().iter().all(|&length| length <= MAX_HISTORY), "{:?}", history());
+    // At three for each flap, the 4,096 that a node remembers last for over a thousand.
+    for generations in pair.nodes().map(|node| node.count("remembered_generations")) {
+        assert!((40..=3 * 41).contains(&generations), "{generations} generations");
+    }
     assert!(pair.resync_bytes() < 20_000 * BLOCK, "{} bytes copied", pair.resync_bytes());
     assert!(pair.a.copies().is_empty());
 }
-
-/// The bound in the documents. Forty flaps make up to eighty generations.
-const MAX_HISTORY: usize = 32;
 
 #[test]
 fn one_sale_on_the_quiet_side_survives_the_flaps_that_follow() {

@@ -119,6 +119,12 @@ impl Mount {
             .refused();
     }
 
+    /// The kernel closes io_uring's files a little after their process has let go of them.
+    fn unmount(&self) -> bool {
+        let unmount = || run(tied_command("umount").arg(self.mount_point.path())).succeeded();
+        within(Duration::from_secs(10), unmount)
+    }
+
     pub(crate) fn make_room(&self) {
         fs::remove_file(self.join("ballast")).unwrap();
         tool("sync", &["--file-system", text(self.mount_point.path())]);
@@ -127,9 +133,7 @@ impl Mount {
 
 impl Drop for Mount {
     fn drop(&mut self) {
-        // The kernel closes a killed process's io_uring files a little after the process is gone.
-        let unmount = || run(tied_command("umount").arg(self.mount_point.path())).succeeded();
-        if !within(Duration::from_secs(10), unmount) {
+        if !self.unmount() {
             run(tied_command("umount").arg("--lazy").arg(self.mount_point.path()));
             assert!(std::thread::panicking(), "a file system was still in use");
         }
@@ -171,7 +175,7 @@ impl FaultyDisk {
     pub(crate) fn repair(&self) {
         fs::remove_file(self.control.path().join("fail")).unwrap();
         let (mount_point, device) = (self.join(""), self.device.path());
-        tool("umount", &[text(&mount_point)]);
+        assert!(self.mount.unmount(), "the failed disk is still in use");
         tool("mount", &["-t", "ext4", "-o", "loop", text(&device), text(&mount_point)]);
     }
 
