@@ -194,7 +194,7 @@ impl Writes {
         mut route: Route,
     ) -> Result<(), LinkLoss> {
         self.contested.take_if(|(_, until)| out.now >= *until);
-        while let Some(next) = self.queue.front() {
+        while let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) {
             let room = if let Route::Forward = route {
                 Room::Yes
             } else {
@@ -216,6 +216,15 @@ impl Writes {
             }
         }
         Ok(())
+    }
+
+    /// Nobody here can tell whether a forwarded write is still awaited, so it keeps its place while
+    /// its edges are read.
+    fn would_overtake(&self, write: &Write) -> bool {
+        self.reading.values().any(|earlier| {
+            earlier.origin.token().is_some()
+                && overlap(&earlier.span.blocks(), &write.span.blocks())
+        })
     }
 
     fn forward(&mut self, out: &mut Out, write: Write) {
