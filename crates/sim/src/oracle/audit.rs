@@ -51,11 +51,10 @@ impl Oracle {
         }
         for copy in &copies {
             let contents = self.export(side, &offline, disk, Export::Copy(copy.id));
-            let known = self.copies.get(&copy.id).filter(|_| !copy.replica);
+            let known = self.expected(copy.id).filter(|_| !copy.replica);
             for (block, values) in contents.iter().enumerate() {
                 for (cell, &value) in (block * CELLS..).zip(values.iter().flatten()) {
-                    let objection =
-                        known.and_then(|k| k.version.objection(cell, value, &self.writes));
+                    let objection = known.and_then(|k| k.objection(cell, value, &self.writes));
                     objection.inspect(|it| panic!("copy {} on {side}'s disk has {it}", copy.id));
                 }
             }
@@ -68,8 +67,9 @@ impl Oracle {
     /// A doubt copy does not count, since it expires.
     fn check_nothing_is_lost(&self, side: Side, versions: &[Contents]) {
         let mut owed = self.nodes[side].disk.somewhere.clone();
-        let released = self.copies.iter().filter(|(id, _)| self.is_released(**id));
-        released.for_each(|(_, copy)| owed.remove(&copy.version.may_have));
+        for &id in self.copies.keys().filter(|&&id| self.is_released(id)) {
+            owed.remove(&self.expected(id).unwrap_or(&self.unknown().version).may_have);
+        }
         for (old, cell) in owed.iter().map(|piece| self.writes.locate(piece)) {
             let block = cell / CELLS;
             let damaged = self.damage.iter().filter(|damage| damage.block == block);

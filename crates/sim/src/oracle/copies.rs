@@ -25,6 +25,8 @@ pub(super) struct Image {
     pub(super) own: Pieces,
     /// For a frozen image: the freezes that have not been thawed.
     pub(super) freezes: u32,
+    /// It was a replica, and so the same name may stand for another on a disk that has been put in.
+    pub(super) is_ambiguous: bool,
     /// The pair has been level since it was made.
     pub(super) replicated: bool,
     /// A disk was replaced before that.
@@ -57,11 +59,16 @@ impl Oracle {
             Command::Release(copy) => {
                 *self.releases.entry(*copy).or_default() += 1;
             }
-            Command::Promote { copy, .. } => {
-                let version = match (self.nodes[side].listed.get(copy), self.copies.get(copy)) {
+            Command::Promote { copy, force } => {
+                let mut version = match (self.nodes[side].listed.get(copy), self.expected(*copy)) {
                     (Some(Listed::Replica), _) | (_, None) => self.unknown().version,
-                    (_, Some(copy)) => copy.version.clone(),
+                    (_, Some(version)) => version.clone(),
                 };
+                // Where the copy has nothing, the volume keeps what it has had.
+                if *force {
+                    version.may_have.extend(self.writes.every_piece());
+                    version.ruled_out.keep(&version.has);
+                }
                 let other = self.nodes[side].promoting.replace(version);
                 assert!(other.is_none(), "the oracle follows one promotion at a time");
                 self.disturbed(None);
@@ -96,6 +103,10 @@ impl Oracle {
                 .orders
                 .iter()
                 .any(|(_, o, _)| loser(o) == side && o.clients != LosersClients::Keep)
+    }
+
+    pub(super) fn expected(&self, copy: CopyId) -> Option<&Version> {
+        self.copies.get(&copy).filter(|copy| !copy.is_ambiguous).map(|copy| &copy.version)
     }
 
     pub(super) fn is_released(&self, copy: CopyId) -> bool {
@@ -213,7 +224,10 @@ impl Oracle {
         let is_new = |copy: &&CopyInfo| !copy.replica && !self.copies.contains_key(&copy.id);
         let (new, known): (Vec<_>, Vec<_>) = copies.iter().partition(is_new);
         let was_filled = |copy: &&CopyInfo| {
-            copy.complete && !copy.replica && before.get(&copy.id) == Some(&Listed::Incomplete)
+            copy.complete
+                && !copy.replica
+                && self.copies[&copy.id].made < self.link.began
+                && before.get(&copy.id) == Some(&Listed::Incomplete)
         };
         let left = new.iter().copied().rfind(|copy| copy.node == side.name());
         let left = left.or(known.into_iter().find(was_filled)).map(|copy| copy.id);
@@ -243,7 +257,7 @@ impl Oracle {
     }
 
     /// An image that may hold any write so far. What it must hold is for the audit to say.
-    fn unknown(&self) -> Image {
+    pub(super) fn unknown(&self) -> Image {
         let version =
             Version { may_have: self.writes.every_piece().collect(), ..Version::default() };
         Image { version, made: self.tick, may_be_orphaned: true, ..Image::default() }
@@ -350,10 +364,13 @@ impl Oracle {
             let is_there = self.nodes[side].listed.get(&id) == Some(&Listed::Whole);
             assert!(is_there || self.is_released(id), "{side} is connected, but lacks copy {id}");
         }
-        let watched = &mut self.nodes[side];
+        let (unknown, watched) = (self.unknown(), &mut self.nodes[side]);
         for (id, &listed) in &watched.listed {
             assert!(listed != Listed::Replica, "{side} is connected, and lists a replica");
             let copy = self.copies.get_mut(id).expect("it was listed");
+            if copy.is_ambiguous {
+                *copy = unknown.clone();
+            }
             copy.replicated = true;
             watched.disk.copies.insert(*id);
         }
@@ -392,6 +409,9 @@ impl Oracle {
             Export::Volume => None,
         };
         let image = image.unwrap_or_else(|| panic!("{side} invents {export:?}"));
+        if image.is_ambiguous {
+            return;
+        }
         if let Some(objection) = image.version.objection(cell, value, &self.writes) {
             panic!("{export:?} on {side} has {objection}");
         }

@@ -20,7 +20,7 @@ use twinvol_mirror::{Command, Export, Problem, RequestError, State};
 use super::copies::Listed;
 use super::requests::{Ask, Pending};
 use super::version::Version;
-use super::writes::{NEVER, Pieces, Tick};
+use super::writes::{NEVER, Pieces, Tick, Write};
 use super::{Oracle, Owed, Sight};
 use crate::Side;
 use crate::content::{self, CELLS, WriteId, blocks_of};
@@ -128,7 +128,7 @@ impl Oracle {
 
     /// Whether the disk with the newest data may be gone, so that an operator must make do.
     pub(crate) fn may_lack_a_source(&self) -> bool {
-        self.since_level.replacement
+        self.since_level.replacement || self.since_level.promotion
     }
 
     pub(super) fn note_spells(&mut self, side: Side, sight: &Sight, state: State) {
@@ -169,13 +169,12 @@ impl Oracle {
         self.since_level.replacement
             && !theirs.copied
             && !their_news.is_empty()
-            && news.without(&recent.without(&self.lone)).is_empty()
+            && news.without(&recent.without(&self.unlinked)).is_empty()
     }
 
     pub(super) fn had_writes_in_flight(&self) -> bool {
         let confirmed = self.nodes.iter().map(|node| node.disk.confirmed).min().unwrap_or(0);
-        self.since_level.replacement
-            || self.writes.since(confirmed).any(|w| !w.acknowledged || w.interrupted)
+        self.since_level.replacement || self.writes.since(confirmed).any(Write::is_in_doubt)
     }
 
     /// Whether a node may make an ordinary copy that no operator asked for.
@@ -235,19 +234,22 @@ impl Oracle {
             RequestError::Abandoned => self.clients[&request.client].gone,
             // The operator asked for it, or this client would see a block go back, and is closed.
             RequestError::Replaced => {
-                let is_ahead = self.clients[&request.client].went_through_peer;
+                let is_ahead = self.clients[&request.client].may_be_ahead;
                 (export == Export::Volume && watched.evicting.since(began))
                     || (is_ahead && watched.on_its_own.since(began))
             }
-            // Applying it would undo a later write.
+            // Applying it might undo a later write. A bitmap says neither when nor by whom.
             RequestError::Overtaken => {
                 let blocks = blocks_of(&request.cells);
                 let mut pieces = blocks.flat_map(|block| self.writes.pieces_in(block));
                 let stall = [watched.paused, watched.hung].into_iter().find(|it| it.since(began));
                 let is_news = |piece: usize| {
-                    let write = &self.writes[self.writes.locate(piece).0];
+                    let (id, _) = self.writes.locate(piece);
+                    let write = &self.writes[id];
                     let is_since = stall.is_some_and(|stall| write.over[write.side] > stall.began);
-                    write.side != side && (is_since || !request.volume.has.contains(piece))
+                    let is_apart =
+                        self.counted.contains(piece) && !watched.disk.settled.contains(piece);
+                    Some(id) != request.write && ((is_since && write.side != side) || is_apart)
                 };
                 request.write.is_some() && stall.is_some() && pieces.any(is_news)
             }
@@ -278,6 +280,8 @@ impl Oracle {
                     // A full disk keeps only what is nowhere else.
                     let is_given_up = self.was_full(image.made) && !blocks().all(is_own);
                     is_elsewhere
+                        || disk_is_out
+                        || image.is_ambiguous
                         || is_given_up
                         || blocks().any(|block| self.damage_in(block, &image.version).count() > 0)
                 })

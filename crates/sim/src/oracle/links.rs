@@ -93,7 +93,7 @@ impl Oracle {
         if claims.sharing && !self.link.shared {
             self.check_one_sided(side);
         }
-        if self.nodes[side].link.is_some() {
+        if self.nodes[side].link.is_some() && !self.link.left_behind[side] {
             self.link.has_followed[side] |= claims.through_peer;
             self.take_from_peer(side, was, sight.link.is_none());
         }
@@ -204,7 +204,7 @@ impl Oracle {
             self.link = Link { id, began: self.tick, first_write, confirmed, ..Link::default() };
         }
         self.link.sent_before[side] = sight.node.status().counters.resync_bytes_sent_total;
-        self.nodes[side].link = Some(id);
+        (self.nodes[side].link, self.link.left_behind[side]) = (Some(id), false);
     }
 
     pub(super) fn leave_link(&mut self, side: Side) {
@@ -239,7 +239,6 @@ impl Oracle {
     pub(super) fn served(&self, side: Side) -> Version {
         let watched = &self.nodes[side];
         let mut served = watched.disk.volume.clone();
-        served.has.add(&watched.as_guest);
         if let Some(peers) = self.peers(side).filter(|_| watched.claims.sharing) {
             if watched.claims.through_peer {
                 served.ruled_out.clone_from(&peers.volume.ruled_out);
@@ -247,6 +246,8 @@ impl Oracle {
             served.receive(&peers.volume);
             served.has.add(&peers.volume.has);
             served.has.remove(&self.link.waived);
+        } else {
+            served.has.add(&watched.as_guest);
         }
         served
     }
@@ -255,9 +256,17 @@ impl Oracle {
     fn check_divergence(&self) {
         let may_be_ahead = |side: Side| {
             let Some(theirs) = self.peers(side) else { return true };
-            let mut news = self.nodes[side].disk.volume.may_have.without(&theirs.volume.has);
-            news.remove(&theirs.settled);
-            news.keep(&self.counted);
+            let ours = &self.nodes[side].disk;
+            let mut news = ours.volume.may_have.without(&theirs.volume.has);
+            if self.since_level.replacement {
+                // A backup may hold a write that was in flight, and that its original then lost.
+                let mut settled = theirs.settled.clone();
+                settled.keep(&ours.settled);
+                news.remove(&settled);
+            } else {
+                news.remove(&theirs.settled);
+                news.keep(&self.counted);
+            }
             !news.is_empty()
         };
         let idle = Side::BOTH.into_iter().find(|&side| !may_be_ahead(side));
@@ -323,6 +332,7 @@ impl Oracle {
             watched.disk.volume.receive(&theirs);
         }
         if has_switched {
+            watched.as_guest = Pieces::default();
             watched.disk.volume.has.add(&theirs.has);
             watched.disk.volume.has.remove(&self.link.waived);
         }

@@ -125,6 +125,8 @@ pub(crate) struct Oracle {
     counted: Pieces,
     /// Pieces that were acknowledged for one volume only.
     lone: Pieces,
+    /// Those of them that were acknowledged with no link at all.
+    unlinked: Pieces,
     clients: BTreeMap<ClientId, Client>,
     nodes: [Watched; 2],
     link: Link,
@@ -158,6 +160,7 @@ impl Oracle {
             live: Vec::new(),
             counted: Pieces::default(),
             lone: Pieces::default(),
+            unlinked: Pieces::default(),
             clients: BTreeMap::new(),
             nodes: [new(), new()],
             link: Link::default(),
@@ -237,7 +240,10 @@ impl Oracle {
         (self.since_level.replacement, self.has_had_a_backup) = (true, true);
         self.link.left_behind[side] = true;
         self.damage.iter_mut().for_each(|damage| damage.has_spare = false);
-        self.copies.values_mut().for_each(|copy| copy.may_be_orphaned |= !copy.replicated);
+        for copy in self.copies.values_mut() {
+            copy.may_be_orphaned |= !copy.replicated;
+            copy.is_ambiguous = copy.loser.is_none();
+        }
     }
 
     pub(crate) fn files_were_copied(&mut self, side: Side) {

@@ -8,7 +8,7 @@ use super::Oracle;
 use super::copies::Listed;
 use super::version::Version;
 use super::writes::{NEVER, Pieces, Tick, Write};
-use crate::content::{self, CELLS, WriteId};
+use crate::content::{self, CELLS, WriteId, blocks_of};
 use crate::{Outcome, Side};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +36,8 @@ pub(super) struct Pending {
 #[derive(Default)]
 pub(super) struct Client {
     pub(super) gone: bool,
-    /// It has asked for something while its node served through the peer.
-    pub(super) went_through_peer: bool,
+    /// It may have seen something that its node's volume lacks, or will not keep.
+    pub(super) may_be_ahead: bool,
     /// Acknowledged pieces that it has seen a later write in place of.
     replaced: Pieces,
 }
@@ -107,11 +107,10 @@ impl Oracle {
 
     /// A node closes one connection, or all.
     pub(crate) fn disconnects(&self, side: Side, client: Option<ClientId>) {
-        let went_through_peer = client
-            .and_then(|client| self.clients.get(&client))
-            .is_some_and(|c| c.went_through_peer);
+        let may_be_ahead =
+            client.and_then(|client| self.clients.get(&client)).is_some_and(|c| c.may_be_ahead);
         assert!(
-            went_through_peer || self.nodes[side].evicting.holds(),
+            may_be_ahead || self.nodes[side].evicting.holds(),
             "{side} closes a connection for no reason: {client:?}"
         );
     }
@@ -137,7 +136,9 @@ impl Oracle {
         result: Result<Reply, RequestError>,
     ) -> Outcome {
         self.tick();
-        let mut pending = self.nodes[side].requests.remove(&id).expect("one reply to a request");
+        let client = self.nodes[side].requests.get(&id).expect("one reply to a request").client;
+        self.note_if_ahead(side, client);
+        let mut pending = self.nodes[side].requests.remove(&id).expect("it was just seen");
         pending.volume.or(&self.served(side));
         let reply = result.inspect_err(|&error| {
             assert!(self.excuses(side, &pending, error), "{side} fails request {id}: {error:?}");
@@ -174,7 +175,7 @@ impl Oracle {
         }
     }
 
-    fn check_may_serve(&mut self, side: Side, pending: &Pending) {
+    fn check_may_serve(&self, side: Side, pending: &Pending) {
         let watched = &self.nodes[side];
         assert!(!watched.must_find_peer, "{side} answers before it has met a peer that is there");
         // It may have been served through the peer a moment before the link was lost.
@@ -183,8 +184,24 @@ impl Oracle {
             let is_outdated = watched.told_old || watched.outdated.holds();
             assert!(!is_outdated, "{side} answers alone from a disk that it knows to be old");
         }
-        let client = self.clients.entry(pending.client).or_default();
-        client.went_through_peer |= watched.through_peer.since(pending.began);
+    }
+
+    /// Notes whether this client's open requests may show it something that its volume will not keep.
+    fn note_if_ahead(&mut self, side: Side, client: ClientId) {
+        let watched = &self.nodes[side];
+        let is_ahead = |request: &Pending| {
+            let blocks = blocks_of(&request.cells);
+            let shares_block = |it: Range<usize>| it.start < blocks.end && blocks.start < it.end;
+            let mut in_doubt =
+                self.writes.since(watched.disk.confirmed).filter(|it| it.is_in_doubt());
+            watched.through_peer.since(request.began)
+                || (watched.not_connected.since(request.began)
+                    && request.write.is_none()
+                    && in_doubt.any(|write| shares_block(blocks_of(&write.cells))))
+        };
+        let mut open = watched.requests.values().filter(|request| request.client == client);
+        let client = self.clients.get_mut(&client).expect("it has made a request");
+        client.may_be_ahead = client.may_be_ahead || open.any(is_ahead);
     }
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {
@@ -221,6 +238,9 @@ impl Oracle {
             if in_both_volumes {
                 peers.volume.has.extend(pieces.clone());
             }
+        }
+        if self.nodes[side].link.is_none() {
+            self.unlinked.extend(pieces.clone());
         }
         if !in_both_volumes {
             self.lone.extend(pieces);

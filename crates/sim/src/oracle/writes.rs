@@ -104,6 +104,10 @@ impl Write {
         self.first_piece + cell - self.cells.start
     }
 
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.interrupted || !self.acknowledged
+    }
+
     /// The blocks that it covers only in part, and so has to read first.
     pub(super) fn edges(&self) -> impl Iterator<Item = usize> + use<> {
         let ends = [self.cells.start, self.cells.end];

@@ -207,6 +207,7 @@ impl World {
         } else {
             for key in self.machines[side].hung.take().unwrap_or_default() {
                 let latency = self.delay(self.setup.disk_latency[side]);
+                self.machines[side].overdue.push(key);
                 self.schedule(latency, Due::Disk(side, key));
             }
         }

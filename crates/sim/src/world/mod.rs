@@ -106,6 +106,8 @@ struct Machine {
     dead: bool,
     /// It has been made so slow that it may pass for hung.
     slow: bool,
+    /// It hangs no more, but has yet to complete these operations.
+    overdue: Vec<u64>,
     /// Some operations may have been left half done.
     torn: bool,
     /// So many more of its syncs are each followed by an audit.
@@ -115,7 +117,11 @@ struct Machine {
 impl Machine {
     fn disk_is_sound(&self) -> bool {
         let fails = self.fails_after.is_some() || self.dead;
-        !(fails || self.slow || self.hung.is_some() || self.disk.is_limited())
+        !(fails
+            || self.slow
+            || self.hung.is_some()
+            || self.overdue.iter().any(|key| self.outstanding.contains_key(key))
+            || self.disk.is_limited())
     }
 }
 
