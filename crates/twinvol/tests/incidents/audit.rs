@@ -129,7 +129,12 @@ fn assert_log_matches_store(node: &Node, audit: &Value) {
     }
     // The store lists by age, so a copy whose release was cut short returns to its old place.
     held.sort_by_key(|copy| ids("copy").position(|first| first == *copy));
-    let copies: Vec<_> = node.copies().iter().map(|copy| copy["id"].clone()).collect();
+    // A node that stopped before it had the decision also lists its replica of the other.
+    let (replicas, copies): (Vec<_>, Vec<_>) =
+        node.copies().into_iter().partition(|copy| copy["replica"] == true);
+    let of_the_peer = |replica: &Value| replica["node"] != node.settings.name;
+    assert!(replicas.len() <= 1 && replicas.iter().all(of_the_peer), "{replicas:?}");
+    let copies = Vec::from_iter(copies.iter().map(|copy| copy["id"].clone()));
     assert_eq!(held, copies, "{audit:#}");
     for copy in ids("copy") {
         let resolve = assert_one(audit, "resolve", json!({ "copy": copy }));

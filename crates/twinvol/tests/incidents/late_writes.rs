@@ -93,6 +93,31 @@ fn writes_that_wait_in_the_socket_of_a_paused_node_do_not_land_late() {
     unread_through_a_pause(depot().nbd_over_tcp(), Tills::KeepWaiting);
 }
 
+#[test]
+fn writes_abandoned_in_a_pause_too_short_to_separate_do_not_land_late() {
+    let pair = depot().config(NEVER_GIVE_UP).start();
+    for side in Side::BOTH.into_iter().cycle().take(40) {
+        let (victim, mut successor) = (pair.node(side), pair.node(side.other()).client());
+        let mut stale = Stale::connect(victim);
+        // The pause finds these anywhere between the socket and the link.
+        stale.send(0..2);
+        assert!(victim.pause());
+        stale.send(2..4);
+        stale.clients.clear();
+
+        let mut newer = Record::default();
+        newer.send(&mut successor, CONTESTED).unwrap();
+        // This reply shows that the peer has taken them. They now wait for the victim.
+        successor.read(ALL.end * BLOCK, 4096).unwrap();
+        victim.resume();
+        newer.receive(&mut successor, CONTESTED.count()).unwrap();
+        victim.wait_until("the closed connections are gone", PATIENCE, |it| it["clients"] == 0);
+        stale.sent.add(newer);
+        pair.assert_level(&stale.sent);
+    }
+    assert_eq!(pair.a.count("separations_total"), 0);
+}
+
 /// The victim has taken the writes, and is paused while it waits for a peer that never gets them.
 fn half_done_at_a_pause(tills: Tills) {
     let pair = depot().cuttable().config("link_timeout = '3s'").start();

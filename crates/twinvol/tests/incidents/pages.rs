@@ -59,8 +59,9 @@ fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
     browser.wait_for("h1", "connected");
     assert_eq!(browser.text("#map"), "");
     assert_mentions(&browser.text("#copies"), copy_id(&pair.a.copies()[0]));
-    assert_eq!(browser.evaluate(lanes), json!([2, 3, 1]));
-    assert_eq!(browser.evaluate("all('path.ended.side-1').length"), 1);
+    // The loser's writes are no part of the volume's history. They are in the table of copies.
+    assert_eq!(browser.evaluate(lanes), json!([2, 2, 0]));
+    assert_mentions(&browser.text("#copies"), "that b wrote");
     browser.screenshot("connected-with-a-copy");
 
     pair.b.stop();
