@@ -307,6 +307,7 @@ impl Oracle {
             return;
         };
         let mut theirs = peers.volume.clone();
+        theirs.may_have.remove(&self.link.waived);
         let has_switched = was.through_peer && !claims.through_peer && claims.sharing;
         let may_have_switched = was.through_peer && leaving && watched.history_moved;
         let is_level = [was, claims].iter().any(|it| it.sharing && !it.through_peer);

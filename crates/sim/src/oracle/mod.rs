@@ -237,11 +237,12 @@ impl Oracle {
     /// `side`'s disk is now a backup, or an empty one.
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Owed>) {
         self.nodes[side].disk = backup.unwrap_or_else(|| Owed { empty: true, ..Owed::default() });
-        (self.since_level.replacement, self.has_had_a_backup) = (true, true);
+        let is_second = std::mem::replace(&mut self.since_level.replacement, true);
+        self.has_had_a_backup = true;
         self.link.left_behind[side] = true;
         self.damage.iter_mut().for_each(|damage| damage.has_spare = false);
         for copy in self.copies.values_mut() {
-            copy.may_be_orphaned |= !copy.replicated;
+            copy.may_be_orphaned |= is_second || !copy.replicated;
             copy.is_ambiguous = copy.loser.is_none();
         }
     }

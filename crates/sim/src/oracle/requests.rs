@@ -7,7 +7,7 @@ use twinvol_mirror::{ClientId, Export, Extent, Reply, RequestError, RequestId};
 use super::Oracle;
 use super::copies::Listed;
 use super::version::Version;
-use super::writes::{NEVER, Pieces, Tick, Write};
+use super::writes::{BLANK, NEVER, Pieces, Tick, Write};
 use crate::content::{self, CELLS, WriteId, blocks_of};
 use crate::{Outcome, Side};
 
@@ -330,8 +330,8 @@ impl Oracle {
     /// `cell` held one of `shown`, so this client must never again see what was under them all.
     fn client_saw(&mut self, request: &Pending, cell: usize, shown: &[WriteId]) {
         let (writes, client) = (&self.writes, self.clients.entry(request.client).or_default());
-        let is_replaced = |&(old, _): &(WriteId, usize)| {
-            writes[old].acknowledged
+        let is_replaced = |&(old, piece): &(WriteId, usize)| {
+            (old == BLANK || request.volume.has.contains(piece))
                 && writes[old].over.iter().all(|&over| over < request.began)
                 && shown.iter().all(|&new| new != old && writes.may_cover(new, old, cell))
         };

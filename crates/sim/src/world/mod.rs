@@ -108,6 +108,8 @@ struct Machine {
     slow: bool,
     /// It hangs no more, but has yet to complete these operations.
     overdue: Vec<u64>,
+    /// When it last had no room.
+    full_at: Option<Duration>,
     /// Some operations may have been left half done.
     torn: bool,
     /// So many more of its syncs are each followed by an audit.
@@ -339,7 +341,11 @@ impl World {
             replies: effects.iter().any(|it| matches!(it, Effect::Reply { .. })),
             evicts: effects.iter().any(|effect| matches!(effect, Effect::DisconnectClients)),
             calm: self.now >= self.uneasy_until && self.has_no_fault(),
-            disk_is_sound: machine.disk_is_sound(),
+            // A node looks for room only now and then.
+            disk_is_sound: machine.disk_is_sound()
+                && machine
+                    .full_at
+                    .is_none_or(|at| self.now > at.max(self.uneasy_until) + Duration::from_secs(1)),
             peer_is_frozen: peer.paused
                 && self.now > peer.last_ran + self.setup.config.link_timeout,
         };
@@ -487,6 +493,7 @@ impl World {
             self.trace(format_args!("{side}'s disk fails an operation: {error}"));
         }
         if outcome == Err(DiskError::NoSpace) {
+            self.machines[side].full_at = Some(self.now);
             self.oracle.disk_filled(side);
         }
         self.deliver(side, Event::Disk { id, outcome });
