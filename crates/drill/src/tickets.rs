@@ -21,7 +21,8 @@ use crate::recorder::Recorder;
 use crate::stage::{Stage, Stuck};
 
 const BLOCK_BYTES: u32 = 4096;
-/// For each call of [`Tickets::during`], so that a fast machine does not fill the disk.
+/// In one call of [`Tickets::during`], sales slow to a trickle after this many, so that a fast
+/// machine does not fill the disk.
 const STOCK: u32 = 16_384;
 const SELLERS_PER_NODE: usize = 3;
 const BURST: u32 = 4;
@@ -63,16 +64,14 @@ impl Counter<'_> {
     }
 
     /// Until it is `closed`, or the connection ends.
-    fn sell(&self, node: Node, last: u32, closed: &AtomicBool) -> nbd::Result<()> {
+    fn sell(&self, node: Node, opened_at: u32, closed: &AtomicBool) -> nbd::Result<()> {
         let mut client = Client::connect(&self.depot.node(node).uri(), Duration::from_secs(5))?;
         let (sender, receiver) = client.halves();
         while self.selling[node].load(Relaxed) && !closed.load(Relaxed) {
-            let take = |next: u32| (next + BURST <= last).then_some(next + BURST);
-            let Ok(first) = self.next.fetch_update(Relaxed, Relaxed, take) else { break };
-            if last - first < STOCK / 2 {
-                // Make the rest last: slower and slower, as it runs out.
-                sleep(Duration::from_millis(10) * (STOCK / 2 / (last - first)).min(20));
-            }
+            let first = self.next.fetch_add(BURST, Relaxed);
+            // At full speed at first, and then ever more slowly.
+            let halves_sold = (first - opened_at) / (STOCK / 2);
+            sleep(Duration::from_millis([0, 10, 200][halves_sold.min(2) as usize]));
             let sent = self.recorder.now();
             for ticket in first..first + BURST {
                 let (offset, data) = (self.offset(ticket), &self.data(ticket));
@@ -105,9 +104,7 @@ impl<'a> Tickets<'a> {
     /// Keeps sellers ready during `work`. None sells until told to.
     pub(crate) fn during<T>(&self, work: impl FnOnce() -> T) -> T {
         let (counter, closed) = (&self.counter, &AtomicBool::new(false));
-        let spare = counter.depot.area.spare();
-        let room = u32::try_from((spare.end - spare.start) / u64::from(BLOCK_BYTES));
-        let last = (counter.next.load(Relaxed) + STOCK).min(room.unwrap_or(u32::MAX));
+        let opened_at = counter.next.load(Relaxed);
         NODES.into_iter().for_each(|node| self.sell_on(node, false));
         thread::scope(|scope| {
             let _stop = RaiseOnDrop(closed);
@@ -115,7 +112,7 @@ impl<'a> Tickets<'a> {
                 scope.spawn(move || {
                     while !closed.load(Relaxed) {
                         if counter.selling[node].load(Relaxed) {
-                            counter.sell(node, last, closed).ok();
+                            counter.sell(node, opened_at, closed).ok();
                         }
                         sleep(Duration::from_millis(2));
                     }

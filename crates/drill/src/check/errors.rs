@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::timeline::{Timeline, stops};
+use super::timeline::{Timeline, reunites, stops};
 use super::writes::Writes;
 use crate::promise::{Promise, Tally};
 use crate::record::{Action, Connection, Node, Outcome, Request, Round, State, Time, What, peer};
@@ -133,8 +133,4 @@ impl Judge<'_> {
 /// Takes the peer from `node`.
 fn parts(what: What, node: Node) -> bool {
     stops(what, peer(node)) || [What::Cut, What::Lossy, What::Pause(peer(node))].contains(&what)
-}
-
-fn reunites(what: What, node: Node) -> bool {
-    [What::Heal, What::Start(peer(node)), What::Resume(peer(node))].contains(&what)
 }

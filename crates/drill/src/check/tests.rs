@@ -439,6 +439,11 @@ fn a_node_that_is_behind_reads_nothing_old_while_linked() {
     let after = |state| says(says(behind.clone(), state).read(B, 1, OLD), State::Resyncing);
     after(State::Separated).breaks(&[]);
     after(State::Resyncing).breaks(&[ReadsThroughPeer]);
+
+    let meeting = behind.says_through_peer(B, State::Separated);
+    let ends = |story: Story| story.says_through_peer(B, State::Resyncing);
+    ends(meeting.clone().read(B, 1, OLD)).breaks(&[ReadsThroughPeer]);
+    ends(meeting.then(What::Cut).read(B, 1, OLD).then(What::Heal)).breaks(&[]);
 }
 
 #[test]

@@ -74,6 +74,9 @@ impl<'a> Timeline<'a> {
             through(before)
                 && through(after)
                 && before.separations == after.separations
+                // A link that is lost before it has begun to mirror is not counted as a separation.
+                && (before.state == State::Resyncing
+                    || self.during(before.start, after.end, |what| reunites(what, node)).is_none())
                 && self.during(before.start, after.end, |what| stops(what, node)).is_none()
         })
     }
@@ -172,6 +175,11 @@ impl<'a> Timeline<'a> {
 
 pub(super) fn stops(what: What, node: Node) -> bool {
     what == What::Kill(node) || what == What::PowerLoss(node)
+}
+
+/// Gives `node` its peer back.
+pub(super) fn reunites(what: What, node: Node) -> bool {
+    [What::Heal, What::Start(peer(node)), What::Resume(peer(node))].contains(&what)
 }
 
 fn separations(round: &Round) -> Vec<Range<Time>> {

@@ -17,6 +17,11 @@ pub(super) fn pause(stage: &Stage, cast: &Cast) -> Result<()> {
     overtake(stage, cast, || stage.pause(cast.victim), || stage.resume(cast.victim))
 }
 
+/// What was on its way to the peer arrives when the link heals, if it has not timed out.
+pub(super) fn cut(stage: &Stage, cast: &Cast) -> Result<()> {
+    overtake(stage, cast, || stage.cut(), || stage.heal())
+}
+
 pub(super) fn hang(stage: &Stage, cast: &Cast) -> Result<()> {
     let hang = || {
         stage.break_disk(cast.victim, Health::Hung);

@@ -65,6 +65,7 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("kill", processes::kill),
     scenario("pause", processes::pause),
     scenario("late-pause", late::pause),
+    scenario("late-cut", late::cut),
     scenario("late-hang", late::hang).long(),
     scenario("cut-resolve", decisions::cut_resolve),
     scenario("old-disk", disks::old_disk),
