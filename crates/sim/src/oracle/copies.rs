@@ -286,6 +286,7 @@ impl Oracle {
         if !merges.contains(&true) {
             next.may_have.clone_from(&winners.may_have);
         }
+        self.link.has_followed[side] = true;
         self.switched(side, next, Some(copy));
     }
 

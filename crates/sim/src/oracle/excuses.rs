@@ -8,7 +8,7 @@
 //! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or was bypassed by an earlier process | Nothing on the disk says so, and promise 2 forbids waiting |
 //! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay |
 //! | 5 | An abandoned write that its node had read may land after the peer's mirrored ones | It may have left before the news that its client had |
-//! | 6 | [`Oracle::passes_for_in_flight`] | A rollback and a crash leave the same bytes |
+//! | 6 | [`Oracle::passing_for_in_flight`] | A rollback and a crash leave the same bytes |
 //! | 7 | [`Oracle::may_copy_unasked`] | The same; and a replica whose source is gone must go somewhere |
 //! | 8 | [`Oracle::history_may_prove_nothing`] | Histories are bounded, and an operator's choice is in no ancestor |
 //! | 9 | [`Oracle::has_room_for_replica`] | A full disk takes nothing, and a depot must go on selling |
@@ -141,7 +141,11 @@ impl Oracle {
         watched.not_connected.set(state != State::Connected, tick);
         let is_troubled =
             [watched.failed, watched.full, watched.hung].iter().any(|s| s.since(tick));
-        assert!(is_troubled || state != State::Failed, "{side} has failed, but its disk has not");
+        assert!(
+            is_troubled || state != State::Failed,
+            "{side} has failed, but its disk has not: {:?}",
+            sight.node.problems()
+        );
         if is_troubled && sight.disk_is_sound && state != State::Failed {
             let is_full = sight.node.problems().iter().any(|(it, _)| *it == Problem::DiskFull);
             watched.full.set(is_full && watched.full.since(tick), tick);
@@ -158,18 +162,17 @@ impl Oracle {
 }
 
 impl Oracle {
-    /// Whether `news`, which one volume has and the other lacks, may leave it for a copy although
-    /// it was acknowledged: the other disk was rolled back in place over nothing but the last
-    /// mirrored writes, and its node may have written since.
-    pub(super) fn passes_for_in_flight(&self, news: &Pieces, ours: &Owed, theirs: &Owed) -> bool {
-        let recent: Pieces = self.writes.since(ours.confirmed).flat_map(|w| w.pieces()).collect();
+    /// What may leave our volume for a copy although it was acknowledged: the last mirrored writes,
+    /// if the other disk may have been rolled back in place, and its node has written since.
+    pub(super) fn passing_for_in_flight(&self, ours: &Owed, theirs: &Owed) -> Pieces {
         let mut their_news = theirs.volume.may_have.without(&ours.volume.has);
         their_news.remove(&ours.settled);
         their_news.keep(&self.counted);
-        self.since_level.replacement
-            && !theirs.copied
-            && !their_news.is_empty()
-            && news.without(&recent.without(&self.unlinked)).is_empty()
+        if !self.since_level.replacement || theirs.copied || their_news.is_empty() {
+            return Pieces::default();
+        }
+        let recent: Pieces = self.writes.since(ours.confirmed).flat_map(Write::pieces).collect();
+        recent.without(&self.unlinked)
     }
 
     pub(super) fn had_writes_in_flight(&self) -> bool {
@@ -188,6 +191,11 @@ impl Oracle {
     pub(super) fn history_may_prove_nothing(&self) -> bool {
         let since = &self.since_level;
         since.promotion || self.may_have_forgotten() || (since.replacement && self.rewritten)
+    }
+
+    /// Whether the bitmaps may say nothing about the peer's disk, so that all data must be compared.
+    pub(super) fn marks_may_be_void(&self) -> bool {
+        self.since_level.replacement || self.since_level.promotion || self.may_have_forgotten()
     }
 
     /// Every generation has a write.
@@ -249,7 +257,7 @@ impl Oracle {
                     let is_since = stall.is_some_and(|stall| write.over[write.side] > stall.began);
                     let is_apart =
                         self.counted.contains(piece) && !watched.disk.settled.contains(piece);
-                    Some(id) != request.write && ((is_since && write.side != side) || is_apart)
+                    (is_since && write.side != side) || is_apart
                 };
                 request.write.is_some() && stall.is_some() && pieces.any(is_news)
             }

@@ -54,15 +54,15 @@ pub(super) struct Link {
     pub(super) began: Tick,
     /// A node has said that the two serve one volume.
     pub(super) shared: bool,
-    /// It has served through its peer.
-    has_followed: [bool; 2],
+    /// It has served through its peer, or has lost a decision.
+    pub(super) has_followed: [bool; 2],
     /// It has taken in what was in flight on its peer.
     joined: [bool; 2],
     /// What a node that has let go of the link had then. Its peer may not know yet.
     parted: [Option<Owed>; 2],
     /// Its volume is no longer the one that was on this link.
     pub(super) left_behind: [bool; 2],
-    /// See [`Oracle::passes_for_in_flight`].
+    /// See [`Oracle::passing_for_in_flight`].
     pub(super) waived: Pieces,
     /// Each node's count of resync bytes when it got the link.
     sent_before: [u64; 2],
@@ -90,11 +90,11 @@ impl Oracle {
         if claims.diverged && !was.diverged {
             self.check_divergence();
         }
-        if claims.sharing && !self.link.shared {
-            self.check_one_sided(side);
+        self.link.shared |= claims.sharing;
+        if claims.through_peer && !std::mem::replace(&mut self.link.has_followed[side], true) {
+            self.check_may_follow(side);
         }
         if self.nodes[side].link.is_some() && !self.link.left_behind[side] {
-            self.link.has_followed[side] |= claims.through_peer;
             self.take_from_peer(side, was, sight.link.is_none());
         }
         self.follow_live_writes(side);
@@ -189,7 +189,7 @@ impl Oracle {
         self.widen_open_reads(side);
         self.forget_what_clients_saw();
         let watched = &mut self.nodes[side];
-        (watched.as_guest, watched.told_old) = (Pieces::default(), false);
+        (watched.as_guest, watched.told_old, watched.must_find_peer) = Default::default();
         if std::mem::take(&mut watched.disk.empty) {
             watched.disk.volume.may_have.extend(self.writes[BLANK].pieces());
             watched.disk.volume.ruled_out = Pieces::default();
@@ -244,8 +244,10 @@ impl Oracle {
                 served.ruled_out.clone_from(&peers.volume.ruled_out);
             }
             served.receive(&peers.volume);
-            served.has.add(&peers.volume.has);
-            served.has.remove(&self.link.waived);
+            if watched.claims.connected || self.link.has_followed.contains(&true) {
+                served.has.add(&peers.volume.has);
+                served.has.remove(&self.link.waived);
+            }
         } else {
             served.has.add(&watched.as_guest);
         }
@@ -275,26 +277,20 @@ impl Oracle {
         }
     }
 
-    /// The nodes begin to serve one volume, so at most one may have writes that the other lacks.
-    fn check_one_sided(&mut self, side: Side) {
-        self.link.shared = true;
-        let theirs = self.peers(side).unwrap_or_else(|| panic!("{side} mirrors with nobody"));
-        let (ours, theirs) = (&self.nodes[side].disk, theirs.clone());
-        let news = [(ours, &theirs), (&theirs, ours)].map(|(ours, theirs)| {
-            let news = ours.volume.has.without(&theirs.volume.may_have);
-            let waived = self.passes_for_in_flight(&news, ours, theirs);
-            (news, waived)
-        });
-        let is_decided = !self.orders.is_empty() || self.config.auto_merge;
-        if let [(ours, false), (theirs, false)] = &news {
-            assert!(
-                ours.is_empty() || theirs.is_empty() || is_decided,
-                "both wrote, and nobody has decided, yet {side} mirrors: {} against {}",
-                self.writes.describe(ours),
-                self.writes.describe(theirs)
-            );
-        }
-        news.iter().filter(|(_, waived)| *waived).for_each(|(news, _)| self.link.waived.add(news));
+    /// `side` gives way to its peer without an operator, so the peer must have all that it has.
+    fn check_may_follow(&mut self, side: Side) {
+        let theirs = self.peers(side).unwrap_or_else(|| panic!("{side} follows nobody"));
+        let ours = &self.nodes[side].disk;
+        let mut waived = self.passing_for_in_flight(ours, theirs);
+        waived.keep(&ours.volume.has.without(&theirs.volume.has));
+        let news = ours.volume.has.without(&theirs.volume.may_have).without(&waived);
+        let lacked = || self.writes.describe(&news);
+        assert!(
+            news.is_empty(),
+            "{side} follows its peer, which lacks the acknowledged {}",
+            lacked()
+        );
+        self.link.waived = waived;
     }
 
     /// Widens `side`'s volume by what this turn may have brought it.
@@ -306,36 +302,40 @@ impl Oracle {
         let Some(peers) = self.peers(side).filter(|_| self.link.shared || may_have_merged) else {
             return;
         };
-        let mut theirs = peers.volume.clone();
-        theirs.may_have.remove(&self.link.waived);
         let has_switched = was.through_peer && !claims.through_peer && claims.sharing;
-        let may_have_switched = was.through_peer && leaving && watched.history_moved;
-        let is_level = [was, claims].iter().any(|it| it.sharing && !it.through_peer);
-        if is_level || may_have_merged || (may_have_switched && !claims.behind) {
-        } else if was.through_peer || claims.through_peer {
+        let may_have_switched = has_switched
+            || (was.through_peer && leaving && !claims.behind && watched.history_moved);
+        let is_behind = (was.through_peer || claims.through_peer) && !may_have_switched;
+        let takes_writes = was.sharing || claims.sharing || self.link.has_followed[side.peer()];
+        let mut theirs = peers.volume.clone();
+        if is_behind {
             // Fetching never touches the volume. A write of part of a block brings the rest of it.
             let open = watched.requests.values().filter_map(|pending| pending.write);
             let edges = open.flat_map(|write| self.writes[write].edges());
             theirs.may_have.keep(&edges.flat_map(|block| self.writes.pieces_in(block)).collect());
-        } else if leaving || self.link.has_followed[side.peer()] {
+        } else if !may_have_switched && !may_have_merged {
+            // What the peer has acknowledged already can come only by a switch.
             theirs.may_have.remove(&theirs.has);
-        } else {
-            return;
+            if !takes_writes && !leaving {
+                return;
+            }
         }
         theirs.ruled_out.keep(&theirs.may_have);
-        let watched = &mut self.nodes[side];
-        if has_switched || may_have_switched {
-            watched.disk.before.push((None, watched.disk.volume.clone()));
+        let disk = &mut self.nodes[side].disk;
+        if may_have_switched || (may_have_merged && !was.merging) {
+            disk.before.push((None, disk.volume.clone()));
         }
-        if has_switched || !is_level || !std::mem::replace(&mut self.link.joined[side], true) {
-            watched.disk.volume.admit(&theirs);
+        let is_new_version = is_behind || may_have_switched || may_have_merged;
+        if is_new_version || !std::mem::replace(&mut self.link.joined[side], true) {
+            disk.volume.admit(&theirs);
         } else {
-            watched.disk.volume.receive(&theirs);
+            disk.volume.receive(&theirs);
         }
         if has_switched {
-            watched.as_guest = Pieces::default();
-            watched.disk.volume.has.add(&theirs.has);
-            watched.disk.volume.has.remove(&self.link.waived);
+            disk.volume.has.add(&theirs.has);
+            disk.volume.has.remove(&self.link.waived);
+            disk.volume.may_have.remove(&self.link.waived.without(&theirs.may_have));
+            self.nodes[side].as_guest = Pieces::default();
         }
     }
 
@@ -404,7 +404,7 @@ impl Oracle {
     /// Only blocks that changed or were in flight are sent, each once on a link.
     fn check_resync_size(&self, side: Side, sent_bytes: u64) {
         let sent = (sent_bytes - self.link.sent_before[side]) / BLOCK_BYTES as u64;
-        if sent == 0 || self.since_level.replacement || self.since_level.promotion {
+        if sent == 0 || self.marks_may_be_void() {
             return;
         }
         let written = self.writes.since(self.link.confirmed).flat_map(|w| blocks_of(&w.cells));

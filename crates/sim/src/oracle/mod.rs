@@ -138,6 +138,8 @@ pub(crate) struct Oracle {
     /// Some volume may have been made by a merge or a promotion.
     rewritten: bool,
     has_had_a_backup: bool,
+    /// When an operator last had a volume replaced.
+    overruled_at: Tick,
     copies: BTreeMap<CopyId, Image>,
     /// For each copy, the commands to release it that have not been refused.
     releases: BTreeMap<CopyId, u32>,
@@ -169,6 +171,7 @@ impl Oracle {
             orders: Vec::new(),
             rewritten: setup.config.auto_merge,
             has_had_a_backup: false,
+            overruled_at: 0,
             copies: BTreeMap::new(),
             releases: BTreeMap::new(),
             damage: Vec::new(),

@@ -124,6 +124,7 @@ impl Oracle {
 
     /// An operator has had a volume replaced under its clients, so they may see blocks go back.
     pub(super) fn forget_what_clients_saw(&mut self) {
+        self.overruled_at = self.tick;
         self.clients.values_mut().for_each(|client| client.replaced = Pieces::default());
         let open = self.nodes.iter_mut().flat_map(|watched| watched.requests.values_mut());
         open.for_each(|pending| pending.replaced = Pieces::default());
@@ -331,7 +332,8 @@ impl Oracle {
     fn client_saw(&mut self, request: &Pending, cell: usize, shown: &[WriteId]) {
         let (writes, client) = (&self.writes, self.clients.entry(request.client).or_default());
         let is_replaced = |&(old, piece): &(WriteId, usize)| {
-            (old == BLANK || request.volume.has.contains(piece))
+            request.began > self.overruled_at
+                && (old == BLANK || request.volume.has.contains(piece))
                 && writes[old].over.iter().all(|&over| over < request.began)
                 && shown.iter().all(|&new| new != old && writes.may_cover(new, old, cell))
         };
