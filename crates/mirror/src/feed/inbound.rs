@@ -61,6 +61,10 @@ impl Inbound {
         self.has_switched
     }
 
+    pub(crate) fn applied(&self) -> Option<u64> {
+        self.has_started().then_some(self.applied)
+    }
+
     pub(crate) fn committed(&self) -> u64 {
         self.committed
     }

@@ -24,15 +24,11 @@ impl Node {
                     .push(Effect::Reply { id: caller.id, result: Err(RequestError::Unavailable) });
             }
             Request::Write { offset, data } => {
-                writes.push(versions, out, origin, Span { offset, body: Body::Data(data) }, false)
+                writes.push(versions, out, origin, Span { offset, body: Body::Data(data) }, None)
             }
-            Request::Zero { offset, length } => writes.push(
-                versions,
-                out,
-                origin,
-                Span { offset, body: Body::Zeros(length) },
-                false,
-            ),
+            Request::Zero { offset, length } => {
+                writes.push(versions, out, origin, Span { offset, body: Body::Zeros(length) }, None)
+            }
             Request::Read { export, offset, length } => reads.push(
                 versions,
                 out,

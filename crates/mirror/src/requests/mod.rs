@@ -1,9 +1,11 @@
 //! The clients' path: from a request to its reply.
 //!
 //! `writes` and `reads` hold the requests that are under way, be they this node's clients' or the
-//! peer's. `edges` finds the rest of a block that a write covers in part.
+//! peer's. `edges` finds the rest of a block that a write covers in part. `late` keeps a write that
+//! nobody waits for from landing on a newer one.
 
 mod edges;
+mod late;
 mod origin;
 mod reads;
 mod writes;

@@ -11,18 +11,16 @@
 //! A write that a cut interrupts was logged as mirrored, which does not say "this side wrote".
 //! So it is never acknowledged as it stands: `interrupt` queues it to be applied again.
 //!
-//! A write that nobody waits for must not land on top of a newer one. So it is dropped when its
-//! client goes, unless it has its place in the order. But a client may also have given up unseen
-//! while this node stood still. A write from before that is *late*, and the leader refuses it if its
-//! own clients have written those blocks alone.
+//! A write is dropped when its client goes, unless it has its place in the order. `late` has the rest.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_store::{Block, BlockSet, Room, Ticket};
+use twinvol_store::{Block, Room, Set, Ticket};
 
 use super::edges::Edges;
+use super::late::{Judgement, Late};
 use super::origin::Origin;
 use crate::api::{ClientId, Lane, LinkLoss, Notice, RequestError, RequestId};
 use crate::change::{Change, Span, overlap};
@@ -30,10 +28,7 @@ use crate::feed::Outbound;
 use crate::out::Out;
 use crate::reader::{Job, Reader};
 use crate::versions::Versions;
-use crate::wire::{ClientMessage, require};
-
-/// Late writes come at the very start of a session. After this long, none is taken at all.
-const CONTESTED_FOR: Duration = Duration::from_secs(60);
+use crate::wire::{ClientMessage, Forwarded, require};
 
 /// Where writes go now.
 pub(crate) enum Route<'a> {
@@ -53,8 +48,8 @@ struct Write {
     arrived: Duration,
     /// What was last read of the blocks that it covers in part.
     edges: Vec<Block>,
-    /// The peer says so.
-    is_late: bool,
+    /// What the peer said of it, until that has been looked at.
+    unjudged: Option<Forwarded>,
     is_abandoned: bool,
 }
 
@@ -74,8 +69,8 @@ struct Applied {
 #[derive(Default)]
 pub(crate) struct Writes {
     queue: VecDeque<Write>,
-    /// By token: waiting for the disk to read an edge.
-    reading: BTreeMap<u64, Write>,
+    /// By token: waiting for the disk to read an edge, or for the peer to say that it is awaited.
+    parked: BTreeMap<u64, Write>,
     /// By token: waiting for the leader.
     forwarded: BTreeMap<u64, Write>,
     tokens: u64,
@@ -86,10 +81,11 @@ pub(crate) struct Writes {
     /// Writes that a cut interrupted, until their reply. Reads of their blocks wait: they might
     /// otherwise see such a write, then an older one applied again, and then the first once more.
     interrupted: Vec<(RequestId, Range<u32>)>,
-    /// Our clients' writes from before this are late.
-    late_before: Duration,
-    /// Where the peer's late writes are refused, and until when that is remembered.
-    contested: Option<(BlockSet, Duration)>,
+    late: Late,
+    /// See [`Self::end_turn`].
+    seen: Option<u64>,
+    asked: Vec<u64>,
+    to_answer: Vec<u64>,
     has_refused_late: bool,
 }
 
@@ -100,7 +96,7 @@ impl Writes {
         out: &mut Out,
         origin: Origin,
         span: Span,
-        is_late: bool,
+        unjudged: Option<Forwarded>,
     ) {
         if !span.fits(versions.volume_blocks()) {
             origin.reply_to_write(out, Err(RequestError::OutOfRange));
@@ -113,7 +109,7 @@ impl Writes {
                 span,
                 arrived,
                 edges,
-                is_late,
+                unjudged,
                 is_abandoned: false,
             });
         }
@@ -127,17 +123,17 @@ impl Writes {
         woke_at: Duration,
         leads: bool,
     ) {
-        (self.late_before, self.has_refused_late) = (woke_at, false);
-        self.contested = leads.then(|| (versions.changed().clone(), now + CONTESTED_FOR));
+        self.late.begin(now, woke_at, leads.then(|| versions.changed()));
+        self.has_refused_late = false;
         // Their disk may be the reason why there is a new session.
-        std::mem::take(&mut self.reading)
+        std::mem::take(&mut self.parked)
             .into_values()
             .rev()
             .for_each(|write| self.queue.push_front(write));
     }
 
     fn unapplied(&self) -> impl Iterator<Item = &Write> {
-        self.forwarded.values().chain(self.reading.values()).chain(&self.queue)
+        self.forwarded.values().chain(self.parked.values()).chain(&self.queue)
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -146,12 +142,13 @@ impl Writes {
     }
 
     fn is_late(&self, write: &Write) -> bool {
-        matches!(write.origin, Origin::Client(caller) if caller.sent_after < self.late_before)
+        matches!(write.origin, Origin::Client(caller) if self.late.is_late(caller.sent_after))
     }
 
-    /// The leader has yet to judge one.
-    pub(crate) fn has_late(&self) -> bool {
-        self.unapplied().any(|write| self.is_late(write))
+    /// The volume is about to become the replica, or a merge with it.
+    pub(crate) fn switching(&mut self, versions: &Versions, now: Duration) {
+        let replica = versions.replica().expect("it is whole");
+        self.late.switching(now, versions.set(Set::Changed(replica)));
     }
 
     /// Some write that is on one disk only has yet to be acknowledged.
@@ -193,7 +190,7 @@ impl Writes {
         reader: &mut Reader,
         mut route: Route,
     ) -> Result<(), LinkLoss> {
-        self.contested.take_if(|(_, until)| out.now >= *until);
+        self.late.expire(out.now);
         while let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) {
             let room = if let Route::Forward = route {
                 Room::Yes
@@ -205,23 +202,68 @@ impl Writes {
                 (Room::No, Route::Lead { yields: true, .. }) => return Err(LinkLoss::DiskFull),
                 (Room::Yes | Room::No, _) => {}
             }
-            let write = self.queue.pop_front().expect("it was just seen");
-            let is_contested = |(blocks, _): &(BlockSet, _)| blocks.intersects(write.span.blocks());
-            if room == Room::No {
-                self.finish(out, write, Err(RequestError::NoSpace));
-            } else if write.is_late && self.contested.as_ref().is_none_or(is_contested) {
-                self.finish(out, write, Err(RequestError::Overtaken));
-            } else {
-                self.start(versions, out, reader, &mut route, write);
+            let mut write = self.queue.pop_front().expect("it was just seen");
+            match self.judge(&mut write) {
+                _ if room == Room::No => self.finish(out, write, Err(RequestError::NoSpace)),
+                Judgement::Refuse => self.finish(out, write, Err(RequestError::Overtaken)),
+                Judgement::Ask => {
+                    let token = write.origin.token().expect("it was forwarded");
+                    out.send(Lane::Writes, ClientMessage::Ask { token });
+                    self.tokens += 1;
+                    self.parked.insert(self.tokens, write);
+                }
+                Judgement::Apply => self.start(versions, out, reader, &mut route, write),
             }
         }
         Ok(())
     }
 
-    /// Nobody here can tell whether a forwarded write is still awaited, so it keeps its place while
-    /// its edges are read.
+    fn judge(&self, write: &mut Write) -> Judgement {
+        match (write.origin, write.unjudged.take()) {
+            (Origin::Client(caller), _) => {
+                self.late.judge_own(caller.sent_after, write.span.blocks())
+            }
+            (_, Some(forwarded)) => self.late.judge_forwarded(forwarded, write.span.blocks()),
+            (_, None) => Judgement::Apply,
+        }
+    }
+
+    /// On a follower: the leader asks whether this write is still awaited.
+    pub(crate) fn asked(&mut self, token: u64) {
+        self.asked.push(token);
+    }
+
+    /// On a follower that has `seen` so many writes of the feed. The driver looks at the clients
+    /// before it reads the link, so only the next turn knows who was still there after this one's news.
+    pub(crate) fn end_turn(&mut self, out: &mut Out, seen: Option<u64>) {
+        self.seen = seen;
+        for token in std::mem::replace(&mut self.to_answer, std::mem::take(&mut self.asked)) {
+            let is_awaited = self.forwarded.get(&token).is_some_and(|write| !write.is_abandoned);
+            out.send(Lane::Writes, ClientMessage::Awaited { token, is_awaited });
+        }
+        out.goes_on |= !self.to_answer.is_empty();
+    }
+
+    pub(crate) fn answered(
+        &mut self,
+        out: &mut Out,
+        token: u64,
+        is_awaited: bool,
+    ) -> Result<(), LinkLoss> {
+        let found =
+            self.parked.extract_if(.., |_, write| write.origin.token() == Some(token)).next();
+        let (_, write) = found.ok_or(LinkLoss::BadMessage)?;
+        if is_awaited {
+            self.queue.push_front(write);
+        } else {
+            self.finish(out, write, Err(RequestError::Abandoned));
+        }
+        Ok(())
+    }
+
+    /// A forwarded write keeps its place while it is parked, since its client may go unseen.
     fn would_overtake(&self, write: &Write) -> bool {
-        self.reading.values().any(|earlier| {
+        self.parked.values().any(|earlier| {
             earlier.origin.token().is_some()
                 && overlap(&earlier.span.blocks(), &write.span.blocks())
         })
@@ -229,8 +271,9 @@ impl Writes {
 
     fn forward(&mut self, out: &mut Out, write: Write) {
         self.tokens += 1;
-        let (token, span, late) = (self.tokens, write.span.clone(), self.is_late(&write));
-        out.send(Lane::Writes, ClientMessage::Write { token, span, late });
+        let (token, span) = (self.tokens, write.span.clone());
+        let forwarded = Forwarded { is_late: self.is_late(&write), seen: self.seen };
+        out.send(Lane::Writes, ClientMessage::Write { token, span, forwarded });
         self.forwarded.insert(token, write);
     }
 
@@ -253,7 +296,7 @@ impl Writes {
             Edges::OnDisk(entries) => {
                 self.tokens += 1;
                 reader.start(versions, entries, Job::Edges(self.tokens));
-                self.reading.insert(self.tokens, write);
+                self.parked.insert(self.tokens, write);
             }
             Edges::Damaged => self.finish(out, write, Err(RequestError::Unavailable)),
         }
@@ -273,9 +316,6 @@ impl Writes {
             Route::Alone(feed) => {
                 versions.write_alone(&change);
                 feed.iter_mut().for_each(|feed| feed.wrote_alone(blocks.clone()));
-                if let Some((contested, _)) = self.contested.as_mut().filter(|_| token.is_none()) {
-                    contested.insert_range(blocks.clone());
-                }
                 (None, Some(write))
             }
             Route::Lead { feed, .. } => {
@@ -284,12 +324,15 @@ impl Writes {
             }
             Route::Forward => unreachable!("it has been forwarded"),
         };
+        if token.is_none() {
+            self.late.wrote(number, blocks.clone());
+        }
         let (ticket, mirrored_at) = (versions.ticket(), number.map(|_| now));
         self.applied.push_back(Applied { blocks, ticket, number, mirrored_at, write });
     }
 
     pub(crate) fn edges_read(&mut self, token: u64, blocks: Vec<Block>) {
-        if let Some(mut write) = self.reading.remove(&token) {
+        if let Some(mut write) = self.parked.remove(&token) {
             write.edges.retain(|old| blocks.iter().all(|new| new.number != old.number));
             write.edges.extend(blocks);
             self.queue.push_front(write);
@@ -339,11 +382,6 @@ impl Writes {
     ) -> Result<(), LinkLoss> {
         let write = self.forwarded.remove(&token).ok_or(LinkLoss::BadMessage)?;
         require(result != Err(RequestError::Overtaken) || self.is_late(&write))?;
-        if result == Err(RequestError::Overtaken)
-            && !std::mem::replace(&mut self.has_refused_late, true)
-        {
-            out.notice(Notice::LateWritesRefused);
-        }
         match after.filter(|_| result.is_ok()) {
             Some(ticket) => {
                 let write = Some(write);
@@ -386,6 +424,11 @@ impl Writes {
     fn finish(&mut self, out: &mut Out, write: Write, result: Result<(), RequestError>) {
         if let Origin::Client(caller) = write.origin {
             self.interrupted.retain(|(id, _)| *id != caller.id);
+            if result == Err(RequestError::Overtaken)
+                && !std::mem::replace(&mut self.has_refused_late, true)
+            {
+                out.notice(Notice::LateWritesRefused);
+            }
         }
         write.origin.reply_to_write(out, result);
     }
@@ -398,22 +441,23 @@ impl Writes {
         for write in applied.chain(self.forwarded.values_mut()) {
             write.is_abandoned |= is_theirs(write);
         }
-        let reading =
-            self.reading.extract_if(.., |_, write| is_theirs(write)).map(|(_, write)| write);
+        let parked =
+            self.parked.extract_if(.., |_, write| is_theirs(write)).map(|(_, write)| write);
         let (mut dropped, kept): (VecDeque<_>, _) = self.queue.drain(..).partition(is_theirs);
-        dropped.extend(reading);
+        dropped.extend(parked);
         self.queue = kept;
         dropped.into_iter().for_each(|write| self.finish(out, write, Err(error)));
     }
 
     fn take_unapplied(&mut self) -> impl Iterator<Item = Write> + use<> {
-        let (reading, queue) = (std::mem::take(&mut self.reading), std::mem::take(&mut self.queue));
-        reading.into_values().chain(queue)
+        let (parked, queue) = (std::mem::take(&mut self.parked), std::mem::take(&mut self.queue));
+        parked.into_values().chain(queue)
     }
 
     /// The session has ended. Returns how many of our clients' writes were in flight.
     pub(crate) fn interrupt(&mut self, out: &mut Out) -> usize {
-        self.contested = None;
+        self.late.end();
+        (self.seen, self.asked, self.to_answer) = Default::default();
         let mut again = Vec::new();
         for applied in &mut self.applied {
             applied.write.take_if(|write| write.origin.client().is_none());

@@ -5,13 +5,13 @@ use twinvol_store::Room;
 use super::decision::{Asked, Decision, Stage};
 use super::state::{Session, send_in_order};
 use crate::api::{
-    Act, Answer, Asker, CommandId, DivergenceId, LinkLoss, LosersClients, Means, Refusal,
-    Resolution,
+    Answer, Asker, CommandId, DivergenceId, LinkLoss, LosersClients, Means, Refusal, Resolution,
 };
+use crate::meeting::Met;
 use crate::out::Out;
 use crate::parts::Parts;
 use crate::verdict::Verdict;
-use crate::versions::{Union, Versions};
+use crate::versions::{MAX_COPIES, Resolved, Union, Versions};
 use crate::wire::{Choice, DecisionMessage, Ordered, require, twins};
 
 fn means(choice: &Choice) -> Means {
@@ -197,6 +197,7 @@ impl Session {
                 if it.choice.merge {
                     parts.versions.peer_merged();
                 }
+                parts.versions.winner_knows();
                 self.finish(&mut parts.out);
             }
             _ => return Err(LinkLoss::BadMessage),
@@ -236,8 +237,10 @@ impl Session {
             decision.finish_building(versions);
         }
         let has_clients = *clients > 0 && !keep_clients && !disconnect_clients;
-        let overlaps = decision.union.as_ref().is_some_and(|union| union.overlaps(versions));
-        if has_clients || (automatic && overlaps) {
+        let has_many_copies = versions.catalogue().copies().len() >= MAX_COPIES;
+        let needs_operator =
+            |union: &Union| union.overlaps(versions) || (has_many_copies && union.has_suspects());
+        if has_clients || (automatic && decision.union.as_ref().is_some_and(needs_operator)) {
             let (node, clients) = (versions.ledger().identity.node.clone(), *clients);
             let refusal = has_clients.then_some(Refusal::LoserHasClients { node, clients });
             self.decisions.abandon(versions, out, refusal.clone());
@@ -264,6 +267,7 @@ impl Session {
     fn lose(&mut self, parts: &mut Parts) {
         let (versions, decision) =
             (&mut parts.versions, self.decisions.current.as_mut().expect("the caller saw it"));
+        parts.writes.switching(versions, parts.out.now);
         decision.copy = match decision.union.take() {
             Some(union) => {
                 decision.generation = union.generation(versions);
@@ -271,7 +275,7 @@ impl Session {
             }
             None => versions.switch_to_replica(Means::Resolve),
         };
-        decision.record(versions, &self.met.peer);
+        decision.record(versions, &self.met);
         decision.stage = Stage::Switching(versions.ticket());
         self.inbound.as_mut().expect("it is whole").switched();
         (self.outbound, self.met.verdict) = (None, Verdict::Follow(self.met.verdict.rule()));
@@ -307,13 +311,14 @@ impl Session {
         decision.copy = listing.as_ref().map(|listing| listing.id);
         listing.into_iter().for_each(|listing| versions.learn_copy(listing, true));
         if let Some(union) = decision.union.take() {
+            parts.writes.switching(versions, parts.out.now);
             union.switch(versions, generation.as_ref(), means(&decision.choice));
             parts.reads.caught_up();
         } else {
             versions.peer_switched();
             versions.leave_replica();
         }
-        decision.record(versions, &self.met.peer);
+        decision.record(versions, &self.met);
         decision.stage = Stage::Switching(versions.ticket());
         (self.inbound, self.met.verdict) = (None, Verdict::Lead(self.met.verdict.rule()));
         Ok(())
@@ -369,21 +374,18 @@ impl Decision {
         }
     }
 
-    fn record(&self, versions: &mut Versions, peer: &str) {
+    fn record(&self, versions: &mut Versions, met: &Met) {
         if self.choice.automatic {
             return;
         }
-        let (ours, theirs) = (versions.ledger().identity.node.clone(), peer.to_owned());
-        let (winner, loser) = if self.we_win { (ours, theirs) } else { (theirs, ours) };
-        let listing =
-            self.copy.and_then(|id| versions.catalogue().get(id)).map(|copy| &copy.listing);
-        versions.audit(Act::Resolve {
+        let loser = if self.we_win { met.theirs } else { met.ours };
+        let copy = self.copy.and_then(|id| versions.catalogue().get(id));
+        versions.record_decision(Resolved {
+            id: loser.wrote.map_or(0, |first| first.generation),
+            we_won: self.we_win,
             asker: self.choice.asker.clone().map(Into::into),
-            winner,
-            loser,
             merge: self.choice.merge,
-            copy: self.copy.map(|id| id.to_string()),
-            copy_blocks: listing.map_or(0, |listing| listing.changed_blocks),
+            copy: copy.map(|copy| (copy.listing.id, copy.listing.changed_blocks)),
         });
     }
 }

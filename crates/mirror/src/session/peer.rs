@@ -15,9 +15,10 @@ use crate::parts::Parts;
 use crate::reader::SessionJob;
 use crate::requests::{Origin, Read, Wants};
 use crate::resync::Receiver;
-use crate::versions::Versions;
+use crate::versions::{Resolved, Versions};
 use crate::wire::{
-    ClientMessage, DiskState, FeedMessage, Message, Ordered, Pulse, ResyncMessage, Target, require,
+    ClientMessage, Decided, DiskState, FeedMessage, Message, Ordered, Pulse, ResyncMessage, Target,
+    require,
 };
 
 impl Session {
@@ -39,6 +40,12 @@ impl Session {
             Message::Copies(message) if has_disk => {
                 let feed = self.outbound.as_mut().filter(|feed| feed.is_level());
                 self.copies.receive(versions, feed, message)?;
+            }
+            Message::Decided(decided) if has_disk => {
+                let Decided { id, asker, merge, copy } = *decided;
+                let (asker, copy) =
+                    (asker.map(Into::into), copy.map(|(id, blocks)| (id.into(), blocks)));
+                versions.record_decision(Resolved { id, we_won: true, asker, merge, copy });
             }
             Message::Repair(message) => reader.receive(versions, out, message)?,
             Message::Verify(message) if has_feed => {
@@ -72,10 +79,17 @@ impl Session {
     ) -> Result<(), LinkLoss> {
         let Parts { versions, out, writes, reads, .. } = parts;
         let (token, result, is_changed) = match message {
-            ClientMessage::Write { token, span, late } => {
+            ClientMessage::Write { token, span, forwarded } => {
                 require(self.leads())?;
-                writes.push(versions, out, Origin::Peer(token), span, late);
+                writes.push(versions, out, Origin::Peer(token), span, Some(forwarded));
                 return Ok(());
+            }
+            ClientMessage::Ask { token } => {
+                writes.asked(token);
+                return Ok(());
+            }
+            ClientMessage::Awaited { token, is_awaited } => {
+                return writes.answered(out, token, is_awaited);
             }
             ClientMessage::Written { token, result } => {
                 // This node is about to acknowledge a write that its own volume lacks.
@@ -296,14 +310,14 @@ impl Session {
         let Some(feed) = self.inbound.as_mut().filter(|feed| follows && feed.can_switch()) else {
             return Ok(());
         };
-        // Once it hears of the switch, the leader forgets which blocks it wrote alone.
-        if writes.has_late() || versions.has_too_many_copies_to_switch() {
+        if versions.has_too_many_copies_to_switch() {
             return Ok(());
         }
         // Whatever the verdict was, this node's own history has the last word.
         if !versions.replica_tip().is_some_and(|tip| versions.is_within(tip)) {
             return Err(LinkLoss::MeetAgain);
         }
+        writes.switching(versions, out.now);
         versions.switch_to_replica(Means::Resync);
         feed.switched();
         reads.caught_up();
@@ -314,6 +328,7 @@ impl Session {
     /// After clients are served: sends their writes, and does the work that none is waiting for.
     pub(crate) fn send_out(&mut self, parts: &mut Parts, heartbeat_is_due: bool) {
         self.note_own_writes();
+        parts.writes.end_turn(&mut parts.out, self.inbound.as_ref().and_then(Inbound::applied));
         let (is_busy, volumes_are_level) =
             (self.clients_are_writing(parts.out.now), self.volumes_are_level());
         let Parts { versions, out, reader, pacing, .. } = parts;
@@ -339,6 +354,7 @@ impl Session {
         self.total_blocks = self.progress(&parts.versions).1;
         if is_level && !self.was_level {
             parts.out.notice(Notice::Level);
+            parts.versions.winner_knows();
             parts
                 .versions
                 .audit(Act::Level { moved_blocks: std::mem::take(&mut self.total_blocks) });

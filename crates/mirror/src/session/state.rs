@@ -17,8 +17,8 @@ use crate::parts::Parts;
 use crate::requests::Route;
 use crate::resync::{Receiver, Sender};
 use crate::verdict::Verdict;
-use crate::versions::{MAX_COPIES, Versions};
-use crate::wire::{DiskState, Ordered, Pulse, Standing};
+use crate::versions::{MAX_COPIES, Resolved, Versions};
+use crate::wire::{Decided, DiskState, Message, Ordered, Pulse, Standing};
 
 pub(crate) struct Session {
     /// Its verdict changes with a decision.
@@ -73,6 +73,12 @@ impl Session {
         }
         if follows && !is_fed {
             out.notice(Notice::ServingThroughPeer);
+        }
+        if let Some(lost) = versions.lost_decision().filter(|_| theirs.disk != DiskState::Out) {
+            let Resolved { id, asker, merge, copy, .. } = lost.clone();
+            let (asker, copy) =
+                (asker.map(Into::into), copy.map(|(id, blocks)| (id.into(), blocks)));
+            out.send(Lane::Control, Message::Decided(Box::new(Decided { id, asker, merge, copy })));
         }
         reads.restart();
         writes.begin(versions, out.now, woke_at, leads);

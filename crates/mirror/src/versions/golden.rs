@@ -3,7 +3,7 @@
 use twinvol_store::VersionId;
 
 use super::catalogue::{Copy, Listing};
-use super::notes::{Ledger, encode};
+use super::notes::{Ledger, Resolved, encode};
 use super::progress::{Doubt, Finding, Mirrored, Progress, Replica, Step};
 use crate::api::{Act, Asker, CopyId, Deed, Identity, LinkLoss, Means, Outcome, Rule};
 use crate::golden::{assert_unchanged, generation, stamp, tip};
@@ -19,6 +19,13 @@ fn the_golden_notes_of_format_2_are_unchanged() {
         outdated: false,
         home: Some(2),
         last_own_write_unix_seconds: Some(3),
+        decision: Some(Resolved {
+            id: 4,
+            we_won: true,
+            asker: None,
+            merge: false,
+            copy: Some((CopyId(5), 6)),
+        }),
     };
     let doubt = |finding| Doubt { stamp: stamp(30), blocks: 33..34, common: true, finding };
     let replica = Replica {

@@ -113,7 +113,31 @@ impl Versions {
         id
     }
 
-    pub(super) fn make_doubt_copy(&mut self, from: VersionId, blocks: BlockSet, node: String) {
+    /// For blocks of it that were in flight, and that a merge replaces.
+    pub(super) fn keep_doubtful(&mut self, old: &Leaving, blocks: BlockSet) {
+        self.make_doubt_copy(old.version, blocks, old.node.clone());
+    }
+
+    /// The same, if they may have been acknowledged.
+    pub(super) fn keep_suspect(&mut self, old: Leaving, blocks: BlockSet) {
+        if blocks.is_empty() {
+            return;
+        }
+        let listing = Listing {
+            ordinal: self.catalogue.next_ordinal(false),
+            id: self.new_copy_id(),
+            node: old.node,
+            changed_blocks: blocks.len(),
+            created_unix_seconds: self.unix_time().as_secs(),
+            tip: Some(old.tip),
+        };
+        let version = self.store.branch(old.version);
+        self.clear(Set::Changed(version));
+        self.edit(Set::Changed(version), SetOp::Union, blocks);
+        self.list(listing, Some(version));
+    }
+
+    fn make_doubt_copy(&mut self, from: VersionId, blocks: BlockSet, node: String) {
         if blocks.is_empty() {
             return;
         }

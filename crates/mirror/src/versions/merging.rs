@@ -14,11 +14,11 @@ use super::state::Versions;
 use crate::api::{CopyId, Means};
 use crate::history::{Generation, Stamp, Tip};
 
-/// One side's writes that were in flight, and that the other lacks.
+/// One side's writes that were in flight, and that the other lacks. They are older than any lone
+/// write, so they give way to those, and make no overlap.
 struct InFlight {
-    /// They may have been acknowledged, so they count as written.
+    /// They may have been acknowledged, before a rollback.
     suspect: BlockSet,
-    /// They give way to any other write, and make no overlap.
     unacknowledged: BlockSet,
 }
 
@@ -91,15 +91,18 @@ impl Union {
         !versions.set(Set::Staged).is_empty()
     }
 
+    pub(crate) fn has_suspects(&self) -> bool {
+        !self.ours.suspect.is_empty() || !self.theirs.suspect.is_empty()
+    }
+
     fn choose(&self, versions: &Versions, blocks: &BlockSet) -> Choice {
         let replica = versions.replica().expect("it is whole");
         let part = |set: &BlockSet| set.intersection(blocks);
-        let ours = part(versions.changed()).union(&part(&self.ours.suspect));
-        let theirs = part(versions.set(Set::Changed(replica))).union(&part(&self.theirs.suspect));
+        let (ours, theirs) = (part(versions.changed()), part(versions.set(Set::Changed(replica))));
         let overlap = ours.intersection(&theirs);
-        let unopposed = part(&self.theirs.unacknowledged).without(&ours);
+        let unopposed = part(&self.theirs.all()).without(&ours);
         let from_replica = if self.we_win {
-            theirs.without(&ours).union(&unopposed.without(&self.ours.unacknowledged))
+            theirs.without(&ours).union(&unopposed.without(&self.ours.all()))
         } else {
             theirs.union(&unopposed)
         };
@@ -186,16 +189,21 @@ impl Union {
     /// The merged history has every write that was in flight, though some gave way. The loser keeps
     /// those of both sides, since the winner may never hear that there was a merge.
     fn keep_displaced(&self, versions: &mut Versions) {
-        let (ours, theirs) = (&self.ours.unacknowledged, &self.theirs.unacknowledged);
-        let ours = self.choose(versions, ours).from_replica;
-        let theirs = theirs.clone().without(&self.choose(versions, theirs).from_replica);
-        let (name, peer) = (versions.ledger.identity.node.clone(), versions.ledger.peer.clone());
-        versions.make_doubt_copy(versions.volume(), ours, name);
-        versions.make_doubt_copy(
-            versions.replica().expect("it is whole"),
-            theirs,
-            peer.unwrap_or_default(),
-        );
+        let replica = versions.progress.replica.clone().expect("it is whole");
+        let ours = self.choose(versions, &self.ours.all()).from_replica;
+        let theirs =
+            self.theirs.all().without(&self.choose(versions, &self.theirs.all()).from_replica);
+        let sides = [
+            (versions.leaving_volume(), &self.ours, ours, self.overlaps(versions)),
+            (versions.leaving_replica(replica), &self.theirs, theirs, false),
+        ];
+        for (side, in_flight, displaced, becomes_a_copy) in sides {
+            let suspect = displaced.intersection(&in_flight.suspect);
+            versions.keep_doubtful(&side, displaced.without(&suspect));
+            if !becomes_a_copy {
+                versions.keep_suspect(side, suspect);
+            }
+        }
     }
 }
 

@@ -29,6 +29,7 @@ mod writing;
 pub(crate) use self::catalogue::{Listing, MAX_COPIES, MAX_COPIES_EVER};
 pub(crate) use self::fetching::{Fillable, Scratch};
 pub(crate) use self::merging::Union;
+pub(crate) use self::notes::Resolved;
 pub use self::offline::Offline;
 pub(crate) use self::progress::{Doubt, Finding};
 pub(crate) use self::settling::{MAX_DOUBT, PeerView};

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
-use crate::api::{CopyId, Identity};
+use crate::api::{Asker, CopyId, Identity};
 use crate::history::GenerationId;
 
 pub(super) const LEDGER: NoteKey = NoteKey(0, 0);
@@ -33,6 +33,20 @@ pub(crate) struct Ledger {
     /// [`Config::home`](crate::Config::home) when the volume was last known to be current.
     pub(crate) home: Option<u64>,
     pub(crate) last_own_write_unix_seconds: Option<u64>,
+    /// On the winner, the last. On the loser, one that the winner may not have heard the end of.
+    pub(super) decision: Option<Resolved>,
+}
+
+/// An operator's `resolve`, which belongs in both audit logs, once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Resolved {
+    /// The loser's first generation in that divergence.
+    pub(crate) id: u32,
+    pub(crate) we_won: bool,
+    pub(crate) asker: Option<Asker>,
+    pub(crate) merge: bool,
+    /// With the number of its own blocks.
+    pub(crate) copy: Option<(CopyId, u64)>,
 }
 
 pub(super) fn generation_key(id: GenerationId) -> NoteKey {

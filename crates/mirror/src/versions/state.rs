@@ -96,6 +96,7 @@ impl Versions {
             outdated: false,
             home: None,
             last_own_write_unix_seconds: None,
+            decision: None,
         };
         let note = (LEDGER, notes::encode(&ledger));
         twinvol_store::create(disk, identity.size_bytes, note, tuning, rng.u64(..))

@@ -4,6 +4,7 @@
 use twinvol_store::{Record, Set, VersionId};
 
 use super::catalogue::MAX_COPIES_EVER;
+use super::notes::Resolved;
 use super::progress::{Finding, Progress};
 use super::state::Versions;
 use crate::api::{Act, Asker, CopyId, Means, Notice, Refusal};
@@ -23,6 +24,36 @@ impl Versions {
         let generation = self.progress.tip.newest().map(|id| id.to_string()).unwrap_or_default();
         self.notices.push(Notice::Switched { generation: generation.clone() });
         self.audit(Act::Switch { generation, by, copy: copy.map(|id| id.to_string()) });
+    }
+
+    /// Puts it in the audit log, unless it is there.
+    pub(crate) fn record_decision(&mut self, decision: Resolved) {
+        if self.ledger.decision.as_ref().is_some_and(|last| last.id == decision.id) {
+            return;
+        }
+        let (ours, theirs) =
+            (self.ledger.identity.node.clone(), self.ledger.peer.clone().unwrap_or_default());
+        let (winner, loser) = if decision.we_won { (ours, theirs) } else { (theirs, ours) };
+        self.audit(Act::Resolve {
+            asker: decision.asker.clone(),
+            winner,
+            loser,
+            merge: decision.merge,
+            copy: decision.copy.map(|(id, _)| id.to_string()),
+            copy_blocks: decision.copy.map_or(0, |(_, blocks)| blocks),
+        });
+        self.ledger.decision = Some(decision);
+        self.save_ledger();
+    }
+
+    pub(crate) fn lost_decision(&self) -> Option<&Resolved> {
+        self.ledger.decision.as_ref().filter(|decision| !decision.we_won)
+    }
+
+    pub(crate) fn winner_knows(&mut self) {
+        if self.ledger.decision.take_if(|decision| !decision.we_won).is_some() {
+            self.save_ledger();
+        }
     }
 
     fn is_whole(&self, version: VersionId) -> bool {

@@ -164,9 +164,17 @@ fn of_the_rest() -> Vec<Message> {
         ClientMessage::Write {
             token: 1,
             span: Span { offset: 2, body: Body::Data(data()) },
-            late: true,
+            forwarded: Forwarded { is_late: true, seen: Some(3) },
         }
         .into(),
+        ClientMessage::Ask { token: 1 }.into(),
+        ClientMessage::Awaited { token: 1, is_awaited: true }.into(),
+        Message::Decided(Box::new(Decided {
+            id: 1,
+            asker: None,
+            merge: true,
+            copy: Some((copy, 2)),
+        })),
         ClientMessage::Written { token: 1, result: Ok(()) }.into(),
         ClientMessage::Read {
             token: 1,

@@ -29,6 +29,7 @@ pub(crate) enum Message {
     Repair(RepairMessage),
     Verify(VerifyMessage),
     LimitResync(Option<u64>),
+    Decided(Box<Decided>),
 }
 
 /// What a node's disk can do. If that changes, the nodes meet again.
@@ -172,14 +173,30 @@ pub(crate) enum FeedMessage {
     Switched,
 }
 
+/// What the leader needs in order to tell whether a newer write may have got ahead of this one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Forwarded {
+    /// It was sent before the follower stood still.
+    pub(crate) is_late: bool,
+    /// Its client was still there after the follower had so many writes of the feed, if there is one.
+    pub(crate) seen: Option<u64>,
+}
+
 /// A client's request, served through the peer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ClientMessage {
-    /// `late`: it was sent before this node stood still.
     Write {
         token: u64,
         span: Span,
-        late: bool,
+        forwarded: Forwarded,
+    },
+    /// From the leader: does this write's client still wait for it?
+    Ask {
+        token: u64,
+    },
+    Awaited {
+        token: u64,
+        is_awaited: bool,
     },
     /// For a write that has no place in a feed: it failed, or was made alone.
     Written {
@@ -283,6 +300,15 @@ pub(crate) struct Choice {
     pub(crate) keep_clients: bool,
     pub(crate) disconnect_clients: bool,
     pub(crate) asker: Option<Asker>,
+}
+
+/// From the loser of a decision whose end the winner may have missed, for the winner's audit log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Decided {
+    pub(crate) id: u32,
+    pub(crate) asker: Option<Asker>,
+    pub(crate) merge: bool,
+    pub(crate) copy: Option<(CopyId, u64)>,
 }
 
 /// `session::decision` has a diagram. The numbers count the decisions begun on this link.

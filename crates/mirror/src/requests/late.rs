@@ -1,0 +1,114 @@
+//! A write that nobody waits for must not land on top of a newer one.
+//!
+//! A node drops its own client's write when that client goes. But either node may stand still at any
+//! moment, and a client may give up meanwhile. There are two ways for a newer write to get ahead then:
+//!
+//! - **The link held.** The leader has ordered a write of its own clients which the follower had not
+//!   seen when it last looked at its client. The forwarded write keeps its place while the leader
+//!   asks whether it is still awaited.
+//! - **The link was lost,** and the peer wrote alone. A write from before that is *late*, and is
+//!   refused in the blocks that the peer wrote: by the leader, and after the switch by its own node too.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use twinvol_store::BlockSet;
+
+use crate::change::overlap;
+use crate::wire::Forwarded;
+
+/// Late writes come at the very start of a session. After this long, the leader takes none at all.
+const CONTESTED_FOR: Duration = Duration::from_secs(60);
+/// A forwarded write that has missed more than these is asked about, whatever its blocks.
+const RECENT_WRITES: usize = 1024;
+
+pub(super) enum Judgement {
+    Apply,
+    Ask,
+    Refuse,
+}
+
+#[derive(Default)]
+pub(super) struct Late {
+    /// Our clients' writes from before this are late.
+    before: Duration,
+    /// What a switch has brought since then, and until when that is remembered.
+    brought: Option<(BlockSet, Duration)>,
+    /// On the leader: the same for the peer's late writes.
+    contested: Option<(BlockSet, Duration)>,
+    /// On the leader: its own clients' latest writes, each with its number in the feed, or 0.
+    recent: VecDeque<(u64, Range<u32>)>,
+    /// The number of the last that has left `recent`.
+    forgotten: u64,
+}
+
+impl Late {
+    /// A session begins. `changed` is what this node wrote alone, if it leads.
+    pub(super) fn begin(&mut self, now: Duration, woke_at: Duration, changed: Option<&BlockSet>) {
+        let contested = changed.map(|blocks| (blocks.clone(), now + CONTESTED_FOR));
+        *self =
+            Late { before: woke_at, brought: self.brought.take(), contested, ..Late::default() };
+    }
+
+    pub(super) fn end(&mut self) {
+        self.contested = None;
+    }
+
+    pub(super) fn expire(&mut self, now: Duration) {
+        for blocks in [&mut self.brought, &mut self.contested] {
+            blocks.take_if(|(_, until)| now >= *until);
+        }
+    }
+
+    /// The volume is about to take these blocks from the peer.
+    pub(super) fn switching(&mut self, now: Duration, blocks: &BlockSet) {
+        if !self.before.is_zero() && now < self.before + CONTESTED_FOR {
+            let earlier = self.brought.take().map(|(blocks, _)| blocks).unwrap_or_default();
+            self.brought = Some((blocks.clone().union(&earlier), now + CONTESTED_FOR));
+        }
+    }
+
+    pub(super) fn is_late(&self, sent_after: Duration) -> bool {
+        sent_after < self.before
+    }
+
+    /// For a write of this node's own clients.
+    pub(super) fn judge_own(&self, sent_after: Duration, blocks: Range<u32>) -> Judgement {
+        match &self.brought {
+            Some((brought, _)) if self.is_late(sent_after) && brought.intersects(blocks) => {
+                Judgement::Refuse
+            }
+            _ => Judgement::Apply,
+        }
+    }
+
+    /// One of this node's own clients has written. Without a `number`, it was alone.
+    pub(super) fn wrote(&mut self, number: Option<u64>, blocks: Range<u32>) {
+        if let Some((contested, _)) = self.contested.as_mut().filter(|_| number.is_none()) {
+            contested.insert_range(blocks.clone());
+        }
+        if self.recent.len() == RECENT_WRITES {
+            self.forgotten = self.recent.pop_front().expect("it is full").0;
+        }
+        self.recent.push_back((number.unwrap_or(0), blocks));
+    }
+
+    pub(super) fn judge_forwarded(&self, write: Forwarded, blocks: Range<u32>) -> Judgement {
+        let is_contested = |(contested, _): &(BlockSet, _)| contested.intersects(blocks.clone());
+        let is_overtaken = match write.seen {
+            None => !self.recent.is_empty(),
+            Some(seen) => {
+                let mut unseen = self.recent.iter().rev().take_while(|(number, _)| *number > seen);
+                self.forgotten > seen || unseen.any(|(_, other)| overlap(other, &blocks))
+            }
+        };
+        if write.is_late && self.contested.as_ref().is_none_or(is_contested) {
+            Judgement::Refuse
+        } else if is_overtaken {
+            Judgement::Ask
+        } else {
+            Judgement::Apply
+        }
+    }
+}
