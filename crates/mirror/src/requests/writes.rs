@@ -382,6 +382,8 @@ impl Writes {
     ) -> Result<(), LinkLoss> {
         let write = self.forwarded.remove(&token).ok_or(LinkLoss::BadMessage)?;
         require(result != Err(RequestError::Overtaken) || self.is_late(&write))?;
+        let result = result
+            .map_err(|error| if write.is_abandoned { RequestError::Abandoned } else { error });
         match after.filter(|_| result.is_ok()) {
             Some(ticket) => {
                 let write = Some(write);
@@ -485,9 +487,14 @@ impl Writes {
 
     /// Fails every write that has been applied and is not durable yet.
     pub(crate) fn fail_applied(&mut self, out: &mut Out, error: RequestError) {
-        let writes: Vec<_> =
-            self.applied.iter_mut().filter_map(|applied| applied.write.take()).collect();
-        writes.into_iter().for_each(|write| self.finish(out, write, Err(error)));
+        for index in 0..self.applied.len() {
+            let applied = &mut self.applied[index];
+            // The peer has made it alone. It waited only for a note that this disk cannot take now.
+            let is_on_peer = applied.blocks.is_empty() && applied.mirrored_at.is_none();
+            if let Some(write) = applied.write.take() {
+                self.finish(out, write, if is_on_peer { Ok(()) } else { Err(error) });
+            }
+        }
     }
 
     /// The disk has been replaced, so nothing that was applied will become durable.

@@ -233,9 +233,6 @@ impl Session {
             (&mut *parts, self.decisions.current.as_mut());
         let decision = decision.expect("the caller saw it");
         let Choice { merge, automatic, keep_clients, disconnect_clients, .. } = decision.choice;
-        if decision.stage == Stage::Holding {
-            decision.finish_building(versions);
-        }
         let has_clients = *clients > 0 && !keep_clients && !disconnect_clients;
         let has_many_copies = versions.catalogue().copies().len() >= MAX_COPIES;
         let needs_operator =
@@ -257,7 +254,7 @@ impl Session {
         }
         if decision.stage == Stage::Holding
             && is_drained
-            && (!merge || decision.winners_stage == Stage::Held)
+            && (!merge || (decision.winners_stage == Stage::Held && decision.is_built()))
         {
             self.lose(parts);
         }
@@ -302,7 +299,6 @@ impl Session {
         require(
             decision.stage == if decision.choice.merge { Stage::Held } else { Stage::Prepared },
         )?;
-        decision.finish_building(versions);
         require(
             decision.union.as_ref().is_some_and(|union| union.overlaps(versions))
                 == generation.is_some(),
@@ -356,7 +352,12 @@ impl Decision {
     /// Builds a slice of the merge. The replica is whole.
     fn build(&mut self, versions: &mut Versions, out: &mut Out) -> Result<(), LinkLoss> {
         let union = self.union.get_or_insert_with(|| Union::new(versions, self.we_win));
-        if !union.is_nearly_built(versions) {
+        let is_enough = if self.stage >= Stage::Holding {
+            union.is_built()
+        } else {
+            union.is_nearly_built(versions)
+        };
+        if !is_enough {
             match versions.room(0) {
                 Room::Yes => union.build(versions),
                 Room::Later => return Ok(()),
@@ -365,13 +366,6 @@ impl Decision {
             out.goes_on = true;
         }
         Ok(())
-    }
-
-    /// Writes are held, so little is left.
-    fn finish_building(&mut self, versions: &mut Versions) {
-        while let Some(union) = self.union.as_mut().filter(|union| !union.is_built()) {
-            union.build(versions);
-        }
     }
 
     fn record(&self, versions: &mut Versions, met: &Met) {

@@ -51,6 +51,12 @@ pub(super) struct Decision {
     pub(super) generation: Option<Generation>,
 }
 
+impl Decision {
+    pub(super) fn is_built(&self) -> bool {
+        self.union.as_ref().is_none_or(Union::is_built)
+    }
+}
+
 /// An operator's command that waits for the feeds to start.
 pub(super) enum Asked {
     Compare,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinvol_store::{Block, Room, Set};
 
+use super::decision::Stage;
 use super::state::Session;
 use super::verify::Verifier;
 use crate::api::{
@@ -17,8 +18,8 @@ use crate::requests::{Origin, Read, Wants};
 use crate::resync::Receiver;
 use crate::versions::{Resolved, Versions};
 use crate::wire::{
-    ClientMessage, Decided, DiskState, FeedMessage, Message, Ordered, Pulse, ResyncMessage, Target,
-    require,
+    ClientMessage, Decided, DecisionMessage, DiskState, FeedMessage, Message, Ordered, Pulse,
+    ResyncMessage, Target, require,
 };
 
 impl Session {
@@ -234,6 +235,16 @@ impl Session {
             {
                 break;
             }
+            // A merge's last slices are the loser's last writes, and must find room like the others.
+            if matches!(next, Ordered::Decision(DecisionMessage::Switched { .. }))
+                && self
+                    .decisions
+                    .current
+                    .as_ref()
+                    .is_some_and(|it| it.stage == Stage::Held && !it.is_built())
+            {
+                break;
+            }
             let mut slots = 0;
             if let Ordered::Write { token, change } = next {
                 if let Some(token) = *token {
@@ -350,6 +361,9 @@ impl Session {
         }
         self.send_pulse(parts, heartbeat_is_due);
 
+        if volumes_are_level {
+            parts.reads.take_saw_doubt();
+        }
         let is_level = self.is_level(&parts.versions);
         self.total_blocks = self.progress(&parts.versions).1;
         if is_level && !self.was_level {

@@ -49,8 +49,11 @@ impl Versions {
         let key = |Stamp { generation, count }| (generation, count);
         let excused: BTreeSet<_> = excused.map(|write| key(write.stamp)).collect();
         let runs = self.history.beyond(ours, theirs);
-        let unexcused = runs
-            .filter(|(id, counts)| !counts.clone().all(|count| excused.contains(&(*id, count))));
+        let unexcused = runs.filter(|(id, counts)| {
+            // What came before a forgotten generation is unknown, so its writes stand for that too.
+            let hides_parents = self.history.get(*id).is_none() && *counts.start() == 1;
+            hides_parents || !counts.clone().all(|count| excused.contains(&(*id, count)))
+        });
         unexcused.last().map(|(id, _)| id)
     }
 
