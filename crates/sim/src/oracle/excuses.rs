@@ -163,12 +163,11 @@ impl Oracle {
 
 impl Oracle {
     /// What may leave our volume for a copy although it was acknowledged: the last mirrored writes,
-    /// if the other disk may have been rolled back in place, and its node has written since.
+    /// if the other disk may have been rolled back, and has some write that ours lacks.
     pub(super) fn passing_for_in_flight(&self, ours: &Owed, theirs: &Owed) -> Pieces {
         let mut their_news = theirs.volume.may_have.without(&ours.volume.has);
         their_news.remove(&ours.settled);
-        their_news.keep(&self.counted);
-        if !self.since_level.replacement || theirs.copied || their_news.is_empty() {
+        if !self.since_level.replacement || their_news.is_empty() {
             return Pieces::default();
         }
         let recent: Pieces = self.writes.since(ours.confirmed).flat_map(Write::pieces).collect();

@@ -68,6 +68,7 @@ pub(super) struct Link {
     sent_before: [u64; 2],
     /// The same for the number of writes.
     first_write: WriteId,
+    marks_may_be_void: bool,
     confirmed: Tick,
 }
 
@@ -179,9 +180,15 @@ impl Oracle {
     fn founds_volume(&mut self, side: Side) {
         let Some(peers) = self.peers(side).filter(|_| self.is_blank(side)) else { return };
         assert!(peers.empty || peers.volume.has.is_empty(), "{side} takes its peer for a new one");
+        self.serves_zeros(side);
+    }
+
+    fn serves_zeros(&mut self, side: Side) {
         let disk = &mut self.nodes[side].disk;
-        disk.volume.may_have.extend(self.writes[BLANK].pieces());
-        disk.empty = false;
+        if std::mem::take(&mut disk.empty) {
+            disk.volume.may_have.extend(self.writes[BLANK].pieces());
+            disk.volume.ruled_out = Pieces::default();
+        }
     }
 
     /// An operator has let an outdated node serve what it has.
@@ -190,10 +197,7 @@ impl Oracle {
         self.forget_what_clients_saw();
         let watched = &mut self.nodes[side];
         (watched.as_guest, watched.told_old, watched.must_find_peer) = Default::default();
-        if std::mem::take(&mut watched.disk.empty) {
-            watched.disk.volume.may_have.extend(self.writes[BLANK].pieces());
-            watched.disk.volume.ruled_out = Pieces::default();
-        }
+        self.serves_zeros(side);
     }
 
     fn join_link(&mut self, side: Side, sight: &Sight) {
@@ -203,6 +207,7 @@ impl Oracle {
             let (first_write, confirmed) = (self.writes.next_id(), confirmed.unwrap_or(0));
             self.link = Link { id, began: self.tick, first_write, confirmed, ..Link::default() };
         }
+        self.link.marks_may_be_void |= self.marks_may_be_void();
         self.link.sent_before[side] = sight.node.status().counters.resync_bytes_sent_total;
         (self.nodes[side].link, self.link.left_behind[side]) = (Some(id), false);
     }
@@ -377,7 +382,7 @@ impl Oracle {
             disk.somewhere.add(&peers.somewhere);
             disk.settled.add(&disk.volume.may_have.without(&live));
             disk.before.clear();
-            (disk.empty, disk.bypassed, disk.copied) = (false, false, false);
+            (disk.empty, disk.bypassed) = (false, false);
             self.check_level_copies(side, &peers);
         }
         if self.is_level() {
@@ -404,7 +409,7 @@ impl Oracle {
     /// Only blocks that changed or were in flight are sent, each once on a link.
     fn check_resync_size(&self, side: Side, sent_bytes: u64) {
         let sent = (sent_bytes - self.link.sent_before[side]) / BLOCK_BYTES as u64;
-        if sent == 0 || self.marks_may_be_void() {
+        if sent == 0 || self.link.marks_may_be_void {
             return;
         }
         let written = self.writes.since(self.link.confirmed).flat_map(|w| blocks_of(&w.cells));

@@ -50,8 +50,6 @@ pub(crate) struct Owed {
     settled: Pieces,
     /// Writes that were over by then are known to be on both disks, by both nodes.
     confirmed: Tick,
-    /// Its files are copies, which a node can tell.
-    copied: bool,
     /// It has had no volume of its own since it was made or emptied.
     empty: bool,
     /// A client has written through the peer while this disk could record nothing.
@@ -248,10 +246,6 @@ impl Oracle {
             copy.may_be_orphaned |= is_second || !copy.replicated;
             copy.is_ambiguous = copy.loser.is_none();
         }
-    }
-
-    pub(crate) fn files_were_copied(&mut self, side: Side) {
-        self.nodes[side].disk.copied = true;
     }
 
     /// A request or command that has not been answered, if there is one.

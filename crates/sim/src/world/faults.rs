@@ -16,6 +16,7 @@ pub struct Backup {
     side: Side,
     disk: SimDisk,
     home: u64,
+    taken: Duration,
     owed: Owed,
 }
 
@@ -313,7 +314,13 @@ impl World {
         let mut disk = self.machines[side].disk.clone();
         disk.limit(None);
         disk.forget_dropped();
-        Backup { side, disk, home: self.machines[side].home, owed: self.oracle.back_up(side) }
+        Backup {
+            side,
+            disk,
+            taken: self.now,
+            home: self.machines[side].home,
+            owed: self.oracle.back_up(side),
+        }
     }
 
     /// Kills the node and rolls its disk back to the backup, which leaves no trace.
@@ -321,7 +328,7 @@ impl World {
         let side = backup.side;
         self.kill(side);
         self.audit(side.peer(), false);
-        self.trace(format_args!("{side} is restored from a backup"));
+        self.trace(format_args!("{side} is restored to {:.6}", backup.taken.as_secs_f64()));
         (self.machines[side].disk, self.machines[side].home) = (backup.disk.clone(), backup.home);
         self.oracle.replaced(side, Some(backup.owed.clone()));
     }
@@ -329,7 +336,7 @@ impl World {
     /// Kills the node and replaces its files with copies from the backup.
     pub fn restore_by_copying(&mut self, backup: &Backup) {
         self.restore(&Backup { home: self.polls + 1, ..backup.clone() });
-        self.oracle.files_were_copied(backup.side);
+        self.trace(format_args!("{} has copies of its files", backup.side));
     }
 
     /// Kills the node and gives it an empty disk.
