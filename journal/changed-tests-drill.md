@@ -10,7 +10,7 @@ For an independent check. The promises are numbered as in `crates/drill/PROMISES
 | 11 excused a read on a cut target after 10 s, any error on a bad disk, and any lost connection after any earlier kill | None of these is excused. Two excuses are new, since 37 and 38 demand them |
 | A node with missing blocks was not read back, and its pair was resolved at once | Every node is read whole |
 | 35 counted the peer's doubt copies; 34 and 35 excused all of a node's sales after a backup in a resync; a refused meeting was answered with `revert` | Only the volume and divergence copies count. Only sales made alone are excused. The pair must settle unaided |
-| 32 knew a resolve by a new shared generation, and allowed `undone` | It is known by the pair's becoming level. **Weaker in one case:** if clients wrote and the pair is diverged afterwards, the logs are not judged |
+| 32 knew a resolve by a new shared generation, and allowed `undone` | It is known by the pair's becoming level. **Weaker in one case:** if clients wrote and the pair is diverged afterwards, the loser's log is believed, and the winner's must only agree |
 | After a resolve at rest, either node could serve its old image until it said `connected` | Both must show the result when the command returns |
 | 8: once a *node* had served one of the peer's writes, it never served older data | That holds for each *connection*, and for the node if it served the write alone. The design lets a cut target go back to its own volume for new connections. Blocks that the target wrote in part do not count as having been served from the peer |
 | 28: at most 32 generations | At most 4,096, which the drill cannot reach |

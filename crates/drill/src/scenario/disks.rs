@@ -90,6 +90,12 @@ pub(super) fn bad_disk(stage: &Stage, cast: &Cast) -> Result<()> {
         stage.heal();
         stage.probe(cast.victim)?;
     }
+    if stage.one_in(2) {
+        stage.reach("power losses of the only disk");
+        stage.power_loss(&[peer(cast.victim)])?;
+        recover(stage, &[peer(cast.victim)])?;
+        stage.probe(cast.victim)?;
+    }
     Ok(())
 }
 

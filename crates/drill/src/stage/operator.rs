@@ -149,13 +149,12 @@ impl Stage<'_> {
             },
         )?;
         // Only a decision makes a diverged pair level. With clients writing it can diverge again, and
-        // then nothing but the logs says whether there was one.
-        let took_effect = samples[0].state == State::Connected;
+        // then only the loser's log says whether there was one. The winner's must agree.
         let written = (self.recorder.round().requests.iter())
             .any(|request| matches!(request.action, Action::Write(_)) && request.end > began);
-        if took_effect || !written {
-            NODES.into_iter().for_each(|node| self.expect_logged(node, &decision, took_effect));
-        }
+        let took_effect = samples[0].state == State::Connected
+            || (written && self.audit(peer(winner))?.times(&decision) > 0);
+        NODES.into_iter().for_each(|node| self.expect_logged(node, &decision, took_effect));
         Ok(())
     }
 
