@@ -96,8 +96,8 @@ impl Session {
                 // This node is about to acknowledge a write that its own volume lacks.
                 if result.is_ok() && self.inbound.is_none() && versions.ledger().lineage.is_some() {
                     versions.set_outdated();
-                    reads.note_ahead(writes.forwarded_client(token));
                 }
+                reads.note_ahead(writes.forwarded_client(token).filter(|_| result.is_ok()));
                 let after = (self.met.ours.disk != DiskState::Out).then(|| versions.ticket());
                 return writes.written(out, token, result.map_err(RequestError::from), after);
             }
@@ -134,6 +134,7 @@ impl Session {
     fn may_be_newer(&self, versions: &Versions, read: &Read, is_changed: bool) -> bool {
         match versions.replica().filter(|_| self.is_mirroring() && read.wants == Wants::Data) {
             _ if !self.serves_through_peer() => false,
+            _ if versions.ledger().empty => true,
             None => is_changed || !self.met.theirs.changed_covers_volume,
             Some(replica) => {
                 versions.set(Set::Missing(replica)).intersects(read.blocks())
@@ -306,6 +307,9 @@ impl Session {
         require(self.decisions.written(change.blocks()))?;
         let feed = self.inbound.as_mut().ok_or(LinkLoss::BadMessage)?;
         let in_volume = feed.apply(&mut parts.versions, change, token.is_some())?;
+        if let Some(token) = token.filter(|_| parts.versions.ledger().empty) {
+            parts.reads.note_ahead(parts.writes.forwarded_client(token));
+        }
         parts.writes.followed(&parts.versions, parts.out.now, token, in_volume);
         self.sender.write_started(None);
         Ok(())

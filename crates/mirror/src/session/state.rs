@@ -71,6 +71,9 @@ impl Session {
         if follows && is_old && !ours.is_new && ours.disk != DiskState::Out {
             versions.set_outdated();
         }
+        if leads || follows || is_diverged {
+            versions.move_in();
+        }
         if follows && !is_fed {
             out.notice(Notice::ServingThroughPeer);
         }

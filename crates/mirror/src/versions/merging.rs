@@ -168,7 +168,8 @@ impl Union {
             versions.assign(Set::Changed(merged), Set::Changed(loser.version));
             versions.edit(Set::Changed(merged), SetOp::Union, self.ours.all());
             if generation.is_some() {
-                versions.assign(Set::Unsent, Set::Changed(merged));
+                // If it turns out to have switched too, only later writes count as this side's.
+                versions.progress.told = tip.clone();
             } else {
                 versions.progress.told = loser.tip.clone();
                 versions.assign(Set::Unsent, Set::Changed(winner.version));

@@ -146,6 +146,14 @@ impl Versions {
         self.ledger.home.zip(self.config.home).is_some_and(|(then, now)| then != now)
     }
 
+    /// The peer has been met, and would have shown these files to be old if they were.
+    pub(crate) fn move_in(&mut self) {
+        if self.has_moved() {
+            self.ledger.home = self.config.home;
+            self.save_ledger();
+        }
+    }
+
     pub(crate) fn set_peer(&mut self, name: &str) {
         if self.ledger.peer.as_deref() != Some(name) {
             self.ledger.peer = Some(name.to_owned());
