@@ -5,13 +5,13 @@ use twinvol_store::Room;
 use super::decision::{Asked, Decision, Stage};
 use super::state::{Session, send_in_order};
 use crate::api::{
-    Act, Answer, Asker, CommandId, DivergenceId, LinkLoss, LosersClients, Means, Refusal,
-    Resolution,
+    Answer, Asker, CommandId, DivergenceId, LinkLoss, LosersClients, Means, Refusal, Resolution,
 };
+use crate::meeting::Met;
 use crate::out::Out;
 use crate::parts::Parts;
 use crate::verdict::Verdict;
-use crate::versions::{Union, Versions};
+use crate::versions::{MAX_COPIES, Resolved, Union, Versions};
 use crate::wire::{Choice, DecisionMessage, Ordered, require, twins};
 
 fn means(choice: &Choice) -> Means {
@@ -206,6 +206,7 @@ impl Session {
                 if it.choice.merge {
                     parts.versions.peer_merged();
                 }
+                parts.versions.winner_knows();
                 self.finish(&mut parts.out);
             }
             _ => return Err(LinkLoss::BadMessage),
@@ -241,15 +242,16 @@ impl Session {
             (&mut *parts, self.decisions.current.as_mut());
         let decision = decision.expect("the caller saw it");
         let Choice { merge, automatic, .. } = decision.choice;
-        if decision.stage == Stage::Holding {
-            decision.finish_building(versions);
-        }
         let node = &versions.ledger().identity.node;
         let holders = [(node, hold.holds()), (&self.met.peer, merge && self.holding.peer_holds())];
         let holder = holders.into_iter().find_map(|(node, holds)| holds.then(|| node.clone()));
         let refusal = clients_of(&decision.choice).check(holder, node, hold.clients()).err();
-        let overlaps = decision.union.as_ref().is_some_and(|union| union.overlaps(versions));
-        if refusal.is_some() || (automatic && (overlaps || hold.is_exclusive())) {
+        let has_many_copies = versions.catalogue().copies().len() >= MAX_COPIES;
+        let needs_operator = hold.is_exclusive()
+            || decision.union.as_ref().is_some_and(|union| {
+                union.overlaps(versions) || (has_many_copies && union.has_suspects())
+            });
+        if refusal.is_some() || (automatic && needs_operator) {
             let refusal = refusal.filter(|_| !automatic);
             self.decisions.abandon(versions, out, refusal.clone());
             return self.tell(out, DecisionMessage::Abandoned(refusal.map(Into::into)));
@@ -265,7 +267,7 @@ impl Session {
         }
         if decision.stage == Stage::Holding
             && is_drained
-            && (!merge || decision.winners_stage == Stage::Held)
+            && (!merge || (decision.winners_stage == Stage::Held && decision.is_built()))
         {
             self.lose(parts);
         }
@@ -275,6 +277,7 @@ impl Session {
     fn lose(&mut self, parts: &mut Parts) {
         let (versions, decision) =
             (&mut parts.versions, self.decisions.current.as_mut().expect("the caller saw it"));
+        parts.writes.switching(versions, parts.out.now);
         decision.copy = match decision.union.take() {
             Some(union) => {
                 decision.generation = union.generation(versions);
@@ -282,7 +285,7 @@ impl Session {
             }
             None => versions.switch_to_replica(Means::Resolve),
         };
-        decision.record(versions, &self.met.peer);
+        decision.record(versions, &self.met);
         decision.stage = Stage::Switching(versions.ticket());
         self.inbound.as_mut().expect("it is whole").switched();
         (self.outbound, self.met.verdict) = (None, Verdict::Follow(self.met.verdict.rule()));
@@ -310,7 +313,6 @@ impl Session {
         require(
             decision.stage == if decision.choice.merge { Stage::Held } else { Stage::Prepared },
         )?;
-        decision.finish_building(versions);
         require(
             decision.union.as_ref().is_some_and(|union| union.overlaps(versions))
                 == generation.is_some(),
@@ -319,13 +321,14 @@ impl Session {
         decision.copy = listing.as_ref().map(|listing| listing.id);
         listing.into_iter().for_each(|listing| versions.learn_copy(listing, true));
         if let Some(union) = decision.union.take() {
+            parts.writes.switching(versions, parts.out.now);
             union.switch(versions, generation.as_ref(), means(&decision.choice));
             parts.reads.caught_up();
         } else {
             versions.peer_switched();
             versions.leave_replica();
         }
-        decision.record(versions, &self.met.peer);
+        decision.record(versions, &self.met);
         if decision.choice.merge {
             parts.evict(false, decision.choice.asker.clone().map(Into::into));
         }
@@ -366,7 +369,12 @@ impl Decision {
     /// Builds a slice of the merge. The replica is whole.
     fn build(&mut self, versions: &mut Versions, out: &mut Out) -> Result<(), LinkLoss> {
         let union = self.union.get_or_insert_with(|| Union::new(versions, self.we_win));
-        if !union.is_nearly_built(versions) {
+        let is_enough = if self.stage >= Stage::Holding {
+            union.is_built()
+        } else {
+            union.is_nearly_built(versions)
+        };
+        if !is_enough {
             match versions.room(0) {
                 Room::Yes => union.build(versions),
                 Room::Later => return Ok(()),
@@ -377,29 +385,19 @@ impl Decision {
         Ok(())
     }
 
-    /// Writes are held, so little is left.
-    fn finish_building(&mut self, versions: &mut Versions) {
-        while let Some(union) = self.union.as_mut().filter(|union| !union.is_built()) {
-            union.build(versions);
-        }
-    }
-
-    fn record(&self, versions: &mut Versions, peer: &str) {
+    fn record(&self, versions: &mut Versions, met: &Met) {
         if self.choice.automatic {
             return;
         }
-        let (ours, theirs) = (versions.ledger().identity.node.clone(), peer.to_owned());
-        let (winner, loser) = if self.we_win { (ours, theirs) } else { (theirs, ours) };
-        let listing =
-            self.copy.and_then(|id| versions.catalogue().get(id)).map(|copy| &copy.listing);
-        versions.audit(Act::Resolve {
+        let loser = if self.we_win { met.theirs } else { met.ours };
+        let copy = self.copy.and_then(|id| versions.catalogue().get(id));
+        versions.record_decision(Resolved {
+            id: loser.wrote.map_or(0, |first| first.generation),
+            we_won: self.we_win,
             asker: self.choice.asker.clone().map(Into::into),
-            winner,
-            loser,
             merge: self.choice.merge,
             force: self.choice.force,
-            copy: self.copy.map(|id| id.to_string()),
-            copy_blocks: listing.map_or(0, |listing| listing.changed_blocks),
+            copy: copy.map(|copy| (copy.listing.id, copy.listing.changed_blocks)),
         });
     }
 }

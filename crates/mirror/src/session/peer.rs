@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinvol_store::{Block, Room, Set};
 
+use super::decision::Stage;
 use super::state::Session;
 use super::verify::Verifier;
 use crate::api::{
@@ -15,9 +16,10 @@ use crate::parts::Parts;
 use crate::reader::SessionJob;
 use crate::requests::{Origin, Read, Wants};
 use crate::resync::Receiver;
-use crate::versions::Versions;
+use crate::versions::{Resolved, Versions};
 use crate::wire::{
-    ClientMessage, DiskState, FeedMessage, Message, Ordered, Pulse, ResyncMessage, Target, require,
+    ClientMessage, Decided, DecisionMessage, DiskState, FeedMessage, Message, Ordered, Pulse,
+    ResyncMessage, Target, require,
 };
 
 impl Session {
@@ -41,6 +43,12 @@ impl Session {
                 self.copies.receive(versions, feed, message)?;
             }
             Message::Hold(message) => self.holding.receive(parts, &self.met.peer, message),
+            Message::Decided(decided) if has_disk => {
+                let Decided { id, asker, merge, force, copy } = *decided;
+                let (asker, copy) =
+                    (asker.map(Into::into), copy.map(|(id, blocks)| (id.into(), blocks)));
+                versions.record_decision(Resolved { id, we_won: true, asker, merge, force, copy });
+            }
             Message::Repair(message) => reader.receive(versions, out, message)?,
             Message::Verify(message) if has_feed => {
                 self.verifier.receive(out, self.leads(), message)?
@@ -73,10 +81,17 @@ impl Session {
     ) -> Result<(), LinkLoss> {
         let Parts { versions, out, writes, reads, hold, .. } = parts;
         let (token, result, is_changed) = match message {
-            ClientMessage::Write { token, span, late } => {
+            ClientMessage::Write { token, span, forwarded } => {
                 require(self.leads())?;
-                writes.push(versions, out, Origin::Peer(token), span, late);
+                writes.push(versions, out, Origin::Peer(token), span, Some(forwarded));
                 return Ok(());
+            }
+            ClientMessage::Ask { token } => {
+                writes.asked(token);
+                return Ok(());
+            }
+            ClientMessage::Awaited { token, is_awaited } => {
+                return writes.answered(out, token, is_awaited);
             }
             ClientMessage::Written { token, result } => {
                 if let Some(client) = writes.forwarded_client(token).filter(|_| result.is_ok()) {
@@ -85,8 +100,8 @@ impl Session {
                 // This node is about to acknowledge a write that its own volume lacks.
                 if result.is_ok() && self.inbound.is_none() && versions.ledger().lineage.is_some() {
                     versions.set_outdated();
-                    reads.note_ahead(writes.forwarded_client(token));
                 }
+                reads.note_ahead(writes.forwarded_client(token).filter(|_| result.is_ok()));
                 let after = (self.met.ours.disk != DiskState::Out).then(|| versions.ticket());
                 return writes.written(out, token, result.map_err(RequestError::from), after);
             }
@@ -123,6 +138,7 @@ impl Session {
     fn may_be_newer(&self, versions: &Versions, read: &Read, is_changed: bool) -> bool {
         match versions.replica().filter(|_| self.is_mirroring() && read.wants == Wants::Data) {
             _ if !self.serves_through_peer() => false,
+            _ if versions.ledger().empty => true,
             None => is_changed || !self.met.theirs.changed_covers_volume,
             Some(replica) => {
                 versions.set(Set::Missing(replica)).intersects(read.blocks())
@@ -224,6 +240,16 @@ impl Session {
             {
                 break;
             }
+            // A merge's last slices are the loser's last writes, and must find room like the others.
+            if matches!(next, Ordered::Decision(DecisionMessage::Switched { .. }))
+                && self
+                    .decisions
+                    .current
+                    .as_ref()
+                    .is_some_and(|it| it.stage == Stage::Held && !it.is_built())
+            {
+                break;
+            }
             let mut slots = 0;
             if let Ordered::Write { token, change } = next {
                 if let Some(token) = *token {
@@ -285,6 +311,9 @@ impl Session {
         require(self.decisions.written(change.blocks()))?;
         let feed = self.inbound.as_mut().ok_or(LinkLoss::BadMessage)?;
         let in_volume = feed.apply(&mut parts.versions, change, token.is_some())?;
+        if let Some(token) = token.filter(|_| parts.versions.ledger().empty) {
+            parts.reads.note_ahead(parts.writes.forwarded_client(token));
+        }
         let Parts { versions, writes, hold, .. } = parts;
         if in_volume.is_some() {
             hold.inspect(versions, change);
@@ -309,8 +338,7 @@ impl Session {
         let Some(feed) = self.inbound.as_mut().filter(|feed| follows && feed.can_switch()) else {
             return Ok(());
         };
-        // Once it hears of the switch, the leader forgets which blocks it wrote alone.
-        if writes.has_late() || is_pinned || versions.has_too_many_copies_to_switch() {
+        if is_pinned || versions.has_too_many_copies_to_switch() {
             return Ok(());
         }
         // Whatever the verdict was, this node's own history has the last word.
@@ -320,6 +348,7 @@ impl Session {
         if !hold.holds() && versions.is_behind_replica() {
             hold.written_by_peer(versions, false);
         }
+        writes.switching(versions, out.now);
         versions.switch_to_replica(Means::Resync);
         feed.switched();
         reads.caught_up();
@@ -330,6 +359,7 @@ impl Session {
     /// After clients are served: sends their writes, and does the work that none is waiting for.
     pub(crate) fn send_out(&mut self, parts: &mut Parts, heartbeat_is_due: bool) {
         self.note_own_writes();
+        parts.writes.end_turn(&mut parts.out, self.inbound.as_ref().and_then(Inbound::applied));
         let (is_busy, volumes_are_level) =
             (self.clients_are_writing(parts.out.now), self.volumes_are_level());
         let Parts { versions, out, reader, pacing, .. } = parts;
@@ -352,10 +382,14 @@ impl Session {
         self.holding.send(parts, self.met.ours.disk != DiskState::Out);
         self.send_pulse(parts, heartbeat_is_due);
 
+        if volumes_are_level {
+            parts.reads.take_saw_doubt();
+        }
         let is_level = self.is_level(&parts.versions);
         self.total_blocks = self.progress(&parts.versions).1;
         if is_level && !self.was_level {
             parts.out.notice(Notice::Level);
+            parts.versions.winner_knows();
             parts
                 .versions
                 .audit(Act::Level { moved_blocks: std::mem::take(&mut self.total_blocks) });

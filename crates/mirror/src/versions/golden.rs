@@ -3,7 +3,7 @@
 use twinvol_store::VersionId;
 
 use super::catalogue::{Copy, Listing};
-use super::notes::{Expected, Ledger, encode};
+use super::notes::{Expected, Ledger, Resolved, encode};
 use super::progress::{Doubt, Finding, Mirrored, Progress, Replica, Step};
 use crate::api::{Act, Asker, CopyId, Deed, Identity, LinkLoss, Loss, Means, Outcome, Rule};
 use crate::golden::{assert_unchanged, generation, stamp, tip};
@@ -22,6 +22,14 @@ fn the_golden_notes_of_format_2_are_unchanged() {
         last_own_write_unix_seconds: Some(3),
         expected: Some(Expected { tip: tip(4), is_durable: true, what: loss(10) }),
         losses: vec![loss(12)],
+        decision: Some(Resolved {
+            id: 4,
+            we_won: true,
+            asker: None,
+            merge: false,
+            force: true,
+            copy: Some((CopyId(5), 6)),
+        }),
     };
     let doubt = |finding| Doubt { stamp: stamp(30), blocks: 33..34, common: true, finding };
     let replica = Replica {

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
-use crate::api::{CopyId, Identity, Loss};
+use crate::api::{Asker, CopyId, Identity, Loss};
 use crate::history::{GenerationId, Tip};
 
 pub(super) const LEDGER: NoteKey = NoteKey(0, 0);
@@ -34,6 +34,8 @@ pub(crate) struct Ledger {
     /// [`Config::home`](crate::Config::home) when the volume was last known to be current.
     pub(crate) home: Option<u64>,
     pub(crate) last_own_write_unix_seconds: Option<u64>,
+    /// On the winner, the last. On the loser, one that the winner may not have heard the end of.
+    pub(super) decision: Option<Resolved>,
     pub(super) expected: Option<Expected>,
     /// Those that no operator has accepted yet.
     pub(crate) losses: Vec<Loss>,
@@ -45,6 +47,19 @@ pub(super) struct Expected {
     pub(super) tip: Tip,
     pub(super) is_durable: bool,
     pub(super) what: Loss,
+}
+
+/// An operator's `resolve`, which belongs in both audit logs, once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Resolved {
+    /// The loser's first generation in that divergence.
+    pub(crate) id: u32,
+    pub(crate) we_won: bool,
+    pub(crate) asker: Option<Asker>,
+    pub(crate) merge: bool,
+    pub(crate) force: bool,
+    /// With the number of its own blocks.
+    pub(crate) copy: Option<(CopyId, u64)>,
 }
 
 pub(super) fn generation_key(id: GenerationId) -> NoteKey {

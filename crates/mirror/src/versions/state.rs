@@ -101,6 +101,7 @@ impl Versions {
             last_own_write_unix_seconds: None,
             expected: None,
             losses: Vec::new(),
+            decision: None,
         };
         let note = (LEDGER, notes::encode(&ledger));
         twinvol_store::create(disk, identity.size_bytes, note, tuning, rng.u64(..))

@@ -8,7 +8,7 @@
 //! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or was bypassed by an earlier process | Nothing on the disk says so, and promise 2 forbids waiting |
 //! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay |
 //! | 5 | An abandoned write that its node had read may land after the peer's mirrored ones | It may have left before the news that its client had |
-//! | 6 | [`Oracle::passes_for_in_flight`] | A rollback and a crash leave the same bytes |
+//! | 6 | [`Oracle::passing_for_in_flight`] | A rollback and a crash leave the same bytes |
 //! | 7 | [`Oracle::may_copy_unasked`] | The same; and a replica whose source is gone must go somewhere |
 //! | 8 | [`Oracle::history_may_prove_nothing`] | Histories are bounded, and an operator's choice is in no ancestor |
 //! | 9 | [`Oracle::has_room_for_replica`] | A full disk takes nothing, and a depot must go on selling |
@@ -20,7 +20,7 @@ use twinvol_mirror::{Command, Export, Problem, RequestError, State};
 use super::copies::Listed;
 use super::requests::{Ask, Pending};
 use super::version::Version;
-use super::writes::{NEVER, Pieces, Tick};
+use super::writes::{NEVER, Pieces, Tick, Write};
 use super::{Oracle, Owed, Sight};
 use crate::Side;
 use crate::content::{self, CELLS, WriteId, blocks_of};
@@ -128,7 +128,7 @@ impl Oracle {
 
     /// Whether the disk with the newest data may be gone, so that an operator must make do.
     pub(crate) fn may_lack_a_source(&self) -> bool {
-        self.since_level.replacement
+        self.since_level.replacement || self.since_level.promotion
     }
 
     pub(super) fn note_spells(&mut self, side: Side, sight: &Sight, state: State) {
@@ -141,7 +141,11 @@ impl Oracle {
         watched.not_connected.set(state != State::Connected, tick);
         let is_troubled =
             [watched.failed, watched.full, watched.hung].iter().any(|s| s.since(tick));
-        assert!(is_troubled || state != State::Failed, "{side} has failed, but its disk has not");
+        assert!(
+            is_troubled || state != State::Failed,
+            "{side} has failed, but its disk has not: {:?}",
+            sight.node.problems()
+        );
         if is_troubled && sight.disk_is_sound && state != State::Failed {
             let is_full = sight.node.problems().iter().any(|(it, _)| *it == Problem::DiskFull);
             watched.full.set(is_full && watched.full.since(tick), tick);
@@ -158,24 +162,21 @@ impl Oracle {
 }
 
 impl Oracle {
-    /// Whether `news`, which one volume has and the other lacks, may leave it for a copy although
-    /// it was acknowledged: the other disk was rolled back in place over nothing but the last
-    /// mirrored writes, and its node may have written since.
-    pub(super) fn passes_for_in_flight(&self, news: &Pieces, ours: &Owed, theirs: &Owed) -> bool {
-        let recent: Pieces = self.writes.since(ours.confirmed).flat_map(|w| w.pieces()).collect();
+    /// What may leave our volume for a copy although it was acknowledged: the last mirrored writes,
+    /// if the other disk may have been rolled back, and has some write that ours lacks.
+    pub(super) fn passing_for_in_flight(&self, ours: &Owed, theirs: &Owed) -> Pieces {
         let mut their_news = theirs.volume.may_have.without(&ours.volume.has);
         their_news.remove(&ours.settled);
-        their_news.keep(&self.counted);
-        self.since_level.replacement
-            && !theirs.copied
-            && !their_news.is_empty()
-            && news.without(&recent.without(&self.lone)).is_empty()
+        if !self.since_level.replacement || their_news.is_empty() {
+            return Pieces::default();
+        }
+        let recent: Pieces = self.writes.since(ours.confirmed).flat_map(Write::pieces).collect();
+        recent.without(&self.unlinked)
     }
 
     pub(super) fn had_writes_in_flight(&self) -> bool {
         let confirmed = self.nodes.iter().map(|node| node.disk.confirmed).min().unwrap_or(0);
-        self.since_level.replacement
-            || self.writes.since(confirmed).any(|w| !w.acknowledged || w.interrupted)
+        self.since_level.replacement || self.writes.since(confirmed).any(Write::is_in_doubt)
     }
 
     /// Whether a node may make an ordinary copy that no operator asked for.
@@ -189,6 +190,11 @@ impl Oracle {
     pub(super) fn history_may_prove_nothing(&self) -> bool {
         let since = &self.since_level;
         since.promotion || self.may_have_forgotten() || (since.replacement && self.rewritten)
+    }
+
+    /// Whether the bitmaps may say nothing about the peer's disk, so that all data must be compared.
+    pub(super) fn marks_may_be_void(&self) -> bool {
+        self.since_level.replacement || self.since_level.promotion || self.may_have_forgotten()
     }
 
     /// Every generation has a write.
@@ -235,19 +241,22 @@ impl Oracle {
             RequestError::Abandoned => self.clients[&request.client].gone,
             // The operator asked for it, or this client would see a block go back, and is closed.
             RequestError::Replaced => {
-                let is_ahead = self.clients[&request.client].went_through_peer;
+                let is_ahead = self.clients[&request.client].may_be_ahead;
                 (export == Export::Volume && watched.evicting.since(began))
                     || (is_ahead && watched.on_its_own.since(began))
             }
-            // Applying it would undo a later write.
+            // Applying it might undo a later write. A bitmap says neither when nor by whom.
             RequestError::Overtaken => {
                 let blocks = blocks_of(&request.cells);
                 let mut pieces = blocks.flat_map(|block| self.writes.pieces_in(block));
                 let stall = [watched.paused, watched.hung].into_iter().find(|it| it.since(began));
                 let is_news = |piece: usize| {
-                    let write = &self.writes[self.writes.locate(piece).0];
+                    let (id, _) = self.writes.locate(piece);
+                    let write = &self.writes[id];
                     let is_since = stall.is_some_and(|stall| write.over[write.side] > stall.began);
-                    write.side != side && (is_since || !request.volume.has.contains(piece))
+                    let is_apart =
+                        self.counted.contains(piece) && !watched.disk.settled.contains(piece);
+                    (is_since && write.side != side) || is_apart
                 };
                 request.write.is_some() && stall.is_some() && pieces.any(is_news)
             }
@@ -278,6 +287,8 @@ impl Oracle {
                     // A full disk keeps only what is nowhere else.
                     let is_given_up = self.was_full(image.made) && !blocks().all(is_own);
                     is_elsewhere
+                        || disk_is_out
+                        || image.is_ambiguous
                         || is_given_up
                         || blocks().any(|block| self.damage_in(block, &image.version).count() > 0)
                 })

@@ -50,8 +50,6 @@ pub(crate) struct Owed {
     settled: Pieces,
     /// Writes that were over by then are known to be on both disks, by both nodes.
     confirmed: Tick,
-    /// Its files are copies, which a node can tell.
-    copied: bool,
     /// It has had no volume of its own since it was made or emptied.
     empty: bool,
     /// A client has written through the peer while this disk could record nothing.
@@ -125,6 +123,8 @@ pub(crate) struct Oracle {
     counted: Pieces,
     /// Pieces that were acknowledged for one volume only.
     lone: Pieces,
+    /// Those of them that were acknowledged with no link at all.
+    unlinked: Pieces,
     clients: BTreeMap<ClientId, Client>,
     nodes: [Watched; 2],
     link: Link,
@@ -136,6 +136,8 @@ pub(crate) struct Oracle {
     /// Some volume may have been made by a merge or a promotion.
     rewritten: bool,
     has_had_a_backup: bool,
+    /// When an operator last had a volume replaced.
+    overruled_at: Tick,
     copies: BTreeMap<CopyId, Image>,
     /// For each copy, the commands to release it that have not been refused.
     releases: BTreeMap<CopyId, u32>,
@@ -158,6 +160,7 @@ impl Oracle {
             live: Vec::new(),
             counted: Pieces::default(),
             lone: Pieces::default(),
+            unlinked: Pieces::default(),
             clients: BTreeMap::new(),
             nodes: [new(), new()],
             link: Link::default(),
@@ -166,6 +169,7 @@ impl Oracle {
             orders: Vec::new(),
             rewritten: setup.config.auto_merge,
             has_had_a_backup: false,
+            overruled_at: 0,
             copies: BTreeMap::new(),
             releases: BTreeMap::new(),
             damage: Vec::new(),
@@ -234,14 +238,14 @@ impl Oracle {
     /// `side`'s disk is now a backup, or an empty one.
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Owed>) {
         self.nodes[side].disk = backup.unwrap_or_else(|| Owed { empty: true, ..Owed::default() });
-        (self.since_level.replacement, self.has_had_a_backup) = (true, true);
+        let is_second = std::mem::replace(&mut self.since_level.replacement, true);
+        self.has_had_a_backup = true;
         self.link.left_behind[side] = true;
         self.damage.iter_mut().for_each(|damage| damage.has_spare = false);
-        self.copies.values_mut().for_each(|copy| copy.may_be_orphaned |= !copy.replicated);
-    }
-
-    pub(crate) fn files_were_copied(&mut self, side: Side) {
-        self.nodes[side].disk.copied = true;
+        for copy in self.copies.values_mut() {
+            copy.may_be_orphaned |= is_second || !copy.replicated;
+            copy.is_ambiguous = copy.loser.is_none();
+        }
     }
 
     /// A request or command that has not been answered, if there is one.

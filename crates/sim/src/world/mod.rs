@@ -106,6 +106,10 @@ struct Machine {
     dead: bool,
     /// It has been made so slow that it may pass for hung.
     slow: bool,
+    /// It hangs no more, but has yet to complete these operations.
+    overdue: Vec<u64>,
+    /// When it last had no room.
+    full_at: Option<Duration>,
     /// Some operations may have been left half done.
     torn: bool,
     /// So many more of its syncs are each followed by an audit.
@@ -115,7 +119,11 @@ struct Machine {
 impl Machine {
     fn disk_is_sound(&self) -> bool {
         let fails = self.fails_after.is_some() || self.dead;
-        !(fails || self.slow || self.hung.is_some() || self.disk.is_limited())
+        !(fails
+            || self.slow
+            || self.hung.is_some()
+            || self.overdue.iter().any(|key| self.outstanding.contains_key(key))
+            || self.disk.is_limited())
     }
 }
 
@@ -333,7 +341,11 @@ impl World {
             replies: effects.iter().any(|it| matches!(it, Effect::Reply { .. })),
             evicts: effects.iter().any(|effect| matches!(effect, Effect::DisconnectClients)),
             calm: self.now >= self.uneasy_until && self.has_no_fault(),
-            disk_is_sound: machine.disk_is_sound(),
+            // A node looks for room only now and then.
+            disk_is_sound: machine.disk_is_sound()
+                && machine
+                    .full_at
+                    .is_none_or(|at| self.now > at.max(self.uneasy_until) + Duration::from_secs(1)),
             peer_is_frozen: peer.paused
                 && self.now > peer.last_ran + self.setup.config.link_timeout,
         };
@@ -481,6 +493,7 @@ impl World {
             self.trace(format_args!("{side}'s disk fails an operation: {error}"));
         }
         if outcome == Err(DiskError::NoSpace) {
+            self.machines[side].full_at = Some(self.now);
             self.oracle.disk_filled(side);
         }
         self.deliver(side, Event::Disk { id, outcome });
