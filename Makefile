@@ -7,7 +7,10 @@ SCRATCH := $(or $(CARGO_TARGET_DIR),target)/tmp
 
 # Real clients, real firewalls and real file systems, for the end-to-end tests.
 TEST_PACKAGES := bsdutils chromium e2fsprogs fdisk fio fuse3 iproute2 jq libnbd-bin man-db mount \
-	nbdkit nftables openssl python3-libnbd qemu-utils sqlite3 util-linux
+	nbdkit nftables openssl postgresql python3-libnbd qemu-utils sqlite3 util-linux
+
+# Part of qemu-utils in newer releases, which the older package would displace.
+NEED_STORAGE_DAEMON := command -v qemu-storage-daemon >/dev/null || scripts/need-packages qemu-system-common
 
 # Network namespaces and loop devices need root. Only the test programs get it, not the compiler.
 ifneq ($(shell id -u),0)
@@ -38,6 +41,7 @@ lint: toolchain
 .PHONY: test
 test: lint
 	scripts/need-packages $(TEST_PACKAGES) $(DEB_PACKAGES) systemd
+	$(NEED_STORAGE_DAEMON)
 	scripts/need-prometheus $(TOOLS)
 	scripts/planted --check
 	@# What the tests leave would belong to root, and `cargo clean` could not remove it.
@@ -72,6 +76,15 @@ drill: build
 	cargo run --release --locked -p twinvol-drill $(AS_ROOT) -- run --twinvol $(TWINVOL) \
 		--pairs $(PAIRS) --passes 8 --power-losses 500 $(FLAGS)
 
+# The same at the user's level, with PostgreSQL and SQLite on ext4. For example: FLAGS='--only take'.
+.PHONY: database-drill
+database-drill: build
+	scripts/need-packages e2fsprogs fuse3 iproute2 libnbd-bin mount nftables postgresql qemu-utils \
+		sqlite3 util-linux
+	$(NEED_STORAGE_DAEMON)
+	cargo run --release --locked -p twinvol-database-drill $(AS_ROOT) -- --twinvol $(TWINVOL) \
+		--pairs $(PAIRS) $(FLAGS)
+
 # The flap storm: see docs/storm.md. For example: make storm FLAGS='--pairs 20 --storm-seconds 120'.
 .PHONY: storm
 storm: build
@@ -97,8 +110,7 @@ AGAINST_DIR := $(abspath $(dir $(TWINVOL))../against/$(AGAINST))
 .PHONY: bench
 bench: build
 	scripts/need-packages $(BENCH_PACKAGES)
-	@# Part of qemu-utils in newer releases, which the older package would displace.
-	command -v qemu-storage-daemon >/dev/null || scripts/need-packages qemu-system-common
+	$(NEED_STORAGE_DAEMON)
 ifdef AGAINST
 	rm -rf $(AGAINST_DIR) && mkdir -p $(AGAINST_DIR)
 	git archive $(AGAINST) | tar -x -C $(AGAINST_DIR)

@@ -1,0 +1,25 @@
+//! The short form of `make database-drill`. Needs root.
+
+use std::path::Path;
+use std::process::Command;
+
+use twinvol_rig::{Output, build_daemon, run};
+
+fn drill(name: &str, arguments: &[&str]) -> Output {
+    let mut drill = Command::new(env!("CARGO_BIN_EXE_twinvol-database-drill"));
+    drill.args(arguments).arg("--twinvol").arg(build_daemon());
+    run(drill.arg("--evidence").arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join(name)))
+}
+
+#[test]
+fn no_sale_is_lost_in_any_scenario() {
+    drill("database-drill", &["--rounds=12", "--pairs=2"]).ok();
+}
+
+/// Without the hold, two mounts destroy each other's sales, and the drill must notice.
+#[test]
+fn sales_are_found_to_be_lost_on_a_shared_volume() {
+    let arguments = ["--access=shared", "--only=two-mounts,idle-mount", "--rounds=4"];
+    let Output { code, stdout, stderr, .. } = drill("database-drill-shared", &arguments);
+    assert!(code == Some(1) && stdout.contains("are not in the volume or any copy"), "{stderr}");
+}
