@@ -11,7 +11,7 @@ exclusive for good. With `auto_merge`, `auto` is shared. If the two nodes' setti
 
 **The hold.** On an exclusive volume a client's first write makes its node the holder, in that write's own commit. While there is a leader, it refuses the other
 node's writes. Separated or diverged, each node may hold its own version. A client is known by a *key*: its process where the daemon can tell, and otherwise its address. The hold ends when the last
-connection of the last holder disconnects cleanly, 30 s after it has gone in any other way (also counted from a restart), or by an operator.
+connection of the last holder disconnects cleanly, when that holder's process ends, 30 s after it has gone in any other way (also counted from a restart), or by an operator.
 
 **Fencing.** A client that is evicted is disconnected, and its key may never write on that node again, until an operator lifts that. A process whose grace period ran out may come back, unless
 somebody else has written meanwhile. An address that merely ran out is not fenced, since the next mount after a reboot has the same one.
@@ -37,3 +37,21 @@ They were weighed by reasoning, not measured.
 | Whether a survivor is `current` | No. It says that it had every write when it lost its peer | A refused connection looks like proof that the peer is down, but a firewall or a proxy refuses in the same way |
 | A connection that read before the other side wrote | May still take the hold | Refusing it would stop a standby whose device is attached all the time. The guide says to attach at the mount |
 | The two settings differ | The stricter holds | Refusing to mirror would put a setting above a second disk |
+
+## Knowing a client
+
+A process's key is the boot's ID, its pid and its start time. A Unix socket gives the pid. For TCP from the same machine, `sock_diag` gives the socket's inode
+and user, and a thread looks for that inode in `/proc`, newest process first; the handshake's last reply waits for it. The search has no time limit, since a process that was
+sometimes found and sometimes not would escape its fence. A daemon that is not root cannot see other users' files, so it knows those clients by address and user.
+The service unit lost `ProtectProc=invisible`, which hid the command and the start time.
+
+**A wrong guess** was that stock clients send `NBD_CMD_DISC`. `nbdfuse` 1.14 never does, so the first planned move of a real ext4 waited out the whole grace period.
+
+| Option | |
+|---|---|
+| Tell operators to run `hold --release` after each move | Every move would be a forced one in the audit log |
+| Count any orderly close as clean | QEMU closes in the same way before it reconnects |
+| **End the hold when the process ends** (taken) | Its key can never return. `kill -9` ends the hold at once too, which is safe, since its cache can no longer reach the volume |
+
+The kernel's client outlives `nbd-client`, so a process counts only if it was there while the connection wrote. That is checked at the first write, and then at most once a second.
+The price is that a client behind a proxy that forks for each connection has no grace period. It could not be fenced either, and the guide says to use no proxy.

@@ -48,6 +48,36 @@ tests:
               summary: "v on a has the problem DISK_FULL"
               description: "`twinvol status` says what to do."
 
+  - name: a loss at once, and with no second alert
+    interval: 1m
+    input_series:
+      - {series: 'twinvol_unaccepted_loss_bytes{volume="v",node="a"}', values: 0 4096x4}
+      - {series: 'twinvol_problem{volume="v",node="a",id="WRITES_LOST",level="err"}', values: 0 1x4}
+    alert_rule_test:
+      - {alertname: TwinvolWritesLost, eval_time: 0m, exp_alerts: []}
+      - {alertname: TwinvolNeedsOperator, eval_time: 4m, exp_alerts: []}
+      - alertname: TwinvolWritesLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {volume: v, node: a, severity: critical}
+            exp_annotations:
+              summary: "v on a lacks writes that went with the other node's disk"
+              description: "Bring that disk back, or run `twinvol accept`."
+
+  - name: a new refusal, but not old ones
+    interval: 1m
+    input_series:
+      - {series: 'twinvol_refused_writes_total{volume="v",node="a"}', values: 7x5 8 8}
+    alert_rule_test:
+      - {alertname: TwinvolWritesRefused, eval_time: 5m, exp_alerts: []}
+      - alertname: TwinvolWritesRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {volume: v, node: a, severity: warning}
+            exp_annotations:
+              summary: "v on a has a client that tries to write without the hold"
+              description: "`twinvol hold` shows the holder, and the log names the client."
+
   - name: a short cut is no alert; a long one is
     interval: 1m
     input_series:
@@ -82,15 +112,16 @@ tests:
   - name: a replica whose source stays away, but not one in a short cut
     interval: 1m
     input_series:
-      - {series: 'twinvol_problem{volume="v",node="a",id="REPLICA_HELD",level="warn"}', values: 1x4 0 1x65}
+      - {series: 'twinvol_problem{volume="v",node="a",id="REPLICA_HELD",level="err"}', values: 1 1 0 1x3}
     alert_rule_test:
-      - {alertname: TwinvolReplicaHeld, eval_time: 65m, exp_alerts: []}
+      - {alertname: TwinvolReplicaHeld, eval_time: 4m, exp_alerts: []}
+      - {alertname: TwinvolNeedsOperator, eval_time: 5m, exp_alerts: []}
       - alertname: TwinvolReplicaHeld
-        eval_time: 66m
+        eval_time: 5m
         exp_alerts:
-          - exp_labels: {volume: v, node: a, id: REPLICA_HELD, level: warn, severity: critical}
+          - exp_labels: {volume: v, node: a, id: REPLICA_HELD, level: err, severity: critical}
             exp_annotations:
-              summary: "v on a has had writes of its absent peer outside the volume for an hour"
+              summary: "v on a has writes of its absent peer outside the volume"
               description: "Bring the other node back, or see `twinvol copies` and `twinvol promote`."
 
   - name: a cut every minute, but not a restart that resets the counter

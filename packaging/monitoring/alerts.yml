@@ -20,12 +20,26 @@ groups:
           description: "See `twinvol diff`, and choose with `twinvol resolve`."
 
       - alert: TwinvolNeedsOperator
-        expr: twinvol_problem{level="err",id!="DIVERGED"} == 1
+        expr: twinvol_problem{level="err",id!~"DIVERGED|WRITES_LOST|REPLICA_HELD"} == 1
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
           description: "`twinvol status` says what to do."
+
+      - alert: TwinvolWritesLost
+        expr: twinvol_unaccepted_loss_bytes > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} lacks writes that went with the other node's disk"
+          description: "Bring that disk back, or run `twinvol accept`."
+
+      - alert: TwinvolWritesRefused
+        expr: increase(twinvol_refused_writes_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has a client that tries to write without the hold"
+          description: "`twinvol hold` shows the holder, and the log names the client."
 
       - alert: TwinvolNotMirroring
         expr: twinvol_state{state="separated"} == 1
@@ -46,10 +60,10 @@ groups:
 
       - alert: TwinvolReplicaHeld
         expr: twinvol_problem{id="REPLICA_HELD"} == 1
-        for: 1h
+        for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} has had writes of its absent peer outside the volume for an hour"
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has writes of its absent peer outside the volume"
           description: "Bring the other node back, or see `twinvol copies` and `twinvol promote`."
 
       - alert: TwinvolFlapping

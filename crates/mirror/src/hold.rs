@@ -211,12 +211,23 @@ impl Hold {
     pub(crate) fn left(&mut self, versions: &mut Versions, id: ClientId, cleanly: bool) {
         let Some((client, has_written)) = self.attached.remove(&id) else { return };
         self.revision += 1;
+        // A client with several connections need not have written on the one that it closes last.
+        if cleanly && has_written {
+            let others = self.attached.values_mut().filter(|(other, _)| other.key == client.key);
+            others.for_each(|(_, has_written)| *has_written = true);
+        }
         // Another program at the same address cannot give up the holder's hold.
-        let gives_up = cleanly
-            && (client.is_process || has_written)
-            && self.connections(&client.key).next().is_none();
-        if let Some(at) = position(&self.saved.holders, &client.key).filter(|_| gives_up) {
+        if cleanly && (client.is_process || has_written) {
+            self.ended(versions, &client.key);
+        }
+    }
+
+    /// That client has no more use for the hold, unless it still has a connection.
+    pub(crate) fn ended(&mut self, versions: &mut Versions, key: &str) {
+        let is_away = self.connections(key).next().is_none();
+        if let Some(at) = position(&self.saved.holders, key).filter(|_| is_away) {
             self.saved.holders.remove(at);
+            self.away_until.remove(key);
             self.save(versions);
         }
     }

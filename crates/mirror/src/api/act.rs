@@ -132,6 +132,8 @@ pub enum Act {
     /// or its operator had asked while the two were apart.
     Evict {
         asker: Option<Asker>,
+        // Each line of the log has a `node` already.
+        #[serde(rename = "holder")]
         node: String,
         clients: Vec<String>,
     },
@@ -141,11 +143,13 @@ pub enum Act {
     },
     /// Writes that only `node` had are gone with its disk.
     Loss {
+        #[serde(rename = "writer")]
         node: String,
         blocks: u64,
     },
     AcceptLoss {
         asker: Option<Asker>,
+        #[serde(rename = "writer")]
         node: String,
         blocks: u64,
     },

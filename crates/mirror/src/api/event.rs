@@ -66,6 +66,10 @@ pub enum Event {
         client: ClientId,
         cleanly: bool,
     },
+    /// The client with this key has left, and can never come back, so it needs no grace period.
+    ClientEnded {
+        key: String,
+    },
     Disk {
         id: OpId,
         outcome: Outcome,

@@ -83,6 +83,11 @@ impl Node {
                 Freshness::PossiblyBehind,
                 "this node's files are copies, so they may be an old backup",
             )
+        } else if behind_by.is_some() || self.copies().iter().any(|copy| copy.replica) {
+            (
+                Freshness::PossiblyBehind,
+                "both nodes wrote, so this volume lacks the other's writes, and there may be more",
+            )
         } else if self.memory.last_current_unix_seconds.is_none() {
             (
                 Freshness::PossiblyBehind,

@@ -64,6 +64,7 @@ impl Node {
                 self.parts.drop_client(client, RequestError::Abandoned);
                 self.parts.hold.left(&mut self.parts.versions, client, cleanly);
             }
+            Event::ClientEnded { key } => self.parts.hold.ended(&mut self.parts.versions, &key),
             Event::Disk { id, outcome } => self.parts.versions.complete(id, outcome),
             Event::LinkUp(link) if self.wants_link() => self.link_up(link),
             Event::LinkUp(link) => self.parts.out.effects.push(Effect::DropLink(link)),

@@ -124,6 +124,26 @@ fn structured_reads_are_one_chunk_even_when_they_fail() {
 }
 
 #[test]
+fn a_refused_write_gets_its_message_only_in_a_structured_reply() {
+    let long = format!("x{}", "é".repeat(3000));
+    for (mut client, message, expected) in [
+        (Client::simple("sales"), "held", simple_reply(1, 1)),
+        (Client::structured(&[]), "held", chunk(1, true, 0x8001, b"\0\0\0\x01\0\x04held")),
+        (
+            Client::structured(&[]),
+            &long,
+            chunk(1, true, 0x8001, &[b"\0\0\0\x01\x0f\xff", &long.as_bytes()[..4095]].concat()),
+        ),
+    ] {
+        client.send(WRITE, 0, 1, 0, 1);
+        client.sent.extend_from_slice(b"!");
+        let write = client.request();
+        client.server.reply_explained_error(write.ticket, Errno::NotPermitted, message);
+        assert_eq!(client.received(), expected);
+    }
+}
+
+#[test]
 fn block_status_gives_each_context_its_own_runs() {
     let extents = [(10, false, true), (0, true, true), (20, false, false), (SIZE, true, false)]
         .map(|(length, hole, changed)| Extent { length, hole, changed });

@@ -59,6 +59,10 @@ impl Event {
 /// Returns the line that follows `at`, and moves `at` past it.
 pub(super) fn encode(at: &mut Anchor, identity: &Identity, event: Event) -> String {
     let (volume, node) = (identity.volume.clone(), identity.node.clone());
+    let is_shadowed = |name| event.facts.contains_key(name);
+    debug_assert!(
+        !["number", "volume", "node", "time", "event", "hash"].into_iter().any(is_shadowed)
+    );
     let entry =
         Entry { number: at.entries.saturating_add(1), volume, node, event, hash: String::new() };
     let mut line = serde_json::to_string(&entry).expect("it is plain data");

@@ -159,3 +159,19 @@ fn the_stored_numbers_of_acts_rules_and_causes_stay() {
     assert_eq!(postcard::to_stdvec(&last_act).unwrap(), [20, 0, 0]);
     assert_eq!((Rule::NoSharedHistory as u8, LinkLoss::Stopping as u8), (11, 9));
 }
+
+#[test]
+fn an_act_that_names_the_other_node_reads_back() {
+    let (asker, node) = (None, "b".to_owned());
+    let acts = [
+        Act::Evict { asker: asker.clone(), node: node.clone(), clients: vec!["qemu".into()] },
+        Act::Loss { node: node.clone(), blocks: 7 },
+        Act::AcceptLoss { asker, node, blocks: 7 },
+    ];
+    let mut scene = scene();
+    scene.log.write(&acts.clone().map(|act| Deed { unix_millis: 1000, act }), false).unwrap();
+    let audit = Audit::of(&scene.log.path, None, None).unwrap();
+    assert_eq!(audit.faults, [""; 0]);
+    let last = audit.entries.last_chunk::<3>().unwrap();
+    assert_eq!(last.each_ref().map(|entry| entry.event.act().unwrap()), acts);
+}

@@ -11,7 +11,9 @@ pub(crate) fn line(event: &Event) -> String {
     let (act, mut unknown) = (event.act(), event.facts.clone());
     if let Some(act) = &act {
         let known = Event::new(&Deed { unix_millis: 0, act: act.clone() }).facts;
-        unknown.retain(|name, _| !known.contains_key(name));
+        // The first design's `force` meant something else, and needed no merge.
+        let is_old_force = matches!(act, Act::Resolve { merge: false, force: true, .. });
+        unknown.retain(|name, _| !known.contains_key(name) || (is_old_force && name == "force"));
     }
     let unknown = (!unknown.is_empty()).then(|| serde_json::Value::from(unknown).to_string());
     let sentence = Vec::from_iter(act.as_ref().map(describe).into_iter().chain(unknown)).join(" ");

@@ -10,6 +10,7 @@ use anyhow::{Result, bail, ensure};
 use rustix::net::RecvFlags;
 use serde_json::{Value, json};
 use socket2::Socket;
+use twinvol_mirror::Access;
 
 use super::{Response, write_line};
 use crate::audit::Event;
@@ -66,10 +67,20 @@ fn send_changes(mut socket: &Socket, time: u64, last: Option<&Report>, now: &Rep
     Ok(())
 }
 
+fn hold(Report { status, .. }: &Report) -> Value {
+    json!({
+        "access": status.access,
+        "access_reason": status.access_reason,
+        "holders": status.holders,
+        "client_list": status.client_list,
+        "fenced": status.fenced,
+    })
+}
+
 fn changes(last: Option<&Report>, now: &Report) -> Vec<(&'static str, Value)> {
     let (status, mut events) = (&now.status, Vec::new());
     let headline = |Report { status, health, .. }: &Report| {
-        (status.state, *health, status.freshness, status.serving_through_peer)
+        (status.state, *health, status.freshness, status.serving_through_peer, status.access)
     };
     if last.map(headline) != Some(headline(now)) {
         let facts = json!({
@@ -79,6 +90,9 @@ fn changes(last: Option<&Report>, now: &Report) -> Vec<(&'static str, Value)> {
             "previous": last.map(|last| last.status.state),
             "health": now.health,
             "freshness": status.freshness,
+            "freshness_reason": status.freshness_reason,
+            "access": status.access,
+            "losses": status.losses,
             "serving_through_peer": status.serving_through_peer,
             "changed_blocks": status.changed_blocks,
             "missing_blocks": status.missing_blocks,
@@ -87,6 +101,10 @@ fn changes(last: Option<&Report>, now: &Report) -> Vec<(&'static str, Value)> {
             "lost_blocks": status.lost_blocks,
         });
         events.push(("state", facts));
+    }
+
+    if status.access == Access::Exclusive && last.map(hold) != Some(hold(now)) {
+        events.push(("hold", hold(now)));
     }
 
     let known = last.map_or(&[][..], |last| &last.findings);

@@ -4,7 +4,7 @@ use serde::Serialize;
 use twinvol_mirror::State;
 
 use crate::report::Report;
-use crate::report::health::{Health, serves_old_data};
+use crate::report::health::{Health, WRITES_LOST, serves_old_data};
 use crate::units::block_bytes;
 
 /// A pair as a whole, the most endangered first. Scripts rely on these names.
@@ -12,6 +12,7 @@ use crate::units::block_bytes;
 #[serde(into = "&str")]
 pub(crate) enum Condition {
     Failed,
+    Loss,
     Diverged,
     Diverging,
     Blocked,
@@ -36,6 +37,7 @@ impl Condition {
             State::Separated if nodes.len() == 2 && nodes.iter().all(has_written_alone) => {
                 Condition::Diverging
             }
+            _ if node.has(WRITES_LOST) => Condition::Loss,
             _ if node.troubles().any(|found| found.severity == Health::Err) => Condition::Blocked,
             State::Joining => Condition::Joining,
             State::Separated if serves_old_data(&node.status) => Condition::Behind,
@@ -70,18 +72,24 @@ impl Condition {
             Condition::Failed => {
                 ("failed", "A disk is out of service. See to it, then run `twinvol attach`.")
             }
-            Condition::Behind => {
-                ("behind", "Cut during a resync, so one node serves old data. Restore the link.")
-            }
+            Condition::Loss => (
+                "loss",
+                "Writes went with a disk. Bring it back, or run `twinvol accept` on the node.",
+            ),
+            Condition::Behind => (
+                "behind",
+                "Cut before it had caught up, one node serves old data. Restore the link.",
+            ),
             Condition::Diverged => {
                 ("diverged", "Both nodes wrote. Choose a winner with `twinvol fleet resolve`.")
             }
             Condition::Diverging => {
                 ("diverging", "Cut, and both nodes have written. Restore the link, then resolve.")
             }
-            Condition::Blocked => {
-                ("blocked", "A full disk, a refused key or the like needs you. See its problem.")
-            }
+            Condition::Blocked => (
+                "blocked",
+                "A full disk, writes out of reach or the like need you. See the problem.",
+            ),
             Condition::Unreachable => {
                 ("unreachable", "No node could be asked, so nothing is known. See why for each.")
             }

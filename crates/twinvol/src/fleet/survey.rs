@@ -1,10 +1,11 @@
 //! What every node says of itself now.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
+use twinvol_mirror::{Access, Freshness};
 
 use super::ask::ask_all_fairly;
 use super::condition::{self, Condition};
@@ -13,6 +14,9 @@ use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
 use crate::directory::keys::SecretKey;
 use crate::report::{CopyReport, Report};
+
+/// A node's share of a row. The holder comes first.
+const SHOWN_CLIENTS: usize = 2;
 
 /// What `fleet status --json` prints for each pair. Add fields, and never rename one.
 #[derive(Serialize)]
@@ -75,6 +79,30 @@ impl Member {
         own.or_else(|| self.address.clone()).unwrap_or_else(|| format!("line {}", self.line))
     }
 
+    /// What its state does not say: how fresh it is, unless it is current, and its clients.
+    pub(crate) fn notes(&self) -> Option<String> {
+        let status = &self.status.as_ref()?.status;
+        let freshness = match status.freshness {
+            Freshness::Current => None,
+            Freshness::Behind => Some("behind"),
+            Freshness::PossiblyBehind => Some("possibly behind"),
+        };
+        let own = status.client_list.iter().filter(|client| client.node == status.node);
+        let mut clients = Vec::from_iter(own.map(|client| client.name.clone()));
+        if clients.len() > SHOWN_CLIENTS {
+            let more = clients.drain(SHOWN_CLIENTS..).count();
+            clients.push(format!("{more} more"));
+        }
+        let notes = [
+            freshness.map(str::to_owned),
+            status.serving_through_peer.then(|| "through its peer".to_owned()),
+            (!clients.is_empty()).then(|| clients.join(", ")),
+            (!status.fenced.is_empty()).then(|| format!("{} fenced", status.fenced.len())),
+        ];
+        let notes = Vec::from_iter(notes.into_iter().flatten());
+        (!notes.is_empty()).then(|| notes.join("; "))
+    }
+
     fn problems(&self) -> impl Iterator<Item = String> {
         let reported = self.status.iter().flat_map(Report::troubles).map(|found| &found.message);
         self.error.iter().chain(reported).map(|problem| format!("{}: {problem}", self.name()))
@@ -99,6 +127,22 @@ impl Pair {
     /// The nodes that answered.
     pub(crate) fn answering(&self) -> impl Iterator<Item = (&Endpoint, &Report)> {
         self.nodes.iter().filter_map(|node| node.endpoint.as_ref().zip(node.status.as_ref()))
+    }
+
+    /// In one word. A node that could not be asked may hold a version of its own.
+    pub(crate) fn holder(&self) -> String {
+        let statuses = Vec::from_iter(self.answering().map(|(_, report)| &report.status));
+        let holders = BTreeSet::from_iter(statuses.iter().flat_map(|it| &it.holders).cloned());
+        let sees_both = statuses.len() > 1 || statuses.iter().any(|status| status.linked);
+        if !holders.is_empty() {
+            Vec::from_iter(holders).join("+")
+        } else if statuses.iter().any(|status| status.access == Access::Exclusive) && sees_both {
+            "none".into()
+        } else if !statuses.is_empty() && statuses.iter().all(|it| it.access == Access::Shared) {
+            "shared".into()
+        } else {
+            "?".into()
+        }
     }
 
     /// Why nothing may be done in this pair's name, if so.

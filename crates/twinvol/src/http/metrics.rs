@@ -4,7 +4,7 @@
 
 use std::fmt::{Display, Write};
 
-use twinvol_mirror::{Freshness, State};
+use twinvol_mirror::{Access, Freshness, State};
 
 use crate::report::Report;
 use crate::report::health::{CHECKS, Health};
@@ -30,6 +30,9 @@ type Figure = (&'static str, u64, &'static str);
 fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
     let status = &report.status;
     let oldest_copy = report.held_copies().map(|copy| copy.created_unix_seconds).min();
+    let holds = |node: &String| status.holders.contains(node);
+    let lost = status.losses.iter().map(|loss| loss.blocks).fold(0, u64::saturating_add);
+    let peers_clients = status.client_list.iter().filter(|client| client.node != status.node);
     let age = |since: Option<u64>| since.map_or(0, |since| now.saturating_sub(since));
     [
         ("state_age_seconds", age(report.state_since_unix_seconds), "Since the state last changed, or the daemon started"),
@@ -37,6 +40,12 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
         ("serving_through_peer", status.serving_through_peer.into(), "Whether clients are served from the other node's volume"),
         ("problems", status.problems.len() as u64, "Things that need an operator"),
         ("clients", status.clients.into(), "NBD connections that have the volume open"),
+        ("peer_clients", peers_clients.map(|client| u64::from(client.connections)).sum(), "The same on the other node, while it is linked"),
+        ("exclusive", (status.access == Access::Exclusive).into(), "Whether only one node may write while the two are linked"),
+        ("holds", holds(&status.node).into(), "Whether a client of this node holds the volume"),
+        ("peer_holds", status.peer.as_ref().is_some_and(holds).into(), "The same for the other node, while it is linked"),
+        ("fenced_clients", status.fenced.len() as u64, "Clients that have lost the hold, and may not write here"),
+        ("unaccepted_loss_bytes", block_bytes(lost), "Writes that went with the other node's disk, until an operator accepts that"),
         ("size_bytes", status.size_bytes, "The size of the volume"),
         ("used_bytes", status.used_bytes, "Data held for the volume, the replica and the copies"),
         ("changed_bytes", block_bytes(status.changed_blocks), "Written here, and not in the other node's volume"),
@@ -124,6 +133,12 @@ pub(super) fn render(report: &Report) -> String {
         page.sample("_total", &[], value);
     }
 
+    page.family(
+        "refused_writes",
+        "counter",
+        "Writes refused since the client is fenced, or the other node holds the volume",
+    );
+    page.sample("_total", &[], report.requests.refused);
     page.family("request_errors", "counter", "Clients' requests that failed");
     for (name, failed) in Operation::NAMES.into_iter().zip(report.requests.failed) {
         page.sample("_total", &[("operation", name)], failed);

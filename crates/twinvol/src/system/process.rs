@@ -6,6 +6,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::BufMut;
+use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,13 +16,28 @@ pub(crate) struct Process {
     /// In clock ticks since the boot. It tells this process from a later one with its pid.
     pub(crate) started: u64,
     parent: u32,
+    /// All its threads have ended, and only its parent has yet to notice.
+    is_zombie: bool,
 }
 
 impl Process {
     /// `None` if it has ended, or `/proc` hides it.
     pub(crate) fn with(pid: u32) -> Option<Process> {
-        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+        Process::read(pid).ok()
+    }
+
+    /// False if that cannot be told.
+    pub(crate) fn has_ended(&self) -> bool {
+        match Process::read(self.pid) {
+            Ok(found) => found.is_zombie || found.started != self.started,
+            Err(error) => matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)),
+        }
+    }
+
+    fn read(pid: u32) -> io::Result<Process> {
+        let stat = fs::read(format!("/proc/{pid}/stat"))?;
         Process::parse(pid, &String::from_utf8_lossy(&stat))
+            .ok_or(io::ErrorKind::InvalidData.into())
     }
 
     fn parse(pid: u32, stat: &str) -> Option<Process> {
@@ -29,7 +45,8 @@ impl Process {
         let (command, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
         let field = |number: usize| rest.split_whitespace().nth(number - 3);
         let (parent, started) = (field(4)?.parse().ok()?, field(22)?.parse().ok()?);
-        Some(Process { pid, command: command.to_owned(), started, parent })
+        let is_zombie = matches!((field(3)?, field(20)?), ("Z" | "X", "0" | "1"));
+        Some(Process { pid, command: command.to_owned(), started, parent, is_zombie })
     }
 }
 
@@ -149,7 +166,13 @@ mod tests {
     #[test]
     fn a_command_cannot_forge_the_fields_after_it() {
         let stat = "7 (a) R 9 (b) S 3 7 7 0 -1 4194560 1 0 0 0 0 0 0 0 20 0 1 0 555 1 1";
-        let expected = Process { pid: 7, command: "a) R 9 (b".into(), started: 555, parent: 3 };
+        let expected = Process {
+            pid: 7,
+            command: "a) R 9 (b".into(),
+            started: 555,
+            parent: 3,
+            is_zombie: false,
+        };
         assert_eq!(Process::parse(7, stat), Some(expected));
     }
 

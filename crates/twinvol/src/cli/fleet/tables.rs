@@ -1,7 +1,5 @@
 //! The fleet, for people: one row to a pair, so that `grep` and `head` work.
 
-use twinvol_mirror::Freshness;
-
 use crate::fleet::steps::{Outcome, Step};
 use crate::fleet::survey::{Member, Pair};
 use crate::report::Report;
@@ -17,7 +15,8 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     });
     let mut text = format!("{health}: {} pair(s)\n{}", pairs.len(), String::from_iter(headline));
 
-    let heading = ["PAIR", "CONDITION", "UNMIRRORED", "COPIES", "NODES"].map(String::from);
+    let heading =
+        ["PAIR", "CONDITION", "UNMIRRORED", "COPIES", "HOLDER", "NODES"].map(String::from);
     let rows = align([heading].into_iter().chain(pairs.iter().map(row)).collect());
     text += &format!("\n{}", rows[0]);
     for (row, pair) in rows[1..].iter().zip(pairs) {
@@ -27,15 +26,11 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     text
 }
 
-fn row(pair: &Pair) -> [String; 5] {
+fn row(pair: &Pair) -> [String; 6] {
     let node = |node: &Member| match &node.status {
         Some(Report { status, .. }) => {
-            let note = match status.freshness {
-                _ if status.serving_through_peer => " (through its peer)",
-                Freshness::Behind => " (behind)",
-                Freshness::Current | Freshness::PossiblyBehind => "",
-            };
-            format!("{} {}{note}", node.name(), state_name(status.state))
+            let notes = node.notes().map(|notes| format!(" [{notes}]")).unwrap_or_default();
+            format!("{} {}{notes}", node.name(), state_name(status.state))
         }
         None => format!("{} ?", node.name()),
     };
@@ -45,6 +40,7 @@ fn row(pair: &Pair) -> [String; 5] {
         pair.condition.name().into(),
         if_known(size(pair.unmirrored_bytes)),
         if_known(pair.copies().len().to_string()),
+        pair.holder(),
         pair.nodes.iter().map(node).collect::<Vec<_>>().join(", "),
     ]
 }

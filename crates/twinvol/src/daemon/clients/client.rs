@@ -19,7 +19,9 @@ use twinvol_mirror::{ClientId, Export, Node};
 use twinvol_nbd::{Command, Connection, Event, Request, TlsPolicy};
 
 use super::arrivals::Arrivals;
+use super::departures::Owner;
 use super::exports;
+use super::names::Named;
 use super::quota::{Load, MODEST, Quota};
 use crate::system::net::Stream;
 
@@ -55,8 +57,9 @@ pub(super) struct Client {
     pub(super) stream: Stream,
     pub(super) nbd: Connection,
     pub(super) export: Option<Export>,
-    /// Of a client of the volume, for people.
-    pub(super) name: String,
+    /// Of a client of the volume.
+    pub(super) who: Option<twinvol_mirror::Client>,
+    pub(super) owner: Option<Owner>,
     /// The log has said why it may not write.
     pub(super) was_refused: bool,
     /// Its requests that the node has.
@@ -104,7 +107,8 @@ impl Client {
             stream,
             nbd: Connection::new(if tls.is_some() { TlsPolicy::Required } else { TlsPolicy::Off }),
             export: None,
-            name: String::new(),
+            who: None,
+            owner: None,
             was_refused: false,
             submitted: Load::NONE,
             unanswered_writes: 0,
@@ -341,8 +345,9 @@ impl Client {
         self.phase == Phase::Unnamed
     }
 
-    pub(super) fn set_name(&mut self, name: &str) {
-        (self.phase, self.name) = (Phase::Reading, name.replace(char::is_control, "?"));
+    pub(super) fn set_name(&mut self, (who, process): Named) {
+        self.owner = process.map(|process| Owner::new(who.key.clone(), process));
+        (self.phase, self.who) = (Phase::Reading, Some(who));
         // Requests may have been read along with the handshake.
         self.stream.assume_readable();
     }

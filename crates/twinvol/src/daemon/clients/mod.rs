@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod client;
+mod departures;
 mod exports;
 mod names;
 mod quota;
@@ -25,7 +26,8 @@ use twinvol_mirror::{ClientId, Event, Export, Node, Reply, RequestError, Request
 use twinvol_nbd::{Request, Ticket};
 
 use self::client::{Client, Parsed};
-use self::names::Names;
+use self::departures::Departures;
+use self::names::{Named, Names};
 use self::quota::{Load, Quota};
 use self::refusals::Refusals;
 use crate::daemon::token;
@@ -55,6 +57,7 @@ pub(crate) struct Clients {
     /// Who has come and gone since the node was last told.
     news: Vec<Event>,
     names: Names,
+    departures: Departures,
     refusals: Refusals,
     quota: Quota,
     last_serial: ClientId,
@@ -89,6 +92,7 @@ impl Clients {
             parsed: Vec::new(),
             news: Vec::new(),
             names: Names::new(waker)?,
+            departures: Departures::default(),
             refusals: Refusals::default(),
             quota: Quota::default(),
             last_serial: 0,
@@ -112,7 +116,10 @@ impl Clients {
         if !self.news.is_empty() || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
             return Duration::ZERO;
         }
-        self.listener.as_ref().map_or(Duration::MAX, Listener::deadline)
+        self.listener
+            .as_ref()
+            .map_or(Duration::MAX, Listener::deadline)
+            .min(self.departures.deadline())
     }
 
     /// Reads new requests. [`Self::submit`] must follow.
@@ -154,10 +161,10 @@ impl Clients {
         }
     }
 
-    fn introduce(&mut self, key: usize, who: twinvol_mirror::Client) {
+    fn introduce(&mut self, key: usize, named: Named) {
         let client = &mut self.clients[key];
-        client.set_name(&who.name);
-        self.news.push(Event::ClientCame { client: client.serial, who: who.into() });
+        self.news.push(Event::ClientCame { client: client.serial, who: named.0.clone().into() });
+        client.set_name(named);
     }
 
     /// Tells the node who has come and gone, and gives it the requests of the others.
@@ -176,6 +183,8 @@ impl Clients {
         for (key, failure) in ended {
             self.close(now, key, failure);
         }
+        let keys = || self.clients.iter().filter_map(|(_, client)| Some(&client.who.as_ref()?.key));
+        self.news.extend(self.departures.look(now, |key| keys().any(|it| it == key)));
         self.news.drain(..).for_each(|event| node.handle(now, event));
         let mut parsed = std::mem::take(&mut self.parsed);
         parsed.drain(..).for_each(|(key, one)| self.submit_one(now, node, key, one));
@@ -191,6 +200,9 @@ impl Clients {
         let export = client.export.expect("requests follow the handshake");
         if let Some(request) = exports::request(export, command) {
             let (serial, operation) = (client.serial, Operation::of(&request));
+            if operation.is_change() {
+                client.owner.take_if(|owner| !owner.confirm(now));
+            }
             let submitted = Submitted { key, serial, ticket, load, operation, since: now };
             let id = self.submitted.insert(submitted) as RequestId;
             node.handle(now, Event::Request { id, client: serial, sent_after, request });
@@ -210,9 +222,11 @@ impl Clients {
     ) {
         let id = usize::try_from(id).expect("the id was a key");
         let Submitted { key, serial, ticket, load, operation, since } = self.submitted.remove(id);
-        // Nobody saw it fail, so it should raise no alert.
-        if result != Err(RequestError::Abandoned) {
-            self.requests.record(operation, now.saturating_sub(since), result.is_err());
+        match result {
+            // Nobody saw it fail, so it should raise no alert.
+            Err(RequestError::Abandoned) => {}
+            Err(RequestError::Held | RequestError::Fenced) => self.requests.refused += 1,
+            _ => self.requests.record(operation, now.saturating_sub(since), result.is_err()),
         }
         self.quota.exchange(load, Load::NONE);
         if self.activate(key).is_none_or(|client| client.serial != serial) {
@@ -225,8 +239,10 @@ impl Clients {
             Err(error @ (RequestError::Held | RequestError::Fenced)) => {
                 let explanation = self.refusals.explain(now, node, error).to_owned();
                 client.nbd.reply_explained_error(ticket, exports::errno(error), &explanation);
-                if !std::mem::replace(&mut client.was_refused, true) {
-                    self.refusals.log(&client.name, &explanation);
+                if let Some(who) = &client.who
+                    && !std::mem::replace(&mut client.was_refused, true)
+                {
+                    self.refusals.log(&who.name, &explanation);
                 }
             }
             result => exports::reply(&mut client.nbd, ticket, result),
@@ -269,7 +285,8 @@ impl Clients {
 
     /// Each client is closed once it has the replies to what it has submitted.
     pub(crate) fn stop(&mut self) {
-        self.listener = None;
+        // A node that has stopped must start no commit.
+        (self.listener, self.departures) = (None, Departures::default());
         for key in self.keys_where(|_| true) {
             self.activate(key).into_iter().for_each(Client::stop_reading);
         }
@@ -343,7 +360,7 @@ impl Clients {
     }
 
     fn close(&mut self, now: Duration, key: usize, failure: Option<io::Error>) {
-        let client = self.clients.remove(key);
+        let mut client = self.clients.remove(key);
         self.active.retain(|&other| other != key);
         self.news.extend(client.export.map(|export| match export {
             Export::Volume => {
@@ -351,6 +368,12 @@ impl Clients {
             }
             _ => Event::ClientGone(client.serial),
         }));
+        if let Some(owner) = client.owner.take()
+            && !client.has_finished_cleanly()
+            && self.listener.is_some()
+        {
+            self.departures.watch(now, owner);
+        }
         client.close(&mut self.quota);
         if let Some(error) = failure
             && !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)

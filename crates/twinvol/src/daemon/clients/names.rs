@@ -20,11 +20,14 @@ use crate::system::process::{self, Process, TcpEnd};
 pub(super) struct Names {
     machine: Arc<Machine>,
     searches: SyncSender<Search>,
-    found: Receiver<(Connection, Client)>,
+    found: Receiver<(Connection, Named)>,
 }
 
 /// Its place in the table, and its serial number.
 pub(super) type Connection = (usize, ClientId);
+
+/// With its process, if that can be seen.
+pub(super) type Named = (Client, Option<Process>);
 
 /// For a TCP client on this machine.
 struct Search {
@@ -63,7 +66,7 @@ impl Names {
         &self,
         connection: Connection,
         stream: &Stream,
-    ) -> io::Result<Option<Client>> {
+    ) -> io::Result<Option<Named>> {
         let socket = stream.socket();
         let Some(ours) = socket.local_addr()?.as_socket() else {
             let peer =
@@ -73,14 +76,14 @@ impl Names {
         let theirs = socket.peer_addr()?.as_socket().expect("it is a TCP socket");
         let (ip, address) = (theirs.ip().to_canonical(), by_address(theirs, stream));
         if !ip.is_loopback() && theirs.ip() != ours.ip() {
-            return Ok(Some(address));
+            return Ok(Some((address, None)));
         }
         // Calling it by its address instead would let a fenced process write.
         let queued = self.searches.try_send(Search { connection, theirs, ours, address });
         queued.map(|()| None).map_err(|_| io::Error::other("too many are connecting at once"))
     }
 
-    pub(super) fn next_found(&self) -> Option<(Connection, Client)> {
+    pub(super) fn next_found(&self) -> Option<(Connection, Named)> {
         self.found.try_recv().ok()
     }
 }
@@ -103,35 +106,34 @@ impl Machine {
         self.users.get(&uid).map_or_else(|| format!("uid {uid}"), |name| format!("user {name}"))
     }
 
-    fn process(&self, pid: u32, process: Option<&Process>, uid: u32) -> Client {
-        let (command, started) = process.map_or(("a process", 0), |it| (&it.command, it.started));
-        Client {
+    fn process(&self, pid: u32, process: Option<Process>, uid: u32) -> Named {
+        let (command, started) =
+            process.as_ref().map_or(("a process", 0), |it| (&it.command, it.started));
+        let client = Client {
             key: format!("process {} {pid} {started}", self.boot_id),
             is_process: true,
             name: format!("{command} (pid {pid}, {})", self.user(uid)),
-        }
+        };
+        (client, process)
     }
 
     /// The kernel gives no pid for a process outside this one's namespace.
-    fn unix_peer(&self, pid: u32, uid: u32) -> Client {
+    fn unix_peer(&self, pid: u32, uid: u32) -> Named {
         if pid != 0 {
-            return self.process(pid, Process::with(pid).as_ref(), uid);
+            return self.process(pid, Process::with(pid), uid);
         }
         let name = format!("a process in another namespace ({})", self.user(uid));
-        Client { key: format!("uid {uid}"), is_process: false, name }
+        (Client { key: format!("uid {uid}"), is_process: false, name }, None)
     }
 
-    fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Client) {
+    fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Named) {
         let Search { connection, theirs, ours, address } = search;
-        let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, address) };
-        let client = match end.owner(*last_pid) {
-            Some(owner) => self.process(*last_pid.insert(owner.pid), Some(&owner), end.uid),
-            None => Client {
-                key: format!("{} uid {}", address.key, end.uid),
-                name: format!("{} ({})", address.name, self.user(end.uid)),
-                ..address
-            },
-        };
-        (connection, client)
+        let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, (address, None)) };
+        if let Some(owner) = end.owner(*last_pid) {
+            return (connection, self.process(*last_pid.insert(owner.pid), Some(owner), end.uid));
+        }
+        let key = format!("{} uid {}", address.key, end.uid);
+        let name = format!("{} ({})", address.name, self.user(end.uid));
+        (connection, (Client { key, name, ..address }, None))
     }
 }

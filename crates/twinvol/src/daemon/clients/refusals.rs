@@ -23,6 +23,7 @@ impl Refusals {
     }
 
     pub(super) fn log(&mut self, client: &str, explanation: &str) {
+        let client = client.replace(char::is_control, "?");
         let line = format!("WARNING: refused the writes of {client}: {explanation}");
         if line != self.last_logged {
             log!("{line}");

@@ -52,16 +52,21 @@ impl Scene {
         theirs.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
         scene.turn();
         assert!(scene.client.is_unnamed());
-        scene.client.set_name("a test");
+        let who = twinvol_mirror::Client { key: "k".into(), is_process: false, name: "k".into() };
+        scene.client.set_name((who, None));
         scene.turn();
         (scene, theirs)
     }
 
-    /// Returns the dates of the requests that it read.
-    fn turn(&mut self) -> Vec<Duration> {
+    fn look(&mut self) {
         self.waiter.wait(&mut self.poll, Duration::from_millis(2)).unwrap();
         let (events, quiet) = self.waiter.events();
         events.for_each(|event| self.client.note_readiness(event, quiet));
+    }
+
+    /// Returns the dates of the requests that it read.
+    fn turn(&mut self) -> Vec<Duration> {
+        self.look();
         let (now, mut dates) = (self.origin.elapsed(), Vec::new());
         let note = |parsed: Parsed| dates.push(parsed.sent_after);
         self.client.receive(now, &self.node, &mut self.quota, &mut [0; 1024], note).unwrap();
@@ -114,6 +119,30 @@ fn only_a_client_that_asked_to_disconnect_and_still_listens_has_not_gone() {
                 scene.quota.exchange(std::mem::take(&mut scene.client.submitted), Load::NONE);
                 assert_eq!((read + scene.turn().len(), scene.has_gone()), (writes, false));
             }
+        }
+    }
+}
+
+#[test]
+fn a_client_leaves_cleanly_only_if_it_said_so_and_its_writes_were_answered() {
+    // The last command may be read with the rest, or only once the socket is seen to be closed.
+    for is_read_first in [true, false] {
+        for (is_answered, asks) in [(true, true), (true, false), (false, true)] {
+            let (mut scene, mut socket) = Scene::new();
+            socket.write_all(&request(WRITE, b"sale")).unwrap();
+            assert_eq!(scene.turn().len(), 1);
+            scene.client.unanswered_writes -= u32::from(is_answered);
+            socket.write_all(&if asks { request(DISC, &[]) } else { Vec::new() }).unwrap();
+            drop(socket);
+            if is_read_first {
+                scene.turn();
+            } else {
+                scene.look();
+            }
+            assert!(scene.has_gone());
+            assert_eq!(scene.client.has_finished_cleanly(), is_answered && asks);
+            scene.client.stop_reading();
+            assert!(!scene.client.has_finished_cleanly());
         }
     }
 }

@@ -39,7 +39,7 @@ pub(crate) fn fleet(pairs: &[Pair]) -> Reply {
         section #pairs .panel {
             table {
                 tr {
-                    th { "Pair" } th { "Condition" } th { "Nodes" }
+                    th { "Pair" } th { "Condition" } th { "Holder" } th { "Nodes" }
                     th.number { "On one disk only" } th.number { "Copies" }
                 }
                 @for pair in pairs { (rows(pair)) }
@@ -68,16 +68,20 @@ fn rows(pair: &Pair) -> Markup {
                 span class={ "pill " (pair.condition.health().name()) } { (pair.condition.name()) }
                 @if let Some(progress) = progress { (bar(&progress)) (progress.percent()) "%" }
             }
+            td { (pair.holder()) }
             td.members {
                 @for node in &pair.nodes {
-                    span { (node.name()) (state_label(node.status.as_ref().map(|r| r.status.state))) }
+                    span {
+                        (node.name()) (state_label(node.status.as_ref().map(|r| r.status.state)))
+                        @if let Some(notes) = node.notes() { " " span.quiet { (notes) } }
+                    }
                 }
             }
             td.number { (figure(pair.unmirrored_bytes, size(pair.unmirrored_bytes))) }
             td.number { (figure(copies as u64, copies.to_string())) }
         }
         @for problem in &pair.problems {
-            tr.problem { td {} td.long colspan="4" { (sentence(problem)) } }
+            tr.problem { td {} td.long colspan="5" { (sentence(problem)) } }
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::http::Reply;
 use crate::report::diff::{Diff, SideReport};
 use crate::report::health::{Health, PEER_DISK_FAILED};
 use crate::report::summary::{describe_freshness, explain, state_name};
-use crate::report::{CopyReport, Progress, Report};
+use crate::report::{CopyReport, Progress, Report, access};
 use crate::units::{block_bytes, blocks, size, span, unix_time};
 
 /// What is known of one node.
@@ -86,7 +86,7 @@ fn render(
     let writers = Vec::from_iter(diffs.iter().flat_map(|diff| &diff.sides));
     let wrote = |side: &Side<'_>| writers.iter().copied().find(|one| one.node == side.name());
     let content = html! {
-        (banner(headline))
+        (banner(headline, reports.first().map(|report| &report.status)))
         section #nodes {
             @for (seat, side) in sides.iter().enumerate() {
                 @if seat == 1 { (link(&reports)) }
@@ -125,12 +125,32 @@ impl<'a> Side<'a> {
         }
     }
 
+    /// `None` if nothing tells of this side's clients.
+    fn witness(&self) -> Option<&'a Status> {
+        match self {
+            Side::Asked(report) => Some(&report.status),
+            Side::PeerOf(report) => Some(&report.status).filter(|status| status.linked),
+            Side::Silent { .. } => None,
+        }
+    }
+
+    fn holds(&self) -> bool {
+        self.witness().is_some_and(|status| status.holders.iter().any(|node| node == self.name()))
+    }
+
+    /// One to a line.
+    fn clients(&self) -> Option<String> {
+        let own = self.witness()?.client_list.iter().filter(|client| client.node == self.name());
+        let lines = Vec::from_iter(own.map(access::describe_client));
+        Some(if lines.is_empty() { "none".into() } else { lines.join("\n") })
+    }
+
     fn report(&self) -> Option<&'a Report> {
         if let Side::Asked(report) = self { Some(report) } else { None }
     }
 }
 
-fn banner(headline: &Headline<'_>) -> Markup {
+fn banner(headline: &Headline<'_>, status: Option<&Status>) -> Markup {
     html! {
         section #state class=(headline.health.name()) {
             h1 { (headline.title) " is " em.OK[headline.state == "connected"] { (headline.state) } }
@@ -139,6 +159,7 @@ fn banner(headline: &Headline<'_>) -> Markup {
             @if !headline.problems.is_empty() {
                 ul { @for problem in headline.problems { li { (sentence(problem)) } } }
             }
+            @if let Some(status) = status { p.quiet { "Access is " (access::describe(status)) "." } }
         }
     }
 }
@@ -163,7 +184,10 @@ fn link(reports: &[&Report]) -> Markup {
 
 fn facts(side: &Side<'_>, wrote: Option<&SideReport>) -> Vec<(&'static str, String)> {
     let own = side.report().map(|report| &report.status);
-    let clients = own.map(|own| own.clients).or(wrote.map(|wrote| wrote.clients));
+    let fenced = own.filter(|own| !own.fenced.is_empty()).map(|own| own.fenced.join("\n"));
+    let losses = own.filter(|own| !own.losses.is_empty());
+    let losses =
+        losses.map(|own| Vec::from_iter(own.losses.iter().map(access::describe_loss)).join("\n"));
     let changed = own.map(|own| own.changed_blocks).or(wrote.map(|w| w.changes.changed_blocks));
     let data = match side.state() {
         Some(State::Connected) => Some("level with the other node".to_owned()),
@@ -189,7 +213,9 @@ fn facts(side: &Side<'_>, wrote: Option<&SideReport>) -> Vec<(&'static str, Stri
         ("First write", wrote.and_then(|wrote| wrote.first_write_unix_seconds).map(moment)),
         ("Last write", wrote.and_then(|wrote| wrote.last_write_unix_seconds).map(moment)),
         ("Yet to fetch", missing.map(amount)),
-        ("Clients", clients.map(|count| count.to_string())),
+        ("Loss to accept", losses),
+        ("Clients", side.clients()),
+        ("Fenced", fenced),
         ("Stored", own.map(stored)),
     ];
     facts.into_iter().filter_map(|(label, value)| Some((label, value?))).collect()
@@ -212,7 +238,11 @@ fn card(seat: usize, side: &Side<'_>, wrote: Option<&SideReport>) -> Markup {
     };
     html! {
         article class={ "node side-" (seat) } {
-            h2 { span.name { (side.name()) } (state_label(side.state())) }
+            h2 {
+                span.name { (side.name()) }
+                @if side.holds() { span.pill.holder { "holder" } }
+                (state_label(side.state()))
+            }
             dl { @for (label, value) in facts(side, wrote) { dt { (label) } dd { (value) } } }
             p.quiet { (footnote) }
         }
