@@ -226,3 +226,22 @@
 - **Not cured:** it asks for one batch, not the whole copy. A node that fills up later still leaves the pair until it has room.
 - **Nor was that.** The next check found that `--dry-run` still said yes after such a restart (`a_dry_run_foresees`). A diverged node now says that it is full
   as soon as its files cannot grow and a batch would not fit. So it refuses, where it used to give up an older copy's surroundings to go on.
+
+# Since fetch-then-switch
+
+Those above were in the first design. These were found while the second was being built, before any release had it. Only the ones that lost a write or gave a wrong answer are listed.
+
+| What happened | Found by | Cause and fix |
+|---|---|---|
+| An abandoned write landed on an acknowledged one, on a linked pair | The drill, `late-pause` and `late-cut`; the simulator, for a write that waited for its edges | [late-writes.md](late-writes.md#when-the-link-holds) |
+| The same after a pause just shorter than the link timeout | `writes_that_wait_half_done_on_a_paused_node` | The node took the silence for a cut, and applied its writes alone at once. It now looks for its peer first |
+| The same if the write was read only after the pair had become level and was cut again | The simulator | Only the leader knew which blocks were contested. The follower now remembers what its switch brought |
+| A backup with lone writes was switched away from without an operator | The simulator, with a history of 8 generations | A forgotten generation hid its parents. Such a generation's writes are never excused now |
+| Copied files that lacked only the last sale passed for a crash, and the sale went into a copy | `copied_files_that_lack_only_the_last_sale`, which passed at 3511fa8 | The hello now says that the files have moved |
+| A merge put an older write over a newer one, which went into the copy | The drill, `power-diverged` | A write in flight counted as its holder's own. It now gives way |
+| A connection saw a block go back: after the peer was restored, after `attach` of an older disk, and after a write in doubt was dropped | The simulator | Such connections are now closed |
+| A write was acknowledged on one disk while the node said `resyncing` | The simulator | The feed's start now waits for such replies |
+| One bad sector in a free slot kept a node from starting | The simulator | Recovery let an unreadable block decide whether a commit was torn. The commit's other blocks now decide |
+| One bad sector still lost five blocks | `an_unreadable_sector_on_the_source` | The kernel merged the single-block retries. They now go one at a time |
+| A merge's last slices made a commit larger than the ring, which failed the disk | The simulator, with a small ring | They now wait for room like any other |
+| The winner's audit log lacked a `resolve` if the loser lost power just after its switch | The drill, promise 32 | The loser now tells it at the next link |

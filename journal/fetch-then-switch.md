@@ -49,3 +49,37 @@ writes are held, the loser switches, and then the winner does. If the link fails
 fails if the peer's own clients have since written any of its blocks.
 
 **A block that no disk can read** arrives as its checksum alone. It is reported as lost, reads as EIO, and is repaired like any damaged block if the peer ever reads it again.
+
+## Where this departs from the design that it was built from
+
+The choices in this table were weighed by reasoning and by the simulator. Only those with a figure were measured.
+
+| The design | What was built | Why |
+|---|---|---|
+| The sender records the replica's history when it clears marks, and comparing hashes renews a random ID that both nodes keep | Each bitmap counts from a tip, and is used only if the peer contains that tip | It is one test in place of three rules, and it holds whatever has happened to the other disk |
+| *What the peer has yet to get* shrinks on the sender as the peer confirms | The sender hands its marks over, and `missing` is durable on the receiver, in the commit that has the data | The resync then writes nothing on the source, and a restored target brings its own true list |
+| A replica can be ahead of a source that crashed, so its tail is lacking again at each link | Before the switch, the leader sends a write only once it is durable there | The corner is gone. The price is two syncs in a row for each write while resyncing or diverged |
+| Reads on a node that is behind come from the replica or over the link | All go over the link | One path, and no read can race with a block that is arriving |
+| One node switches to the union, and the other is merely behind | Both build the union in slices. The loser switches, and then the winner | No data moves, and the copy is whole on both nodes at once |
+| A block that no disk can read is recorded as lost | It is stored as its checksum alone | Reads, repairs and the scrub then treat it like any damaged block |
+| Writes in flight that may have been acknowledged go into an ordinary copy | So they do, and in a merge they give way to lone writes | At first they counted as written, and the drill found an older write winning over a newer one in an overlap that did not exist |
+
+## What it costs
+
+- **A divergence fetches about twice the blocks.** No replica is kept while the nodes are apart, so it starts from the volume, and a node must also fetch
+  the peer's version of each block that it has itself overwritten. Keeping the common version instead would make every lone write keep its old block, in every split, for the sake of the few that diverge.
+- **A target needs room** for its old volume and the replica together. `empty` is the way out.
+- **The code is larger.** `mirror` went from 8,764 lines to about 11,700, by `wc -l`. Forks, seals, debts and write-offs are gone. Guests, `attach`, `promote`, merges in slices, and the link's own types are new.
+- **Stores of format 1 are refused.** They are moved with the old release's `export`.
+
+## Not built
+
+A diverged node whose disk dies gives its clients errors, although its peer has a whole replica of it. Serving from there would make a replica writable
+by a node that has no disk, with a history of its own. Nothing is lost meanwhile, and `promote` brings that version back.
+
+## Wrong guesses
+
+- *"The window for a late write on a linked pair is tiny."* The drill hit it in one round of eight, and then with no race at all, through a cut shorter than the link timeout. See [late-writes.md](late-writes.md).
+- *"Forgetting a generation can only prove less."* That held for `contains`, and a test checked it. But the writes in flight were excused one by one, and a forgotten generation whose writes were all excused hid its parents.
+- *"A client that read through the peer is safe once the peer has nothing more."* The peer may be a backup by then. Such a client is now closed at a meeting with a peer that has restarted, unless the replica goes on.
+- *"Sharing a map by groups of leaves makes a snapshot free."* Beside a layer of 18 million blocks, 15,000 random writes/s copied all of it within a second, and stalled for 200 to 780 ms. Maps are now shared leaf by leaf.

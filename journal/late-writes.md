@@ -36,6 +36,23 @@ Over TCP a close looks like the last case until a reply is refused. The first gu
 of 500 writes sent to a paused node before `NBD_CMD_DISC` and a close, the 250 that overlapped failed, and the other 250 landed. So such a client now counts as gone
 once `link_timeout` has passed with no reply to try. One that really waits then sees its connection close, and none of those writes was acknowledged.
 
+## When the link holds
+
+**Problem.** The follower forwards a write, and is paused, or the link is cut for less than its timeout. The client gives up, and a client of the leader
+rewrites the block. Then the first write arrives, is ordered second, and wins. Nothing separated, so no date can tell. The drill found this, after two smaller fixes in the same corner.
+
+The rule that removes the corner is that **a forwarded write keeps its place from its arrival, and takes it only if its client was still there after the follower had seen every
+overlapping write that is ahead of it.** The write says how much of the feed the follower had seen. If the leader's own clients have written those blocks since, the leader asks (`requests/late.rs`).
+
+| Option | |
+|---|---|
+| The follower looks at its client just before it sends | A pause can still come between the look and the send, and a short cut needs no pause |
+| The leader sends the write back, and the follower tries again | It starves when both nodes write one block all the time |
+| The leader orders it *before* the newer write, by leaving out those bytes | It needs the newer write's data to be kept, and then the leader's own abandoned writes win instead |
+| **The leader parks it and asks, and overlapping writes wait behind it** | Chosen. It costs a round trip, and only when both nodes write one block at one time |
+
+A guest sees no feed, so it is asked about every write while the leader's own clients are writing too.
+
 ## Attach
 
 - A failed disk's files are closed once its last operation has ended, on another thread, so that it can be unmounted. A disk that only hangs is kept, since it may come back.
