@@ -166,6 +166,14 @@ impl Node {
             (self.wait(), self.phase.session().is_some_and(|session| session.is_fed()));
         let source = |versions: &Versions, read: &Read| match read.export {
             Export::Volume if read.origin.client().is_some_and(|it| held.contains(&it)) => wait,
+            // An operator who peeks means this node's own volume, even while clients get the peer's.
+            Export::Volume
+                if volume == Source::Peer && matches!(read.origin, Origin::Operator(_)) =>
+            {
+                let own =
+                    Some(Source::Local(versions.volume())).filter(|_| !versions.ledger().empty);
+                unusable.or(own).unwrap_or(Source::Fail(RequestError::Unavailable))
+            }
             Export::Volume => volume,
             Export::Frozen(number) => {
                 let frozen = self.frozen.iter().find(|(it, _)| *it == number);
