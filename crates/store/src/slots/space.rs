@@ -18,6 +18,8 @@ const ENTRY_BYTES: u64 = 10;
 /// the journal is a sixty-fourth of the snapshot.
 const EXTRA_BYTES_PER_SLOT: u64 = 14;
 const MAX_EXTRA_BYTES: u64 = 1 << 30;
+/// For the notes, which a snapshot holds however few slots there are.
+const NOTES_BYTES: u64 = 32 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 struct Growth {
@@ -45,7 +47,7 @@ pub(crate) struct Space {
 /// could take the last of the disk, and nothing could be recorded to free them.
 pub(crate) fn checkpoint_bytes(end: u32, tuning: &Tuning) -> u64 {
     let extra = (u64::from(end) * EXTRA_BYTES_PER_SLOT).min(MAX_EXTRA_BYTES);
-    (u64::from(end) * ENTRY_BYTES + extra + 2 * tuning.min_journal_bytes)
+    (u64::from(end) * ENTRY_BYTES + extra + NOTES_BYTES + 2 * tuning.min_journal_bytes)
         .next_multiple_of(BLOCK_BYTES as u64)
 }
 
