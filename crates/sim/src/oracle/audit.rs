@@ -70,14 +70,19 @@ impl Oracle {
         for &id in self.copies.keys().filter(|&&id| self.is_released(id)) {
             owed.remove(&self.expected(id).unwrap_or(&self.unknown().version).may_have);
         }
-        for (old, cell) in owed.iter().map(|piece| self.writes.locate(piece)) {
+        let tops_of = |cell: usize| {
             let block = cell / CELLS;
             let damaged = self.damage.iter().filter(|damage| damage.block == block);
             let damaged = damaged.filter(|_| versions.iter().any(|v| v[block].is_none()));
             let found = versions.iter().filter_map(|v| v[block]).chain(damaged.map(|d| d.values));
-            let mut tops = found.flat_map(|values| self.writes.behind(cell, values[cell % CELLS]));
+            Vec::from_iter(found.flat_map(|values| self.writes.behind(cell, values[cell % CELLS])))
+        };
+        // A long run has thousands of writes to each cell, so the search is made once for all.
+        let mut tops = vec![None; self.layout.cells()];
+        for (old, cell) in owed.iter().map(|piece| self.writes.locate(piece)) {
+            let tops = tops[cell].get_or_insert_with(|| tops_of(cell));
             assert!(
-                tops.any(|(new, _)| self.writes.may_cover(new, old, cell)),
+                tops.iter().any(|&(new, _)| self.writes.may_cover(new, old, cell)),
                 "no version on {side}'s disk has the acknowledged w{old} in cell {cell}"
             );
         }

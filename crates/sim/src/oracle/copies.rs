@@ -36,6 +36,7 @@ pub(super) struct Image {
 /// How a node lists a copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Listed {
+    Doubt,
     Whole,
     Incomplete,
     /// It changes whenever it is fed, so only the audit says what it must hold.
@@ -107,6 +108,13 @@ impl Oracle {
 
     pub(super) fn expected(&self, copy: CopyId) -> Option<&Version> {
         self.copies.get(&copy).filter(|copy| !copy.is_ambiguous).map(|copy| &copy.version)
+    }
+
+    /// That is as good as a release.
+    pub(super) fn expired(&mut self, side: Side, copy: CopyId) {
+        let is_ordinary = self.nodes[side].listed.get(&copy).is_some_and(|&it| it != Listed::Doubt);
+        assert!(!is_ordinary, "{side} lets copy {copy} expire");
+        *self.releases.entry(copy).or_default() += 1;
     }
 
     pub(super) fn is_released(&self, copy: CopyId) -> bool {
@@ -248,7 +256,7 @@ impl Oracle {
                 assert!(self.had_writes_in_flight(), "{side} makes a doubt copy with no doubt");
                 self.copies.insert(id, self.unknown());
             }
-            self.nodes[side].listed.insert(id, Listed::Whole);
+            self.nodes[side].listed.insert(id, Listed::Doubt);
         }
         for (id, listed) in before {
             let is_kept = self.nodes[side].listed.contains_key(&id) || listed == Listed::Replica;

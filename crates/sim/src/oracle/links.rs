@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use twinvol_mirror::{Command, Freshness, LinkId, Node, Rule, State};
+use twinvol_mirror::{Command, CopyId, Freshness, LinkId, Node, Rule, State};
 use twinvol_store::BLOCK_BYTES;
 
 use super::excuses::Damage;
@@ -25,6 +25,8 @@ pub(crate) struct Sight<'a> {
     pub(crate) disk_is_sound: bool,
     /// The other process has not run for longer than the link timeout.
     pub(crate) peer_is_frozen: bool,
+    /// The doubt copies that it says have expired, if the run is old enough for that.
+    pub(crate) expired: &'a [CopyId],
 }
 
 /// What `status` says.
@@ -81,6 +83,7 @@ impl Oracle {
         if held.is_none() && sight.link.is_some() {
             self.join_link(side, sight);
         }
+        sight.expired.iter().for_each(|&id| self.expired(side, id));
         self.check_copies(side, sight.node, sight.evicts);
         let claims = self.read_claims(side, sight, state);
         if claims != was {

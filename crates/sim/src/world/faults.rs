@@ -217,7 +217,10 @@ impl World {
     pub fn set_disk_latency(&mut self, side: Side, typical: Duration) {
         self.trace(format_args!("{side}'s disk now takes {typical:?}"));
         self.oracle.disk_hung(side);
-        self.machines[side].slow = typical > Duration::from_millis(10);
+        let machine = &mut self.machines[side];
+        if std::mem::replace(&mut machine.slow, typical > Duration::from_millis(10)) {
+            machine.overdue.extend(machine.outstanding.keys());
+        }
         self.setup.disk_latency[side] = typical;
     }
 
