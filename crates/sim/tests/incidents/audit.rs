@@ -2,35 +2,33 @@
 //!
 //! Nothing takes the deeds here, as if the log's disk were full, so the store must keep them all.
 
-use twinvol_mirror::{Act, Command, CopyId, LosersClients, Refusal, Resolution, State};
-use twinvol_sim::{Layout, Pair, Setup, Side};
+use twinvol_mirror::{Act, Command, CopyId, Export, Refusal, State};
+use twinvol_sim::{Pair, Side};
 
-fn audited_pair(seed: u64) -> Pair {
-    Pair::level_with(Setup { audit_log_is_stuck: true, ..Setup::new(seed, Layout::dense(32)) })
-}
+use crate::{acts, audited, copies, heal_until_both_versions_are_whole, wins};
 
 fn diverged(seed: u64) -> Pair {
-    let mut pair = audited_pair(seed);
+    let mut pair = Pair::level_with(audited(seed));
     pair.split_writing(Side::A, &[1, 2], &[2, 3]);
-    pair.heal_until(State::Diverged);
+    heal_until_both_versions_are_whole(&mut pair);
     pair
-}
-
-fn acts(pair: &Pair, side: Side) -> Vec<Act> {
-    pair.node(side).unwrap().witness().deeds.into_iter().map(|deed| deed.act).collect()
 }
 
 fn count(pair: &Pair, side: Side, wanted: fn(&Act) -> bool) -> usize {
     acts(pair, side).into_iter().filter(wanted).count()
 }
 
-fn copies(pair: &Pair, side: Side) -> usize {
-    pair.node(side).unwrap().copies().len()
+/// A replica is listed too while its source is away, but no decision made it.
+fn copies_made(pair: &Pair, side: Side) -> usize {
+    copies(pair, side).iter().filter(|copy| !copy.replica).count()
 }
 
 /// Cuts both nodes' power after each step of the command in turn. `in_step` says whether it took
 /// effect on a node, having checked that the deeds say the same.
-fn at_every_step(scene: impl Fn(u64) -> (Pair, Side, Command), in_step: fn(&Pair, Side) -> bool) {
+fn at_every_step(
+    scene: impl Fn(u64) -> (Pair, Side, Command),
+    in_step: fn(&mut Pair, Side) -> bool,
+) {
     let mut outcomes = Vec::new();
     for steps in 0.. {
         let mut answered = false;
@@ -49,12 +47,12 @@ fn at_every_step(scene: impl Fn(u64) -> (Pair, Side, Command), in_step: fn(&Pair
                     "a deed was told before it was durable"
                 );
             }
-            let took_effect = Side::BOTH.map(|side| in_step(&pair, side));
+            let took_effect = Side::BOTH.map(|side| in_step(&mut pair, side));
             assert!(!answered || took_effect[side]);
             outcomes.push(took_effect[side]);
-            // An adoption that only one node made is undone at the meeting.
+            // A node that missed the decision learns of it at the meeting.
             pair.run_for(crate::millis(1500));
-            Side::BOTH.into_iter().for_each(|side| _ = in_step(&pair, side));
+            Side::BOTH.into_iter().for_each(|side| _ = in_step(&mut pair, side));
         }
         if answered {
             break;
@@ -66,15 +64,15 @@ fn at_every_step(scene: impl Fn(u64) -> (Pair, Side, Command), in_step: fn(&Pair
 #[test]
 fn a_resolve_is_in_the_outbox_exactly_if_it_took_effect() {
     let scene = |seed| {
-        let (winner, clients) = (Side::A.name().into(), LosersClients::Keep);
-        let resolution = Resolution { winner, merge: false, force: false, clients };
-        (diverged(seed), Side::BOTH[usize::from(seed % 2 == 0)], Command::Resolve(resolution))
+        let asked = Side::BOTH[usize::from(seed % 2 == 0)];
+        (diverged(seed), asked, Command::Resolve(wins(Side::A, seed % 4 < 2)))
     };
     at_every_step(scene, |pair, side| {
         let resolves = count(pair, side, |act| matches!(act, Act::Resolve { .. }));
-        let undone = count(pair, side, |act| matches!(act, Act::Undone { .. }));
-        assert_eq!(resolves - undone, copies(pair, side));
-        resolves > undone
+        // The winner may hear of the loser's copy before its own commit makes that whole.
+        let whole = copies(pair, side).iter().filter(|it| it.complete && !it.replica).count();
+        assert_eq!(resolves, whole);
+        resolves > 0
     });
 }
 
@@ -89,28 +87,59 @@ fn a_release_is_in_the_outbox_exactly_if_it_took_effect() {
     at_every_step(scene, |pair, side| {
         let made = count(pair, side, |act| matches!(act, Act::Copy { .. }));
         let released = count(pair, side, |act| matches!(act, Act::Release { .. }));
-        assert_eq!(made - released, copies(pair, side));
+        assert_eq!(made - released, copies_made(pair, side));
         released > 0
     });
 }
 
 #[test]
-fn a_revert_is_in_the_outbox_exactly_if_it_took_effect() {
+fn a_promote_is_in_the_outbox_exactly_if_it_took_effect() {
     let scene = |seed| {
-        let mut pair = audited_pair(seed);
-        pair.interrupt_resync(Side::A, &[1, 2, 3, 4, 5, 6, 7, 8]);
-        (pair, Side::B, Command::Revert)
+        let mut pair = diverged(seed);
+        let copy = pair.resolve(Side::A, false).unwrap().unwrap();
+        pair.heal_until(State::Connected);
+        pair.separate();
+        (pair, Side::B, Command::Promote { copy, force: false })
     };
     at_every_step(scene, |pair, side| {
-        let reverted = count(pair, side, |act| matches!(act, Act::Revert { .. })) == 1;
-        assert_eq!(side == Side::B && !reverted, pair.status(side).missing_blocks > 0);
-        reverted
+        let promoted = count(pair, side, |act| matches!(act, Act::Promote { .. })) == 1;
+        // Only the loser ever wrote block 3.
+        assert_eq!(promoted, pair.try_read(side, Export::Volume, 3) != Ok(0));
+        promoted
     });
 }
 
 #[test]
+fn a_switch_is_in_the_outbox_exactly_if_it_took_effect() {
+    let scene = |seed| {
+        let mut pair = Pair::level_with(audited(seed));
+        pair.split_writing(Side::A, &[1, 2], &[]);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        pair.start_command(Side::A, Command::LimitResync { bytes_per_second: None });
+        pair
+    };
+    let mut outcomes = Vec::new();
+    for steps in 0.. {
+        let mut pair = scene(steps % 8);
+        (0..steps).for_each(|_| _ = pair.step(std::time::Duration::MAX));
+        let ended = pair.both_are(State::Connected);
+        pair.cut_link();
+        pair.power_cycle(Side::B);
+        // The first switch was to the blank volume, when the two nodes first met.
+        let switched = count(&pair, Side::B, |act| matches!(act, Act::Switch { .. })) == 2;
+        assert_eq!(switched, pair.read(Side::B, 1) != 0, "after {steps} steps");
+        outcomes.push(switched);
+        if ended {
+            break;
+        }
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
+
+#[test]
 fn a_log_that_takes_nothing_stops_decisions_in_the_end_but_never_writes() {
-    let mut pair = audited_pair(1);
+    let mut pair = Pair::level_with(audited(1));
     let mut decided = 0;
     let refusal = loop {
         pair.split_writing(Side::A, &[1], &[1]);

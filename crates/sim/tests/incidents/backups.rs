@@ -1,10 +1,14 @@
 //! Backups that the histories alone would not give away.
 
-use twinvol_mirror::{Answer, Command, CopyId, Export, MAX_DOUBT_COPIES, Notice, Refusal, State};
+use twinvol_mirror::{Command, Export, Notice, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Backup, Layout, Pair, Setup, World, WriteId};
+use twinvol_sim::{Backup, Pair, WriteId};
 
-use crate::{filled_pair, millis, until_notice};
+use crate::in_flight::crash_with_a_write_only_on_the_peer;
+use crate::{
+    copies, filled_pair, heals_into_divergence, is_kept, millis, missing_blocks, only_copy, trim,
+    until_notice,
+};
 
 /// A backup of `side`, and then a sale of block 1 through it, which the peer never hears confirmed.
 fn last_sale_before_a_cut(seed: u64, side: Side) -> (Pair, Backup, WriteId) {
@@ -36,21 +40,6 @@ fn unconfirmed_sales(seed: u64) -> impl Iterator<Item = (Side, (Pair, Backup, Wr
     ways.into_iter().flat_map(move |way| Side::BOTH.map(|side| (side, way(seed, side))))
 }
 
-fn doubt_copies(pair: &Pair, side: Side) -> Vec<CopyId> {
-    pair.status(side).doubt_copies.iter().map(|copy| copy.id.parse().unwrap()).collect()
-}
-
-/// A crashes with a write to `block` that only B's disk has, and comes back without the link.
-fn crash_with_a_write_in_flight(pair: &mut Pair, block: u32) {
-    pair.hang_disk(A, true);
-    pair.begin_write(A, block);
-    pair.run_for(millis(100));
-    pair.cut_link();
-    pair.lose_power_and_all_in_flight(A);
-    pair.start(A);
-    pair.separate();
-}
-
 #[test]
 fn copied_files_that_lack_only_the_last_sale_are_an_old_disk() {
     for (side, (mut pair, backup, sale)) in unconfirmed_sales(1) {
@@ -65,25 +54,21 @@ fn copied_files_that_lack_only_the_last_sale_are_an_old_disk() {
 }
 
 #[test]
-fn a_merge_with_an_old_disk_keeps_a_trim_that_it_overwrote_only_after_the_verdict() {
+fn an_old_disk_that_wins_leaves_a_trim_that_it_never_had_in_the_copy() {
     for side in Side::BOTH {
         let mut pair = filled_pair(1);
-        let trim = |pair: &mut Pair, side| {
-            let cells = pair.layout().block(1);
-            let request = pair.start_zero(side, cells);
-            pair.wait_for(request).unwrap();
-        };
         let backup = pair.back_up(side);
-        trim(&mut pair, side.peer());
+        trim(&mut pair, side.peer(), 1);
         pair.run_for(millis(500));
         pair.separate();
         pair.restore_by_copying(&backup);
         pair.start(side);
-        // So that neither node has data in the block when they list what they hold.
-        trim(&mut pair, side);
+        // So that neither node has data in the block when they compare what they hold.
+        trim(&mut pair, side, 1);
         pair.heal_until(State::Diverged);
         let late = pair.write(side, 1);
-        let copy = pair.resolve(side, true).unwrap().expect("both sides wrote the block");
+        assert_eq!(pair.resolve(side, true), Err(Refusal::CannotMerge));
+        let copy = pair.resolve(side, false).unwrap().expect("both sides wrote the block");
         pair.heal_and_settle();
         assert_eq!((pair.read(side.peer(), 1), pair.read_copy(side, copy, 1)), (late, 0));
     }
@@ -110,38 +95,49 @@ fn a_crash_after_a_restore_is_only_a_crash_however_soon_it_comes() {
     pair.restore_by_copying(&backup);
     pair.start(A);
     until_notice(&mut pair, A, |notice| *notice == Notice::Mirroring);
-    crash_with_a_write_in_flight(&mut pair, 1);
+    crash_with_a_write_only_on_the_peer(&mut pair, A, 1);
     pair.write(A, 2);
     pair.heal_and_settle();
 }
 
-#[test]
-fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_doubt_copy() {
-    for (side, (mut pair, backup, sale)) in unconfirmed_sales(3) {
-        pair.restore(&backup);
-        pair.start(side);
-        pair.write(side, 2);
-        pair.heal_and_settle();
-        let [copy] = doubt_copies(&pair, side.peer())[..] else { panic!("no doubt copy") };
-        (0..200).for_each(|round| _ = pair.write(side, round % 4));
-        pair.power_cycle(side.peer());
-        assert_eq!(pair.read_copy(side.peer(), copy, 1), sale);
-        assert_eq!(pair.read_copy(side.peer(), copy, 2), 0);
+/// `side` has been rolled back, and now writes alone. Whatever the meeting makes of that, each sale
+/// must be where an auditor looks, on both nodes, and stay there.
+#[track_caller]
+fn write_alone_and_find(mut pair: Pair, side: Side, sales: &[(u32, WriteId)]) {
+    pair.limit_resync(None);
+    let lone = pair.write(side, 2);
+    if heals_into_divergence(&mut pair) {
+        pair.resolve(side, false).unwrap();
+    }
+    pair.heal_and_settle();
+    assert_eq!(pair.read(side.peer(), 2), lone);
+    (0..200).for_each(|round| _ = pair.write(side, 20 + round % 4));
+    for side in Side::BOTH {
+        pair.power_cycle(side);
+        for &(block, sale) in sales {
+            assert!(is_kept(&mut pair, side, block, sale), "{side} has lost block {block}");
+        }
     }
 }
 
 #[test]
-fn so_does_one_that_meets_its_peer_and_forks_before_the_sale_arrives() {
+fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy() {
+    for (side, (mut pair, backup, sale)) in unconfirmed_sales(3) {
+        pair.restore(&backup);
+        pair.start(side);
+        write_alone_and_find(pair, side, &[(1, sale)]);
+    }
+}
+
+#[test]
+fn so_does_one_that_meets_its_peer_and_writes_alone_before_the_sale_arrives() {
     for (side, (mut pair, backup, sale)) in unconfirmed_sales(4) {
         pair.restore(&backup);
         pair.start(side);
         pair.limit_resync(Some(0));
         pair.heal_until(State::Resyncing);
         pair.separate();
-        pair.write(side, 2);
-        pair.heal_and_settle();
-        let [copy] = doubt_copies(&pair, side.peer())[..] else { panic!("no doubt copy") };
-        assert_eq!(pair.read_copy(side.peer(), copy, 1), sale);
+        write_alone_and_find(pair, side, &[(1, sale)]);
     }
 }
 
@@ -160,66 +156,38 @@ fn rolled_back_and_cut_off(seed: u64) -> (Pair, [(u32, WriteId); 3]) {
     pair.start(A);
     pair.limit_resync(Some(8 << 10));
     pair.heal_until(State::Resyncing);
-    pair.until(|world| world.node(A).unwrap().status().missing_blocks < 3);
+    pair.until(|world| (1..3).contains(&missing_blocks(world, A)));
     pair.separate();
     (pair, sales)
 }
 
-fn fork_and_find_in_a_doubt_copy(mut pair: Pair, sales: [(u32, WriteId); 3]) {
-    assert!(pair.status(A).serving_whole_image);
-    pair.write(A, 2);
-    pair.heal_and_settle();
-    let [copy] = doubt_copies(&pair, B)[..] else { panic!("no doubt copy") };
-    sales.into_iter().for_each(|(block, sale)| assert_eq!(pair.read_copy(B, copy, block), sale));
-}
-
 #[test]
-fn and_one_that_forks_when_only_some_of_the_last_sales_have_arrived() {
+fn and_one_that_writes_alone_when_only_some_of_the_last_sales_have_arrived() {
     let (pair, sales) = rolled_back_and_cut_off(14);
-    fork_and_find_in_a_doubt_copy(pair, sales);
+    write_alone_and_find(pair, A, &sales);
 }
 
-/// At that second verdict neither node doubts the sales: B has passed its doubt on, and A takes it
-/// up only when it forks.
 #[test]
-fn and_one_that_meets_its_peer_once_more_before_it_forks() {
+fn and_one_that_meets_its_peer_once_more_before_it_writes() {
     let (mut pair, sales) = rolled_back_and_cut_off(14);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Resyncing);
     pair.separate();
-    fork_and_find_in_a_doubt_copy(pair, sales);
+    write_alone_and_find(pair, A, &sales);
 }
 
-/// `revert` is for a peer that is gone for good, so what had arrived may be nowhere else.
+/// If the peer is gone for good, what had arrived may be nowhere else.
 #[test]
-fn a_revert_keeps_a_copy_even_of_blocks_that_seemed_to_be_in_flight() {
-    let mut pair = filled_pair(15);
-    let backup = pair.back_up(A);
-    let requests = [1, 5, 9].map(|block| (block, pair.begin_write(B, block)));
-    let sales = requests.map(|(block, request)| (block, pair.wait_for(request).unwrap()[0]));
-    pair.lose_power_and_all_in_flight(B);
-    pair.restore(&backup);
-    Side::BOTH.into_iter().for_each(|side| pair.start(side));
-    pair.limit_resync(Some(8 << 10));
-    pair.heal_until(State::Resyncing);
-    let missing = |world: &World| world.node(A).unwrap().status().missing_blocks;
-    let owed = missing(&pair);
-    pair.until(|world| missing(world) < owed);
-    pair.separate();
-    let arrived = owed - missing(&pair);
-    let Ok(Answer::Reverted { copy: Some(copy) }) = pair.command(A, Command::Revert) else {
-        panic!("no copy")
-    };
-    let kept = sales.into_iter().filter(|&(block, sale)| {
-        pair.try_read(A, Export::Copy(copy), block) == Ok(sale) && pair.read(A, block) != sale
-    });
-    assert_eq!((owed, kept.count() as u64), (3, arrived));
-
-    // The peer comes back after all. Nobody wrote alone, so the sales must not leave its volume.
-    pair.heal_until(State::Diverged);
-    pair.resolve(B, false).unwrap();
+fn a_replica_is_kept_even_if_its_blocks_seemed_to_be_in_flight() {
+    let (mut pair, sales) = rolled_back_and_cut_off(15);
+    let (arrived, replica) = (3 - missing_blocks(&pair, A), only_copy(&pair, A).id);
+    let kept = Vec::from_iter(sales.into_iter().filter(|&(block, sale)| {
+        pair.try_read(A, Export::Copy(replica), block) == Ok(sale) && pair.read(A, block) != sale
+    }));
+    assert_eq!(kept.len() as u64, arrived);
+    pair.empty_disk(B);
     pair.heal_and_settle();
-    sales.into_iter().for_each(|(block, sale)| assert_eq!(pair.read(A, block), sale));
+    kept.into_iter().for_each(|(block, sale)| assert!(is_kept(&mut pair, B, block, sale)));
 }
 
 #[test]
@@ -236,67 +204,6 @@ fn a_meeting_that_came_to_nothing_still_confirms_the_last_sale() {
     }
 }
 
-#[test]
-fn a_writer_that_keeps_crashing_needs_no_operator_and_only_the_newest_doubt_copies_stay() {
-    let (mut pair, mut made) = (filled_pair(6), Vec::new());
-    for block in 0..16 {
-        crash_with_a_write_in_flight(&mut pair, block);
-        pair.write(A, 20);
-        pair.heal_and_settle();
-        made.extend(doubt_copies(&pair, B).last());
-    }
-    made.dedup();
-    assert_eq!(made.len(), 16, "one for each crash");
-    assert_eq!(doubt_copies(&pair, B), made[made.len() - MAX_DOUBT_COPIES..]);
-    assert_eq!(pair.node(B).unwrap().copies(), []);
-    pair.check_no_leaks();
-}
-
-#[test]
-fn a_cut_alone_leaves_no_doubt_copy() {
-    let mut pair = filled_pair(7);
-    pair.block_towards(B, true);
-    pair.begin_write(A, 1);
-    pair.run_for(millis(100));
-    pair.cut_link();
-    pair.power_cycle(A);
-    pair.write(B, 2);
-    pair.heal_and_settle();
-    assert_eq!(Side::BOTH.map(|side| doubt_copies(&pair, side)), [[], []]);
-}
-
-#[test]
-fn a_fork_that_gives_up_only_blocks_in_flight_is_no_divergence() {
-    let mut pair = filled_pair(8);
-    crash_with_a_write_in_flight(&mut pair, 1);
-    pair.limit_resync(Some(0));
-    pair.heal_until(State::Resyncing);
-    pair.separate();
-    assert!(pair.status(A).serving_whole_image);
-    pair.write(A, 2);
-    pair.heal_and_settle();
-    assert_eq!(pair.node(A).unwrap().copies(), []);
-}
-
-#[test]
-fn a_revert_of_many_lone_writes_does_not_make_a_large_doubt_copy() {
-    let mut setup = Setup::new(13, Layout::wide());
-    // Such a target stays on the new data, and so can write alone before an operator reverts it.
-    setup.config.auto_merge = true;
-    let mut pair = Pair::level_with(setup);
-    pair.write(A, 0);
-    crash_with_a_write_in_flight(&mut pair, 0);
-    pair.limit_resync(Some(0));
-    pair.heal_until(State::Resyncing);
-    pair.separate();
-    let all_but_the_first = pair.layout().block(1).start..pair.layout().cells();
-    let trim = pair.start_zero(A, all_but_the_first);
-    pair.wait_for(trim).unwrap();
-    pair.command(A, Command::Revert).unwrap();
-    pair.heal_and_settle();
-    assert_eq!(Vec::from_iter(pair.status(B).doubt_copies.iter().map(|copy| copy.blocks)), [1]);
-}
-
 /// A is backed up while it owes B a sale of block 1.
 fn backed_up_during_a_resync(seed: u64) -> (Pair, Backup, WriteId) {
     let mut pair = filled_pair(seed);
@@ -311,14 +218,14 @@ fn backed_up_during_a_resync(seed: u64) -> (Pair, Backup, WriteId) {
 
 #[test]
 fn a_backup_from_a_resync_whose_source_then_died_is_not_overwritten() {
-    for (generations, merge) in [(0, false), (0, true), (40, false)] {
+    for generations in [0, 40] {
         let (mut pair, backup, sale) = backed_up_during_a_resync(9);
         pair.empty_disk(A);
         pair.separate();
         pair.write(B, 2);
         pair.heal_and_settle();
         for _ in 0..generations {
-            pair.separate();
+            pair.split_writing(B, &[2], &[]);
             pair.heal_and_settle();
         }
         // The other disk must know as well.
@@ -328,23 +235,24 @@ fn a_backup_from_a_resync_whose_source_then_died_is_not_overwritten() {
         pair.restore(&backup);
         pair.start(A);
         pair.heal_until(State::Diverged);
-        let copy = pair.resolve(B, merge).unwrap().unwrap();
+        assert_eq!(pair.resolve(B, true), Err(Refusal::CannotMerge));
+        let copy = pair.resolve(B, false).unwrap().unwrap();
         pair.heal_and_settle();
         assert_eq!(pair.read_copy(B, copy, 1), sale);
     }
 }
 
 #[test]
-fn a_backup_from_a_resync_that_ended_needs_no_operator_even_if_the_target_forked() {
+fn a_backup_from_a_resync_needs_no_operator_once_a_merge_has_all_of_its_writes() {
     let (mut pair, backup, sale) = backed_up_during_a_resync(10);
-    pair.separate();
-    assert!(matches!(pair.command(B, Command::Revert), Ok(Answer::Reverted { .. })));
+    pair.split_writing(B, &[2], &[]);
+    pair.limit_resync(None);
     pair.heal_until(State::Diverged);
     pair.resolve(A, true).unwrap();
     pair.heal_and_settle();
     pair.restore(&backup);
     pair.heal_and_settle();
-    assert_eq!(pair.read(A, 1), sale);
+    assert_eq!((pair.read(A, 1), copies(&pair, A)), (sale, vec![]));
 }
 
 #[test]
@@ -359,57 +267,98 @@ fn a_backup_from_before_the_lost_writes_needs_no_operator() {
     pair.heal_and_settle();
 }
 
-/// The backup was still owed block 1, and the pair has since trimmed it, so neither disk has data there.
+/// The backup had yet to fetch block 1, and the pair has since trimmed it, so neither disk has data there.
 #[test]
-fn an_old_disk_that_lacks_a_block_since_trimmed_wins_only_by_force() {
+fn an_old_disk_that_lacks_a_block_since_trimmed_can_win() {
     let mut pair = Pair::level(1);
     pair.split_writing(B, &[1], &[]);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Resyncing);
-    pair.write(A, 5);
+    let through_peer = pair.write(A, 5);
     pair.run_for(millis(500));
     let backup = pair.back_up(A);
     pair.limit_resync(None);
     pair.heal_until(State::Connected);
-    let cells = pair.layout().block(1);
-    let trim = pair.start_zero(B, cells);
-    pair.wait_for(trim).unwrap();
+    trim(&mut pair, B, 1);
     pair.run_for(millis(500));
     pair.separate();
     pair.restore(&backup);
     pair.start(A);
-    pair.write(A, 6);
+    let lone = pair.write(A, 6);
     pair.heal_until(State::Diverged);
-    assert_eq!(pair.resolve(A, false), Err(Refusal::WinnerIncomplete { blocks: 1 }));
-    pair.settle();
+    pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    assert_eq!([1, 5, 6].map(|block| pair.read(B, block)), [0, through_peer, lone]);
 }
 
-/// The sale that the backup was still owed is on no disk any more, so only the later one can fill the block.
 #[test]
-fn a_last_sale_stays_in_the_volume_if_the_rollback_was_still_owed_its_block() {
+fn the_last_sales_stay_in_the_volume_if_the_rollback_was_still_behind() {
     for side in Side::BOTH {
         let mut pair = filled_pair(16);
         pair.split_writing(side.peer(), &[1, 3], &[]);
         pair.limit_resync(Some(0));
         pair.heal_until(State::Resyncing);
-        // So that it stays on the new data.
         pair.write(side, 5);
         pair.run_for(millis(500));
-        let (backup, older) = (pair.back_up(side), pair.read(side, 7));
-        // The peer saves both before it hears either confirmed, or it would recognise the backup.
+        let backup = pair.back_up(side);
+        // The peer saves both before it hears either confirmed.
         pair.hang_disk(side, true);
         let requests = [1, 7].map(|block| pair.begin_write(side.peer(), block));
         pair.run_for(millis(20));
         pair.hang_disk(side, false);
-        let [owed, other] = requests.map(|request| pair.wait_for(request).unwrap()[0]);
+        let sales = requests.map(|request| pair.wait_for(request).unwrap()[0]);
         pair.lose_power_and_all_in_flight(side.peer());
         pair.separate();
         pair.restore(&backup);
-        pair.start(side);
-        pair.write(side, 2);
+        Side::BOTH.into_iter().for_each(|side| pair.start(side));
+        let lone = pair.write(side, 2);
+        pair.heal_until(State::Diverged);
+        assert_eq!([1, 7].map(|block| pair.read(side.peer(), block)), sales);
+        let copy = pair.resolve(side.peer(), false).unwrap().unwrap();
         pair.heal_and_settle();
-        assert_eq!((pair.read(side, 1), pair.read(side, 7)), (owed, older));
-        let [copy] = doubt_copies(&pair, side.peer())[..] else { panic!("no doubt copy") };
-        assert_eq!(pair.read_copy(side.peer(), copy, 7), other);
+        assert_eq!([1, 7].map(|block| pair.read(side, block)), sales);
+        assert_eq!(pair.read_copy(side.peer(), copy, 2), lone);
     }
+}
+
+/// B has met its peer, and the link is cut before anything has been fetched. Returns the sale that
+/// it lacks, in block 1.
+fn known_to_be_old(seed: u64) -> (Pair, WriteId) {
+    let mut pair = filled_pair(seed);
+    let backup = pair.back_up(B);
+    let newer = pair.write(A, 1);
+    pair.run_for(millis(500));
+    pair.separate();
+    pair.restore(&backup);
+    pair.start(B);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.separate();
+    pair.power_cycle(B);
+    (pair, newer)
+}
+
+#[test]
+fn a_disk_that_a_meeting_showed_to_be_old_serves_nothing_alone() {
+    let (mut pair, newer) = known_to_be_old(2);
+    assert!(pair.status(B).outdated);
+    let requests = [pair.start_read(B, Export::Volume, 3..6), pair.begin_write(B, 2)];
+    pair.run_for(millis(15_000));
+    assert!(requests.iter().all(|&id| pair.take_outcome(id).is_none_or(|got| got.is_err())));
+    pair.heal_and_settle();
+    assert_eq!((pair.read(B, 1), pair.status(B).outdated), (newer, false));
+}
+
+#[test]
+fn unless_an_operator_accepts_it_and_then_its_writes_are_a_divergence() {
+    let (mut pair, newer) = known_to_be_old(2);
+    assert_eq!(pair.command(A, Command::Accept).unwrap_err(), Refusal::NotOutdated);
+    pair.command(B, Command::Accept).unwrap();
+    pair.lose_power_and_all_in_flight(B);
+    pair.start(B);
+    assert_eq!(pair.read(B, 1), 2, "as first filled");
+    let lone = pair.write(B, 2);
+    pair.heal_until(State::Diverged);
+    assert_eq!((pair.read(A, 1), pair.read(B, 2)), (newer, lone));
+    pair.settle();
 }

@@ -1,11 +1,14 @@
 //! What a write costs, and who waits for whom. Simulated time does not depend on the machine.
 
-use twinvol_mirror::{Export, State};
+use twinvol_mirror::State;
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup, World};
+use twinvol_sim::{Layout, Pair, Setup};
 use twinvol_store::Tuning;
 
-use crate::{blocks_copied, filled_pair, millis};
+use crate::{
+    blocks_copied, diverged_pair, filled_pair, heal_until_both_versions_are_whole, millis,
+    missing_blocks,
+};
 
 /// A pair whose files need neither growth nor a checkpoint, so that every sync is a commit's.
 fn roomy_pair() -> Pair {
@@ -47,10 +50,8 @@ fn writes_that_arrive_together_share_a_sync() {
 fn a_mirrored_write_costs_one_round_trip_on_either_node() {
     for side in Side::BOTH {
         let mut pair = roomy_pair();
-        let last_write =
-            |world: &World| world.node(side.peer()).unwrap().inspect().contents().last_write();
-        let (before, write) = (last_write(&pair), pair.begin_write(side, 1));
-        pair.until(|world| last_write(world) > before);
+        let write = pair.begin_write(side, 1);
+        pair.until(|world| !world.node(side.peer()).unwrap().is_at_rest());
         // The write has crossed once, and nothing more may go that way.
         pair.block_towards(side.peer(), true);
         pair.run_for(millis(100));
@@ -60,8 +61,8 @@ fn a_mirrored_write_costs_one_round_trip_on_either_node() {
 }
 
 #[test]
-fn a_fetch_can_overtake_the_resync() {
-    let fetch_takes = |seed| {
+fn a_read_through_the_peer_can_overtake_the_resync() {
+    let read_takes = |seed| {
         let mut setup = Setup::new(seed, Layout::dense(120));
         setup.link_time_per_block = millis(20);
         let mut pair = Pair::level_with(setup);
@@ -74,7 +75,7 @@ fn a_fetch_can_overtake_the_resync() {
         pair.now() - began
     };
     // The simulated link lets an earlier lane pass all of a later one only half the time.
-    assert!((0..8).map(fetch_takes).any(|time| time < millis(200)));
+    assert!((0..8).map(read_takes).any(|time| time < millis(200)));
 }
 
 #[test]
@@ -119,18 +120,44 @@ fn an_idle_resync_soon_opens_its_whole_window() {
 }
 
 #[test]
-fn blocks_that_were_in_flight_are_resynced_first() {
+fn a_flap_in_a_resync_resends_only_what_changed_in_it() {
     let mut pair = filled_pair(3);
-    pair.cut_link();
-    let in_flight = pair.write(A, 31);
-    pair.split_writing(A, &Vec::from_iter(0..31), &[]);
-    // Written again, it is the last in the order of blocks and no longer the first in that of slots.
-    assert_ne!(pair.write(A, 31), in_flight);
-    pair.limit_resync(Some(8 << 10));
+    pair.split_writing(A, &Vec::from_iter(0..32), &[]);
+    pair.limit_resync(Some(64 << 10));
     pair.heal_until(State::Resyncing);
-    pair.until(|world| world.node(B).unwrap().status().missing_blocks < 32);
-    pair.write(B, 0);
-    pair.separate();
-    assert!(pair.status(B).missing_blocks > 24);
-    assert_eq!(pair.try_read(B, Export::Volume, 31), Ok(pair.read(A, 31)));
+    pair.until(|world| (1..=12).contains(&missing_blocks(world, B)));
+    pair.limit_resync(Some(0));
+    pair.run_for(millis(500));
+    let (sent, left) = (blocks_copied(&pair), missing_blocks(&pair, B));
+    assert!(left > 0 && sent + left == 32, "{sent} sent, and {left} left");
+    // Writes that were mirrored into the replica are not sent again either.
+    pair.write(A, 1);
+    pair.run_for(millis(500));
+
+    pair.split_writing(A, &[0], &[]);
+    pair.heal_and_settle();
+    assert_eq!(blocks_copied(&pair), 33);
+}
+
+#[test]
+fn so_does_a_flap_while_diverged() {
+    let mut pair = diverged_pair(4);
+    Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 8));
+    pair.run_for(millis(500));
+    // Each side fetches the other's version of every block that either wrote.
+    assert_eq!(blocks_copied(&pair), 6);
+    pair.split_writing(A, &[9], &[10, 11]);
+    heal_until_both_versions_are_whole(&mut pair);
+    assert_eq!(blocks_copied(&pair), 9);
+}
+
+#[test]
+fn with_whole_replicas_a_resolve_moves_no_data() {
+    for (winner, merge) in [(A, false), (B, false), (A, true), (B, true)] {
+        let mut pair = diverged_pair(5);
+        pair.resolve(winner, merge).unwrap().unwrap();
+        pair.heal_and_settle();
+        let of_copies = Side::BOTH.map(|side| pair.status(side).counters.copy_bytes_sent_total);
+        assert_eq!((blocks_copied(&pair), of_copies), (6, [0, 0]), "{winner} wins; merge: {merge}");
+    }
 }

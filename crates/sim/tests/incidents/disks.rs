@@ -1,13 +1,13 @@
 //! Disks that are empty, old, wrong, damaged or full.
 
-use twinvol_mirror::{
-    Answer, Command, Export, Identity, LosersClients, Notice, Refusal, RequestError, Resolution,
-    State,
-};
+use twinvol_mirror::{Answer, Command, Export, Identity, Notice, Refusal, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{blocks_copied, filled_pair, is_mirroring, millis, noticed};
+use crate::{
+    blocks_copied, copies, diverged_pair, filled_pair, heal_until_both_versions_are_whole, is_kept,
+    is_mirroring, is_switch, millis, noticed, volume, wins,
+};
 
 /// Heals the link, and checks that the nodes meet, say why they refuse, and copy nothing.
 #[track_caller]
@@ -15,7 +15,7 @@ fn assert_refused(pair: &mut Pair) {
     pair.take_notices();
     pair.heal_link();
     pair.run_for(millis(5000));
-    assert!(!noticed(pair, |notice| matches!(notice, Notice::Adopted { .. })));
+    assert!(!noticed(pair, |notice| is_switch(notice) || *notice == Notice::Mirroring));
     for side in Side::BOTH {
         assert!(!is_mirroring(pair, side) && !pair.status(side).problems.is_empty());
     }
@@ -62,20 +62,34 @@ fn an_old_disk_whose_lone_writes_the_peer_already_has_needs_no_operator() {
 }
 
 #[test]
-fn an_incomplete_node_does_not_fill_an_empty_one_until_it_is_reverted() {
+fn a_node_that_is_behind_fills_an_empty_one_and_keeps_what_had_arrived() {
     let mut pair = filled_pair(4);
     pair.split_writing(A, &[1, 2], &[]);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Resyncing);
-    let sale = pair.write(B, 9);
+    let (through_peer, on_source) = (pair.write(B, 9), pair.write(A, 10));
     pair.empty_disk(A);
-    pair.start(A);
-    assert_refused(&mut pair);
-    let Ok(Answer::Reverted { copy: Some(copy) }) = pair.command(B, Command::Revert) else {
-        panic!()
-    };
     pair.heal_and_settle();
-    assert_eq!(pair.read_copy(A, copy, 9), sale);
+    for side in Side::BOTH {
+        assert_eq!(pair.read(side, 9), through_peer);
+        assert!(is_kept(&mut pair, side, 10, on_source));
+        assert!(copies(&pair, side)[0].partial);
+    }
+}
+
+#[test]
+fn a_disk_that_is_half_filled_serves_nothing_alone() {
+    let mut pair = filled_pair(4);
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.limit_resync(Some(16 << 10));
+    pair.until(|world| (1..16).contains(&crate::missing_blocks(world, B)));
+    pair.separate();
+    pair.power_cycle(B);
+    let requests = [pair.start_read(B, Export::Volume, 93..96), pair.begin_write(B, 1)];
+    pair.run_for(millis(15_000));
+    assert!(requests.iter().all(|&id| pair.take_outcome(id).is_none_or(|got| got.is_err())));
+    pair.heal_and_settle();
 }
 
 #[test]
@@ -121,9 +135,18 @@ fn the_scrub_repairs_a_block_that_nobody_reads() {
 fn a_damaged_block_is_not_replaced_by_another_version() {
     let mut pair = filled_pair(9);
     pair.split_writing(A, &[4], &[5]);
+    pair.limit_resync(Some(0));
     pair.heal_until(State::Diverged);
     pair.until(|world| world.damage_block(A, 4, true));
     assert_eq!(pair.try_read(A, Export::Volume, 4), Err(RequestError::Unavailable));
+}
+
+#[test]
+fn while_diverged_it_is_repaired_from_the_peers_replica() {
+    let mut pair = diverged_pair(9);
+    let sale = pair.read(A, 2);
+    pair.until(|world| world.damage_block(A, 2, true));
+    assert_eq!(pair.read(A, 2), sale);
 }
 
 #[test]
@@ -140,13 +163,74 @@ fn damaged_records_are_either_harmless_or_stop_the_node_from_starting() {
 }
 
 #[test]
-fn a_full_disk_refuses_writes_while_its_peer_goes_on_and_recovers_once_there_is_room() {
+fn a_full_disk_refuses_writes_alone_while_its_peer_goes_on_and_recovers_once_there_is_room() {
     let mut pair = Pair::level_with(Setup::new(10, Layout::dense(100)));
     pair.limit_disk(B, Some(0));
     (0..99).for_each(|block| _ = pair.write(A, block));
+    pair.separate();
     assert_eq!(pair.try_write(B, 99), Err(RequestError::NoSpace));
     pair.heal_and_settle();
     assert!(blocks_copied(&pair) > 0);
+}
+
+/// B's disk has room for its volume, but not for A's beside it.
+fn no_room_for_a_replica() -> Pair {
+    let mut pair = crate::filled_with(Setup::new(10, Layout::dense(100)));
+    pair.limit_disk(B, Some(0));
+    pair.split_writing(A, &Vec::from_iter(0..100), &[]);
+    pair.heal_link();
+    pair.run_for(millis(5000));
+    pair
+}
+
+#[test]
+fn without_room_for_a_replica_fetching_stops_loudly_and_the_peer_goes_on() {
+    let mut pair = no_room_for_a_replica();
+    for side in Side::BOTH {
+        assert!(!is_mirroring(&pair, side) && !pair.status(side).problems.is_empty());
+    }
+    let began = pair.now();
+    pair.write(A, 1);
+    assert!(pair.now() < began + millis(100));
+    pair.heal_and_settle();
+}
+
+#[test]
+fn an_operator_can_empty_such_a_volume_to_make_the_room() {
+    let mut pair = no_room_for_a_replica();
+    let sales = volume(&mut pair, A);
+    assert_eq!(pair.command(A, Command::Empty).unwrap_err(), Refusal::CannotEmpty);
+    pair.command(B, Command::Empty).unwrap();
+    pair.heal_until(State::Connected);
+    pair.separate();
+    assert_eq!(volume(&mut pair, B), sales);
+}
+
+#[test]
+fn but_not_one_with_a_write_that_the_peer_lacks() {
+    let mut pair = crate::filled_with(Setup::new(10, Layout::dense(100)));
+    pair.split_writing(A, &Vec::from_iter(0..100), &[1]);
+    let sale = pair.read(B, 1);
+    pair.limit_disk(B, Some(0));
+    pair.heal_link();
+    pair.run_for(millis(5000));
+    assert_eq!(pair.command(B, Command::Empty).unwrap_err(), Refusal::CannotEmpty);
+    assert_eq!(pair.read(B, 1), sale);
+}
+
+/// Both have written, and `full` has no room for a replica.
+fn diverged_on_a_full_disk(full: Side, restarts: bool) -> Pair {
+    let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
+    pair.split_writing(A, &[1, 3], &[2, 4]);
+    pair.limit_disk(full, Some(0));
+    assert!((5..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
+    if restarts {
+        pair.kill(full);
+        pair.start(full);
+    }
+    pair.heal_link();
+    pair.run_for(millis(1000));
+    pair
 }
 
 #[track_caller]
@@ -163,46 +247,46 @@ fn assert_resolves_only_with_room(pair: &mut Pair, full: Side, winner: Side) {
 #[test]
 fn resolve_refuses_while_either_disk_is_full_and_works_once_there_is_room() {
     for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
-        let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
-        pair.split_writing(A, &[1], &[2]);
-        pair.heal_until(State::Diverged);
-        pair.limit_disk(full, Some(0));
-        assert!((3..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
-        assert_resolves_only_with_room(&mut pair, full, winner);
+        assert_resolves_only_with_room(&mut diverged_on_a_full_disk(full, false), full, winner);
     }
-}
-
-fn diverged_after_restart_on_full_disk(full: Side) -> Pair {
-    let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
-    pair.split_writing(A, &[1, 3], &[2, 4]);
-    pair.limit_disk(full, Some(0));
-    assert!((5..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
-    pair.kill(full);
-    pair.start(full);
-    pair.heal_until(State::Diverged);
-    pair
 }
 
 #[test]
 fn resolve_finds_out_that_a_disk_is_full_though_no_write_has_failed_since_the_node_started() {
     for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
-        let mut pair = diverged_after_restart_on_full_disk(full);
-        assert_resolves_only_with_room(&mut pair, full, winner);
+        assert_resolves_only_with_room(&mut diverged_on_a_full_disk(full, true), full, winner);
     }
 }
 
 #[test]
 fn a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_cannot_resolve() {
     for (full, asked) in [(A, A), (A, B), (B, A), (B, B)] {
-        let mut pair = diverged_after_restart_on_full_disk(full);
-        // The news takes a moment to reach the peer.
-        if asked != full {
-            pair.run_for(millis(1));
-        }
+        let mut pair = diverged_on_a_full_disk(full, true);
         let Ok(Answer::Compared(diff)) = pair.command(asked, Command::Compare) else { panic!() };
-        let (winner, clients) = ("a".into(), LosersClients::Keep);
-        let resolution = Resolution { winner, merge: false, force: false, clients };
-        assert_eq!(diff.preview(&resolution).err(), Some(Refusal::NoSpace), "{full:?} is full");
+        assert_eq!(diff.preview(&wins(A, false)).err(), Some(Refusal::NoSpace), "{full:?} is full");
+    }
+}
+
+/// Whether or not the decision still finds room, no sale may be lost to it.
+#[test]
+fn a_disk_that_fills_once_both_versions_are_whole_costs_no_sale() {
+    for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
+        let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
+        pair.split_writing(A, &[1], &[2]);
+        pair.heal_until(State::Diverged);
+        pair.limit_disk(full, Some(0));
+        assert!((3..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
+        let before = Side::BOTH.map(|side| volume(&mut pair, side));
+        let resolved = pair.resolve(winner, false);
+        pair.limit_disk(full, None);
+        pair.run_for(millis(2000));
+        let copy = match resolved {
+            Err(Refusal::NoSpace) => pair.resolve(winner, false),
+            resolved => resolved,
+        };
+        pair.heal_and_settle();
+        let copy = crate::image(&mut pair, full, Export::Copy(copy.unwrap().unwrap()));
+        assert_eq!([&volume(&mut pair, full), &copy], [&before[winner], &before[winner.peer()]]);
     }
 }
 
@@ -223,24 +307,24 @@ fn a_full_disk_gives_up_a_copys_surroundings_but_never_the_losers_blocks() {
 }
 
 #[test]
-fn a_block_of_a_copy_that_its_holder_once_failed_to_read_is_replicated_at_the_next_meeting() {
+fn a_block_that_its_holder_once_failed_to_read_still_reaches_the_peers_copy() {
     let mut pair = filled_pair(14);
     pair.split_writing(A, &[1], &[2]);
     let sale = pair.read(B, 2);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Diverged);
-    let copy = pair.resolve(A, false).unwrap().unwrap();
-    // Once B has fetched what it lacks, all that is left for its disk to do is to read the copy.
-    (1..=2).for_each(|block| _ = pair.read(B, block));
     pair.run_for(millis(1000));
+    // With A's resync still paused, the next thing that B's disk does is to read the sale.
     pair.fail_disk(B, Some(0));
-    // One read at a time, since it is the first to finish that fails.
-    pair.limit_resync(Some(8 << 10));
+    pair.limit_resync(None);
+    heal_until_both_versions_are_whole(&mut pair);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
     pair.heal_until(State::Connected);
-    assert_eq!(pair.try_read(A, Export::Copy(copy), 2), Err(RequestError::Unavailable));
 
     pair.separate();
     pair.heal_until(State::Connected);
+    pair.run_for(millis(1000));
+    pair.separate();
     assert_eq!(pair.read_copy(A, copy, 2), sale);
 }
 
@@ -282,23 +366,6 @@ fn a_failed_write_or_sync_is_never_retried() {
 }
 
 #[test]
-fn a_disk_with_no_room_for_reserved_space_holds_up_nobody_and_the_node_rejoins() {
-    let mut pair = filled_pair(14);
-    pair.refuse_on_disk(A, 100);
-    let began = pair.now();
-    assert_eq!(pair.try_write(A, 1), Err(RequestError::NoSpace));
-    let sale = pair.write(B, 2);
-    assert!(pair.now() < began + millis(1000));
-    pair.run_for(millis(30_000));
-    assert_eq!(pair.status(A).state, State::Failed);
-    assert_eq!(pair.try_write(A, 3), Err(RequestError::NoSpace));
-
-    pair.limit_disk(A, None);
-    pair.heal_until(State::Connected);
-    assert_eq!(pair.read(A, 2), sale);
-}
-
-#[test]
 fn what_is_acknowledged_between_refused_writes_and_syncs_survives_power_loss() {
     for seed in 0..40 {
         let mut pair = filled_pair(seed);
@@ -319,28 +386,39 @@ fn what_is_acknowledged_between_refused_writes_and_syncs_survives_power_loss() {
 
 #[test]
 fn a_write_that_failed_for_lack_of_room_is_not_read_before_it_is_durable() {
-    let mut setup = Setup::new(15, Layout::dense(32));
-    setup.config.store.overlap_blocks = 32;
-    let mut pair = Pair::level_with(setup);
-    pair.separate();
-    pair.write(A, 0);
-    pair.run_for(millis(1000));
-    // The second write is in the store, waiting for the commit of the first.
-    pair.hang_disk(A, true);
-    for block in [1, 2] {
-        pair.begin_write(A, block);
-        pair.run_for(millis(1));
-    }
-    pair.refuse_on_disk(A, 100);
-    pair.hang_disk(A, false);
-    pair.run_for(millis(100));
-    pair.limit_disk(A, None);
-    pair.until(|world| world.node(A).unwrap().inspect().blocked_by().is_none());
-    let store = pair.node(A).unwrap().inspect();
-    assert!(store.durable() < store.ticket());
+    let read_after = |steps| {
+        let mut setup = Setup::new(15, Layout::dense(32));
+        setup.config.store.overlap_blocks = 32;
+        let mut pair = Pair::level_with(setup);
+        pair.separate();
+        pair.write(A, 0);
+        pair.run_for(millis(1000));
+        // The second write is in the store, waiting for the commit of the first.
+        pair.hang_disk(A, true);
+        for block in [1, 2] {
+            pair.begin_write(A, block);
+            pair.run_for(millis(1));
+        }
+        pair.refuse_on_disk(A, 100);
+        pair.hang_disk(A, false);
+        pair.run_for(millis(100));
+        pair.limit_disk(A, None);
+        (0..steps).for_each(|_| _ = pair.step(millis(60_000)));
 
-    pair.hang_disk(A, true);
-    pair.run_for(millis(3000));
-    assert_eq!(pair.try_read(A, Export::Volume, 2), Err(RequestError::NoSpace));
-    pair.heal_and_settle();
+        pair.hang_disk(A, true);
+        pair.run_for(millis(3000));
+        let read = pair.start_read(A, Export::Volume, 6..9);
+        pair.run_for(millis(100));
+        if let Some(refused) = pair.take_outcome(read) {
+            assert_eq!(refused, Err(RequestError::NoSpace));
+            return false;
+        }
+        // It is waiting for the disk to read the block, so it would show it.
+        pair.lose_power_and_all_in_flight(A);
+        pair.start(A);
+        assert_eq!(pair.read(A, 2), 3, "after {steps} steps");
+        true
+    };
+    let shown = Vec::from_iter((0..60).map(read_after));
+    assert!(shown.contains(&true) && shown.contains(&false));
 }

@@ -1,69 +1,82 @@
 //! Both sides wrote.
 
 use twinvol_mirror::{
-    Command, Export, LosersClients, Notice, Refusal, RequestError, Resolution, State,
+    Answer, Command, Export, LosersClients, Notice, Refusal, RequestError, Resolution, State, Whose,
 };
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup, WriteId};
+use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{filled_pair, millis, restart_without_its_last_writes, until_notice};
-
-/// A has written blocks 1 and 2, and B blocks 2 and 3.
-fn diverged_pair(seed: u64) -> Pair {
-    let mut pair = filled_pair(seed);
-    pair.split_writing(A, &[1, 2], &[2, 3]);
-    pair.heal_until(State::Diverged);
-    pair
-}
-
-fn volume(pair: &mut Pair, side: Side, export: Export) -> Vec<u32> {
-    (0..32).map(|block| pair.try_read(side, export, block).unwrap()).collect()
-}
-
-fn wins(winner: Side, clients: LosersClients) -> Resolution {
-    Resolution { winner: winner.name().into(), merge: false, force: false, clients }
-}
+use crate::{
+    blocks_copied, copies, diff, diverged_pair, filled_pair, heal_until_both_versions_are_whole,
+    image, is_switch, millis, only_copy, restart_without_its_last_writes, until_notice, volume,
+    wins,
+};
 
 #[test]
 fn both_sales_survive_a_split_and_power_loss() {
     for winner in Side::BOTH {
         let mut pair = diverged_pair(1);
-        let before = Side::BOTH.map(|side| volume(&mut pair, side, Export::Volume));
+        let before = Side::BOTH.map(|side| volume(&mut pair, side));
         let copy = pair.resolve(winner, false).unwrap().unwrap();
         Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
         pair.heal_and_settle();
         for side in Side::BOTH {
-            assert_eq!(volume(&mut pair, side, Export::Volume), before[winner]);
-            assert_eq!(volume(&mut pair, side, Export::Copy(copy)), before[winner.peer()]);
+            assert_eq!(volume(&mut pair, side), before[winner]);
+            assert_eq!(image(&mut pair, side, Export::Copy(copy)), before[winner.peer()]);
         }
     }
 }
 
 #[test]
-fn after_a_resolve_both_nodes_show_the_same_total_and_it_is_what_moves() {
-    for (winner, merge) in [(A, false), (B, false), (A, true), (B, true)] {
-        let mut pair = filled_pair(1);
-        pair.split_writing(A, &Vec::from_iter(0..20), &Vec::from_iter(14..32));
-        pair.heal_until(State::Diverged);
-        pair.limit_resync(Some(64 << 10));
-        let sent = |pair: &Pair| {
-            let counters = Side::BOTH.map(|side| pair.status(side).counters);
-            counters.iter().map(|it| it.resync_bytes_sent_total + it.copy_bytes_sent_total).sum()
-        };
-        let before: u64 = sent(&pair);
-        pair.resolve(winner, merge).unwrap();
-        pair.run_for(millis(500));
-        assert!(pair.both_are(State::Resyncing));
-        let totals = Side::BOTH.map(|side| pair.status(side).resync_total_blocks);
-        pair.heal_until(State::Connected);
-        assert_eq!(totals, [(sent(&pair) - before) / 4096; 2], "{winner} wins; merge: {merge}");
+fn both_nodes_show_how_much_of_each_version_is_on_one_disk_and_it_is_what_moves() {
+    let mut pair = filled_pair(1);
+    pair.split_writing(A, &Vec::from_iter(0..20), &Vec::from_iter(14..30));
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Diverged);
+    pair.run_for(millis(500));
+    let shown = |pair: &Pair, side| {
+        let status = pair.status(side);
+        [status.unmirrored_blocks, status.peer_unmirrored_blocks, status.resync_remaining_blocks]
+    };
+    // A block that only one side rewrote is on one disk in its old version too.
+    assert_eq!([shown(&pair, A), shown(&pair, B)], [[30, 30, 60]; 2]);
+    pair.limit_resync(Some(64 << 10));
+    pair.run_for(millis(500));
+    let totals = Side::BOTH.map(|side| pair.status(side).resync_total_blocks);
+    pair.run_for(millis(5000));
+    assert_eq!([shown(&pair, A), shown(&pair, B)], [[0; 3]; 2]);
+    assert_eq!((totals, blocks_copied(&pair)), ([60; 2], 60));
+
+    pair.split_writing(A, &[1, 2, 3], &[4]);
+    assert_eq!(Side::BOTH.map(|side| pair.status(side).unmirrored_blocks), [3, 1]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Diverged);
+    pair.run_for(millis(500));
+    assert_eq!([shown(&pair, A), shown(&pair, B)], [[3, 1, 4], [1, 3, 4]]);
+}
+
+#[test]
+fn while_diverged_a_write_waits_for_the_peers_disk() {
+    for side in Side::BOTH {
+        let mut pair = diverged_pair(1);
+        pair.hang_disk(side.peer(), true);
+        let write = pair.begin_write(side, 9);
+        pair.run_for(millis(2000));
+        assert_eq!(pair.take_outcome(write), None);
+        pair.hang_disk(side.peer(), false);
+        let sale = pair.wait_for(write).unwrap()[0];
+        pair.cut_link();
+        pair.power_cycle(side.peer());
+        let replica = only_copy(&pair, side.peer()).id;
+        assert_eq!(pair.read_copy(side.peer(), replica, 9), sale);
+        assert_ne!(pair.read(side.peer(), 9), sale);
     }
 }
 
 #[test]
 fn a_copy_outlasts_the_losers_disk_and_later_divergences() {
     let mut pair = diverged_pair(2);
-    let losers = volume(&mut pair, B, Export::Volume);
+    let losers = volume(&mut pair, B);
     let copy = pair.resolve(A, false).unwrap().unwrap();
     pair.heal_and_settle();
     pair.empty_disk(B);
@@ -72,8 +85,8 @@ fn a_copy_outlasts_the_losers_disk_and_later_divergences() {
     pair.heal_until(State::Diverged);
     pair.resolve(B, false).unwrap();
     pair.heal_and_settle();
-    assert_eq!(volume(&mut pair, B, Export::Copy(copy)), losers);
-    assert_eq!(pair.node(A).unwrap().copies().len(), 2);
+    assert_eq!(image(&mut pair, B, Export::Copy(copy)), losers);
+    assert_eq!(copies(&pair, A).len(), 2);
 }
 
 #[test]
@@ -94,24 +107,49 @@ fn release_needs_the_link_and_an_interrupted_one_is_finished() {
     }
 }
 
-#[test]
-fn a_resolve_that_only_one_node_adopted_is_undone_with_its_copy() {
-    let mut pair = diverged_pair(4);
-    pair.start_command(A, Command::Resolve(wins(A, LosersClients::Keep)));
-    let mut first = None;
-    pair.take_notices();
-    pair.until(|world| {
-        first = world.take_notices().into_iter().find(|(_, n)| matches!(n, Notice::Adopted { .. }));
-        first.is_some()
-    });
-    let (first, _) = first.unwrap();
-    pair.lose_power(first.peer());
+/// Returns once `loser` has durably switched, of which its peer has heard nothing.
+fn only_the_loser_switches(pair: &mut Pair, loser: Side, merge: bool) {
+    pair.start_command(A, Command::Resolve(wins(loser.peer(), merge)));
+    until_notice(pair, loser, is_switch);
+    pair.cut_link();
+    pair.lose_power(loser.peer());
     pair.run_for(millis(1000));
-    pair.start(first.peer());
-    until_notice(&mut pair, first, |notice| *notice == Notice::Settled { undone: true });
-    pair.heal_until(State::Diverged);
-    assert!(Side::BOTH.iter().all(|&side| pair.node(side).unwrap().copies().is_empty()));
-    pair.settle();
+    pair.start(loser.peer());
+}
+
+#[test]
+fn a_winner_that_missed_the_decision_learns_it_at_the_next_meeting() {
+    for (loser, merge) in [(A, false), (B, false), (A, true), (B, true)] {
+        let mut pair = diverged_pair(4);
+        let lost = pair.read(loser, 2);
+        only_the_loser_switches(&mut pair, loser, merge);
+        let (decided, sale) = (volume(&mut pair, loser), pair.write(loser, 9));
+        pair.heal_and_settle();
+        for side in Side::BOTH {
+            let copy = only_copy(&pair, side).id;
+            assert_eq!(volume(&mut pair, side)[..9], decided[..9]);
+            assert_eq!((pair.read(side, 9), pair.read_copy(side, copy, 2)), (sale, lost));
+        }
+    }
+}
+
+#[test]
+fn if_both_write_before_it_does_only_those_writes_have_diverged() {
+    for loser in Side::BOTH {
+        let mut pair = diverged_pair(4);
+        let losers = volume(&mut pair, loser);
+        only_the_loser_switches(&mut pair, loser, false);
+        let sales = [pair.write(A, 8), pair.write(B, 9)];
+        pair.heal_until(State::Diverged);
+        assert_eq!(diff(&mut pair), [[8], [9]]);
+        assert_eq!(pair.resolve(A, true), Ok(None));
+        pair.heal_and_settle();
+        for side in Side::BOTH {
+            let copy = Export::Copy(only_copy(&pair, side).id);
+            assert_eq!([8, 9].map(|block| pair.read(side, block)), sales);
+            assert_eq!(image(&mut pair, side, copy), losers);
+        }
+    }
 }
 
 #[test]
@@ -119,8 +157,9 @@ fn resolve_refuses_while_the_loser_has_clients() {
     let mut pair = diverged_pair(5);
     pair.set_clients(B, 2);
     let refusal = Refusal::LoserHasClients { node: "b".into(), clients: 2 };
-    assert_eq!(pair.resolve_with(wins(A, LosersClients::Refuse)), Err(refusal));
-    pair.resolve_with(wins(A, LosersClients::Disconnect)).unwrap();
+    let order = |clients| Resolution { clients, ..wins(A, false) };
+    assert_eq!(pair.resolve_with(order(LosersClients::Refuse)), Err(refusal));
+    pair.resolve_with(order(LosersClients::Disconnect)).unwrap();
     pair.heal_and_settle();
     assert_eq!(pair.status(B).clients, 0);
 }
@@ -133,24 +172,25 @@ fn a_loser_may_send_its_clients_away_for_an_order_whose_node_has_died() {
         // With no overlap there is no copy, to show which of the two orders it was.
         let mut pair = filled_pair(5);
         pair.split_writing(A, &[1], &[3]);
-        pair.heal_until(State::Diverged);
-        let merge = |winner| Resolution { merge: true, ..wins(winner, LosersClients::Disconnect) };
+        heal_until_both_versions_are_whole(&mut pair);
+        let merge =
+            |winner| Resolution { clients: LosersClients::Disconnect, ..wins(winner, true) };
         pair.start_command(A, Command::Resolve(merge(A)));
         let limit = pair.now() + millis(100);
         (0..steps).for_each(|_| _ = pair.step(limit));
         pair.lose_power(A);
         pair.start_command(B, Command::Resolve(merge(B)));
-        pair.try_write(B, 9) == Err(RequestError::Replaced)
+        let write = pair.begin_write(B, 9);
+        pair.wait_for(write) == Err(RequestError::Replaced)
     };
-    assert!((0..100).filter(|&steps| sends_away(steps)).count() > 0, "B never adopted alone");
+    assert!((0..100).filter(|&steps| sends_away(steps)).count() > 0, "B never switched alone");
 }
 
 #[test]
 fn of_two_opposite_commands_at_most_one_is_obeyed() {
     for seed in 0..20 {
         let mut pair = diverged_pair(seed);
-        let commands = Side::BOTH
-            .map(|s| pair.start_command(s, Command::Resolve(wins(s, LosersClients::Keep))));
+        let commands = Side::BOTH.map(|s| pair.start_command(s, Command::Resolve(wins(s, false))));
         pair.run_for(millis(1000));
         let obeyed = commands.map(|command| pair.take_answer(command).unwrap().is_ok());
         assert_ne!(obeyed, [true; 2]);
@@ -166,10 +206,10 @@ fn resolve_refuses_a_pair_that_has_not_diverged() {
 #[test]
 fn a_merge_keeps_both_sides_and_puts_the_losers_overlap_in_a_copy() {
     let mut pair = diverged_pair(7);
-    let [a, b] = Side::BOTH.map(|side| volume(&mut pair, side, Export::Volume));
+    let [a, b] = Side::BOTH.map(|side| volume(&mut pair, side));
     let copy = pair.resolve(A, true).unwrap().unwrap();
     pair.heal_and_settle();
-    assert_eq!(volume(&mut pair, B, Export::Volume)[1..4], [a[1], a[2], b[3]]);
+    assert_eq!(volume(&mut pair, B)[1..4], [a[1], a[2], b[3]]);
     assert_eq!(pair.read_copy(A, copy, 2), b[2]);
 }
 
@@ -201,31 +241,76 @@ fn an_overlap_that_appears_during_an_automatic_merge_stops_it() {
 }
 
 #[test]
-fn a_node_in_the_middle_of_a_merge_never_falls_back() {
-    let mut pair = diverged_pair(10);
-    pair.limit_resync(Some(0));
-    pair.resolve(A, true).unwrap();
-    pair.heal_until(State::Resyncing);
-    pair.separate();
-    assert_eq!(pair.try_read(B, Export::Volume, 1), Err(RequestError::Unavailable));
-    pair.write(B, 9);
-    pair.heal_and_settle();
+fn resolve_waits_until_both_versions_are_whole_on_both_nodes() {
+    for (winner, merge) in [(A, false), (B, false), (A, true), (B, true)] {
+        let mut pair = filled_pair(10);
+        pair.split_writing(A, &Vec::from_iter(0..20), &Vec::from_iter(14..32));
+        let before = Side::BOTH.map(|side| volume(&mut pair, side));
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Diverged);
+        assert_eq!(pair.resolve(winner, merge), Err(Refusal::ResyncPaused));
+
+        pair.limit_resync(Some(16 << 10));
+        let order = pair.start_command(A, Command::Resolve(wins(winner, merge)));
+        pair.run_for(millis(1000));
+        assert!(pair.take_answer(order).is_none());
+        pair.separate();
+        assert!(pair.take_answer(order).unwrap().is_err());
+        assert_eq!(Side::BOTH.map(|side| volume(&mut pair, side)), before);
+
+        pair.heal_until(State::Diverged);
+        let copy = pair.resolve(winner, merge).unwrap().unwrap();
+        pair.separate();
+        for side in Side::BOTH {
+            let kept = (pair.read(side, 15), pair.read_copy(side, copy, 15));
+            assert_eq!(kept, (before[winner][15], before[winner.peer()][15]));
+        }
+    }
 }
 
 #[test]
-fn a_winner_that_cannot_be_made_whole_needs_force() {
+fn every_write_made_during_a_decision_is_in_the_volume_or_the_copy() {
+    for (seed, merge) in (0..40).zip([false, false, true, true].into_iter().cycle()) {
+        let (mut pair, winner) = (diverged_pair(seed), Side::BOTH[usize::from(seed % 2 == 0)]);
+        let order = pair.start_command(A, Command::Resolve(wins(winner, merge)));
+        let writes = Vec::from_iter((4..32).map(|block| {
+            pair.run_for(millis(1) / 2);
+            let side = Side::BOTH[block as usize % 2];
+            (side, block, pair.begin_write(side, block))
+        }));
+        pair.run_for(millis(1000));
+        let Some(Ok(Answer::Resolved { copy: Some(copy) })) = pair.take_answer(order) else {
+            panic!("no decision, with seed {seed}")
+        };
+        for (side, block, write) in writes {
+            let sale = pair.wait_for(write).unwrap()[0];
+            if pair.read(side.peer(), block) != sale {
+                assert!(
+                    side != winner && !merge,
+                    "block {block} left the volume, with seed {seed}"
+                );
+                assert_eq!(pair.read_copy(winner, copy, block), sale);
+            }
+        }
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn a_target_that_was_cut_off_can_win_with_all_of_its_volume() {
     let mut pair = filled_pair(11);
     pair.split_writing(A, &[1, 2], &[]);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Resyncing);
-    pair.write(B, 9);
+    let through_peer = pair.write(B, 9);
     pair.split_writing(A, &[1], &[10]);
-    let overwritten = pair.read(A, 1);
+    let [a, b] = Side::BOTH.map(|side| volume(&mut pair, side));
+    assert_eq!((a[9], b[9]), (through_peer, through_peer));
+    pair.limit_resync(None);
     pair.heal_until(State::Diverged);
-    assert_eq!(pair.resolve(B, false), Err(Refusal::WinnerIncomplete { blocks: 1 }));
-    pair.resolve_with(Resolution { force: true, ..wins(B, LosersClients::Keep) }).unwrap();
+    let copy = pair.resolve(B, false).unwrap().unwrap();
     pair.heal_and_settle();
-    assert_eq!(pair.read(B, 1), overwritten);
+    assert_eq!((volume(&mut pair, A), image(&mut pair, B, Export::Copy(copy))), (b, a));
 }
 
 #[test]
@@ -238,13 +323,12 @@ fn the_number_of_copies_is_bounded_and_none_is_dropped_to_make_room() {
         pair.run_for(millis(200));
         refused
     });
-    assert_eq!(made, Some(pair.node(B).unwrap().copies().len()));
+    assert_eq!(made, Some(copies(&pair, B).len()));
     pair.settle();
 }
 
 #[test]
-fn a_peek_never_waits_for_a_block_or_a_lost_link_and_is_no_use_of_the_volume() {
-    use twinvol_mirror::{Answer, Whose};
+fn a_peek_never_waits_for_a_block_or_a_lost_link() {
     let peek = |pair: &mut Pair, whose, block| {
         pair.command(B, Command::Peek { whose, block }).map(|answer| match answer {
             Answer::Peeked(data) => data,
@@ -263,106 +347,37 @@ fn a_peek_never_waits_for_a_block_or_a_lost_link_and_is_no_use_of_the_volume() {
 
     pair.cut_link();
     assert_eq!(peek(&mut pair, Whose::Peers, 1), Err(Refusal::NoLink));
-    assert!(pair.status(B).serving_whole_image);
     pair.heal_until(State::Resyncing);
     pair.write(B, 9);
-    assert_eq!(peek(&mut pair, Whose::Own, 1), Ok(None));
+    assert_eq!(peek(&mut pair, Whose::Own, 1), Ok(Some(old)));
 }
 
 /// B's sales in blocks 1 to 4 are on their way to A when it loses power, with new writes to blocks 1
-/// and 2 that only A has. So each is owed blocks by the other, until A writes block 1 and forks.
-/// Returns what A then holds in blocks 1 and 2, and B's sale in block 3.
-fn forked_from_a_peer_that_was_owed_blocks() -> (Pair, [WriteId; 3]) {
-    let mut pair = filled_pair(14);
-    let old = pair.read(A, 2);
-    pair.split_writing(B, &[1, 2, 3, 4], &[]);
-    let sale = pair.read(B, 3);
-    pair.limit_resync(Some(0));
-    pair.heal_until(State::Resyncing);
-    restart_without_its_last_writes(&mut pair, B, |pair| {
-        (1..=2).for_each(|block| _ = pair.begin_write(B, block));
-    });
-    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
-    pair.separate();
-    let newer = pair.write(A, 1);
-    pair.limit_resync(None);
-    pair.heal_until(State::Diverged);
-    assert_eq!(Side::BOTH.map(|side| pair.status(side).missing_blocks), [0, 2]);
-    (pair, [newer, old, sale])
-}
-
+/// and 2 that only A's replica has. After the next cut A writes block 1.
 #[test]
-fn a_merge_that_cannot_have_one_sides_blocks_needs_force() {
+fn a_merge_after_a_crash_in_a_resync_keeps_every_sale() {
     for winner in Side::BOTH {
-        let (mut pair, _) = forked_from_a_peer_that_was_owed_blocks();
-        assert_eq!(pair.resolve(winner, true), Err(Refusal::MergeIncomplete { blocks: 2 }));
-        assert!(pair.both_are(State::Diverged));
-    }
-}
-
-#[test]
-fn a_forced_merge_takes_those_blocks_from_the_node_that_has_them() {
-    for winner in [B, A] {
-        let (mut pair, expected) = forked_from_a_peer_that_was_owed_blocks();
-        let set_aside = pair.node(A).unwrap().copies()[0].id;
-        let order = Resolution { merge: true, force: true, ..wins(winner, LosersClients::Keep) };
-        pair.resolve_with(order).unwrap();
-        pair.heal_and_settle();
-        assert_eq!([1, 2, 3].map(|block| pair.read(B, block)), expected);
-        for block in [1, 2] {
-            assert!(pair.read_copy(B, set_aside, block) > expected[2], "B's last write is kept");
-        }
-    }
-}
-
-/// Force gave up B's sale in block 2, but B goes back to it before A's older version arrives.
-#[test]
-fn a_block_that_force_gave_up_is_an_overlap_once_its_node_goes_back_to_it() {
-    for (winner, both_go_back) in [(A, false), (A, true), (B, false), (B, true)] {
-        let (mut pair, [_, old, _]) = forked_from_a_peer_that_was_owed_blocks();
+        let mut pair = filled_pair(14);
+        pair.split_writing(B, &[1, 2, 3, 4], &[]);
+        let b = volume(&mut pair, B);
         pair.limit_resync(Some(0));
-        pair.resolve_with(Resolution { force: true, ..wins(B, LosersClients::Keep) }).unwrap();
+        pair.heal_until(State::Resyncing);
+        restart_without_its_last_writes(&mut pair, B, |pair| {
+            (1..=2).for_each(|block| _ = pair.begin_write(B, block));
+        });
+        pair.limit_resync(Some(0));
+        until_notice(&mut pair, A, |notice| matches!(notice, Notice::Judged { .. }));
         pair.separate();
-        pair.command(B, Command::Revert).unwrap();
-        if both_go_back {
-            pair.command(A, Command::Revert).unwrap();
-        }
-        let sale = pair.read(B, 2);
-        assert!(sale > old);
+        let ones = [pair.write(A, 1), b[1]];
         pair.limit_resync(None);
         pair.heal_until(State::Diverged);
-        let force = !both_go_back;
-        let order = Resolution { merge: true, force, ..wins(winner, LosersClients::Keep) };
-        let copy = pair.resolve_with(order).unwrap().expect("a copy");
+        assert_eq!(diff(&mut pair), [vec![1], vec![1, 2, 3, 4]]);
+        let copy = pair.resolve(winner, true).unwrap().unwrap();
         pair.heal_and_settle();
-        let kept = [pair.read(A, 2), pair.read_copy(A, copy, 2)];
-        assert_eq!(kept, if winner == B { [sale, old] } else { [old, sale] });
+        assert_eq!(volume(&mut pair, A)[2..], b[2..]);
+        assert_eq!(
+            [pair.read(A, 1), pair.read_copy(A, copy, 1)],
+            [ones[winner], ones[winner.peer()]]
+        );
     }
-}
-
-/// B is also owed A's sale in block 6, on which A never went back. B has no claim to that block.
-#[test]
-fn but_the_other_blocks_that_it_was_owed_are_no_overlap() {
-    let mut pair = filled_pair(17);
-    pair.split_writing(B, &[1, 2], &[6]);
-    let sale = pair.read(A, 6);
-    pair.limit_resync(Some(0));
-    pair.heal_until(State::Diverged);
-    pair.resolve(A, true).unwrap();
-    restart_without_its_last_writes(&mut pair, B, |pair| {
-        pair.begin_write(B, 2);
-    });
-    pair.limit_resync(Some(0));
-    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
-    let force = Resolution { force: true, ..wins(B, LosersClients::Keep) };
-    for (side, merge) in [(A, false), (B, true)] {
-        pair.separate();
-        assert!(pair.status(B).missing_blocks >= 2);
-        pair.command(side, Command::Revert).unwrap();
-        pair.heal_until(State::Diverged);
-        pair.resolve_with(Resolution { merge, ..force.clone() }).unwrap();
-    }
-    pair.limit_resync(None);
-    pair.heal_and_settle();
-    assert_eq!(pair.read(B, 6), sale);
 }

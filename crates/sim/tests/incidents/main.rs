@@ -1,20 +1,35 @@
 //! Incidents, each told in a few lines. Beyond what a test asserts, the oracle checks every reply.
 
+mod abandoned;
 mod audit;
 mod backups;
+mod behind;
 mod costs;
 mod disks;
 mod divergence;
+mod every_step;
+mod first_design;
+mod guests;
+mod history;
+mod in_flight;
+mod lying_peer;
 mod mirroring;
+mod model;
 mod other_systems;
 mod own_partitions;
+mod promote;
 mod resync;
-mod undone;
 
 use std::time::Duration;
 
-use twinvol_mirror::{Notice, State};
-use twinvol_sim::{Pair, Side, World};
+use twinvol_mirror::{
+    Act, Answer, Command, CopyId, CopyInfo, Export, LosersClients, Notice, Refusal, Resolution,
+    State,
+};
+use twinvol_sim::{Layout, Pair, Setup, Side, World, WriteId};
+
+/// The write that each block holds.
+type Image = Vec<WriteId>;
 
 fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -27,10 +42,57 @@ fn blocks_copied(pair: &Pair) -> u64 {
 
 /// A level pair whose 32 blocks all hold data, long enough ago to be in nobody's doubt.
 fn filled_pair(seed: u64) -> Pair {
-    let mut pair = Pair::level(seed);
-    (0..32).for_each(|block| _ = pair.write(Side::A, block));
+    filled_with(Setup::new(seed, Layout::dense(32)))
+}
+
+fn filled_with(setup: Setup) -> Pair {
+    let mut pair = Pair::level_with(setup);
+    pair.layout().blocks.clone().into_iter().for_each(|block| _ = pair.write(Side::A, block));
     pair.run_for(millis(500));
     pair
+}
+
+/// Its audit log takes nothing, so the stores keep every deed for [`acts`] to show.
+fn audited(seed: u64) -> Setup {
+    Setup { audit_log_is_stuck: true, ..Setup::new(seed, Layout::dense(32)) }
+}
+
+/// `source` has written blocks 1 to 3 alone, and the resync is paused before it has sent any.
+fn paused_resync(seed: u64, source: Side) -> Pair {
+    let mut pair = filled_pair(seed);
+    pair.split_writing(source, &[1, 2, 3], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair
+}
+
+/// A has written blocks 1 and 2, and B blocks 2 and 3. Both versions are on both disks.
+fn diverged_pair(seed: u64) -> Pair {
+    let mut pair = filled_pair(seed);
+    pair.split_writing(Side::A, &[1, 2], &[2, 3]);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair
+}
+
+#[track_caller]
+fn heal_until_both_versions_are_whole(pair: &mut Pair) {
+    pair.heal_until(State::Diverged);
+    pair.until(|world| {
+        Side::BOTH.iter().all(|&side| {
+            let status = world.node(side).unwrap().status();
+            status.missing_blocks + status.unmirrored_blocks + status.peer_unmirrored_blocks == 0
+        })
+    });
+}
+
+/// Heals the link, and says whether the pair then needs an operator.
+#[track_caller]
+fn heals_into_divergence(pair: &mut Pair) -> bool {
+    pair.heal_link();
+    pair.run_for(millis(3000));
+    let diverged = pair.both_are(State::Diverged);
+    assert!(diverged || pair.both_are(State::Connected), "{:?}", Side::BOTH.map(|s| pair.state(s)));
+    diverged
 }
 
 /// What `begin` starts on `side` reaches only its peer's disk, since `side` then loses power.
@@ -41,6 +103,74 @@ fn restart_without_its_last_writes(pair: &mut Pair, side: Side, begin: impl FnOn
     pair.lose_power_and_all_in_flight(side);
     pair.hang_disk(side, false);
     pair.start(side);
+}
+
+#[track_caller]
+fn trim(pair: &mut Pair, side: Side, block: u32) {
+    let cells = pair.layout().block(block);
+    let request = pair.start_zero(side, cells);
+    pair.wait_for(request).unwrap();
+}
+
+#[track_caller]
+fn image(pair: &mut Pair, side: Side, export: Export) -> Image {
+    let blocks = pair.layout().blocks.clone();
+    blocks.into_iter().map(|block| pair.try_read(side, export, block).unwrap()).collect()
+}
+
+#[track_caller]
+fn volume(pair: &mut Pair, side: Side) -> Image {
+    image(pair, side, Export::Volume)
+}
+
+fn copies(pair: &Pair, side: Side) -> Vec<CopyInfo> {
+    pair.node(side).unwrap().copies()
+}
+
+#[track_caller]
+fn only_copy(pair: &Pair, side: Side) -> CopyInfo {
+    let [copy] = copies(pair, side).try_into().expect("one copy");
+    copy
+}
+
+fn doubt_copies(pair: &Pair, side: Side) -> Vec<CopyId> {
+    pair.status(side).doubt_copies.iter().map(|copy| copy.id.parse().unwrap()).collect()
+}
+
+/// Whether an auditor would find `sale` on `side`: in the volume, or in a copy that only `release`
+/// removes.
+fn is_kept(pair: &mut Pair, side: Side, block: u32, sale: WriteId) -> bool {
+    let copies = copies(pair, side).into_iter().map(|copy| Export::Copy(copy.id));
+    copies.chain([Export::Volume]).any(|export| pair.try_read(side, export, block) == Ok(sale))
+}
+
+fn wins(winner: Side, merge: bool) -> Resolution {
+    Resolution { winner: winner.name().into(), merge, clients: LosersClients::Keep }
+}
+
+/// Returns the copy that holds what the volume was.
+fn promote(
+    pair: &mut Pair,
+    side: Side,
+    copy: CopyId,
+    force: bool,
+) -> Result<Option<CopyId>, Refusal> {
+    match pair.command(side, Command::Promote { copy, force })? {
+        Answer::Promoted { copy } => Ok(copy),
+        other => panic!("promote is answered with {other:?}"),
+    }
+}
+
+/// The blocks that `diff` shows A and B to have written.
+#[track_caller]
+fn diff(pair: &mut Pair) -> [Vec<u32>; 2] {
+    let answer = pair.command(Side::B, Command::Compare);
+    let Ok(Answer::Compared(diff)) = answer else { panic!("{answer:?}") };
+    diff.sides().map(|side| side.changed.iter().collect())
+}
+
+fn acts(pair: &Pair, side: Side) -> Vec<Act> {
+    pair.node(side).unwrap().witness().deeds.into_iter().map(|deed| deed.act).collect()
 }
 
 /// Runs until `side` gives a notice that `wanted` accepts.
@@ -54,6 +184,14 @@ fn noticed(pair: &mut Pair, wanted: impl Fn(&Notice) -> bool) -> bool {
     pair.take_notices().iter().any(|(_, notice)| wanted(notice))
 }
 
+fn is_switch(notice: &Notice) -> bool {
+    matches!(notice, Notice::Switched { .. })
+}
+
 fn is_mirroring(world: &World, side: Side) -> bool {
     matches!(world.state(side), Some(State::Connected | State::Resyncing))
+}
+
+fn missing_blocks(world: &World, side: Side) -> u64 {
+    world.node(side).unwrap().status().missing_blocks
 }

@@ -4,7 +4,7 @@ use twinvol_mirror::{Export, LinkLoss, Notice, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{blocks_copied, filled_pair, millis, noticed};
+use crate::{blocks_copied, filled_pair, heal_until_both_versions_are_whole, millis, noticed};
 
 #[test]
 fn a_write_waits_for_the_peers_disk() {
@@ -160,9 +160,18 @@ fn a_node_that_restarts_while_separated_mirrors_nothing_until_a_verdict() {
     pair.split_writing(A, &[1], &[2]);
     pair.power_cycle(A);
     assert_eq!(pair.state(A), Some(State::Separated));
-    pair.heal_until(State::Diverged);
+    pair.take_notices();
+    pair.heal_link();
+    pair.begin_write(A, 4);
+    let is_verdict = |(_, notice): &(Side, Notice)| matches!(notice, Notice::Judged { .. });
+    while !pair.take_notices().iter().any(is_verdict) {
+        assert_eq!((blocks_copied(&pair), pair.state(A)), (0, Some(State::Separated)));
+        pair.step(millis(60_000));
+    }
+    // What crosses the link from then on goes beside B's volume, and not into it.
+    heal_until_both_versions_are_whole(&mut pair);
     pair.write(A, 3);
-    assert_eq!((pair.read(B, 1), pair.read(B, 3), blocks_copied(&pair)), (0, 0, 0));
+    assert_eq!([1, 3, 4].map(|block| pair.read(B, block)), [0; 3]);
 }
 
 #[test]
@@ -179,6 +188,7 @@ fn only_the_first_lone_write_after_a_cut_or_a_restart_begins_a_generation() {
         assert_eq!(generations(&pair), shared + restarts);
     }
     pair.heal_and_settle();
+    pair.write(B, 0);
     let [ours, theirs] = Side::BOTH.map(|side| pair.status(side).history.pop().unwrap());
     assert_eq!((generations(&pair), ours.node, ours.id), (shared + 3, None, theirs.id));
 }

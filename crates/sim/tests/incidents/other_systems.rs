@@ -6,7 +6,10 @@ use twinvol_mirror::{Answer, Command, Export, Notice, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{blocks_copied, filled_pair, is_mirroring, millis, noticed, until_notice};
+use crate::{
+    blocks_copied, filled_pair, filled_with, is_mirroring, is_switch, millis, missing_blocks,
+    noticed, until_notice,
+};
 
 #[test]
 fn s01_a_crash_in_the_middle_of_a_write_loses_nothing_acknowledged() {
@@ -25,22 +28,24 @@ fn s01_a_crash_in_the_middle_of_a_write_loses_nothing_acknowledged() {
 fn s02_a_source_that_never_heard_the_resync_end_does_not_become_the_source_again() {
     let mut pair = Pair::level(2);
     pair.split_writing(A, &[1, 2, 3], &[]);
-    pair.heal_until(State::Resyncing);
-    pair.until(|world| world.node(B).unwrap().status().missing_blocks == 0);
+    pair.heal_link();
+    until_notice(&mut pair, B, is_switch);
     pair.separate();
     let newer = pair.write(B, 2);
     pair.power_cycle(A);
     pair.take_notices();
     pair.heal_and_settle();
     assert_eq!(pair.read(A, 2), newer);
-    let adoptions =
-        pair.take_notices().into_iter().filter(|(_, n)| matches!(n, Notice::Adopted { .. }));
-    assert_eq!(adoptions.count(), 2, "one meeting is enough");
+    let verdicts =
+        pair.take_notices().into_iter().filter(|(_, n)| matches!(n, Notice::Judged { .. }));
+    assert_eq!(verdicts.count(), 2, "one meeting is enough");
 }
 
 #[test]
 fn s03_marks_are_not_cleared_just_because_the_generations_are_equal() {
     let mut pair = Pair::level(3);
+    pair.write(A, 0);
+    pair.run_for(millis(500));
     pair.cut_link();
     pair.begin_write(A, 4);
     pair.run_for(millis(50));
@@ -74,12 +79,14 @@ fn s05_writing_more_and_later_wins_nothing() {
         pair.heal_and_settle();
 
         pair.separate();
-        let (early, copied) = (pair.write(A, 0), blocks_copied(&pair));
+        let early = pair.write(A, 0);
         pair.run_for(millis(30_000));
         (0..32).for_each(|block| _ = pair.write(B, block));
+        pair.take_notices();
         pair.heal_until(State::Diverged);
         pair.run_for(millis(30_000));
-        assert_eq!((pair.read(A, 0), blocks_copied(&pair)), (early, copied));
+        assert!(pair.both_are(State::Diverged) && !noticed(&mut pair, is_switch));
+        assert_eq!((pair.read(A, 0), pair.read(A, 31)), (early, 0));
     }
 }
 
@@ -122,7 +129,9 @@ fn s08_a_write_whose_new_generation_cannot_be_saved_is_not_acknowledged() {
 
 #[test]
 fn s10_ten_thousand_flaps_with_one_writer_stay_automatic_and_bounded() {
-    let mut pair = filled_pair(10);
+    let mut setup = Setup::new(10, Layout::dense(32));
+    setup.config.history_generations = 32;
+    let mut pair = filled_with(setup);
     let mut early = None;
     for flap in 0..10_000_u32 {
         pair.reset_link();
@@ -166,12 +175,14 @@ fn s10_one_write_on_the_quiet_side_outlasts_any_number_of_flaps() {
 
 #[test]
 fn s11_more_abandoned_meetings_than_the_history_holds_leave_the_pair_related() {
-    let mut pair = filled_pair(11);
+    let mut setup = Setup::new(11, Layout::dense(32));
+    setup.config.history_generations = 32;
+    let mut pair = filled_with(setup);
     pair.separate();
     for round in 0..300 {
         pair.write(A, 1);
         pair.heal_link();
-        until_notice(&mut pair, Side::BOTH[round % 2], |n| matches!(n, Notice::Adopted { .. }));
+        until_notice(&mut pair, Side::BOTH[round % 2], |n| matches!(n, Notice::Judged { .. }));
         pair.separate();
     }
     let before = blocks_copied(&pair);
@@ -261,7 +272,7 @@ fn s18_a_block_written_again_after_its_resync_stays_marked() {
     let mut pair = Pair::level(18);
     pair.split_writing(A, &[6], &[]);
     pair.heal_until(State::Resyncing);
-    pair.until(|world| world.node(B).unwrap().status().missing_blocks == 0);
+    pair.until(|world| missing_blocks(world, B) == 0);
     pair.block_towards(A, true);
     let newer = pair.write(A, 6);
     assert_eq!(pair.status(A).changed_blocks, 1);
@@ -332,8 +343,15 @@ fn s23_freezing_either_node_in_a_resync_stops_neither_writes_nor_the_resync() {
         pair.heal_until(State::Resyncing);
         pair.write(frozen.peer(), 0);
         pair.pause(frozen, true);
-        pair.write(frozen.peer(), 1);
+        let sale = pair.write(frozen.peer(), 1);
+        pair.pause(frozen, false);
+        // The target wrote on its old volume, so both sides wrote.
+        if frozen == A {
+            pair.heal_until(State::Diverged);
+            pair.resolve(B, true).unwrap();
+        }
         pair.heal_and_settle();
+        assert_eq!(pair.read(frozen, 1), sale);
     }
 }
 

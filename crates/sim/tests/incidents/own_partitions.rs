@@ -1,10 +1,10 @@
 //! A volume that merges by itself: `A` keeps to blocks 0 to 15, and `B` to the rest.
 
-use twinvol_mirror::{Command, Export, Notice, Refusal, State};
+use twinvol_mirror::{Notice, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{millis, restart_without_its_last_writes, until_notice};
+use crate::{copies, millis, restart_without_its_last_writes, until_notice, volume};
 
 fn two_offices(seed: u64) -> Pair {
     let mut setup = Setup::new(seed, Layout::dense(32));
@@ -18,16 +18,17 @@ fn own(side: Side, block: u32) -> u32 {
     if side == A { block } else { 16 + block }
 }
 
-/// The nodes meet and adopt, and the link is cut again before any block has moved.
+/// The nodes meet, and the link is cut again before any block has moved.
 fn meet_briefly(pair: &mut Pair) {
     pair.limit_resync(Some(0));
-    pair.heal_until(State::Resyncing);
+    pair.heal_link();
+    pair.until(|world| world.both_are(State::Resyncing) || world.both_are(State::Diverged));
     pair.separate();
     pair.limit_resync(None);
 }
 
 #[test]
-fn a_side_that_was_quiet_during_one_cut_does_not_fork_in_the_next() {
+fn a_side_that_was_quiet_during_one_cut_may_write_in_the_next() {
     for quiet in Side::BOTH {
         let (mut pair, busy) = (two_offices(1), quiet.peer());
         pair.split_writing(busy, &[1, 2, 3].map(|block| own(busy, block)), &[]);
@@ -38,7 +39,7 @@ fn a_side_that_was_quiet_during_one_cut_does_not_fork_in_the_next() {
         pair.limit_resync(None);
         pair.write(quiet, own(quiet, 1));
         pair.heal_and_settle();
-        assert_eq!(pair.node(A).unwrap().copies(), []);
+        assert_eq!(copies(&pair, A), []);
     }
 }
 
@@ -94,26 +95,40 @@ fn a_restarted_office_that_has_served_a_client_can_read_its_blocks_after_the_nex
 }
 
 /// B's sales are on their way to A when B loses power, with a newer write to one of them that only A
-/// has. After the next cut an operator reverts A, so that block's sale is in neither volume.
+/// has. After the next cut A writes too.
 #[test]
-fn a_merge_that_would_need_force_is_left_to_an_operator() {
+fn a_sale_under_a_write_that_only_the_replica_had_survives_the_merge() {
     let (mut pair, block) = (two_offices(1), own(B, 1));
-    let old = pair.write(B, block);
+    pair.write(B, block);
     pair.run_for(millis(500));
     pair.split_writing(B, &[block, own(B, 2)], &[]);
+    let sale = pair.read(B, block);
     pair.limit_resync(Some(0));
     pair.heal_until(State::Resyncing);
     restart_without_its_last_writes(&mut pair, B, |pair| {
         pair.begin_write(B, block);
     });
-    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Adopted { .. }));
+    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Judged { .. }));
     pair.separate();
-    pair.command(A, Command::Revert).unwrap();
-    pair.limit_resync(None);
-    pair.heal_link();
-    pair.run_for(millis(2000));
-    assert_ne!(pair.try_read(B, Export::Volume, block), Ok(old), "B's sale is undone");
-    assert!(pair.both_are(State::Diverged));
-    assert_eq!(pair.resolve(B, true), Err(Refusal::MergeIncomplete { blocks: 1 }));
-    pair.settle();
+    let other = pair.write(A, own(A, 1));
+    pair.heal_and_settle();
+    for side in Side::BOTH {
+        assert_eq!((pair.read(side, block), pair.read(side, own(A, 1))), (sale, other));
+    }
+}
+
+#[test]
+fn both_offices_sell_through_flaps_that_cut_every_step_of_a_merge() {
+    let (mut pair, mut sales) = (two_offices(3), [0; 32]);
+    for flap in 0..400 {
+        pair.separate();
+        for (side, block) in Side::BOTH.map(|side| (side, own(side, flap % 16))) {
+            assert_eq!(pair.read(side, block), sales[block as usize]);
+            sales[block as usize] = pair.write(side, block);
+        }
+        pair.heal_until_dialled();
+        (0..flap).for_each(|_| _ = pair.step(millis(u64::MAX)));
+    }
+    pair.heal_and_settle();
+    assert_eq!((volume(&mut pair, A), copies(&pair, A)), (sales.to_vec(), vec![]));
 }

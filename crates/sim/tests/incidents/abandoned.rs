@@ -1,0 +1,149 @@
+//! A write that nobody waits for, or that sat through a pause, must not land late.
+
+use std::time::Duration;
+
+use twinvol_mirror::{RequestError, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup, World};
+
+use crate::{filled_pair, filled_with, heals_into_divergence, millis, paused_resync, volume};
+
+/// Stops a node, or lets it go on.
+type Stall = fn(&mut World, Side, bool);
+
+fn stalls() -> impl Iterator<Item = (Side, Stall)> {
+    [World::pause, World::hang_disk].into_iter().flat_map(|stall| [(A, stall), (B, stall)])
+}
+
+/// `side` is sent writes to blocks 1 to 4, and stalls after `steps`. Four more follow, to 5 to 8.
+fn stall_among_writes(pair: &mut Pair, side: Side, stall: Stall, steps: u64) -> Vec<u64> {
+    let mut writes = Vec::from_iter((1..=4).map(|block| pair.begin_write(side, block)));
+    (0..steps).for_each(|_| _ = pair.step(Duration::MAX));
+    stall(pair, side, true);
+    writes.extend((5..=8).map(|block| pair.begin_write(side, block)));
+    pair.run_for(millis(100));
+    writes
+}
+
+/// At 3511fa8 the abandoned writes replaced the new ones on both nodes.
+#[test]
+fn writes_that_a_client_gave_up_never_replace_those_made_since_on_the_other_node() {
+    for (steps, (side, stall)) in (0..40).flat_map(|steps| stalls().map(move |it| (steps, it))) {
+        let mut setup = Setup::new(steps, Layout::dense(32));
+        // The driver may be slow to read what a paused process has left in its sockets.
+        setup.socket_delay = millis(steps % 2 * 500);
+        let mut pair = filled_with(setup);
+        stall_among_writes(&mut pair, side, stall, steps);
+        pair.close_connection(side);
+        let sales = Vec::from_iter((1..=8).map(|block| pair.write(side.peer(), block)));
+        stall(&mut pair, side, false);
+        pair.run_for(millis(10_000));
+        pair.heal_and_settle();
+        pair.separate();
+        for side in Side::BOTH {
+            assert_eq!(volume(&mut pair, side)[1..=8], sales, "after {steps} steps");
+        }
+    }
+}
+
+#[test]
+fn nor_do_they_make_a_divergence_if_the_node_wakes_without_its_link() {
+    for (steps, (side, stall)) in (0..40).flat_map(|steps| stalls().map(move |it| (steps, it))) {
+        let mut pair = filled_pair(steps);
+        stall_among_writes(&mut pair, side, stall, steps);
+        pair.close_connection(side);
+        let sales = Vec::from_iter((1..=8).map(|block| pair.write(side.peer(), block)));
+        pair.cut_link();
+        stall(&mut pair, side, false);
+        pair.run_for(millis(10_000));
+        assert!(!heals_into_divergence(&mut pair), "after {steps} steps");
+        assert_eq!(volume(&mut pair, side)[1..=8], sales);
+    }
+}
+
+#[test]
+fn nor_do_they_land_late_after_a_stall_that_is_too_short_to_separate_the_nodes() {
+    let cut: Stall = |world, side, blocked| world.block_towards(side.peer(), blocked);
+    for (side, stall) in stalls().chain([(A, cut), (B, cut)]) {
+        for steps in 0..20 {
+            let mut pair = filled_pair(steps);
+            stall_among_writes(&mut pair, side, stall, steps);
+            pair.close_connection(side);
+            pair.run_for(millis(10));
+            let writes = Vec::from_iter((1..=8).map(|block| pair.begin_write(side.peer(), block)));
+            pair.run_for(millis(100));
+            stall(&mut pair, side, false);
+            let sales = Vec::from_iter(writes.into_iter().map(|id| pair.wait_for(id).unwrap()[0]));
+            pair.heal_and_settle();
+            assert_eq!(volume(&mut pair, side)[1..=8], sales, "after {steps} steps");
+            assert_eq!(pair.status(side).counters.separations_total, 0);
+        }
+    }
+}
+
+#[test]
+fn if_the_client_still_waits_only_the_writes_that_were_overtaken_fail() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(1);
+        let writes = stall_among_writes(&mut pair, side, World::pause, 0);
+        let sales = [2, 6].map(|block| (block, pair.write(side.peer(), block)));
+        pair.pause(side, false);
+        for (block, write) in (1..).zip(writes) {
+            let (outcome, found) = (pair.wait_for(write), pair.read(side.peer(), block));
+            match sales.iter().find(|(theirs, _)| *theirs == block) {
+                Some(&(_, sale)) => {
+                    assert_eq!((outcome, found), (Err(RequestError::Overtaken), sale))
+                }
+                None => assert_eq!(outcome, Ok(vec![found])),
+            }
+        }
+        // What it sends from now on is in time.
+        let again = pair.write(side, 2);
+        assert_eq!(pair.read(side.peer(), 2), again);
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn the_same_holds_on_a_node_that_is_behind() {
+    for (side, stall) in stalls() {
+        let mut pair = paused_resync(2, side.peer());
+        stall_among_writes(&mut pair, side, stall, 0);
+        pair.close_connection(side);
+        let sales = Vec::from_iter((1..=8).map(|block| pair.write(side.peer(), block)));
+        stall(&mut pair, side, false);
+        pair.heal_and_settle();
+        assert_eq!(volume(&mut pair, side)[1..=8], sales);
+    }
+}
+
+#[test]
+fn a_write_that_waits_out_a_cut_is_dropped_with_its_client() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(3);
+        pair.cut_link();
+        pair.begin_write(side, 1);
+        pair.run_for(millis(100));
+        pair.close_connection(side);
+        let sale = pair.write(side.peer(), 1);
+        pair.heal_until(State::Connected);
+        assert_eq!(pair.read(side, 1), sale);
+    }
+}
+
+#[test]
+fn one_client_that_goes_takes_no_write_of_another_with_it() {
+    for (side, stall) in stalls() {
+        let mut pair = filled_pair(4);
+        stall(&mut pair, side, true);
+        let stays = pair.begin_write(side, 1);
+        pair.use_client(side, 1);
+        pair.begin_write(side, 2);
+        pair.close_connection(side);
+        let theirs = pair.write(side.peer(), 2);
+        stall(&mut pair, side, false);
+        let ours = pair.wait_for(stays).unwrap()[0];
+        pair.heal_and_settle();
+        assert_eq!(volume(&mut pair, side)[1..=2], [ours, theirs]);
+    }
+}

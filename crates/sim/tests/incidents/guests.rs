@@ -1,0 +1,136 @@
+//! A node whose disk has failed, hangs or is full, and which serves from its peer's.
+
+use twinvol_mirror::{Command, Export, RequestError, State};
+use twinvol_sim::Pair;
+use twinvol_sim::Side::{self, A, B};
+
+use crate::{
+    blocks_copied, copies, diverged_pair, filled_pair, is_kept, millis, only_copy, paused_resync,
+    volume,
+};
+
+/// B's disk is broken, and B has written block 1 through A. Returns that write.
+fn guest_that_wrote(seed: u64) -> (Pair, u32) {
+    let mut pair = filled_pair(seed);
+    pair.break_disk(B);
+    let sale = pair.write(B, 1);
+    (pair, sale)
+}
+
+#[test]
+fn both_nodes_say_that_writes_are_on_one_disk() {
+    let (mut pair, sale) = guest_that_wrote(1);
+    let [host, guest] = Side::BOTH.map(|side| pair.status(side));
+    assert_eq!((host.state, guest.state), (State::Separated, State::Failed));
+    assert!(guest.serving_through_peer && !guest.problems.is_empty() && !host.problems.is_empty());
+    assert_eq!(host.unmirrored_blocks, 1);
+    pair.cut_link();
+    pair.lose_power_and_all_in_flight(A);
+    pair.start(A);
+    assert_eq!(pair.read(A, 1), sale);
+}
+
+#[test]
+fn without_the_link_it_gives_errors_and_never_its_old_data() {
+    let (mut pair, sale) = guest_that_wrote(2);
+    pair.separate();
+    assert!(pair.try_read(B, Export::Volume, 1).is_err() && pair.try_write(B, 2).is_err());
+    pair.heal_link();
+    pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
+    assert_eq!(pair.read(B, 1), sale);
+}
+
+#[test]
+fn nor_does_it_once_its_disk_is_mended_until_it_has_caught_up_or_an_operator_accepts() {
+    for accept in [false, true] {
+        let (mut pair, sale) = guest_that_wrote(3);
+        pair.separate();
+        assert!(pair.attach(B, false));
+        pair.run_for(millis(3000));
+        pair.power_cycle(B);
+        assert!(pair.status(B).outdated);
+        assert_eq!(pair.try_read(B, Export::Volume, 1), Err(RequestError::Unavailable));
+        if accept {
+            pair.command(B, Command::Accept).unwrap();
+            pair.read(B, 1);
+        }
+        pair.heal_and_settle();
+        pair.separate();
+        assert_eq!((pair.read(B, 1), pair.status(B).outdated), (sale, false));
+    }
+}
+
+#[test]
+fn a_mended_disk_fetches_only_what_it_missed() {
+    let (mut pair, _) = guest_that_wrote(4);
+    pair.write(A, 2);
+    assert!(pair.attach(B, false));
+    pair.heal_until(State::Connected);
+    assert_eq!((blocks_copied(&pair), copies(&pair, B)), (2, vec![]));
+}
+
+#[test]
+fn a_node_with_writes_that_its_peer_lacks_is_never_served_from_the_peers_volume() {
+    for source in Side::BOTH {
+        let mut pair = paused_resync(5, source);
+        let sale = pair.read(source, 1);
+        pair.break_disk(source);
+        assert_eq!(pair.try_write(source, 9), Err(RequestError::DiskFailed));
+        pair.run_for(millis(3000));
+        assert_eq!(pair.try_read(source, Export::Volume, 1), Err(RequestError::DiskFailed));
+        assert!(pair.attach(source, false));
+        pair.heal_and_settle();
+        assert_eq!(pair.read(source.peer(), 1), sale);
+    }
+}
+
+#[test]
+fn a_diverged_node_whose_disk_dies_finds_its_sales_in_a_copy_once_it_has_a_new_one() {
+    for side in Side::BOTH {
+        let mut pair = diverged_pair(6);
+        let (sale, theirs) = (pair.write(side, 9), volume(&mut pair, side.peer()));
+        pair.break_disk(side);
+        assert_eq!(pair.try_write(side, 10), Err(RequestError::DiskFailed));
+        pair.run_for(millis(3000));
+        assert!(only_copy(&pair, side.peer()).replica);
+        assert!(pair.attach(side, true));
+        pair.heal_and_settle();
+        pair.separate();
+        assert!(is_kept(&mut pair, side, 9, sale));
+        assert_eq!(volume(&mut pair, side), theirs);
+    }
+}
+
+#[test]
+fn a_disk_that_fails_at_any_step_of_a_burst_costs_no_client_anything() {
+    for (steps, broken) in (0..60).flat_map(|steps| Side::BOTH.map(|side| (steps, side))) {
+        let mut pair = filled_pair(steps);
+        let writes = (0..8).map(|block| pair.begin_write(Side::BOTH[block as usize % 2], block));
+        let writes = Vec::from_iter(writes);
+        (0..steps).for_each(|_| _ = pair.step(millis(60_000)));
+        pair.break_disk(broken);
+        let sales = Vec::from_iter(writes.into_iter().map(|id| pair.wait_for(id).unwrap()[0]));
+        pair.write(broken, 9);
+        assert_eq!(volume(&mut pair, broken)[..8], sales);
+        assert!(pair.attach(broken, steps % 2 == 0));
+        pair.heal_and_settle();
+        assert_eq!(volume(&mut pair, broken)[..8], sales);
+    }
+}
+
+#[test]
+fn a_disk_with_no_room_for_reserved_space_holds_up_nobody_and_the_node_rejoins() {
+    let mut pair = filled_pair(14);
+    pair.refuse_on_disk(A, 100);
+    let began = pair.now();
+    let early = [pair.write(A, 1), pair.write(B, 2)];
+    assert!(pair.now() < began + millis(1000));
+    pair.run_for(millis(30_000));
+    assert_eq!(pair.status(A).state, State::Failed);
+    let late = pair.write(A, 3);
+
+    pair.limit_disk(A, None);
+    pair.heal_until(State::Connected);
+    pair.separate();
+    assert_eq!(volume(&mut pair, A)[1..=3], [early[0], early[1], late]);
+}

@@ -1,0 +1,177 @@
+//! Far more flaps and restarts than the history holds.
+
+use twinvol_mirror::{Export, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::{
+    blocks_copied, copies, diff, filled_with, heal_until_both_versions_are_whole, image, millis,
+    volume,
+};
+
+const REMEMBERED: usize = 16;
+
+fn forgetful_pair(seed: u64) -> Pair {
+    let mut setup = Setup::new(seed, Layout::dense(32));
+    setup.config.history_generations = REMEMBERED;
+    filled_with(setup)
+}
+
+#[track_caller]
+fn assert_bounded(pair: &Pair) {
+    for side in Side::BOTH {
+        assert!(pair.status(side).history.len() <= REMEMBERED);
+    }
+}
+
+#[test]
+fn a_lone_writer_that_restarts_two_thousand_times_still_sends_only_what_it_changed() {
+    for side in Side::BOTH {
+        let mut pair = forgetful_pair(1);
+        pair.separate();
+        for restart in 0..2000 {
+            pair.write(side, restart % 4);
+            pair.power_cycle(side);
+        }
+        assert_bounded(&pair);
+        let sales = volume(&mut pair, side);
+        pair.heal_and_settle();
+        assert_eq!((volume(&mut pair, side.peer()), copies(&pair, A)), (sales, vec![]));
+        assert_eq!(blocks_copied(&pair), 4);
+    }
+}
+
+#[test]
+fn two_such_writers_still_know_what_each_wrote() {
+    let mut pair = forgetful_pair(2);
+    pair.split_writing(A, &[8], &[9]);
+    for restart in 0..1000 {
+        for (side, first) in [(A, 0), (B, 2)] {
+            pair.write(side, first + restart % 2);
+            pair.power_cycle(side);
+        }
+    }
+    assert_bounded(&pair);
+    let [a, b] = Side::BOTH.map(|side| volume(&mut pair, side));
+    pair.heal_until(State::Diverged);
+    assert_eq!(diff(&mut pair), [[0, 1, 8], [2, 3, 9]]);
+    assert_eq!(pair.resolve(A, true), Ok(None));
+    pair.heal_and_settle();
+    let merged = Vec::from_iter(a.into_iter().zip(b).map(|(a, b)| a.max(b)));
+    assert_eq!(volume(&mut pair, B), merged);
+}
+
+#[test]
+fn a_resync_that_two_thousand_flaps_interrupt_ends_without_an_operator() {
+    let mut pair = forgetful_pair(3);
+    pair.split_writing(A, &[8, 9, 10], &[]);
+    pair.limit_resync(Some(0));
+    for flap in 0..2000 {
+        pair.write(A, flap % 4);
+        pair.heal_until(State::Resyncing);
+        let (side, block) = (Side::BOTH[flap as usize % 2], 4 + flap % 3);
+        let sale = pair.write(side, block);
+        pair.separate();
+        assert_eq!(pair.read(side, block), sale);
+    }
+    assert_bounded(&pair);
+    let sales = volume(&mut pair, A);
+    pair.heal_and_settle();
+    assert_eq!((volume(&mut pair, B), copies(&pair, B)), (sales, vec![]));
+    assert!(blocks_copied(&pair) <= 10, "{} blocks", blocks_copied(&pair));
+}
+
+#[test]
+fn a_divergence_outlasts_two_thousand_flaps_and_each_costs_only_its_own_writes() {
+    let mut pair = forgetful_pair(4);
+    pair.split_writing(A, &[8], &[9]);
+    for flap in 0..1000 {
+        pair.split_writing(A, &[flap % 2], &[2 + flap % 2]);
+        pair.heal_until(State::Diverged);
+        pair.run_for(millis(u64::from(flap % 20)));
+    }
+    pair.separate();
+    heal_until_both_versions_are_whole(&mut pair);
+    let copied = blocks_copied(&pair);
+    for flap in 0..1000 {
+        pair.split_writing(A, &[flap % 2], &[2 + flap % 2]);
+        heal_until_both_versions_are_whole(&mut pair);
+    }
+    assert_bounded(&pair);
+    assert_eq!(diff(&mut pair), [[0, 1, 8], [2, 3, 9]]);
+    let [a, b] = Side::BOTH.map(|side| volume(&mut pair, side));
+    let copy = pair.resolve(B, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    assert_eq!((volume(&mut pair, A), image(&mut pair, B, Export::Copy(copy))), (b, a));
+    assert_eq!(blocks_copied(&pair) - copied, 2 * 1000);
+}
+
+/// So many meetings in a row come to nothing that each node forgets what its replica stands for.
+#[test]
+fn nor_is_any_sale_lost_if_most_of_those_meetings_are_cut_short() {
+    let mut pair = forgetful_pair(4);
+    pair.split_writing(A, &[8], &[9]);
+    for flap in 0..1000 {
+        pair.split_writing(A, &[flap % 2], &[2 + flap % 2]);
+        pair.heal_until_dialled();
+        (0..flap % 150).for_each(|_| _ = pair.step(millis(u64::MAX)));
+    }
+    assert_bounded(&pair);
+    pair.heal_until(State::Diverged);
+    assert_eq!(diff(&mut pair), [[0, 1, 8], [2, 3, 9]]);
+    let [a, b] = Side::BOTH.map(|side| volume(&mut pair, side));
+    let copy = pair.resolve(B, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    assert_eq!((volume(&mut pair, A), image(&mut pair, B, Export::Copy(copy))), (b, a));
+}
+
+#[test]
+fn two_thousand_failovers_in_turn_never_diverge() {
+    let mut pair = forgetful_pair(5);
+    for (round, side) in (0..2000).zip(Side::BOTH.into_iter().cycle()) {
+        pair.lose_power(side);
+        let sale = pair.write(side.peer(), round % 32);
+        pair.start(side);
+        assert_eq!(pair.read(side, round % 32), sale);
+        pair.heal_until(State::Connected);
+    }
+    assert_bounded(&pair);
+    pair.heal_and_settle();
+    assert_eq!(copies(&pair, A), []);
+}
+
+#[test]
+fn flaps_and_restarts_without_a_write_use_up_no_history() {
+    let mut pair = forgetful_pair(6);
+    let backup = pair.back_up(B);
+    let sale = pair.write(A, 1);
+    for (flap, side) in (0..2000).zip(Side::BOTH.into_iter().cycle()) {
+        pair.separate();
+        if flap % 3 == 0 {
+            pair.power_cycle(side);
+        }
+        pair.heal_until(State::Connected);
+    }
+    pair.restore(&backup);
+    pair.heal_and_settle();
+    assert_eq!(pair.read(B, 1), sale);
+}
+
+/// Nothing proves any longer that the pair has all of its writes, or that it has any of them.
+#[test]
+fn a_backup_from_beyond_the_history_is_left_to_an_operator() {
+    for side in Side::BOTH {
+        let mut pair = forgetful_pair(7);
+        let (backup, old) = (pair.back_up(side), volume(&mut pair, side));
+        for _ in 0..4 * REMEMBERED {
+            pair.split_writing(A, &[5], &[]);
+            pair.heal_until(State::Connected);
+        }
+        let sales = volume(&mut pair, A);
+        pair.restore(&backup);
+        pair.start(side);
+        pair.run_for(millis(5000));
+        assert!(Side::BOTH.iter().all(|&side| !crate::is_mirroring(&pair, side)));
+        assert_eq!((volume(&mut pair, side.peer()), volume(&mut pair, side)), (sales, old));
+    }
+}

@@ -1,0 +1,248 @@
+//! Writes that only one disk had when mirroring ended, and the copies that keep them.
+
+use std::time::Duration;
+
+use twinvol_mirror::{Act, Command, Export, Notice, RequestError, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup, WriteId};
+
+use crate::{
+    acts, audited, copies, doubt_copies, filled_pair, filled_with, is_kept, millis, noticed,
+    only_copy,
+};
+
+/// `side` crashes with a write that only its peer's disk has, and comes back without the link.
+/// Returns that write.
+pub(crate) fn crash_with_a_write_only_on_the_peer(
+    pair: &mut Pair,
+    side: Side,
+    block: u32,
+) -> WriteId {
+    pair.hang_disk(side, true);
+    pair.begin_write(side, block);
+    pair.run_for(millis(100));
+    pair.cut_link();
+    pair.lose_power_and_all_in_flight(side);
+    pair.start(side);
+    pair.separate();
+    peek(pair, side.peer(), block)
+}
+
+/// The same with a write that never left `side`. Its peer keeps running.
+pub(crate) fn crash_with_a_write_only_here(pair: &mut Pair, side: Side, block: u32) -> WriteId {
+    // Only the leader saves a write before it has crossed the link, and a resync's source leads.
+    pair.split_writing(side, &[30], &[]);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(500));
+    pair.block_towards(side.peer(), true);
+    pair.begin_write(side, block);
+    pair.run_for(millis(100));
+    pair.cut_link();
+    pair.power_cycle(side);
+    pair.separate();
+    peek(pair, side, block)
+}
+
+/// Reads through a connection of its own.
+fn peek(pair: &mut Pair, side: Side, block: u32) -> WriteId {
+    pair.use_client(side, 1);
+    let write = pair.read(side, block);
+    pair.close_connection(side);
+    pair.use_client(side, 0);
+    write
+}
+
+#[test]
+fn a_connection_that_has_read_such_a_write_never_sees_it_go_back() {
+    for (holder, only_here) in [(A, false), (B, false), (A, true), (B, true)] {
+        let mut pair = filled_pair(1);
+        let write = match only_here {
+            true => crash_with_a_write_only_here(&mut pair, holder, 1),
+            false => crash_with_a_write_only_on_the_peer(&mut pair, holder.peer(), 1),
+        };
+        assert_eq!(pair.read(holder, 1), write);
+        let connection = pair.connection(holder);
+        pair.write(holder.peer(), 2);
+        pair.heal_link();
+        pair.run_for(millis(1000));
+        assert!(pair.read(holder, 1) == write || pair.connection(holder) != connection);
+    }
+}
+
+#[test]
+fn a_write_that_only_one_disk_had_is_taken_by_the_other_if_both_restart() {
+    for crash in [crash_with_a_write_only_on_the_peer, crash_with_a_write_only_here] {
+        let mut pair = filled_pair(12);
+        let write = crash(&mut pair, A, 1);
+        Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+        assert_ne!(pair.read(A, 1), pair.read(B, 1));
+        Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+        pair.heal_and_settle();
+        for side in Side::BOTH {
+            assert_eq!(pair.read(side, 1), write);
+            assert_eq!((copies(&pair, side), doubt_copies(&pair, side)), (vec![], vec![]));
+        }
+    }
+}
+
+#[test]
+fn the_only_node_with_clients_does_not_wait_for_blocks_that_were_only_in_flight() {
+    let mut pair = filled_pair(5);
+    let acknowledged = pair.read(B, 7);
+    pair.set_clients(B, 1);
+    crash_with_a_write_only_here(&mut pair, A, 7);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.write(B, 0);
+    pair.separate();
+    assert_eq!(pair.try_read(B, Export::Volume, 7), Ok(acknowledged));
+}
+
+/// The only writer is killed with writes to blocks 1 to 3 in flight, and is back as the target of a
+/// resync that would never move by itself.
+fn writer_restarted(seed: u64, writer: Side) -> Pair {
+    let mut pair = filled_pair(seed);
+    pair.limit_resync(Some(0));
+    pair.hang_disk(writer, true);
+    (1..=3).for_each(|block| _ = pair.begin_write(writer, block));
+    pair.run_for(millis(100));
+    pair.kill_with_all_in_flight(writer);
+    pair.start(writer);
+    pair.heal_until(State::Resyncing);
+    assert_eq!(pair.status(writer).missing_blocks, 3);
+    pair
+}
+
+#[test]
+fn a_restarted_writer_can_read_everything_wherever_the_next_cut_falls() {
+    for (writer, micros) in (0..30).flat_map(|step| Side::BOTH.map(|side| (side, step * 200))) {
+        let mut pair = writer_restarted(13, writer);
+        let request = pair.begin_write(writer, 9);
+        pair.run_for(Duration::from_micros(micros));
+        pair.separate();
+        let sale = pair.wait_for(request).unwrap()[0];
+        (1..=3).for_each(|block| _ = pair.read(writer, block));
+        pair.heal_and_settle();
+        assert_eq!(pair.read(writer.peer(), 9), sale);
+    }
+}
+
+#[test]
+fn a_writer_that_keeps_crashing_needs_no_operator_and_each_write_that_it_lost_is_kept() {
+    let mut pair = filled_pair(6);
+    let lost = Vec::from_iter((0..16).map(|block| {
+        let write = crash_with_a_write_only_on_the_peer(&mut pair, A, block);
+        pair.write(A, 20);
+        pair.heal_and_settle();
+        write
+    }));
+    for side in Side::BOTH {
+        let made = copies(&pair, side);
+        let kept = (0..).zip(made).map(|(block, copy)| pair.read_copy(side, copy.id, block));
+        assert_eq!(Vec::from_iter(kept), lost);
+    }
+    pair.check_no_leaks();
+}
+
+#[test]
+fn so_does_one_that_meets_its_peer_and_is_cut_off_before_that_write_comes_back() {
+    let mut pair = filled_pair(8);
+    let write = crash_with_a_write_only_on_the_peer(&mut pair, A, 1);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.separate();
+    pair.write(A, 2);
+    pair.heal_and_settle();
+    assert!(Side::BOTH.into_iter().all(|side| is_kept(&mut pair, side, 1, write)));
+}
+
+#[test]
+fn such_a_copy_counts_only_the_blocks_that_were_in_flight() {
+    let mut pair = Pair::level_with(Setup::new(13, Layout::wide()));
+    pair.write(A, 0);
+    crash_with_a_write_only_on_the_peer(&mut pair, A, 0);
+    let all_but_the_first = pair.layout().block(1).start..pair.layout().cells();
+    let trim = pair.start_zero(A, all_but_the_first);
+    pair.wait_for(trim).unwrap();
+    pair.heal_and_settle();
+    assert_eq!(only_copy(&pair, B).changed_blocks, 1);
+}
+
+#[test]
+fn a_cut_alone_leaves_no_doubt_copy() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(7);
+        pair.cut_link();
+        pair.write(side, 1);
+        pair.heal_and_settle();
+        assert_eq!(Side::BOTH.map(|side| doubt_copies(&pair, side)), [[], []]);
+    }
+}
+
+/// Leaves A with one more doubt copy. Returns the write that it holds.
+fn make_a_doubt_copy(pair: &mut Pair, block: u32) -> WriteId {
+    let write = crash_with_a_write_only_here(pair, A, block);
+    pair.write(B, 31);
+    pair.heal_and_settle();
+    write
+}
+
+#[test]
+fn no_number_of_crashes_evicts_a_doubt_copy() {
+    let mut pair = filled_pair(9);
+    let blocks = || (0..30).cycle().take(100);
+    let writes = Vec::from_iter(blocks().map(|block| make_a_doubt_copy(&mut pair, block)));
+    pair.power_cycle(A);
+    let made = doubt_copies(&pair, A).into_iter().zip(blocks());
+    assert_eq!(Vec::from_iter(made.map(|(copy, block)| pair.read_copy(A, copy, block))), writes);
+    for side in Side::BOTH {
+        assert_eq!((copies(&pair, side), pair.status(side).problems), (vec![], vec![]));
+    }
+}
+
+#[test]
+fn a_doubt_copy_expires_at_its_age_and_on_the_record() {
+    let mut setup = audited(10);
+    setup.config.doubt_copy_lifetime = millis(200_000);
+    let mut pair = filled_with(setup);
+    let write = make_a_doubt_copy(&mut pair, 1);
+    let [copy] = doubt_copies(&pair, A)[..] else { panic!("no doubt copy") };
+    pair.run_for(millis(195_000));
+    assert_eq!(pair.read_copy(A, copy, 1), write);
+
+    pair.run_for(millis(10_000));
+    assert!(noticed(&mut pair, |n| *n == Notice::DoubtCopyExpired { id: copy.to_string() }));
+    pair.power_cycle(A);
+    assert_eq!(pair.try_read(A, Export::Copy(copy), 1), Err(RequestError::NoSuchExport));
+    let expiries = acts(&pair, A).into_iter().filter(|act| matches!(act, Act::Expired { .. }));
+    assert_eq!(Vec::from_iter(expiries), [Act::Expired { copy: copy.to_string(), copy_blocks: 1 }]);
+    pair.heal_and_settle();
+    pair.check_no_leaks();
+}
+
+#[test]
+fn an_ordinary_copy_never_expires() {
+    let mut setup = Setup::new(11, Layout::dense(32));
+    setup.config.doubt_copy_lifetime = millis(10_000);
+    let mut pair = filled_with(setup);
+    let write = crash_with_a_write_only_on_the_peer(&mut pair, A, 1);
+    pair.write(A, 2);
+    pair.heal_and_settle();
+    pair.run_for(millis(200_000));
+    let copy = only_copy(&pair, B).id;
+    assert_eq!(pair.read_copy(B, copy, 1), write);
+}
+
+#[test]
+fn an_operator_can_release_a_doubt_copy_without_the_link() {
+    let mut pair = filled_with(audited(12));
+    make_a_doubt_copy(&mut pair, 1);
+    pair.separate();
+    let copy = doubt_copies(&pair, A)[0];
+    pair.command(A, Command::Release(copy)).unwrap();
+    pair.power_cycle(A);
+    assert_eq!(doubt_copies(&pair, A), []);
+    assert!(acts(&pair, A).iter().any(|act| matches!(act, Act::Release { .. })));
+    pair.heal_and_settle();
+    pair.check_no_leaks();
+}

@@ -1,0 +1,113 @@
+//! An operator makes a copy the volume.
+
+use twinvol_mirror::{Command, CopyId, Export, Refusal, State};
+use twinvol_sim::Side::{self, A, B};
+
+use crate::{
+    copies, diverged_pair, filled_pair, image, is_kept, millis, only_copy, paused_resync, promote,
+    volume,
+};
+
+#[test]
+fn a_wrong_decision_can_be_reversed_and_nothing_sold_since_is_lost() {
+    for side in Side::BOTH {
+        let mut pair = diverged_pair(1);
+        let losers = volume(&mut pair, B);
+        let copy = pair.resolve(A, false).unwrap().unwrap();
+        pair.write(B, 9);
+        let winners = volume(&mut pair, A);
+        let former = promote(&mut pair, side, copy, false).unwrap().unwrap();
+        pair.heal_until(State::Diverged);
+        assert_eq!(volume(&mut pair, side.peer()), winners);
+        pair.resolve(side, false).unwrap();
+        pair.heal_and_settle();
+        for side in Side::BOTH {
+            assert_eq!(volume(&mut pair, side), losers);
+            assert_eq!(image(&mut pair, side, Export::Copy(former)), winners);
+        }
+    }
+}
+
+#[test]
+fn a_partial_replica_is_promoted_only_by_force() {
+    let mut pair = paused_resync(2, A);
+    let sale = pair.write(A, 9);
+    pair.lose_power(A);
+    pair.separate();
+    let (replica, old) = (only_copy(&pair, B).id, volume(&mut pair, B));
+    assert_eq!(promote(&mut pair, B, replica, false), Err(Refusal::CopyIsPartial));
+    assert_eq!(promote(&mut pair, B, CopyId(replica.0 ^ 1), true), Err(Refusal::NoSuchCopy));
+    assert_eq!(volume(&mut pair, B), old);
+
+    promote(&mut pair, B, replica, true).unwrap();
+    pair.lose_power_and_all_in_flight(B);
+    pair.start(B);
+    assert_eq!((pair.read(B, 9), &volume(&mut pair, B)[..9]), (sale, &old[..9]));
+}
+
+/// The promoted replica has the source's latest write, but not all that came before it.
+#[test]
+fn if_its_source_comes_back_after_all_the_sales_that_never_arrived_are_not_overwritten() {
+    for writes_on in [false, true] {
+        let mut pair = paused_resync(3, A);
+        pair.write(A, 9);
+        let sales = volume(&mut pair, A);
+        pair.separate();
+        let replica = only_copy(&pair, B).id;
+        promote(&mut pair, B, replica, true).unwrap();
+        if writes_on {
+            pair.write(B, 10);
+        }
+        pair.limit_resync(None);
+        pair.heal_until(State::Diverged);
+        assert_eq!(volume(&mut pair, A), sales);
+        pair.resolve(B, false).unwrap();
+        pair.heal_and_settle();
+        (1..=3).for_each(|block| assert!(is_kept(&mut pair, B, block, sales[block as usize])));
+    }
+}
+
+#[test]
+fn if_the_source_of_a_whole_replica_comes_back_it_is_merely_behind() {
+    let mut pair = diverged_pair(4);
+    pair.run_for(millis(500));
+    let [a, b] = Side::BOTH.map(|side| volume(&mut pair, side));
+    pair.separate();
+    let replica = only_copy(&pair, B).id;
+    let former = promote(&mut pair, B, replica, false).unwrap().unwrap();
+    let sale = pair.write(B, 31);
+    pair.heal_and_settle();
+    assert_eq!((&volume(&mut pair, A)[..31], pair.read(A, 31)), (&a[..31], sale));
+    assert_eq!(image(&mut pair, A, Export::Copy(former)), b);
+}
+
+/// The node owes nothing for a `promote` that it never answered.
+#[test]
+fn a_promote_on_a_hung_disk_is_lost_whole() {
+    let mut pair = diverged_pair(5);
+    pair.separate();
+    let (own, listed) = (volume(&mut pair, B), only_copy(&pair, B));
+    pair.run_for(millis(500));
+    pair.hang_disk(B, true);
+    let order = pair.start_command(B, Command::Promote { copy: listed.id, force: false });
+    pair.run_for(millis(100));
+    assert!(pair.take_answer(order).is_none());
+    pair.kill_with_all_in_flight(B);
+    pair.start(B);
+    assert_eq!((volume(&mut pair, B), copies(&pair, B)), (own, vec![listed]));
+    pair.heal_until(State::Diverged);
+}
+
+#[test]
+fn a_copy_that_has_not_arrived_is_never_promoted() {
+    let mut pair = filled_pair(6);
+    crate::in_flight::crash_with_a_write_only_on_the_peer(&mut pair, A, 1);
+    pair.write(A, 2);
+    pair.heal_link();
+    pair.until(|world| world.node(A).unwrap().copies().iter().any(|copy| !copy.replica));
+    pair.separate();
+    let copy = only_copy(&pair, A);
+    assert!(!copy.complete);
+    assert_eq!(promote(&mut pair, A, copy.id, true), Err(Refusal::CopyNotHere));
+    pair.heal_and_settle();
+}
