@@ -24,9 +24,10 @@ fn so_do_schedules_full_of_restores() {
     assert!(failures.is_empty(), "{failures}");
 }
 
+/// These are long, so there are fewer.
 #[test]
 fn so_do_schedules_full_of_switches() {
-    let report = runner::run(SEEDS, threads(), |seed| schedule::run_with_switches(seed, false));
+    let report = runner::run(0..600, threads(), |seed| schedule::run_with_switches(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --switches"));
     assert!(failures.is_empty(), "{failures}");
 }

@@ -306,6 +306,7 @@ impl Oracle {
     fn promoted(&mut self, side: Side, copy: Option<CopyId>) {
         self.accepted(side);
         let watched = &mut self.nodes[side];
+        watched.link.inspect(|_| self.link.parted[side] = Some(watched.disk.clone()));
         let mut next = watched.promoting.clone().expect("the caller saw it");
         if copy.is_some() {
             next.has.keep(&watched.disk.volume.has);

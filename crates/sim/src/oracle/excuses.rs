@@ -21,7 +21,7 @@ use super::copies::Listed;
 use super::requests::{Ask, Pending};
 use super::version::Version;
 use super::writes::{NEVER, Pieces, Tick, Write};
-use super::{Oracle, Owed, Sight};
+use super::{Oracle, Owed, Sight, Watched};
 use crate::Side;
 use crate::content::{self, CELLS, WriteId, blocks_of};
 
@@ -62,6 +62,12 @@ pub(super) struct Damage {
     pub(super) values: [WriteId; CELLS],
     /// The other disk has a sound copy.
     pub(super) has_spare: bool,
+}
+
+impl Watched {
+    pub(super) fn is_troubled_since(&self, tick: Tick) -> bool {
+        [self.failed, self.full, self.hung].iter().any(|spell| spell.since(tick))
+    }
 }
 
 /// What the world tells the oracle of its faults.
@@ -135,20 +141,20 @@ impl Oracle {
         let (evicting, tick) = (self.is_evicting(side), self.tick);
         let watched = &mut self.nodes[side];
         watched.peer_is_frozen = sight.peer_is_frozen;
+        let says = |problem| sight.node.problems().iter().any(|(it, _)| *it == problem);
+        watched.says_hung.set(state == State::Failed && says(Problem::DiskHung), tick);
         watched.says_failed.set(state == State::Failed, tick);
         watched.through_peer.set(watched.claims.through_peer, tick);
         watched.evicting.set(evicting | std::mem::take(&mut watched.disk_went_back), tick);
         watched.not_connected.set(state != State::Connected, tick);
-        let is_troubled =
-            [watched.failed, watched.full, watched.hung].iter().any(|s| s.since(tick));
+        let is_troubled = watched.is_troubled_since(tick);
         assert!(
             is_troubled || state != State::Failed,
             "{side} has failed, but its disk has not: {:?}",
             sight.node.problems()
         );
         if is_troubled && sight.disk_is_sound && state != State::Failed {
-            let is_full = sight.node.problems().iter().any(|(it, _)| *it == Problem::DiskFull);
-            watched.full.set(is_full && watched.full.since(tick), tick);
+            watched.full.set(says(Problem::DiskFull) && watched.full.since(tick), tick);
             watched.failed.set(false, tick);
             watched.hung.set(false, tick);
         }
@@ -203,8 +209,7 @@ impl Oracle {
     }
 
     pub(super) fn has_room_for_replica(&self, side: Side) -> bool {
-        let watched = &self.nodes[side];
-        ![watched.failed, watched.full, watched.hung].iter().any(|it| it.since(self.link.began))
+        !self.nodes[side].is_troubled_since(self.link.began)
     }
 
     /// The damage to what `block` may hold in `version`.
@@ -234,7 +239,9 @@ impl Oracle {
             RequestError::DiskFailed => disk_is_out && has_no_other_disk,
             // The peer's disk may be the only one with the newest data.
             RequestError::NoSpace => {
-                let peer_is_full = peer.full.since(began) && watched.through_peer.since(began);
+                let peer_is_full = peer.full.since(began)
+                    && watched.through_peer.since(self.link.began)
+                    && watched.not_connected.since(began);
                 (watched.full.since(began) && has_no_other_disk) || peer_is_full
             }
             // Nobody is there to see it.
@@ -264,7 +271,7 @@ impl Oracle {
                 (Export::Volume, _) => false,
                 (Export::Copy(id), _) => {
                     let is_listed = request.listed.is_some() && watched.listed.contains_key(&id);
-                    !is_listed || disk_is_out || self.is_released(id)
+                    !is_listed || watched.says_failed.since(began) || self.is_released(id)
                 }
                 (_, image) => {
                     image.is_none_or(|image| image.freezes == 0 || self.was_full(image.made))
@@ -287,7 +294,7 @@ impl Oracle {
                     // A full disk keeps only what is nowhere else.
                     let is_given_up = self.was_full(image.made) && !blocks().all(is_own);
                     is_elsewhere
-                        || disk_is_out
+                        || watched.says_failed.since(began)
                         || image.is_ambiguous
                         || is_given_up
                         || blocks().any(|block| self.damage_in(block, &image.version).count() > 0)

@@ -61,7 +61,7 @@ pub(super) struct Link {
     /// It has taken in what was in flight on its peer.
     joined: [bool; 2],
     /// What a node that has let go of the link had then. Its peer may not know yet.
-    parted: [Option<Owed>; 2],
+    pub(super) parted: [Option<Owed>; 2],
     /// Its volume is no longer the one that was on this link.
     pub(super) left_behind: [bool; 2],
     /// See [`Oracle::passing_for_in_flight`].
@@ -220,7 +220,7 @@ impl Oracle {
             return;
         }
         let (tick, watched) = (self.tick(), &mut self.nodes[side]);
-        self.link.parted[side] = Some(watched.disk.clone());
+        self.link.parted[side].get_or_insert_with(|| watched.disk.clone());
         (watched.link, watched.changed_at) = (None, tick);
         watched.claims = Claims { behind: watched.claims.behind, ..Claims::default() };
         self.live.retain(|&id| {
@@ -267,7 +267,8 @@ impl Oracle {
         let may_be_ahead = |side: Side| {
             let Some(theirs) = self.peers(side) else { return true };
             let ours = &self.nodes[side].disk;
-            let mut news = ours.volume.may_have.without(&theirs.volume.has);
+            let mut news =
+                ours.volume.may_have.without(&theirs.volume.has.without(&self.forwarded));
             if self.since_level.replacement {
                 // A backup may hold a write that was in flight, and that its original then lost.
                 let mut settled = theirs.settled.clone();
@@ -316,6 +317,10 @@ impl Oracle {
         let is_behind = (was.through_peer || claims.through_peer) && !may_have_switched;
         let takes_writes = was.sharing || claims.sharing || self.link.has_followed[side.peer()];
         let mut theirs = peers.volume.clone();
+        let mut gives_way = Pieces::default();
+        if may_have_merged {
+            gives_way = self.passing_for_in_flight(&watched.disk, peers).without(&theirs.has);
+        }
         if is_behind {
             // Fetching never touches the volume. A write of part of a block brings the rest of it.
             let open = watched.requests.values().filter_map(|pending| pending.write);
@@ -339,6 +344,7 @@ impl Oracle {
         } else {
             disk.volume.receive(&theirs);
         }
+        disk.volume.has.remove(&gives_way);
         if has_switched {
             disk.volume.has.add(&theirs.has);
             disk.volume.has.remove(&self.link.waived);
@@ -361,6 +367,9 @@ impl Oracle {
             if write.side == side && write.over[side] == NEVER {
                 write.link = watched.link.or(write.link);
                 write.beneath.add(&beneath);
+                if watched.claims.guest {
+                    self.forwarded.extend(write.pieces());
+                }
                 if !watched.claims.connected {
                     let overwritten =
                         |it: &&mut Damage| blocks_of(&write.cells).contains(&it.block);
@@ -390,6 +399,7 @@ impl Oracle {
         }
         if self.is_level() {
             self.since_level = SinceLevel::default();
+            let calm = calm && !self.nodes.iter().any(|node| node.is_troubled_since(self.tick));
             self.nodes.iter_mut().filter(|_| calm).for_each(|n| n.on_its_own.set(false, self.tick));
         }
     }

@@ -85,6 +85,7 @@ struct Watched {
     hung: Spell,
     paused: Spell,
     says_failed: Spell,
+    says_hung: Spell,
     outdated: Spell,
     through_peer: Spell,
     not_connected: Spell,
@@ -121,6 +122,8 @@ pub(crate) struct Oracle {
     live: Vec<WriteId>,
     /// Pieces that were open while their node was not mirroring, or that it acknowledged.
     counted: Pieces,
+    /// Pieces that were open on a guest. Its peer may have written them alone, whatever it did later.
+    forwarded: Pieces,
     /// Pieces that were acknowledged for one volume only.
     lone: Pieces,
     /// Those of them that were acknowledged with no link at all.
@@ -159,6 +162,7 @@ impl Oracle {
             writes: Writes::new(setup.layout.blocks.len()),
             live: Vec::new(),
             counted: Pieces::default(),
+            forwarded: Pieces::default(),
             lone: Pieces::default(),
             unlinked: Pieces::default(),
             clients: BTreeMap::new(),

@@ -267,10 +267,10 @@ impl Oracle {
     /// gone before it began, or if their node is standing still.
     fn overtakes(&mut self, side: Side, id: WriteId) {
         let (peer, began) = (&self.nodes[side.peer()], self.writes[id].began);
-        let still_since = match (peer.hung.holds(), peer.says_failed.holds()) {
+        let still_since = match peer.says_hung.holds() {
             _ if self.nodes[side].peer_is_frozen => began,
-            (true, true) => began.min(peer.says_failed.began()),
-            _ => 0,
+            true => began.min(peer.says_hung.began()),
+            false => 0,
         };
         for &other in &self.live {
             let write = &mut self.writes[other];
