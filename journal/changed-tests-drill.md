@@ -7,7 +7,7 @@ For an independent check. The promises are numbered as in `crates/drill/PROMISES
 | Was | Is |
 |---|---|
 | `power-revert`, and 33: `revert` gives the last whole image | `promote` and `accept`, and 33: the volume is the old one or the copy, and every ticket is found |
-| 11 excused a read on a cut target after 10 s, any error on a bad disk, and any lost connection after any earlier kill | None of these is excused. Two excuses are new, since 37 and 38 demand them |
+| 11 excused a read on a cut target after 10 s, any error on a bad disk, and any lost connection after any earlier kill | None of these is excused. Three excuses are new, since 37 and 38 demand them |
 | A node with missing blocks was not read back, and its pair was resolved at once | Every node is read whole |
 | 35 counted the peer's doubt copies; 34 and 35 excused all of a node's sales after a backup in a resync; a refused meeting was answered with `revert` | Only the volume and divergence copies count. Only sales made alone are excused. The pair must settle unaided |
 | 32 knew a resolve by a new shared generation, and allowed `undone` | It is known by the pair's becoming level. **Weaker in one case:** if clients wrote and the pair is diverged afterwards, the loser's log is believed, and the winner's must only agree |
@@ -25,9 +25,11 @@ Three of the checker's own tests changed with these: the one for errors, the one
 |---|---|---|
 | 39, seed 4, 3 rounds | It took `linked` and `behind` for serving through the peer, before the meeting had given a verdict | The state must be `resyncing`, or the node must say that it serves through its peer |
 | 39, seed 5, 1 round | Two statuses from two links had the same `separations_total`, since the first link never began to mirror. The read between them was made with no link | Unless the first says `resyncing`, no link may have been restored between them |
+| 11, seed 8, 2 rounds | It did not excuse closing a connection that had read a write in doubt, which the core had just begun to do so as to keep 38 | That is excused, if the record shows such a read |
 | `emptied`, seeds 1 and 2 | It asked for `empty` on a disk with room. The design offers it only without | The disk is filled first |
 | `emptied`, seed 3 | It asked for `empty` on a disk too full to record anything | Such a node is given room instead |
 | `promote`, seed 5 | It waited for a sale after the last ticket had been sold | Sales slow down, and never stop |
 | `promote` | None; changed with the fix to `--force` | After `--force` of a partial copy, a block that the copy lacks may keep the old volume's ticket |
 
-The four records that failed 39 pass the corrected checker, and `a_node_that_is_behind_reads_nothing_old_while_linked` has both sides of each change.
+The records that failed 39 and 11 pass the corrected checker. `a_node_that_is_behind_reads_nothing_old_while_linked` and
+`so_is_one_that_has_seen_a_write_in_doubt` have both sides of each change.

@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 
 use super::timeline::{Timeline, reunites, stops};
-use super::writes::Writes;
+use super::writes::{Write, Writes};
 use crate::promise::{Promise, Tally};
-use crate::record::{Action, Connection, Node, Outcome, Request, Round, State, Time, What, peer};
+use crate::record::{
+    Action, Connection, NEVER, Node, Outcome, Request, Round, State, Time, What, peer,
+};
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
     if timeline.any(|what| what == What::UnknownFaults) {
@@ -56,8 +58,10 @@ impl Judge<'_> {
             Some("no usable disk, and no peer")
         } else if self.overtaken(request) {
             Some("held up, and overtaken by the peer")
-        } else if self.would_go_back(request) {
-            Some("closed, lest a block go back")
+        } else if self.closed_after(request, |read| self.came_over_the_link(read, request)) {
+            Some("closed, after reading through the peer")
+        } else if self.closed_after(request, |read| self.showed_a_write_in_doubt(read, request)) {
+            Some("closed, after reading a write in doubt")
         } else {
             None
         }
@@ -109,28 +113,53 @@ impl Judge<'_> {
             })
     }
 
-    /// The connection may have read through the peer, which was then lost. What it saw is not here.
-    fn would_go_back(&self, request: &Request) -> bool {
-        let (timeline, node) = (self.timeline, request.node);
+    /// Whether the connection was answered no more, and had made such a read.
+    fn closed_after(&self, request: &Request, such: impl Fn(&Request) -> bool) -> bool {
         let answered = self.answered.get(&request.connection).map_or(&[][..], Vec::as_slice);
-        let closed = answered.iter().all(|other| other.start < request.end);
-        let through_peer = |read: &Request| {
-            let returns = |what| {
-                reunites(what, node)
-                    || [What::Lossy, What::Start(node), What::Resume(node)].contains(&what)
-            };
-            let interrupts = |what| parts(what, node) || what == What::Pause(node);
-            timeline.last(read.end, returns).is_some_and(|e| {
-                read.start < timeline.connected_after(node, e.end) || e.what == What::Lossy
-            }) && timeline.separation_around(read.start, read.end).is_none()
-                && (timeline.during(read.start, request.end, interrupts).is_some()
-                    || !timeline.link_whole(read.start))
+        answered.iter().all(|other| other.start < request.end)
+            && answered.iter().any(|other| matches!(other.action, Action::Read(_)) && such(other))
+    }
+
+    /// The node may have been behind, and then lost its peer. What the client saw is not here.
+    fn came_over_the_link(&self, read: &Request, failed: &Request) -> bool {
+        let (timeline, node) = (self.timeline, read.node);
+        let behind = timeline.last(read.end, |what| may_meet(what, node)).is_some_and(|event| {
+            event.what == What::Lossy || read.start < timeline.connected_after(node, event.end)
+        });
+        let interrupts = |what| parts(what, node) || what == What::Pause(node);
+        behind
+            && timeline.separation_around(read.start, read.end).is_none()
+            && (timeline.during(read.start, failed.end, interrupts).is_some()
+                || !timeline.link_whole(read.start))
+    }
+
+    /// The node, alone, served a write that was in flight at the cut. At the next meeting it may
+    /// have to follow a peer that lacks it.
+    fn showed_a_write_in_doubt(&self, read: &Request, failed: &Request) -> bool {
+        let Action::Read(values) = &read.action else { return false };
+        let (timeline, node) = (self.timeline, read.node);
+        let separates = |what| parts(what, node) || stops(what, node) || what == What::Pause(node);
+        let Some(cut) = timeline.last(read.end, separates) else { return false };
+        let alone_by = timeline.said(node, cut.end, |sample| sample.state == State::Separated);
+        let in_doubt = |write: &Write| {
+            write.start < alone_by
+                && write.shared > read.end
+                && (write.node != node || write.acknowledged.is_none())
         };
-        closed && answered.iter().any(|r| matches!(r.action, Action::Read(_)) && through_peer(r))
+        alone_by != NEVER
+            && timeline.during(cut.start, failed.end, |what| may_meet(what, node)).is_some()
+            && read
+                .span()
+                .zip(values)
+                .any(|(sector, &value)| self.writes.of(sector, value).any(in_doubt))
     }
 }
 
 /// Takes the peer from `node`.
 fn parts(what: What, node: Node) -> bool {
     stops(what, peer(node)) || [What::Cut, What::Lossy, What::Pause(peer(node))].contains(&what)
+}
+
+fn may_meet(what: What, node: Node) -> bool {
+    reunites(what, node) || [What::Lossy, What::Start(node), What::Resume(node)].contains(&what)
 }

@@ -416,6 +416,18 @@ fn a_connection_is_closed_rather_than_see_a_block_go_back() {
 }
 
 #[test]
+fn so_is_one_that_has_seen_a_write_in_doubt() {
+    let apart = story().then(What::Cut).request(B, 1, WRITE, Outcome::Abandoned);
+    let apart = apart.says(B, State::Separated).reconnect();
+    let seen = apart.clone().read(B, 1, 1);
+    let closed = |story: Story| story.request(B, 1, READ, Outcome::Lost);
+    closed(seen.clone().then(What::Heal)).breaks(&[]);
+    seen.clone().then(What::Heal).read(B, 1, OLD).breaks(&[NeverGoesBack]);
+    closed(seen).breaks(&[NoUnexplainedErrors]);
+    closed(apart.read(B, 2, OLD).then(What::Heal)).breaks(&[NoUnexplainedErrors]);
+}
+
+#[test]
 fn a_write_that_is_applied_twice_goes_back() {
     let racing = story().write(A, 1, 1).write(A, 1, 2).read(A, 1, 1).read(A, 1, 2);
     racing.clone().read(A, 1, 2).answer(0).answer(1).keeps(NeverGoesBack);

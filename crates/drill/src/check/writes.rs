@@ -85,15 +85,21 @@ impl<'a> Writes<'a> {
         self.by_stamp.get(&value).map(|&index| &self.all[index])
     }
 
+    /// The writes that may be why `sector` holds `value`.
+    pub(super) fn of(&self, sector: u32, value: Value) -> impl Iterator<Item = &Write> {
+        let zeroings = (value == Value::ZERO).then(|| self.zeroings_by_sector.get(&sector));
+        let zeroings = zeroings.flatten().into_iter().flatten().map(|&index| &self.all[index]);
+        zeroings.chain(self.with_stamp(value))
+    }
+
     /// The latest time at which `sector` can have been given `value` by a write sent before
     /// `seen_by`; `None` if nothing explains the value.
     pub(super) fn written_by(&self, sector: u32, value: Value, seen_by: Time) -> Option<Time> {
         if let Some(write) = self.with_stamp(value) {
             return (write.span.contains(&sector) && write.start <= seen_by).then_some(write.end);
         }
-        let zeroings = (value == Value::ZERO).then(|| self.zeroings_by_sector.get(&sector));
-        let zeroings = zeroings.flatten().into_iter().flatten().map(|&index| &self.all[index]);
-        let zeroed = zeroings.filter(|write| write.start <= seen_by).map(|write| write.end).max();
+        let zeroings = self.of(sector, value).filter(|write| write.start <= seen_by);
+        let zeroed = zeroings.map(|write| write.end).max();
         let opening = &self.round.opening;
         let holds = |image: &Vec<Value>| image[sector as usize] == value;
         let opened = holds(&opening.image);
