@@ -83,7 +83,10 @@ impl Oracle {
             let tops = tops[cell].get_or_insert_with(|| tops_of(cell));
             assert!(
                 tops.iter().any(|&(new, _)| self.writes.may_cover(new, old, cell)),
-                "no version on {side}'s disk has the acknowledged w{old} in cell {cell}"
+                "no version on {side}'s disk has the acknowledged w{old} in cell {cell}: {:?}",
+                Vec::from_iter(
+                    versions.iter().map(|version| version[cell / CELLS].map(|it| it[cell % CELLS]))
+                )
             );
         }
     }

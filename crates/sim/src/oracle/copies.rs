@@ -10,7 +10,7 @@ use twinvol_mirror::{
 use super::requests::{Ask, Pending};
 use super::version::Version;
 use super::writes::{Pieces, Tick};
-use super::{Oracle, Owed};
+use super::{Oracle, Owed, Sight};
 use crate::Side;
 use crate::content::{CELLS, WriteId};
 
@@ -108,13 +108,6 @@ impl Oracle {
 
     pub(super) fn expected(&self, copy: CopyId) -> Option<&Version> {
         self.copies.get(&copy).filter(|copy| !copy.is_ambiguous).map(|copy| &copy.version)
-    }
-
-    /// That is as good as a release.
-    pub(super) fn expired(&mut self, side: Side, copy: CopyId) {
-        let is_ordinary = self.nodes[side].listed.get(&copy).is_some_and(|&it| it != Listed::Doubt);
-        assert!(!is_ordinary, "{side} lets copy {copy} expire");
-        *self.releases.entry(copy).or_default() += 1;
     }
 
     pub(super) fn is_released(&self, copy: CopyId) -> bool {
@@ -217,7 +210,8 @@ impl Oracle {
     }
 
     /// Takes note of new copies and of switches, and checks that the other copies are still there.
-    pub(super) fn check_copies(&mut self, side: Side, node: &Node, was_sent_away: bool) {
+    pub(super) fn check_copies(&mut self, side: Side, sight: &Sight) {
+        let node = sight.node;
         let before = std::mem::take(&mut self.nodes[side].listed);
         let copies = node.copies();
         for copy in &copies {
@@ -239,7 +233,7 @@ impl Oracle {
         };
         let left = new.iter().copied().rfind(|copy| copy.node == side.name());
         let left = left.or(known.into_iter().find(was_filled)).map(|copy| copy.id);
-        if was_sent_away && self.is_promoting(side) && !self.nodes[side].disk_went_back {
+        if sight.evicts && self.is_promoting(side) && !self.nodes[side].disk_went_back {
             self.promoted(side, left);
         } else if let Some(left) = left.filter(|_| self.nodes[side].claims.diverged) {
             self.lost(side, left);
@@ -260,6 +254,9 @@ impl Oracle {
         }
         for (id, listed) in before {
             let is_kept = self.nodes[side].listed.contains_key(&id) || listed == Listed::Replica;
+            if !is_kept && listed == Listed::Doubt && sight.now >= self.config.doubt_copy_lifetime {
+                *self.releases.entry(id).or_default() += 1;
+            }
             assert!(is_kept || self.is_released(id), "{side} drops copy {id} unasked");
         }
     }
@@ -282,10 +279,11 @@ impl Oracle {
         if merges.contains(&false) {
             next.has.keep(&winners.has);
         } else {
-            // It gives way only in blocks that the winner wrote too, or may pass for having written.
-            let in_flight = self.writes.since(0).filter(|write| write.interrupted);
-            let common = next.has.without(&in_flight.flat_map(|write| write.pieces()).collect());
-            let written = winners.may_have.without(&common).without(&watched.disk.settled);
+            // It gives way only in blocks that the winner wrote too.
+            let mut written = winners.may_have.clone();
+            if !self.marks_may_be_void() {
+                written = written.without(&next.has).without(&watched.disk.settled);
+            }
             let blocks = written.iter().map(|piece| self.writes.locate(piece).1 / CELLS);
             let blocks = BTreeSet::from_iter(blocks).into_iter();
             let overlap: Pieces = blocks.flat_map(|block| self.writes.pieces_in(block)).collect();

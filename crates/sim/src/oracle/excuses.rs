@@ -139,12 +139,17 @@ impl Oracle {
 
     pub(super) fn note_spells(&mut self, side: Side, sight: &Sight, state: State) {
         let (evicting, tick) = (self.is_evicting(side), self.tick);
+        let is_followed = self.nodes[side.peer()].claims.through_peer;
         let watched = &mut self.nodes[side];
         watched.peer_is_frozen = sight.peer_is_frozen;
         let says = |problem| sight.node.problems().iter().any(|(it, _)| *it == problem);
         watched.says_hung.set(state == State::Failed && says(Problem::DiskHung), tick);
         watched.says_failed.set(state == State::Failed, tick);
         watched.through_peer.set(watched.claims.through_peer, tick);
+        // A peer that is behind cannot stand in for this node's disk.
+        if is_followed {
+            watched.on_its_own.set(true, tick);
+        }
         watched.evicting.set(evicting | std::mem::take(&mut watched.disk_went_back), tick);
         watched.not_connected.set(state != State::Connected, tick);
         let is_troubled = watched.is_troubled_since(tick);
@@ -248,9 +253,11 @@ impl Oracle {
             RequestError::Abandoned => self.clients[&request.client].gone,
             // The operator asked for it, or this client would see a block go back, and is closed.
             RequestError::Replaced => {
-                let is_ahead = self.clients[&request.client].may_be_ahead;
-                (export == Export::Volume && watched.evicting.since(began))
-                    || (is_ahead && watched.on_its_own.since(began))
+                let is_ahead = self.clients[&request.client].ahead_since.is_some_and(|since| {
+                    watched.on_its_own.since(began)
+                        || self.overruled_at.max(self.replaced_at) > since
+                });
+                is_ahead || (export == Export::Volume && watched.evicting.since(began))
             }
             // Applying it might undo a later write. A bitmap says neither when nor by whom.
             RequestError::Overtaken => {

@@ -1,8 +1,9 @@
 //! The states that a node claims, and what may pass between the two volumes in each.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use twinvol_mirror::{Command, CopyId, Freshness, LinkId, Node, Rule, State};
+use twinvol_mirror::{Command, Freshness, LinkId, Node, Rule, State};
 use twinvol_store::BLOCK_BYTES;
 
 use super::excuses::Damage;
@@ -25,8 +26,7 @@ pub(crate) struct Sight<'a> {
     pub(crate) disk_is_sound: bool,
     /// The other process has not run for longer than the link timeout.
     pub(crate) peer_is_frozen: bool,
-    /// The doubt copies that it says have expired, if the run is old enough for that.
-    pub(crate) expired: &'a [CopyId],
+    pub(crate) now: Duration,
 }
 
 /// What `status` says.
@@ -83,8 +83,7 @@ impl Oracle {
         if held.is_none() && sight.link.is_some() {
             self.join_link(side, sight);
         }
-        sight.expired.iter().for_each(|&id| self.expired(side, id));
-        self.check_copies(side, sight.node, sight.evicts);
+        self.check_copies(side, sight);
         let claims = self.read_claims(side, sight, state);
         if claims != was {
             self.widen_open_reads(side);
@@ -168,7 +167,7 @@ impl Oracle {
         assert!(!outdated || may_be_old, "{side} is outdated, but nobody replaced a disk");
         let is_old = matches!(rule, Some(Rule::OldDisk | Rule::OldDiskWrote));
         assert!(
-            !is_old || self.has_had_a_backup || self.rewritten || self.may_have_forgotten(),
+            !is_old || self.replaced_at > 0 || self.rewritten || self.may_have_forgotten(),
             "{side} finds an old disk, but none was put in"
         );
     }

@@ -138,7 +138,8 @@ pub(crate) struct Oracle {
     orders: Vec<(CommandId, Resolution, Option<LinkId>)>,
     /// Some volume may have been made by a merge or a promotion.
     rewritten: bool,
-    has_had_a_backup: bool,
+    /// When a disk was last replaced, or 0.
+    replaced_at: Tick,
     /// When an operator last had a volume replaced.
     overruled_at: Tick,
     copies: BTreeMap<CopyId, Image>,
@@ -172,7 +173,7 @@ impl Oracle {
             rounds: [0; 4],
             orders: Vec::new(),
             rewritten: setup.config.auto_merge,
-            has_had_a_backup: false,
+            replaced_at: 0,
             overruled_at: 0,
             copies: BTreeMap::new(),
             releases: BTreeMap::new(),
@@ -243,7 +244,7 @@ impl Oracle {
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Owed>) {
         self.nodes[side].disk = backup.unwrap_or_else(|| Owed { empty: true, ..Owed::default() });
         let is_second = std::mem::replace(&mut self.since_level.replacement, true);
-        self.has_had_a_backup = true;
+        self.replaced_at = self.tick();
         self.link.left_behind[side] = true;
         self.damage.iter_mut().for_each(|damage| damage.has_spare = false);
         for copy in self.copies.values_mut() {

@@ -36,8 +36,8 @@ pub(super) struct Pending {
 #[derive(Default)]
 pub(super) struct Client {
     pub(super) gone: bool,
-    /// It may have seen something that its node's volume lacks, or will not keep.
-    pub(super) may_be_ahead: bool,
+    /// When it may first have seen something that its node's volume lacks, or will not keep.
+    pub(super) ahead_since: Option<Tick>,
     /// Acknowledged pieces that it has seen a later write in place of.
     replaced: Pieces,
 }
@@ -107,8 +107,9 @@ impl Oracle {
 
     /// A node closes one connection, or all.
     pub(crate) fn disconnects(&self, side: Side, client: Option<ClientId>) {
-        let may_be_ahead =
-            client.and_then(|client| self.clients.get(&client)).is_some_and(|c| c.may_be_ahead);
+        let may_be_ahead = client
+            .and_then(|client| self.clients.get(&client))
+            .is_some_and(|c| c.ahead_since.is_some());
         assert!(
             may_be_ahead || self.nodes[side].evicting.holds(),
             "{side} closes a connection for no reason: {client:?}"
@@ -202,7 +203,7 @@ impl Oracle {
         };
         let mut open = watched.requests.values().filter(|request| request.client == client);
         let client = self.clients.get_mut(&client).expect("it has made a request");
-        client.may_be_ahead = client.may_be_ahead || open.any(is_ahead);
+        client.ahead_since = client.ahead_since.or_else(|| open.any(is_ahead).then_some(self.tick));
     }
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {

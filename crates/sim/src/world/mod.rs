@@ -335,13 +335,8 @@ impl World {
         let (machine, peer) = (&self.machines[side], &self.machines[side.peer()]);
         let is_dropped =
             |id: &_| effects.iter().any(|e| matches!(e, Effect::DropLink(its) if its == id));
-        let is_old = self.now >= self.setup.config.doubt_copy_lifetime;
-        let expired = effects.iter().filter_map(|effect| match effect {
-            Effect::Notice(Notice::DoubtCopyExpired { id }) if is_old => id.parse().ok(),
-            _ => None,
-        });
         let sight = Sight {
-            expired: &Vec::from_iter(expired),
+            now: self.now,
             node: machine.node.as_ref().expect("it just ran"),
             link: self.link.held[side].filter(|id| !is_dropped(id)),
             replies: effects.iter().any(|it| matches!(it, Effect::Reply { .. })),
