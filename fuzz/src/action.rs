@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use twinvol_mirror::{Command, CopyId, Event, Export, LosersClients, Request, Resolution};
+use twinvol_mirror::{Command, CopyId, Export, LosersClients, Request, Resolution, Whose};
+use twinvol_store::disk::DiskError;
 use twinvol_store::{BLOCK_BYTES, offset_of};
 
 use crate::pair::{NAMES, Trap, VOLUME_BLOCKS};
@@ -55,16 +56,35 @@ pub enum Action {
         on: bool,
         block: u8,
     },
+    /// Makes the node a guest of its peer, once it next writes.
+    BreakDisk {
+        on: bool,
+        full: bool,
+    },
+    /// Mends or replaces the disk under the running node.
+    Attach {
+        on: bool,
+        empty: bool,
+    },
+    ClientGone(bool),
     Compare(bool),
     Resolve {
         on: bool,
         winner: bool,
         merge: bool,
+    },
+    Promote {
+        on: bool,
         force: bool,
+    },
+    Peek {
+        on: bool,
+        block: u8,
     },
     Release(bool),
     Verify(bool),
-    Revert(bool),
+    Accept(bool),
+    Empty(bool),
     Freeze(bool),
     PauseResync(bool),
 }
@@ -102,33 +122,44 @@ impl Pair {
                 let fill = self.number() as u8 | 1;
                 let data = vec![fill; usize::from(blocks % 4 + 1) * BLOCK_BYTES].into();
                 let offset = offset(block) + if aligned { 0 } else { 100 };
-                self.request(on, Request::Write { offset, data });
+                self.request(on.into(), Request::Write { offset, data });
             }
             Action::Zero { on, block, length } => {
-                self.request(on, Request::Zero { offset: offset(block), length: length.into() });
+                self.request(
+                    on.into(),
+                    Request::Zero { offset: offset(block), length: length.into() },
+                );
             }
             Action::Read { on, block, copy } => {
                 let export = if copy { Export::Copy(self.copy(on)) } else { Export::Volume };
                 let (offset, length) = (offset(block), 8 * BLOCK_BYTES as u32);
-                self.request(on, Request::Read { export, offset, length });
-                self.request(on, Request::Extents { export, offset, length });
+                self.request(on.into(), Request::Read { export, offset, length });
+                self.request(on.into(), Request::Extents { export, offset, length });
             }
-            Action::Rot { on, block } => {
-                let contents = self.nodes[usize::from(on)].inspect().contents();
-                if let Some(entry) = contents.underlying(block_number(block)) {
-                    let place = (twinvol_store::disk::File::Blocks, offset_of(entry.slot()));
-                    self.disks[usize::from(on)].blocks.remove(&place);
-                }
+            Action::Rot { on, block } => self.disks[usize::from(on)].rot(block.into()),
+            Action::BreakDisk { on, full } => {
+                let error = if full { DiskError::NoSpace } else { DiskError::Io("broken".into()) };
+                self.disks[usize::from(on)].error = Some(error);
             }
+            Action::Attach { on, empty } => self.attach(on.into(), empty),
+            Action::ClientGone(on) => self.replace_client(on.into()),
             Action::Compare(on) => self.command(on.into(), Command::Compare),
-            Action::Resolve { on, winner, merge, force } => {
+            Action::Resolve { on, winner, merge } => {
                 let (winner, clients) = (NAMES[usize::from(winner)].into(), LosersClients::Refuse);
-                let resolution = Resolution { winner, merge, force, clients };
+                let resolution = Resolution { winner, merge, clients };
                 self.command(on.into(), Command::Resolve(resolution));
             }
             Action::Release(on) => self.command(on.into(), Command::Release(self.copy(on))),
             Action::Verify(on) => self.command(on.into(), Command::Verify),
-            Action::Revert(on) => self.command(on.into(), Command::Revert),
+            Action::Promote { on, force } => {
+                self.command(on.into(), Command::Promote { copy: self.copy(on), force });
+            }
+            Action::Peek { on, block } => {
+                let block = block_number(block);
+                self.command(on.into(), Command::Peek { whose: Whose::Peers, block });
+            }
+            Action::Accept(on) => self.command(on.into(), Command::Accept),
+            Action::Empty(on) => self.command(on.into(), Command::Empty),
             Action::Freeze(on) => self.command(on.into(), Command::Freeze),
             Action::PauseResync(paused) => {
                 self.command(0, Command::LimitResync { bytes_per_second: paused.then_some(0) });
@@ -146,11 +177,6 @@ impl Pair {
             self.wait(Duration::from_millis(120));
         }
         self.settle();
-    }
-
-    fn request(&mut self, on: bool, request: Request) {
-        let id = self.number();
-        self.tell(on.into(), Event::Request { id, request });
     }
 
     fn copy(&self, on: bool) -> CopyId {

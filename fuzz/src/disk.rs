@@ -11,6 +11,8 @@ pub struct MemoryDisk {
     /// By file and offset. Blocks of zeros are left out.
     pub blocks: BTreeMap<(File, u64), Bytes>,
     pub lengths: [u64; 3],
+    /// What everything but a read ends in.
+    pub(crate) error: Option<DiskError>,
 }
 
 static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
@@ -19,6 +21,14 @@ impl MemoryDisk {
     pub fn cut(&mut self, file: File, length: u64) {
         self.blocks.retain(|&(other, offset), _| other != file || offset < length);
         self.lengths[file as usize] = length;
+    }
+
+    /// Erases one of the blocks that clients wrote, which repeat a single byte.
+    pub(crate) fn rot(&mut self, index: usize) {
+        let data = self.blocks.iter().filter(|(_, block)| block[1..] == block[..BLOCK_BYTES - 1]);
+        if let Some(place) = data.map(|(&place, _)| place).cycle().nth(index) {
+            self.blocks.remove(&place);
+        }
     }
 
     fn extend(&mut self, file: File, length: u64) {
@@ -32,6 +42,9 @@ impl Disk for MemoryDisk {
     }
 
     fn run(&mut self, op: Op) -> Outcome {
+        if let Some(error) = self.error.as_ref().filter(|_| !matches!(op, Op::Read { .. })) {
+            return Err(error.clone());
+        }
         match op {
             Op::Read { file, offset, bytes } => {
                 let mut data = vec![0; bytes];

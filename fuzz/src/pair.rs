@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinvol::report::Report;
 use twinvol_mirror::{
-    Answer, Command, Config, Effect, Event, Identity, LosersClients, Node, OpenError, Resolution,
+    Answer, Command, Config, Effect, Event, Identity, LosersClients, Node, OpenError, Opened,
+    Request, Resolution,
 };
 use twinvol_store::disk::Disk;
 use twinvol_store::{CHUNK_BLOCKS, Tuning, offset_of};
@@ -18,6 +19,8 @@ pub(crate) const NAMES: [&str; 2] = ["a", "b"];
 pub(crate) const VOLUME_BLOCKS: u32 = CHUNK_BLOCKS + 8;
 /// Far more than any honest work on this volume needs without the clock moving.
 const MAX_TURNS: usize = 5000;
+/// At least as many as the link has. A message begins with the number of its kind.
+const MESSAGE_KINDS: u8 = 16;
 
 /// Lies in wait for a message.
 #[derive(arbitrary::Arbitrary, Clone, Debug)]
@@ -42,6 +45,8 @@ pub struct Pair {
     /// Each with the side that it is for.
     in_flight: VecDeque<(usize, Bytes)>,
     numbers: u64,
+    /// Each node has one at a time.
+    clients: [u64; 2],
 }
 
 fn config() -> Config {
@@ -65,8 +70,8 @@ impl Pair {
         let first = Node::open(&mut disks[0], config(), numbers + 1)?;
         let nodes = [first, Node::open(&mut disks[1], config(), numbers + 2)?];
         let (traps, heard, in_flight) = Default::default();
-        let now = Duration::ZERO;
-        Ok(Pair { disks, nodes, traps, heard, now, link: None, in_flight, numbers: numbers + 2 })
+        let (now, numbers, clients) = (Duration::ZERO, numbers + 2, [0; 2]);
+        Ok(Pair { disks, nodes, traps, heard, now, link: None, in_flight, numbers, clients })
     }
 
     pub(crate) fn number(&mut self) -> u64 {
@@ -77,8 +82,22 @@ impl Pair {
     /// Whatever a node was told, it must not have written a store that it then refuses.
     pub fn restart(&mut self, side: usize) {
         self.cut();
+        self.disks[side].error = None;
         let seed = self.number();
         self.nodes[side] = Node::open(&mut self.disks[side], config(), seed).expect("it reopens");
+    }
+
+    pub(crate) fn attach(&mut self, side: usize, empty: bool) {
+        self.disks[side].error = None;
+        if !self.nodes[side].may_attach() {
+            return;
+        }
+        let mut disk = if empty { new_disk(side, self.number()) } else { self.disks[side].clone() };
+        // Only a store that was damaged on purpose may be refused; `restart` checks that.
+        let Ok(opened) = Opened::open(&mut disk, &config()) else { return };
+        if self.nodes[side].attach(self.now, opened).is_ok() {
+            self.disks[side] = disk;
+        }
     }
 
     pub(crate) fn connect(&mut self) {
@@ -99,6 +118,16 @@ impl Pair {
 
     pub(crate) fn tell(&mut self, side: usize, event: Event) {
         self.nodes[side].handle(self.now, event);
+    }
+
+    pub(crate) fn request(&mut self, side: usize, request: Request) {
+        let (id, client) = (self.number(), self.clients[side]);
+        self.tell(side, Event::Request { id, client, sent_after: self.now, request });
+    }
+
+    pub(crate) fn replace_client(&mut self, side: usize) {
+        self.tell(side, Event::ClientGone(self.clients[side]));
+        self.clients[side] = self.number();
     }
 
     pub(crate) fn command(&mut self, side: usize, command: Command) {
@@ -164,15 +193,14 @@ impl Pair {
                     self.in_flight.push_back((1 - side, parts.concat().into()));
                 }
                 Effect::DropLink(link) if Some(link) == self.link => self.cut(),
+                Effect::DisconnectClients | Effect::Disconnect(_) => {
+                    self.replace_client(side);
+                    has_news = true;
+                }
                 Effect::Answer { result: Ok(Answer::Compared(comparison)), .. } => {
                     for merge in [false, true] {
                         let (winner, clients) = (NAMES[side].into(), LosersClients::Refuse);
-                        _ = comparison.preview(&Resolution {
-                            winner,
-                            merge,
-                            force: false,
-                            clients,
-                        });
+                        _ = comparison.preview(&Resolution { winner, merge, clients });
                     }
                 }
                 _ => {}
@@ -209,7 +237,8 @@ impl Pair {
 
 impl Trap {
     fn springs(&mut self, message: &[u8]) -> bool {
-        let counts = self.variant.is_none_or(|variant| message.first() == Some(&(variant % 10)));
+        let counts =
+            self.variant.is_none_or(|variant| message.first() == Some(&(variant % MESSAGE_KINDS)));
         let most = if self.variant.is_some() { 8 } else { 48 };
         self.skip = (self.skip % most).wrapping_sub(counts.into());
         self.skip == u8::MAX

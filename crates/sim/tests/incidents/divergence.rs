@@ -107,6 +107,33 @@ fn release_needs_the_link_and_an_interrupted_one_is_finished() {
     }
 }
 
+#[test]
+fn a_pair_comes_to_rest_when_a_copy_is_released_while_it_is_being_replicated() {
+    for seed in 0..40 {
+        let mut setup = Setup::new(seed, Layout::dense(4));
+        setup.link_latency = millis(5);
+        let mut pair = Pair::level_with(setup);
+        pair.split_writing(A, &[1], &[1]);
+        pair.heal_until(State::Diverged);
+        let copy = pair.resolve(A, false).unwrap().unwrap();
+        // Only a new disk has to fetch a copy. It gets the volume first.
+        pair.empty_disk(A);
+        pair.start(A);
+        until_notice(&mut pair, A, is_switch);
+        pair.run_for(millis(seed / 2));
+        assert!(!only_copy(&pair, A).complete);
+        pair.begin_write(B, 1);
+        pair.start_command(Side::BOTH[usize::from(seed % 2 == 0)], Command::Release(copy));
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(500));
+
+        let limit = pair.now() + millis(100);
+        let steps = std::iter::from_fn(|| pair.step(limit).then_some(())).count();
+        assert!(steps < 100, "{steps} steps in an idle tenth of a second, with seed {seed}");
+        assert_eq!(Side::BOTH.map(|side| copies(&pair, side)), [[], []]);
+    }
+}
+
 /// Returns once `loser` has durably switched, of which its peer has heard nothing.
 fn only_the_loser_switches(pair: &mut Pair, loser: Side, merge: bool) {
     pair.start_command(A, Command::Resolve(wins(loser.peer(), merge)));

@@ -83,7 +83,7 @@ fn is_level<Known>(pair: &mut Pair, _: &Known) -> bool {
     pair.both_are(State::Connected)
 }
 
-/// Of six blocks, A has written 0 to 2, and B `theirs`. Returns their volumes too.
+/// Of six blocks, `writer` has written 0 to 2, and its peer `theirs`. Returns their volumes too.
 fn split(seed: u64, writer: Side, theirs: &[u32]) -> (Pair, [Image; 2]) {
     let mut setup = Setup::new(seed, Layout::dense(6));
     (setup.config.resync_batch_blocks, setup.config.slice_blocks) = (1, 2);
@@ -171,14 +171,14 @@ fn a_decision(winner: Side, merge: bool) -> Vec<[bool; 2]> {
 }
 
 #[test]
-fn a_resolve() {
+fn a_resolve_and_the_losers_switch() {
     for winner in Side::BOTH {
         assert_eq!(a_decision(winner, false), [[false, true], [true, true]]);
     }
 }
 
 #[test]
-fn a_merge() {
+fn a_merge_and_both_its_switches() {
     for winner in Side::BOTH {
         assert_eq!(a_decision(winner, true), [[false, false], [true, false], [true, true]]);
     }
@@ -195,7 +195,7 @@ fn resolved(seed: u64) -> (Pair, [Image; 2], CopyId) {
 }
 
 #[test]
-fn a_promote() {
+fn a_promote_and_its_switch() {
     for side in Side::BOTH {
         let scene = || {
             let (mut pair, before, copy) = resolved(3);
