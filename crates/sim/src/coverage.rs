@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 
-use twinvol_mirror::{Answer, Notice, Refusal, RequestError, Rule};
+use twinvol_mirror::{Answer, Command, Notice, Refusal, RequestError, Rule};
 
 /// What a long run should reach, besides every [`Rule`].
 const EXPECTED: [(&str, &str); 8] = [
-    ("answer", "Compared Done Frozen Promoted Resolved Verified"),
+    ("obeyed", "Accept Compare Empty Freeze Promote Release Resolve Stop Thaw Verify"),
     ("attach", "empty same"),
     ("damaged", "repaired unrepaired"),
     ("error", "Abandoned DiskFailed NoSpace NoSuchExport Overtaken Replaced Unavailable"),
@@ -15,7 +15,7 @@ const EXPECTED: [(&str, &str); 8] = [
     (
         "notice",
         "CopyMade CopyReleased DiskAttached DiskBlocked DiskFailed DiskFull DiskHasRoom \
-         DoubtCopyMade LateWritesRefused Level Mirroring Outdated ServingThroughPeer \
+         DoubtCopyExpired DoubtCopyMade LateWritesRefused Level Mirroring Outdated ServingThroughPeer \
          SurroundingsGivenUp Switched WritingAlone",
     ),
     ("recovery", "clean interrupted refused torn"),
@@ -59,9 +59,9 @@ impl Coverage {
         self.count("error", &variant(&error));
     }
 
-    pub(crate) fn answer(&mut self, result: &Result<Answer, Refusal>) {
+    pub(crate) fn answer(&mut self, command: &Command, result: &Result<Answer, Refusal>) {
         match result {
-            Ok(answer) => self.count("answer", &variant(answer)),
+            Ok(_) => self.count("obeyed", &variant(command)),
             Err(refusal) => self.count("refusal", &variant(refusal)),
         }
     }

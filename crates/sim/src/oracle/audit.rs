@@ -28,7 +28,7 @@ impl Oracle {
     /// Returns its volume, if it has one.
     pub(crate) fn audit(&self, side: Side, disk: &mut SimDisk) -> Contents {
         let watched = &self.nodes[side];
-        if watched.disk.records_damaged || watched.emptying {
+        if watched.disk.records_damaged || !watched.emptying.is_empty() {
             return Vec::new();
         }
         let offline = Offline::open(disk);

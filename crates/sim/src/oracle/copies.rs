@@ -114,8 +114,12 @@ impl Oracle {
         self.releases.get(&copy).is_some_and(|&releases| releases > 0)
     }
 
+    pub(crate) fn asked_to(&self, side: Side, id: CommandId) -> &Command {
+        self.nodes[side].commands.get(&id).expect("one answer for each command")
+    }
+
     pub(crate) fn answer(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {
-        let command = self.nodes[side].commands.remove(&id).expect("one answer for each command");
+        let command = self.nodes[side].commands.remove(&id).expect("it was asked for");
         let known = Some(result).filter(|result| !match result {
             Err(Refusal::Interrupted) => true,
             // The disk has failed under the commit.
@@ -144,8 +148,7 @@ impl Oracle {
         let freezing = self.nodes[side].freezing.remove(&id);
         let promoting =
             self.nodes[side].promoting.take_if(|_| matches!(command, Command::Promote { .. }));
-        let emptying =
-            matches!(command, Command::Empty) && std::mem::take(&mut self.nodes[side].emptying);
+        let emptying = self.nodes[side].emptying.remove(&id);
         match (command, result) {
             (
                 Command::Resolve(order) | Command::ResolveExactly(order, _),
@@ -168,12 +171,12 @@ impl Oracle {
                     self.nodes[side.peer()].disk.somewhere.add(&somewhere);
                 }
                 self.throw_volume_away(side);
-                (self.nodes[side].disk.empty, self.since_level.replacement) = (true, true);
+                self.nodes[side].disk.empty = true;
             }
             (Command::Empty, None) if emptying => {
                 let disk = &mut self.nodes[side].disk;
                 (disk.somewhere, disk.volume.has) = Default::default();
-                (disk.empty, self.since_level.replacement) = (true, true);
+                disk.empty = true;
             }
             (Command::Freeze, Some(Ok(Answer::Frozen(Export::Frozen(number))))) => {
                 let mut version = freezing.expect("it was asked for");

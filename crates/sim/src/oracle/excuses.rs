@@ -163,10 +163,12 @@ impl Oracle {
             watched.failed.set(false, tick);
             watched.hung.set(false, tick);
         }
-        let is_told_to_empty = watched.commands.values().any(|it| matches!(it, Command::Empty));
-        watched.emptying |= is_told_to_empty
-            && watched.full.since(tick - 1)
-            && watched.through_peer.since(tick - 1);
+        if watched.full.since(tick - 1) && watched.through_peer.since(tick - 1) {
+            for (&id, _) in watched.commands.iter().filter(|(_, it)| matches!(it, Command::Empty)) {
+                watched.emptying.insert(id);
+                (self.since_level.replacement, self.replaced_at) = (true, tick);
+            }
+        }
         let has_writes = watched.requests.values().any(|pending| pending.write.is_some());
         watched.disk.bypassed |= watched.claims.guest && has_writes;
     }

@@ -115,7 +115,7 @@ impl Oracle {
         let has_link = self.nodes[side].link.is_some();
         let is_accepting =
             self.nodes[side].commands.values().any(|it| matches!(it, Command::Accept));
-        let has_news = has_link || sight.replies || is_accepting;
+        let has_news = has_link || sight.replies || sight.evicts || is_accepting;
         if (state == State::Connected && was.connected) || !has_news {
             return was;
         }

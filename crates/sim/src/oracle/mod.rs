@@ -101,8 +101,8 @@ struct Watched {
     freezing: BTreeMap<CommandId, Version>,
     /// The copy that it has been told to promote.
     promoting: Option<Version>,
-    /// It has been told to throw its volume away, and is in a state to obey.
-    emptying: bool,
+    /// The commands to throw its volume away that it has been in a state to obey.
+    emptying: BTreeSet<CommandId>,
 }
 
 /// What has happened since both nodes last said `connected`.

@@ -8,7 +8,7 @@ use twinvol_mirror::{Command, State};
 
 use super::faults::Mend;
 use super::{Act, Schedule, pick};
-use crate::{Side, World};
+use crate::{CELLS, Side, World};
 
 const WRITES: &[Act] = &[Act::Write, Act::Write, Act::PartialWrite, Act::Zero];
 const REQUESTS: &[Act] = &[Act::Write, Act::PartialWrite, Act::Read, Act::Read];
@@ -16,8 +16,8 @@ const INTERRUPTIONS: &[Act] =
     &[Act::Cut, Act::Cut, Act::CutOneWay, Act::Reset, Act::Kill, Act::PowerLoss, Act::Blackout];
 
 pub(super) fn is_one(act: Act) -> bool {
-    use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk};
-    matches!(act, FlapInResync | CutDecision | LoseDisk | LateWrite)
+    use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk, NoRoomToFetch};
+    matches!(act, FlapInResync | CutDecision | LoseDisk | LateWrite | NoRoomToFetch)
 }
 
 impl Schedule {
@@ -43,6 +43,9 @@ impl Schedule {
                 0..4,
             );
             self.ask(source, WRITES, 0..2);
+            if self.rng.u8(..12) == 0 {
+                self.act(Act::Promote);
+            }
         }
         self.limit_resync(&[None]);
         self.world.heal_link();
@@ -80,6 +83,30 @@ impl Schedule {
             self.wait_until(|world| world.oracle.unanswered(side).is_none());
         }
         self.later(&[Mend::Repair(side), Mend::Room(side), Mend::Disk(side)]);
+    }
+
+    /// A resync's target has no room for the replica, so an operator empties its volume.
+    pub(super) fn no_room_to_fetch(&mut self) {
+        let source = self.begin();
+        for copy in self.recent_copies() {
+            self.world.start_command(source, Command::Release(copy));
+        }
+        let cells = self.world.layout().contiguous(0..64 * CELLS);
+        self.world.start_write(source, cells.clone());
+        self.wait_for(Duration::from_millis(300));
+        self.separate();
+        self.world.start_write(source, cells);
+        self.world.limit_disk(source.peer(), Some(0));
+        self.wait_for(Duration::from_millis(300));
+        self.world.heal_link();
+        self.wait_for(Duration::from_millis(500));
+        self.ask(source.peer(), REQUESTS, 0..3);
+        self.world.start_command(source.peer(), Command::Empty);
+        self.ask(source.peer(), REQUESTS, 0..3);
+        if self.rng.bool() {
+            self.interrupt(INTERRUPTIONS);
+        }
+        self.later(&[Mend::Room(source.peer())]);
     }
 
     /// Writes wait on a node that stands still, while its peer's clients write the same blocks.

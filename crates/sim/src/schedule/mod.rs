@@ -69,12 +69,13 @@ enum Act {
     FlapInResync,
     CutDecision,
     LoseDisk,
+    NoRoomToFetch,
     LateWrite,
     CrashInBurst,
 }
 
 /// Each act, the percentage of seeds that have it, and its greatest weight.
-const ACTS: [(Act, u8, u32); 41] = [
+const ACTS: [(Act, u8, u32); 42] = [
     (Act::Write, 95, 120),
     (Act::PartialWrite, 50, 60),
     (Act::Zero, 35, 20),
@@ -114,6 +115,7 @@ const ACTS: [(Act, u8, u32); 41] = [
     (Act::FlapInResync, 10, 3),
     (Act::CutDecision, 8, 3),
     (Act::LoseDisk, 6, 2),
+    (Act::NoRoomToFetch, 4, 2),
     (Act::LateWrite, 6, 2),
     (Act::CrashInBurst, 10, 6),
 ];
@@ -166,6 +168,9 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
     setup.config.scrub_bytes_per_second = pick(rng, &[0, 0, 0, 32 << 10]);
     setup.config.store.overlap_blocks = pick(rng, &[usize::MAX, 1, 2, 0]);
     setup.config.store.growth_blocks = pick(rng, &[4, 16]);
+    if rng.u8(..16) == 0 {
+        setup.config.doubt_copy_lifetime = Duration::from_secs(3);
+    }
     let usual_slice = setup.config.slice_blocks;
     setup.config.history_generations = pick(rng, &[8, 16, 4096, 4096, 4096, 4096]);
     // Zeroing marks all of a wide volume, and slices of a few blocks would take for ever.
@@ -198,8 +203,12 @@ pub fn run_with_restores(seed: u64, trace: bool) -> Coverage {
 
 /// The same with many [`episodes`], in which a volume is about to switch when something goes wrong.
 pub fn run_with_switches(seed: u64, trace: bool) -> Coverage {
-    use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk};
-    run_with(seed, trace, &[(FlapInResync, 8), (CutDecision, 6), (LoseDisk, 3), (LateWrite, 3)])
+    use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk, NoRoomToFetch};
+    run_with(
+        seed,
+        trace,
+        &[(FlapInResync, 8), (CutDecision, 6), (LoseDisk, 3), (LateWrite, 3), (NoRoomToFetch, 1)],
+    )
 }
 
 fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
@@ -264,7 +273,7 @@ impl Schedule {
             let rolled =
                 |(_, weight): &&(Act, u32)| roll.checked_sub(*weight).map(|r| roll = r).is_none();
             let (act, _) = *self.acts.iter().find(rolled).expect("the weights add up");
-            acts += if episodes::is_one(act) { 6 } else { 1 };
+            acts += if episodes::is_one(act) { 15 } else { 1 };
             self.act(act);
             self.share_machines();
             if self.world.both_are(State::Diverged) && self.rng.u8(..100) < self.operator_percent {
@@ -343,6 +352,7 @@ impl Schedule {
             Act::FlapInResync => self.flap_in_resync(),
             Act::CutDecision => self.cut_decision(),
             Act::LoseDisk => self.lose_disk(),
+            Act::NoRoomToFetch => self.no_room_to_fetch(),
             Act::LateWrite => self.late_write(),
             Act::CrashInBurst => self.crash_in_burst(),
             Act::RollBack => self.roll_back(),

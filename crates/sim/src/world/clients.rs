@@ -62,6 +62,12 @@ impl World {
         }));
         self.oracle.client_gone(side, client, &unread);
         self.via_socket(side, Event::ClientGone(client));
+        self.read_sockets(side);
+    }
+
+    /// A driver looks for closed connections before it reads the link.
+    pub(super) fn has_unseen_close(&self, side: Side) -> bool {
+        self.machines[side].unread.iter().any(|event| matches!(event, Event::ClientGone(_)))
     }
 
     fn via_socket(&mut self, side: Side, event: Event) {

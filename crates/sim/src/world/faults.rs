@@ -181,7 +181,7 @@ impl World {
         self.disturb();
         if paused {
             self.oracle.paused(side, true);
-        } else if self.setup.socket_delay.is_zero() {
+        } else if self.setup.socket_delay.is_zero() || self.has_unseen_close(side) {
             self.read_sockets(side);
         } else {
             let delay = self.delay(self.setup.socket_delay);

@@ -410,7 +410,7 @@ impl World {
             }
             Effect::Answer { id, result } => {
                 self.trace(format_args!("{side} answers {id}: {result:?}"));
-                self.coverage.answer(&result);
+                self.coverage.answer(self.oracle.asked_to(side, id), &result);
                 self.oracle.answer(side, id, &result);
                 self.answers.insert(id, result);
             }
