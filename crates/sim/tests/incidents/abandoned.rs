@@ -105,6 +105,19 @@ fn if_the_client_still_waits_only_the_writes_that_were_overtaken_fail() {
 }
 
 #[test]
+fn a_write_that_had_reached_the_peer_is_not_overtaken_by_itself() {
+    for (steps, (side, stall)) in (0..40).flat_map(|steps| stalls().map(move |it| (steps, it))) {
+        let mut pair = filled_pair(steps);
+        let writes = stall_among_writes(&mut pair, side, stall, steps);
+        pair.write(side.peer(), 20);
+        stall(&mut pair, side, false);
+        let sales = Vec::from_iter(writes.into_iter().map(|id| pair.wait_for(id).unwrap()[0]));
+        pair.heal_and_settle();
+        assert_eq!(volume(&mut pair, side.peer())[1..=8], sales, "after {steps} steps");
+    }
+}
+
+#[test]
 fn the_same_holds_on_a_node_that_is_behind() {
     for (side, stall) in stalls() {
         let mut pair = paused_resync(2, side.peer());

@@ -141,6 +141,24 @@ fn so_does_one_that_meets_its_peer_and_writes_alone_before_the_sale_arrives() {
     }
 }
 
+/// That write lands on the rolled-back node's version of the block, in both volumes.
+#[test]
+fn a_partial_write_before_the_switch_does_not_take_that_sale_from_its_copy() {
+    for (side, (mut pair, backup, sale)) in unconfirmed_sales(3) {
+        pair.restore(&backup);
+        pair.start(side);
+        pair.write(side, 2);
+        pair.limit_resync(Some(0));
+        pair.heal_link();
+        pair.run_for(millis(500));
+        let middle = pair.start_write(side.peer(), 4..5);
+        pair.wait_for(middle).unwrap();
+        pair.limit_resync(None);
+        pair.settle();
+        assert!(Side::BOTH.into_iter().all(|side| is_kept(&mut pair, side, 1, sale)));
+    }
+}
+
 /// A is rolled back to before three sales, and is cut off when only some have come back to it.
 fn rolled_back_and_cut_off(seed: u64) -> (Pair, [(u32, WriteId); 3]) {
     let mut pair = filled_pair(seed);

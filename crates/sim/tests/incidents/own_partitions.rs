@@ -117,6 +117,20 @@ fn a_sale_under_a_write_that_only_the_replica_had_survives_the_merge() {
     }
 }
 
+/// The peer has the first write, and never hears it confirmed. It is not the peer's for that.
+#[test]
+fn rewriting_a_block_that_was_in_flight_at_a_one_way_cut_is_no_overlap() {
+    for office in Side::BOTH {
+        let mut pair = two_offices(4);
+        pair.block_towards(office, true);
+        pair.write(office, own(office, 1));
+        pair.split_writing(office, &[own(office, 1)], &[own(office.peer(), 1)]);
+        let sale = pair.read(office, own(office, 1));
+        pair.heal_and_settle();
+        assert_eq!(pair.read(office.peer(), own(office, 1)), sale);
+    }
+}
+
 #[test]
 fn both_offices_sell_through_flaps_that_cut_every_step_of_a_merge() {
     let (mut pair, mut sales) = (two_offices(3), [0; 32]);
