@@ -48,6 +48,8 @@ pub(crate) struct Reader {
     jobs: BTreeMap<ReadId, Job>,
     /// Reads that found damage, and wait for the peer's version.
     repairing: BTreeMap<u64, Finished>,
+    /// Each with the count of writes that it waits for.
+    unasked: Vec<(Option<u64>, RepairMessage)>,
     tokens: u64,
     finished: Vec<Finished>,
 }
@@ -91,16 +93,22 @@ impl Reader {
                 }
                 _ if peer_can_help => {
                     self.tokens += 1;
-                    out.send(
-                        Lane::Control,
-                        RepairMessage::Ask { token: self.tokens, blocks: damaged },
-                    );
+                    self.unasked
+                        .push((None, RepairMessage::Ask { token: self.tokens, blocks: damaged }));
                     self.repairing.insert(self.tokens, read);
                 }
                 _ => self.mend(versions, out, read, Vec::new()),
             }
         }
         std::mem::take(&mut self.finished)
+    }
+
+    /// A damaged block may be so new that the peer has yet to get it. So the peer is asked only once
+    /// the writes that were `applied` by then have `completed`.
+    pub(crate) fn ask_peer(&mut self, out: &mut Out, applied: u64, completed: u64) {
+        let due =
+            self.unasked.extract_if(.., |(after, _)| *after.get_or_insert(applied) <= completed);
+        due.for_each(|(_, message)| out.send(Lane::Control, message));
     }
 
     pub(crate) fn receive(
@@ -127,6 +135,7 @@ impl Reader {
     }
 
     pub(crate) fn link_lost(&mut self, versions: &mut Versions, out: &mut Out) {
+        self.unasked.clear();
         for read in std::mem::take(&mut self.repairing).into_values() {
             self.mend(versions, out, read, Vec::new());
         }

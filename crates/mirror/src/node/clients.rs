@@ -2,12 +2,10 @@
 //!
 //! What then happens to a request is in `requests`.
 
-use std::collections::BTreeSet;
-
 use twinvol_store::Set;
 
 use super::state::{DiskHealth, Node, Phase};
-use crate::api::{ClientId, Effect, Export, LinkLoss, Request, RequestError};
+use crate::api::{Effect, Export, LinkLoss, Request, RequestError};
 use crate::change::{Body, Span};
 use crate::parts::Parts;
 use crate::requests::{Caller, Origin, Read, Route, Source, Wants};
@@ -40,12 +38,6 @@ impl Node {
                 Read { origin, export, offset, length, wants: Wants::Extents },
             ),
         }
-    }
-
-    pub(super) fn drop_client(&mut self, client: ClientId, error: RequestError) {
-        let Parts { out, writes, reads, .. } = &mut self.parts;
-        writes.abandon(out, client, error);
-        reads.fail(out, Some(client), error);
     }
 
     /// Starts the requests that may start, and replies to those that are complete.
@@ -120,14 +112,8 @@ impl Node {
             return;
         }
         let asking = reads.waiting_clients().chain(writes.queued_clients());
-        self.close_clients(asking.filter(|it| reads.ahead().contains(it)).collect());
-    }
-
-    pub(super) fn close_clients(&mut self, clients: BTreeSet<ClientId>) {
-        for client in clients {
-            self.drop_client(client, RequestError::Replaced);
-            self.parts.out.effects.push(Effect::Disconnect(client));
-        }
+        let ahead = asking.filter(|it| reads.ahead().contains(it)).collect();
+        self.parts.close_clients(ahead);
     }
 
     fn run_writes(&mut self) -> Result<(), LinkLoss> {

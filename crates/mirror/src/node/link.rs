@@ -83,13 +83,13 @@ impl Node {
                 != Some(met.peers_incarnation)
             && !(met.ours.has_replica && matches!(verdict, Verdict::Follow(_)))
         {
-            self.close_clients(self.parts.reads.ahead().clone());
+            self.parts.close_clients(self.parts.reads.ahead().clone());
         }
         if let (Outcome::Pair(met), Verdict::Follow(_)) = (&outcome, verdict) {
             let saw_doubt = self.parts.reads.take_saw_doubt();
             // This volume has writes that were in flight, and the one that replaces it does not.
             if met.ours.has_more {
-                self.close_clients(saw_doubt);
+                self.parts.close_clients(saw_doubt);
             }
         } else if self.parts.versions.doubt().is_empty() {
             self.parts.reads.take_saw_doubt();

@@ -53,7 +53,7 @@ impl Node {
             Event::Request { id, client, sent_after, request } => {
                 self.request(Caller { id, client, sent_after }, request)
             }
-            Event::ClientGone(client) => self.drop_client(client, RequestError::Abandoned),
+            Event::ClientGone(client) => self.parts.drop_client(client, RequestError::Abandoned),
             Event::Command { id, command } => self.command(id, command, None),
             Event::Order { id, command, mut asker } => {
                 asker.node = self.identity().node.clone();
@@ -88,7 +88,8 @@ impl Node {
         self.serve_clients();
         self.background();
         self.finish_commands();
-        let Parts { versions, out, .. } = &mut self.parts;
+        let Parts { versions, out, reader, writes, .. } = &mut self.parts;
+        reader.ask_peer(out, writes.applied(), writes.completed());
         effects.extend(versions.take_notices().map(Effect::Notice));
         effects.append(&mut out.effects);
         effects.extend(versions.poll().map(|(id, op)| Effect::Disk { id, op }));

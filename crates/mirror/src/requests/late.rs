@@ -33,9 +33,11 @@ pub(super) enum Judgement {
 pub(super) struct Late {
     /// Our clients' writes from before this are late.
     before: Duration,
-    /// What a switch has brought since then, and until when that is remembered.
-    brought: Option<(BlockSet, Duration)>,
-    /// On the leader: the same for the peer's late writes.
+    /// What each recent switch has brought, with the `before` of its time.
+    brought: Vec<(Duration, BlockSet)>,
+    /// Changed blocks that only the peer's clients have written, through this node.
+    for_peer: BlockSet,
+    /// On the leader: where the peer's late writes are refused, and until when that is remembered.
     contested: Option<(BlockSet, Duration)>,
     /// On the leader: its own clients' latest writes, each with its number in the feed, or 0.
     recent: VecDeque<(u64, Range<u32>)>,
@@ -46,9 +48,12 @@ pub(super) struct Late {
 impl Late {
     /// A session begins. `changed` is what this node wrote alone, if it leads.
     pub(super) fn begin(&mut self, now: Duration, woke_at: Duration, changed: Option<&BlockSet>) {
-        let contested = changed.map(|blocks| (blocks.clone(), now + CONTESTED_FOR));
-        *self =
-            Late { before: woke_at, brought: self.brought.take(), contested, ..Late::default() };
+        if changed.is_none_or(BlockSet::is_empty) {
+            self.for_peer = BlockSet::new();
+        }
+        self.contested =
+            changed.map(|it| (it.clone().without(&self.for_peer), now + CONTESTED_FOR));
+        (self.before, self.recent, self.forgotten) = (woke_at, VecDeque::new(), 0);
     }
 
     pub(super) fn end(&mut self) {
@@ -56,16 +61,14 @@ impl Late {
     }
 
     pub(super) fn expire(&mut self, now: Duration) {
-        for blocks in [&mut self.brought, &mut self.contested] {
-            blocks.take_if(|(_, until)| now >= *until);
-        }
+        self.contested.take_if(|(_, until)| now >= *until);
+        self.brought.retain(|(before, _)| now < *before + CONTESTED_FOR);
     }
 
     /// The volume is about to take these blocks from the peer.
     pub(super) fn switching(&mut self, now: Duration, blocks: &BlockSet) {
         if !self.before.is_zero() && now < self.before + CONTESTED_FOR {
-            let earlier = self.brought.take().map(|(blocks, _)| blocks).unwrap_or_default();
-            self.brought = Some((blocks.clone().union(&earlier), now + CONTESTED_FOR));
+            self.brought.push((self.before, blocks.clone()));
         }
     }
 
@@ -75,18 +78,26 @@ impl Late {
 
     /// For a write of this node's own clients.
     pub(super) fn judge_own(&self, sent_after: Duration, blocks: Range<u32>) -> Judgement {
-        match &self.brought {
-            Some((brought, _)) if self.is_late(sent_after) && brought.intersects(blocks) => {
-                Judgement::Refuse
-            }
-            _ => Judgement::Apply,
+        let mut since = self.brought.iter().filter(|(before, _)| sent_after < *before);
+        if since.any(|(_, brought)| brought.intersects(blocks.clone())) {
+            Judgement::Refuse
+        } else {
+            Judgement::Apply
         }
+    }
+
+    /// This node is about to write alone for one of the peer's clients, where it has not written itself.
+    pub(super) fn writing_for_peer(&mut self, blocks: Range<u32>) {
+        self.for_peer.insert_range(blocks);
     }
 
     /// One of this node's own clients has written. Without a `number`, it was alone.
     pub(super) fn wrote(&mut self, number: Option<u64>, blocks: Range<u32>) {
         if let Some((contested, _)) = self.contested.as_mut().filter(|_| number.is_none()) {
             contested.insert_range(blocks.clone());
+        }
+        if !self.for_peer.is_empty() {
+            self.for_peer.remove_range(blocks.clone());
         }
         if self.recent.len() == RECENT_WRITES {
             self.forgotten = self.recent.pop_front().expect("it is full").0;

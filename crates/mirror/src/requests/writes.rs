@@ -178,7 +178,12 @@ impl Writes {
         last.map_or(0, |index| self.completed + index as u64 + 1)
     }
 
-    pub(super) fn completed(&self) -> u64 {
+    /// What [`Self::completed`] must reach for all that has been applied so far.
+    pub(crate) fn applied(&self) -> u64 {
+        self.completed + self.applied.len() as u64
+    }
+
+    pub(crate) fn completed(&self) -> u64 {
         self.completed
     }
 
@@ -314,6 +319,9 @@ impl Writes {
         let (blocks, token) = (change.blocks(), write.origin.token());
         let (number, write) = match route {
             Route::Alone(feed) => {
+                if token.is_some() && !versions.changed().intersects(blocks.clone()) {
+                    self.late.writing_for_peer(blocks.clone());
+                }
                 versions.write_alone(&change);
                 feed.iter_mut().for_each(|feed| feed.wrote_alone(blocks.clone()));
                 (None, Some(write))

@@ -262,6 +262,7 @@ impl Session {
 
     /// The commit that decides.
     fn lose(&mut self, parts: &mut Parts) {
+        self.close_clients_that_saw_doubt(parts);
         let (versions, decision) =
             (&mut parts.versions, self.decisions.current.as_mut().expect("the caller saw it"));
         parts.writes.switching(versions, parts.out.now);
@@ -283,6 +284,18 @@ impl Session {
         }
     }
 
+    /// Nobody chose to let them see a write in flight go away in an automatic merge.
+    fn close_clients_that_saw_doubt(&self, parts: &mut Parts) {
+        let automatic = self.decisions.current.as_ref().filter(|it| it.choice.automatic);
+        if automatic
+            .and_then(|it| it.union.as_ref())
+            .is_some_and(|it| it.displaces_ours(&parts.versions))
+        {
+            let clients = parts.reads.take_saw_doubt();
+            parts.close_clients(clients);
+        }
+    }
+
     /// The loser's switch is durable.
     fn win(
         &mut self,
@@ -290,6 +303,7 @@ impl Session {
         copy: Option<&twins::Listing>,
         generation: Option<&twins::Generation>,
     ) -> Result<(), LinkLoss> {
+        self.close_clients_that_saw_doubt(parts);
         let (versions, decision) =
             (&mut parts.versions, self.decisions.current.as_mut().expect("the caller saw it"));
         let (listing, generation) = (

@@ -130,6 +130,13 @@ impl Catalogue {
     }
 
     pub(super) fn remove(&mut self, store: &mut Store, id: CopyId) -> Option<Copy> {
+        let copy = self.unlist(store, id)?;
+        copy.version.into_iter().for_each(|version| store.log(Record::Drop(version)));
+        Some(copy)
+    }
+
+    /// The caller lists its version again.
+    pub(super) fn unlist(&mut self, store: &mut Store, id: CopyId) -> Option<Copy> {
         let is_it = |copy: &mut Copy| copy.listing.id == id;
         let copy = self
             .copies
@@ -137,7 +144,6 @@ impl Catalogue {
             .chain(self.doubt_copies.extract_if(.., is_it))
             .next()?;
         notes::remove(store, copy_key(COPIES, id));
-        copy.version.into_iter().for_each(|version| store.log(Record::Drop(version)));
         Some(copy)
     }
 

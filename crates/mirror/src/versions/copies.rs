@@ -87,6 +87,15 @@ impl Versions {
             self.progress.replica.iter_mut().for_each(|replica| replica.id = new);
             self.save_progress();
         }
+        // Or two backups have each made a copy of that replica. The second node renames its own.
+        let is_second =
+            self.ledger.peer.as_ref().is_some_and(|peer| *peer < self.ledger.identity.node);
+        if is_second && self.catalogue.get(id).is_some_and(|ours| ours.listing != listing) {
+            let Copy { listing, version, .. } =
+                self.catalogue.unlist(&mut self.store, id).expect("it was just seen");
+            let id = self.new_copy_id();
+            self.list(Listing { id, ..listing }, version);
+        }
         if self.is_free(id) {
             self.list(listing, None);
         } else if is_there && self.catalogue.get(id).is_some_and(|copy| copy.lost) {

@@ -2,12 +2,15 @@
 //! it is in the new one. The proof comes from this node's own history, in the commit that leaves the
 //! version. It is never taken from a verdict or from the peer.
 
+use std::ops::Range;
+
 use twinvol_store::{BlockSet, Record, Set, SetOp, VersionId};
 
 use super::catalogue::{Copy, Listing, MAX_DOUBT_COPIES};
 use super::progress::{Doubt, Finding, Replica, blocks_of};
 use super::state::Versions;
 use crate::api::{Act, CopyId, Notice};
+use crate::change::overlap;
 use crate::history::Tip;
 
 /// The volume or the replica, on its way out.
@@ -87,12 +90,7 @@ impl Versions {
         let is_whole = self.set(Set::Missing(version)).is_empty();
         self.clear(Set::Missing(version));
 
-        let is_same =
-            |other: &Tip| self.history.contains(other, &tip) && self.history.contains(&tip, other);
-        let mut unfetched =
-            self.catalogue.copies().iter().filter(|copy| is_whole && copy.version.is_none());
-        if let Some(copy) = unfetched.find(|copy| copy.listing.tip.as_ref().is_some_and(is_same)) {
-            let id = copy.listing.id;
+        if let Some(id) = self.unfetched_copy_of(&tip).filter(|_| is_whole) {
             self.catalogue
                 .change(&mut self.store, id, |it| (it.version, it.lost) = (Some(version), false));
             return id;
@@ -131,10 +129,48 @@ impl Versions {
             created_unix_seconds: self.unix_time().as_secs(),
             tip: Some(old.tip),
         };
-        let version = self.store.branch(old.version);
-        self.clear(Set::Changed(version));
-        self.edit(Set::Changed(version), SetOp::Union, blocks);
+        let version = self.branch_as_copy(old.version, blocks);
         self.list(listing, Some(version));
+    }
+
+    /// The peer has done that with the same version, so this node need not fetch the copy.
+    pub(super) fn share_suspect(&mut self, old: &Leaving, blocks: BlockSet) {
+        if let Some(id) = self.unfetched_copy_of(&old.tip).filter(|_| !blocks.is_empty()) {
+            let version = self.branch_as_copy(old.version, blocks);
+            self.catalogue
+                .change(&mut self.store, id, |it| (it.version, it.lost) = (Some(version), false));
+        }
+    }
+
+    fn branch_as_copy(&mut self, of: VersionId, own_blocks: BlockSet) -> VersionId {
+        let version = self.store.branch(of);
+        self.clear(Set::Changed(version));
+        self.edit(Set::Changed(version), SetOp::Union, own_blocks);
+        version
+    }
+
+    fn unfetched_copy_of(&self, tip: &Tip) -> Option<CopyId> {
+        let is_same =
+            |other: &Tip| self.history.contains(other, tip) && self.history.contains(tip, other);
+        let mut unfetched = self.catalogue.copies().iter().filter(|copy| copy.version.is_none());
+        unfetched
+            .find(|copy| copy.listing.tip.as_ref().is_some_and(is_same))
+            .map(|copy| copy.listing.id)
+    }
+
+    /// A write through the peer brings the peer's version of all the rest of its blocks. So it must
+    /// not come before the copy that a switch would make of the writes that may have been acknowledged.
+    pub(super) fn keep_suspects_in(&mut self, blocks: &Range<u32>) {
+        let is_suspect = |write: &&Doubt| write.finding == Finding::Suspect;
+        let suspects = self.progress.doubt.iter().filter(is_suspect);
+        if suspects.clone().any(|write| overlap(&write.blocks, blocks)) {
+            let blocks = blocks_of(suspects);
+            self.keep_suspect(self.leaving_volume(), blocks);
+            let kept =
+                self.progress.doubt.iter_mut().filter(|write| write.finding == Finding::Suspect);
+            kept.for_each(|write| write.finding = Finding::Unacknowledged);
+            self.save_progress();
+        }
     }
 
     fn make_doubt_copy(&mut self, from: VersionId, blocks: BlockSet, node: String) {

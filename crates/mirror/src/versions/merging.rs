@@ -91,6 +91,11 @@ impl Union {
         !versions.set(Set::Staged).is_empty()
     }
 
+    /// Some of this node's writes in flight give way.
+    pub(crate) fn displaces_ours(&self, versions: &Versions) -> bool {
+        !self.choose(versions, &self.ours.all()).from_replica.is_empty()
+    }
+
     pub(crate) fn has_suspects(&self) -> bool {
         !self.ours.suspect.is_empty() || !self.theirs.suspect.is_empty()
     }
@@ -145,9 +150,7 @@ impl Union {
         by: Means,
     ) -> Option<CopyId> {
         assert!(self.is_built() && self.overlaps(versions) == generation.is_some());
-        if !self.we_win {
-            self.keep_displaced(versions);
-        }
+        self.keep_displaced(versions);
         let replica = versions.progress.replica.take().expect("it is whole");
         let (ours, theirs) = (versions.leaving_volume(), versions.leaving_replica(replica));
         let (winner, loser) = if self.we_win { (ours, theirs) } else { (theirs, ours) };
@@ -195,14 +198,19 @@ impl Union {
         let theirs =
             self.theirs.all().without(&self.choose(versions, &self.theirs.all()).from_replica);
         let sides = [
-            (versions.leaving_volume(), &self.ours, ours, self.overlaps(versions)),
-            (versions.leaving_replica(replica), &self.theirs, theirs, false),
+            (versions.leaving_volume(), &self.ours, ours, !self.we_win),
+            (versions.leaving_replica(replica), &self.theirs, theirs, self.we_win),
         ];
-        for (side, in_flight, displaced, becomes_a_copy) in sides {
+        for (side, in_flight, displaced, is_losers) in sides {
             let suspect = displaced.intersection(&in_flight.suspect);
-            versions.keep_doubtful(&side, displaced.without(&suspect));
-            if !becomes_a_copy {
-                versions.keep_suspect(side, suspect);
+            if !self.we_win {
+                versions.keep_doubtful(&side, displaced.without(&suspect));
+            }
+            match (is_losers && self.overlaps(versions), self.we_win) {
+                // All of that version becomes a copy anyway.
+                (true, _) => {}
+                (false, true) => versions.share_suspect(&side, suspect),
+                (false, false) => versions.keep_suspect(side, suspect),
             }
         }
     }

@@ -105,6 +105,9 @@ impl Versions {
         generation: &Generation,
         to: Destination,
     ) {
+        if to == Destination::Through {
+            self.keep_suspects_in(&change.blocks());
+        }
         let (open, blocks) = (self.open_generation(generation), change.blocks());
         let (volume, replica) = (self.volume(), self.replica());
         let replica = || replica.expect("a follower that has not switched has a replica");
