@@ -224,6 +224,10 @@ impl Oracle {
                 (false, false) => Listed::Incomplete,
             };
             self.nodes[side].listed.insert(copy.id, listed);
+            // A crash has taken back the commit that made a copy of it.
+            if let Some(image) = self.copies.get_mut(&copy.id).filter(|_| copy.replica) {
+                image.is_ambiguous = true;
+            }
         }
         // A volume that is left becomes a new copy, or this node's version of an equal one.
         let is_new = |copy: &&CopyInfo| !copy.replica && !self.copies.contains_key(&copy.id);
@@ -330,7 +334,7 @@ impl Oracle {
         let version = std::mem::replace(&mut watched.disk.volume, next);
         watched.disk.before.push((copy, version.clone()));
         watched.changed_at = self.tick;
-        let own = version.has.without(&watched.disk.volume.may_have);
+        let own = version.has.without(&watched.disk.volume.may_have).without(&watched.disk.settled);
         if let Some(copy) = copy {
             let image = Image { version, made: self.tick, own, ..Image::default() };
             self.copies.entry(copy).or_insert(image).loser = Some(side);

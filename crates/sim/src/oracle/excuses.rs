@@ -1,18 +1,27 @@
 //! Everything that the oracle lets pass, and why no pair of nodes could do better. Each excuse ends
 //! with its cause: none outlasts the fault, or the version of a block, that it is about.
 //!
-//! | | What is excused | Why it cannot be avoided |
-//! |---|---|---|
-//! | 1 | A write that was not acknowledged may or may not have happened | The fault can come between the disk and the reply |
-//! | 2 | A replaced disk owes only what its backup did (`Owed`) | The rest went with the hardware. The *other* disk still owes all that it did |
-//! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or was bypassed by an earlier process | Nothing on the disk says so, and promise 2 forbids waiting |
-//! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay |
-//! | 5 | An abandoned write that its node had read may land after the peer's mirrored ones | It may have left before the news that its client had |
-//! | 6 | [`Oracle::passing_for_in_flight`] | A rollback and a crash leave the same bytes |
-//! | 7 | [`Oracle::may_copy_unasked`] | The same; and a replica whose source is gone must go somewhere |
-//! | 8 | [`Oracle::history_may_prove_nothing`] | Histories are bounded, and an operator's choice is in no ancestor |
-//! | 9 | [`Oracle::has_room_for_replica`] | A full disk takes nothing, and a depot must go on selling |
-//! | 10 | [`Oracle::excuses`]: errors | Each says why |
+//! | | What is excused | Why it cannot be avoided | Where |
+//! |---|---|---|---|
+//! | 1 | A write that was not acknowledged may or may not have happened | The fault can come between the disk and the reply | `Version::may_have` |
+//! | 2 | A replaced disk owes only what its backup did. The other disk still owes all that it did | The rest went with the hardware | `Owed` |
+//! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or an earlier process wrote past it as a guest | Nothing on the disk says so, and promise 2 forbids waiting | `Oracle::served` |
+//! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay | `Oracle::peers` |
+//! | 5 | An abandoned write that is already on the link may land after one of the peer's | The news that its client has gone travels behind it | `Oracle::overtakes` |
+//! | 6 | A node gives up its last mirrored writes, for an ordinary copy, to a peer that was rolled back and has other writes | A rollback and a crash leave the same bytes | [`Oracle::passing_for_in_flight`] |
+//! | 7 | An ordinary copy is made unasked after a restart with writes in flight, a replaced disk or a promotion | The same; and a replica whose source is gone must be kept | [`Oracle::may_copy_unasked`] |
+//! | 8 | A divergence with one idle side, or a comparison of all data, after a promotion, a restore or a long history | Histories are bounded, and a decision is in no backup's | [`Oracle::history_may_prove_nothing`], [`Oracle::marks_may_be_void`] |
+//! | 9 | A divergence over a guest's write that both nodes then applied alone | Neither can learn that the other did | `Oracle::forwarded` |
+//! | 10 | A diverged node acknowledges from one disk while the other is full, hung or failed | That disk takes nothing, and a depot must go on selling | [`Oracle::has_room_for_replica`] |
+//! | 11 | A connection is closed, if it has been served through the peer or has read a write in doubt | It would otherwise see a block go back | `Client::ahead_since` |
+//! | 12 | A connection sees a block go back when an operator replaces the volume | The operator asked to keep it open | `Oracle::overruled_at` |
+//! | 13 | One version of a block is unreadable, if it was damaged and no sound copy is in reach | No disk can read it | [`Damage`] |
+//! | 14 | A request fails | Each case says why | [`Oracle::excuses`] |
+//!
+//! There are also two things that cannot be seen from outside. A pair that merges by itself says only
+//! `resyncing`, so until it is connected each node may or may not show the other's writes. And a copy
+//! that no operator asked for is not known cell by cell: it must never change, and with the other
+//! versions on its disk it must hold all that the disk owes.
 
 use bytes::Bytes;
 use twinvol_mirror::{Command, Export, Problem, RequestError, State};
@@ -128,6 +137,10 @@ impl Oracle {
         self.damage.push(Damage { side, block, values, has_spare });
     }
 
+    pub(crate) fn was_ever_damaged(&self, block: u32) -> bool {
+        self.damage.iter().any(|damage| self.layout.blocks[damage.block] == block)
+    }
+
     pub(crate) fn may_refuse_to_open(&self, side: Side) -> bool {
         self.nodes[side].disk.records_damaged
     }
@@ -211,7 +224,7 @@ impl Oracle {
     }
 
     /// Every generation has a write.
-    pub(crate) fn may_have_forgotten(&self) -> bool {
+    pub(super) fn may_have_forgotten(&self) -> bool {
         self.writes.next_id() as usize > self.config.history_generations
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use twinvol_mirror::{Command, Freshness, LinkId, Node, Rule, State};
+use twinvol_mirror::{Command, Freshness, LinkId, Node, Problem, Rule, State};
 use twinvol_store::BLOCK_BYTES;
 
 use super::excuses::Damage;
@@ -135,6 +135,18 @@ impl Oracle {
             self.accepted(side);
         } else if status.rule == Some(Rule::BothNew) && !behind && !was.through_peer {
             self.founds_volume(side);
+        }
+        use Rule::{NoCurrentSource, NoSharedHistory, OtherSize, OtherVolume, SameNode};
+        if let Some(NoCurrentSource | NoSharedHistory | OtherSize | OtherVolume | SameNode) =
+            status.rule
+        {
+            let is_refused =
+                sight.node.problems().iter().any(|(it, _)| *it == Problem::MirroringRefused);
+            assert!(
+                !is_refused || self.may_lack_a_source(),
+                "{side} refuses its peer: {:?}",
+                status.rule
+            );
         }
         if has_link {
             self.check_resync_size(side, status.counters.resync_bytes_sent_total);
@@ -369,7 +381,7 @@ impl Oracle {
                 if watched.claims.guest {
                     self.forwarded.extend(write.pieces());
                 }
-                if !watched.claims.connected {
+                if !watched.claims.connected && write.awaited_until == NEVER {
                     let overwritten =
                         |it: &&mut Damage| blocks_of(&write.cells).contains(&it.block);
                     self.damage.iter_mut().filter(overwritten).for_each(|it| it.has_spare = false);

@@ -194,8 +194,7 @@ impl Oracle {
         let is_ahead = |request: &Pending| {
             let blocks = blocks_of(&request.cells);
             let shares_block = |it: Range<usize>| it.start < blocks.end && blocks.start < it.end;
-            let mut in_doubt =
-                self.writes.since(watched.disk.confirmed).filter(|it| it.is_in_doubt());
+            let mut in_doubt = self.writes.since(watched.disk.confirmed);
             watched.through_peer.since(request.began)
                 || (watched.not_connected.since(request.began)
                     && request.write.is_none()
@@ -208,12 +207,15 @@ impl Oracle {
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {
         let (claims, pieces) = (self.nodes[side].claims, self.writes[id].pieces());
+        let is_outdated = self.nodes[side].outdated.holds() || self.is_blank(side);
         // A guest's reply may still be waiting for its own disk when the link goes.
-        let is_guest = claims.guest || (!claims.sharing && self.nodes[side].outdated.holds());
+        let is_guest = claims.guest || (!claims.sharing && is_outdated);
         let on_both_disks = !is_guest
             && (claims.sharing || (claims.diverged && self.has_room_for_replica(side.peer())));
         let is_connected = claims.sharing && self.nodes.iter().any(|node| node.claims.connected);
         let in_both_volumes = claims.connected || claims.through_peer || is_connected;
+        let was_awaited = claims.sharing || self.counted.contains(pieces.start);
+        assert!(was_awaited, "{side} applies w{id} alone, though its client had gone before");
         self.writes[id].acknowledged = true;
         self.counted.extend(pieces.clone());
 

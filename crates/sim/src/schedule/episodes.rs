@@ -82,7 +82,18 @@ impl Schedule {
             self.ask(side.peer(), REQUESTS, 0..3);
             self.wait_until(|world| world.oracle.unanswered(side).is_none());
         }
-        self.later(&[Mend::Repair(side), Mend::Room(side), Mend::Disk(side)]);
+        let mut mends = [Mend::Repair(side), Mend::Room(side), Mend::Disk(side)];
+        if self.rng.u8(..3) > 0 {
+            return self.later(&mends);
+        }
+        // The disk comes back while the peer is away.
+        self.separate();
+        self.rng.shuffle(&mut mends);
+        mends.into_iter().for_each(|mend| self.mend(mend));
+        self.ask(side, &[Act::Read], 2..6);
+        self.world.run_for(self.world.setup.config.peer_search);
+        self.wait_until(|world| world.oracle.unanswered(side).is_none());
+        self.world.heal_link();
     }
 
     /// A resync's target has no room for the replica, so an operator empties its volume.

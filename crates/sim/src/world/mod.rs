@@ -429,16 +429,21 @@ impl World {
             Effect::Disconnect(client) => self.disconnect(side, Some(client)),
             Effect::Notice(notice) => {
                 self.trace(format_args!("{side} {notice:?}"));
-                let is_garbled =
-                    matches!(notice, Notice::LinkLost { cause: LinkLoss::BadMessage, .. });
-                assert!(
-                    !is_garbled || self.oracle.may_have_forgotten(),
-                    "{side} takes its peer's message for a bad one"
-                );
+                self.check_complaint(side, &notice);
                 self.coverage.notice(&notice);
                 self.notices.push((side, notice));
             }
         }
+    }
+
+    /// No promise rests on a notice, but these two show a mistake that a node has then hidden.
+    fn check_complaint(&self, side: Side, notice: &Notice) {
+        let is_founded = match *notice {
+            Notice::LinkLost { cause: LinkLoss::BadMessage, .. } => false,
+            Notice::Damaged { block, .. } => self.oracle.was_ever_damaged(block),
+            _ => true,
+        };
+        assert!(is_founded, "{side} complains of a fault that nobody injected: {notice:?}");
     }
 
     /// Looks at what a power loss would leave now: only what is synced, or some of the rest too.
