@@ -1,6 +1,8 @@
 //! What a node is made of, whatever its link is doing. Each part keeps its own state to itself. Only
 //! the node and its session see them all, and they hand each part just the others that it needs.
 
+use std::collections::BTreeSet;
+
 use twinvol_store::OpenError;
 
 use crate::api::RequestError::{self, Replaced};
@@ -48,5 +50,12 @@ impl Parts {
         self.writes.fail_queued(&mut self.out, Replaced);
         self.reads.fail(&mut self.out, None, Replaced);
         self.out.effects.push(Effect::DisconnectClients);
+    }
+
+    pub(crate) fn close_clients(&mut self, clients: BTreeSet<ClientId>) {
+        for client in clients {
+            self.drop_client(client, Replaced);
+            self.out.effects.push(Effect::Disconnect(client));
+        }
     }
 }

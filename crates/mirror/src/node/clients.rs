@@ -2,12 +2,10 @@
 //!
 //! What then happens to a request is in `requests`.
 
-use std::collections::BTreeSet;
-
 use twinvol_store::Set;
 
 use super::state::{DiskHealth, Node, Phase};
-use crate::api::{ClientId, Effect, Export, LinkLoss, Request, RequestError};
+use crate::api::{Effect, Export, LinkLoss, Request, RequestError};
 use crate::change::{Body, Span};
 use crate::parts::Parts;
 use crate::requests::{Caller, Origin, Read, Route, Source, Wants};
@@ -114,14 +112,8 @@ impl Node {
             return;
         }
         let asking = reads.waiting_clients().chain(writes.queued_clients());
-        self.close_clients(asking.filter(|it| reads.ahead().contains(it)).collect());
-    }
-
-    pub(super) fn close_clients(&mut self, clients: BTreeSet<ClientId>) {
-        for client in clients {
-            self.parts.drop_client(client, RequestError::Replaced);
-            self.parts.out.effects.push(Effect::Disconnect(client));
-        }
+        let ahead = asking.filter(|it| reads.ahead().contains(it)).collect();
+        self.parts.close_clients(ahead);
     }
 
     /// On an exclusive volume that is behind. True if writes must wait for the switch.
@@ -195,6 +187,14 @@ impl Node {
                 if is_pinned && read.origin.client().is_some_and(|it| hold.is_holder(it)) =>
             {
                 Source::Local(versions.volume())
+            }
+            // An operator who peeks means this node's own volume, even while clients get the peer's.
+            Export::Volume
+                if volume == Source::Peer && matches!(read.origin, Origin::Operator(_)) =>
+            {
+                let own =
+                    Some(Source::Local(versions.volume())).filter(|_| !versions.ledger().empty);
+                unusable.or(own).unwrap_or(Source::Fail(RequestError::Unavailable))
             }
             Export::Volume => volume,
             Export::Frozen(number) => {

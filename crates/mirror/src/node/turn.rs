@@ -94,7 +94,8 @@ impl Node {
         self.serve_clients();
         self.background();
         self.finish_commands();
-        let Parts { versions, out, .. } = &mut self.parts;
+        let Parts { versions, out, reader, writes, .. } = &mut self.parts;
+        reader.ask_peer(out, writes.applied(), writes.completed());
         effects.extend(versions.take_notices().map(Effect::Notice));
         effects.append(&mut out.effects);
         effects.extend(versions.poll().map(|(id, op)| Effect::Disk { id, op }));

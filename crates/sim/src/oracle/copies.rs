@@ -10,7 +10,7 @@ use twinvol_mirror::{
 use super::requests::{Ask, Pending};
 use super::version::Version;
 use super::writes::{Pieces, Tick};
-use super::{Oracle, Owed};
+use super::{Oracle, Owed, Sight};
 use crate::Side;
 use crate::content::{CELLS, WriteId};
 
@@ -36,6 +36,7 @@ pub(super) struct Image {
 /// How a node lists a copy.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Listed {
+    Doubt,
     Whole,
     Incomplete,
     /// It changes whenever it is fed, so only the audit says what it must hold.
@@ -113,8 +114,12 @@ impl Oracle {
         self.releases.get(&copy).is_some_and(|&releases| releases > 0)
     }
 
+    pub(crate) fn asked_to(&self, side: Side, id: CommandId) -> &Command {
+        self.nodes[side].commands.get(&id).expect("one answer for each command")
+    }
+
     pub(crate) fn answer(&mut self, side: Side, id: CommandId, result: &Result<Answer, Refusal>) {
-        let command = self.nodes[side].commands.remove(&id).expect("one answer for each command");
+        let command = self.nodes[side].commands.remove(&id).expect("it was asked for");
         let known = Some(result).filter(|result| !match result {
             Err(Refusal::Interrupted) => true,
             // The disk has failed under the commit.
@@ -143,8 +148,7 @@ impl Oracle {
         let freezing = self.nodes[side].freezing.remove(&id);
         let promoting =
             self.nodes[side].promoting.take_if(|_| matches!(command, Command::Promote { .. }));
-        let emptying =
-            matches!(command, Command::Empty) && std::mem::take(&mut self.nodes[side].emptying);
+        let emptying = self.nodes[side].emptying.remove(&id);
         match (command, result) {
             (
                 Command::Resolve(order) | Command::ResolveExactly(order, _),
@@ -167,12 +171,12 @@ impl Oracle {
                     self.nodes[side.peer()].disk.somewhere.add(&somewhere);
                 }
                 self.throw_volume_away(side);
-                (self.nodes[side].disk.empty, self.since_level.replacement) = (true, true);
+                self.nodes[side].disk.empty = true;
             }
             (Command::Empty, None) if emptying => {
                 let disk = &mut self.nodes[side].disk;
                 (disk.somewhere, disk.volume.has) = Default::default();
-                (disk.empty, self.since_level.replacement) = (true, true);
+                disk.empty = true;
             }
             (Command::Freeze, Some(Ok(Answer::Frozen(Export::Frozen(number))))) => {
                 let mut version = freezing.expect("it was asked for");
@@ -209,7 +213,8 @@ impl Oracle {
     }
 
     /// Takes note of new copies and of switches, and checks that the other copies are still there.
-    pub(super) fn check_copies(&mut self, side: Side, node: &Node, was_sent_away: bool) {
+    pub(super) fn check_copies(&mut self, side: Side, sight: &Sight) {
+        let node = sight.node;
         let before = std::mem::take(&mut self.nodes[side].listed);
         let copies = node.copies();
         for copy in &copies {
@@ -219,6 +224,10 @@ impl Oracle {
                 (false, false) => Listed::Incomplete,
             };
             self.nodes[side].listed.insert(copy.id, listed);
+            // A crash has taken back the commit that made a copy of it.
+            if let Some(image) = self.copies.get_mut(&copy.id).filter(|_| copy.replica) {
+                image.is_ambiguous = true;
+            }
         }
         // A volume that is left becomes a new copy, or this node's version of an equal one.
         let is_new = |copy: &&CopyInfo| !copy.replica && !self.copies.contains_key(&copy.id);
@@ -231,7 +240,7 @@ impl Oracle {
         };
         let left = new.iter().copied().rfind(|copy| copy.node == side.name());
         let left = left.or(known.into_iter().find(was_filled)).map(|copy| copy.id);
-        if was_sent_away && self.is_promoting(side) && !self.nodes[side].disk_went_back {
+        if sight.evicts && self.is_promoting(side) && !self.nodes[side].disk_went_back {
             self.promoted(side, left);
         } else if let Some(left) = left.filter(|_| self.nodes[side].claims.diverged) {
             self.lost(side, left);
@@ -248,10 +257,13 @@ impl Oracle {
                 assert!(self.had_writes_in_flight(), "{side} makes a doubt copy with no doubt");
                 self.copies.insert(id, self.unknown());
             }
-            self.nodes[side].listed.insert(id, Listed::Whole);
+            self.nodes[side].listed.insert(id, Listed::Doubt);
         }
         for (id, listed) in before {
             let is_kept = self.nodes[side].listed.contains_key(&id) || listed == Listed::Replica;
+            if !is_kept && listed == Listed::Doubt && sight.now >= self.config.doubt_copy_lifetime {
+                *self.releases.entry(id).or_default() += 1;
+            }
             assert!(is_kept || self.is_released(id), "{side} drops copy {id} unasked");
         }
     }
@@ -274,10 +286,11 @@ impl Oracle {
         if merges.contains(&false) {
             next.has.keep(&winners.has);
         } else {
-            // It gives way only in blocks that the winner wrote too, or may pass for having written.
-            let in_flight = self.writes.since(0).filter(|write| write.interrupted);
-            let common = next.has.without(&in_flight.flat_map(|write| write.pieces()).collect());
-            let written = winners.may_have.without(&common).without(&watched.disk.settled);
+            // It gives way only in blocks that the winner wrote too.
+            let mut written = winners.may_have.clone();
+            if !self.marks_may_be_void() {
+                written = written.without(&next.has).without(&watched.disk.settled);
+            }
             let blocks = written.iter().map(|piece| self.writes.locate(piece).1 / CELLS);
             let blocks = BTreeSet::from_iter(blocks).into_iter();
             let overlap: Pieces = blocks.flat_map(|block| self.writes.pieces_in(block)).collect();
@@ -298,6 +311,7 @@ impl Oracle {
     fn promoted(&mut self, side: Side, copy: Option<CopyId>) {
         self.accepted(side);
         let watched = &mut self.nodes[side];
+        watched.link.inspect(|_| self.link.parted[side] = Some(watched.disk.clone()));
         let mut next = watched.promoting.clone().expect("the caller saw it");
         if copy.is_some() {
             next.has.keep(&watched.disk.volume.has);
@@ -320,7 +334,7 @@ impl Oracle {
         let version = std::mem::replace(&mut watched.disk.volume, next);
         watched.disk.before.push((copy, version.clone()));
         watched.changed_at = self.tick;
-        let own = version.has.without(&watched.disk.volume.may_have);
+        let own = version.has.without(&watched.disk.volume.may_have).without(&watched.disk.settled);
         if let Some(copy) = copy {
             let image = Image { version, made: self.tick, own, ..Image::default() };
             self.copies.entry(copy).or_insert(image).loser = Some(side);

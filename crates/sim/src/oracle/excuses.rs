@@ -1,18 +1,27 @@
 //! Everything that the oracle lets pass, and why no pair of nodes could do better. Each excuse ends
 //! with its cause: none outlasts the fault, or the version of a block, that it is about.
 //!
-//! | | What is excused | Why it cannot be avoided |
-//! |---|---|---|
-//! | 1 | A write that was not acknowledged may or may not have happened | The fault can come between the disk and the reply |
-//! | 2 | A replaced disk owes only what its backup did (`Owed`) | The rest went with the hardware. The *other* disk still owes all that it did |
-//! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or was bypassed by an earlier process | Nothing on the disk says so, and promise 2 forbids waiting |
-//! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay |
-//! | 5 | An abandoned write that its node had read may land after the peer's mirrored ones | It may have left before the news that its client had |
-//! | 6 | [`Oracle::passing_for_in_flight`] | A rollback and a crash leave the same bytes |
-//! | 7 | [`Oracle::may_copy_unasked`] | The same; and a replica whose source is gone must go somewhere |
-//! | 8 | [`Oracle::history_may_prove_nothing`] | Histories are bounded, and an operator's choice is in no ancestor |
-//! | 9 | [`Oracle::has_room_for_replica`] | A full disk takes nothing, and a depot must go on selling |
-//! | 10 | [`Oracle::excuses`]: errors | Each says why |
+//! | | What is excused | Why it cannot be avoided | Where |
+//! |---|---|---|---|
+//! | 1 | A write that was not acknowledged may or may not have happened | The fault can come between the disk and the reply | `Version::may_have` |
+//! | 2 | A replaced disk owes only what its backup did. The other disk still owes all that it did | The rest went with the hardware | `Owed` |
+//! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or an earlier process wrote past it as a guest | Nothing on the disk says so, and promise 2 forbids waiting | `Oracle::served` |
+//! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay | `Oracle::peers` |
+//! | 5 | An abandoned write that is already on the link may land after one of the peer's | The news that its client has gone travels behind it | `Oracle::overtakes` |
+//! | 6 | A node gives up its last mirrored writes, for an ordinary copy, to a peer that was rolled back and has other writes | A rollback and a crash leave the same bytes | [`Oracle::passing_for_in_flight`] |
+//! | 7 | An ordinary copy is made unasked after a restart with writes in flight, a replaced disk or a promotion | The same; and a replica whose source is gone must be kept | [`Oracle::may_copy_unasked`] |
+//! | 8 | A divergence with one idle side, or a comparison of all data, after a promotion, a restore or a long history | Histories are bounded, and a decision is in no backup's | [`Oracle::history_may_prove_nothing`], [`Oracle::marks_may_be_void`] |
+//! | 9 | A divergence over a guest's write that both nodes then applied alone | Neither can learn that the other did | `Oracle::forwarded` |
+//! | 10 | A diverged node acknowledges from one disk while the other is full, hung or failed | That disk takes nothing, and a depot must go on selling | [`Oracle::has_room_for_replica`] |
+//! | 11 | A connection is closed, if it has been served through the peer or has read a write in doubt | It would otherwise see a block go back | `Client::ahead_since` |
+//! | 12 | A connection sees a block go back when an operator replaces the volume | The operator asked to keep it open | `Oracle::overruled_at` |
+//! | 13 | One version of a block is unreadable, if it was damaged and no sound copy is in reach | No disk can read it | [`Damage`] |
+//! | 14 | A request fails | Each case says why | [`Oracle::excuses`] |
+//!
+//! There are also two things that cannot be seen from outside. A pair that merges by itself says only
+//! `resyncing`, so until it is connected each node may or may not show the other's writes. And a copy
+//! that no operator asked for is not known cell by cell: it must never change, and with the other
+//! versions on its disk it must hold all that the disk owes.
 
 use bytes::Bytes;
 use twinvol_mirror::{Command, Export, Problem, RequestError, State};
@@ -21,7 +30,7 @@ use super::copies::Listed;
 use super::requests::{Ask, Pending};
 use super::version::Version;
 use super::writes::{NEVER, Pieces, Tick, Write};
-use super::{Oracle, Owed, Sight};
+use super::{Oracle, Owed, Sight, Watched};
 use crate::Side;
 use crate::content::{self, CELLS, WriteId, blocks_of};
 
@@ -62,6 +71,12 @@ pub(super) struct Damage {
     pub(super) values: [WriteId; CELLS],
     /// The other disk has a sound copy.
     pub(super) has_spare: bool,
+}
+
+impl Watched {
+    pub(super) fn is_troubled_since(&self, tick: Tick) -> bool {
+        [self.failed, self.full, self.hung].iter().any(|spell| spell.since(tick))
+    }
 }
 
 /// What the world tells the oracle of its faults.
@@ -122,6 +137,10 @@ impl Oracle {
         self.damage.push(Damage { side, block, values, has_spare });
     }
 
+    pub(crate) fn was_ever_damaged(&self, block: u32) -> bool {
+        self.damage.iter().any(|damage| self.layout.blocks[damage.block] == block)
+    }
+
     pub(crate) fn may_refuse_to_open(&self, side: Side) -> bool {
         self.nodes[side].disk.records_damaged
     }
@@ -133,29 +152,36 @@ impl Oracle {
 
     pub(super) fn note_spells(&mut self, side: Side, sight: &Sight, state: State) {
         let (evicting, tick) = (self.is_evicting(side), self.tick);
+        let is_followed = self.nodes[side.peer()].claims.through_peer;
         let watched = &mut self.nodes[side];
         watched.peer_is_frozen = sight.peer_is_frozen;
+        let says = |problem| sight.node.problems().iter().any(|(it, _)| *it == problem);
+        watched.says_hung.set(state == State::Failed && says(Problem::DiskHung), tick);
         watched.says_failed.set(state == State::Failed, tick);
         watched.through_peer.set(watched.claims.through_peer, tick);
+        // A peer that is behind cannot stand in for this node's disk.
+        if is_followed {
+            watched.on_its_own.set(true, tick);
+        }
         watched.evicting.set(evicting | std::mem::take(&mut watched.disk_went_back), tick);
         watched.not_connected.set(state != State::Connected, tick);
-        let is_troubled =
-            [watched.failed, watched.full, watched.hung].iter().any(|s| s.since(tick));
+        let is_troubled = watched.is_troubled_since(tick);
         assert!(
             is_troubled || state != State::Failed,
             "{side} has failed, but its disk has not: {:?}",
             sight.node.problems()
         );
         if is_troubled && sight.disk_is_sound && state != State::Failed {
-            let is_full = sight.node.problems().iter().any(|(it, _)| *it == Problem::DiskFull);
-            watched.full.set(is_full && watched.full.since(tick), tick);
+            watched.full.set(says(Problem::DiskFull) && watched.full.since(tick), tick);
             watched.failed.set(false, tick);
             watched.hung.set(false, tick);
         }
-        let is_told_to_empty = watched.commands.values().any(|it| matches!(it, Command::Empty));
-        watched.emptying |= is_told_to_empty
-            && watched.full.since(tick - 1)
-            && watched.through_peer.since(tick - 1);
+        if watched.full.since(tick - 1) && watched.through_peer.since(tick - 1) {
+            for (&id, _) in watched.commands.iter().filter(|(_, it)| matches!(it, Command::Empty)) {
+                watched.emptying.insert(id);
+                (self.since_level.replacement, self.replaced_at) = (true, tick);
+            }
+        }
         let has_writes = watched.requests.values().any(|pending| pending.write.is_some());
         watched.disk.bypassed |= watched.claims.guest && has_writes;
     }
@@ -198,13 +224,12 @@ impl Oracle {
     }
 
     /// Every generation has a write.
-    pub(crate) fn may_have_forgotten(&self) -> bool {
+    pub(super) fn may_have_forgotten(&self) -> bool {
         self.writes.next_id() as usize > self.config.history_generations
     }
 
     pub(super) fn has_room_for_replica(&self, side: Side) -> bool {
-        let watched = &self.nodes[side];
-        ![watched.failed, watched.full, watched.hung].iter().any(|it| it.since(self.link.began))
+        !self.nodes[side].is_troubled_since(self.link.began)
     }
 
     /// The damage to what `block` may hold in `version`.
@@ -234,16 +259,20 @@ impl Oracle {
             RequestError::DiskFailed => disk_is_out && has_no_other_disk,
             // The peer's disk may be the only one with the newest data.
             RequestError::NoSpace => {
-                let peer_is_full = peer.full.since(began) && watched.through_peer.since(began);
+                let peer_is_full = peer.full.since(began)
+                    && watched.through_peer.since(self.link.began)
+                    && watched.not_connected.since(began);
                 (watched.full.since(began) && has_no_other_disk) || peer_is_full
             }
             // Nobody is there to see it.
             RequestError::Abandoned => self.clients[&request.client].gone,
             // The operator asked for it, or this client would see a block go back, and is closed.
             RequestError::Replaced => {
-                let is_ahead = self.clients[&request.client].may_be_ahead;
-                (export == Export::Volume && watched.evicting.since(began))
-                    || (is_ahead && watched.on_its_own.since(began))
+                let is_ahead = self.clients[&request.client].ahead_since.is_some_and(|since| {
+                    watched.on_its_own.since(began)
+                        || self.overruled_at.max(self.replaced_at) > since
+                });
+                is_ahead || (export == Export::Volume && watched.evicting.since(began))
             }
             // Applying it might undo a later write. A bitmap says neither when nor by whom.
             RequestError::Overtaken => {
@@ -264,7 +293,7 @@ impl Oracle {
                 (Export::Volume, _) => false,
                 (Export::Copy(id), _) => {
                     let is_listed = request.listed.is_some() && watched.listed.contains_key(&id);
-                    !is_listed || disk_is_out || self.is_released(id)
+                    !is_listed || watched.says_failed.since(began) || self.is_released(id)
                 }
                 (_, image) => {
                     image.is_none_or(|image| image.freezes == 0 || self.was_full(image.made))
@@ -287,7 +316,7 @@ impl Oracle {
                     // A full disk keeps only what is nowhere else.
                     let is_given_up = self.was_full(image.made) && !blocks().all(is_own);
                     is_elsewhere
-                        || disk_is_out
+                        || watched.says_failed.since(began)
                         || image.is_ambiguous
                         || is_given_up
                         || blocks().any(|block| self.damage_in(block, &image.version).count() > 0)

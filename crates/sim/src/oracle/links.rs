@@ -1,8 +1,9 @@
 //! The states that a node claims, and what may pass between the two volumes in each.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use twinvol_mirror::{Command, Freshness, LinkId, Node, Rule, State};
+use twinvol_mirror::{Command, Freshness, LinkId, Node, Problem, Rule, State};
 use twinvol_store::BLOCK_BYTES;
 
 use super::excuses::Damage;
@@ -25,6 +26,7 @@ pub(crate) struct Sight<'a> {
     pub(crate) disk_is_sound: bool,
     /// The other process has not run for longer than the link timeout.
     pub(crate) peer_is_frozen: bool,
+    pub(crate) now: Duration,
 }
 
 /// What `status` says.
@@ -59,7 +61,7 @@ pub(super) struct Link {
     /// It has taken in what was in flight on its peer.
     joined: [bool; 2],
     /// What a node that has let go of the link had then. Its peer may not know yet.
-    parted: [Option<Owed>; 2],
+    pub(super) parted: [Option<Owed>; 2],
     /// Its volume is no longer the one that was on this link.
     pub(super) left_behind: [bool; 2],
     /// See [`Oracle::passing_for_in_flight`].
@@ -81,7 +83,7 @@ impl Oracle {
         if held.is_none() && sight.link.is_some() {
             self.join_link(side, sight);
         }
-        self.check_copies(side, sight.node, sight.evicts);
+        self.check_copies(side, sight);
         let claims = self.read_claims(side, sight, state);
         if claims != was {
             self.widen_open_reads(side);
@@ -113,7 +115,7 @@ impl Oracle {
         let has_link = self.nodes[side].link.is_some();
         let is_accepting =
             self.nodes[side].commands.values().any(|it| matches!(it, Command::Accept));
-        let has_news = has_link || sight.replies || is_accepting;
+        let has_news = has_link || sight.replies || sight.evicts || is_accepting;
         if (state == State::Connected && was.connected) || !has_news {
             return was;
         }
@@ -133,6 +135,18 @@ impl Oracle {
             self.accepted(side);
         } else if status.rule == Some(Rule::BothNew) && !behind && !was.through_peer {
             self.founds_volume(side);
+        }
+        use Rule::{NoCurrentSource, NoSharedHistory, OtherSize, OtherVolume, SameNode};
+        if let Some(NoCurrentSource | NoSharedHistory | OtherSize | OtherVolume | SameNode) =
+            status.rule
+        {
+            let is_refused =
+                sight.node.problems().iter().any(|(it, _)| *it == Problem::MirroringRefused);
+            assert!(
+                !is_refused || self.may_lack_a_source(),
+                "{side} refuses its peer: {:?}",
+                status.rule
+            );
         }
         if has_link {
             self.check_resync_size(side, status.counters.resync_bytes_sent_total);
@@ -165,7 +179,7 @@ impl Oracle {
         assert!(!outdated || may_be_old, "{side} is outdated, but nobody replaced a disk");
         let is_old = matches!(rule, Some(Rule::OldDisk | Rule::OldDiskWrote));
         assert!(
-            !is_old || self.has_had_a_backup || self.rewritten || self.may_have_forgotten(),
+            !is_old || self.replaced_at > 0 || self.rewritten || self.may_have_forgotten(),
             "{side} finds an old disk, but none was put in"
         );
     }
@@ -217,7 +231,7 @@ impl Oracle {
             return;
         }
         let (tick, watched) = (self.tick(), &mut self.nodes[side]);
-        self.link.parted[side] = Some(watched.disk.clone());
+        self.link.parted[side].get_or_insert_with(|| watched.disk.clone());
         (watched.link, watched.changed_at) = (None, tick);
         watched.claims = Claims { behind: watched.claims.behind, ..Claims::default() };
         self.live.retain(|&id| {
@@ -264,7 +278,8 @@ impl Oracle {
         let may_be_ahead = |side: Side| {
             let Some(theirs) = self.peers(side) else { return true };
             let ours = &self.nodes[side].disk;
-            let mut news = ours.volume.may_have.without(&theirs.volume.has);
+            let mut news =
+                ours.volume.may_have.without(&theirs.volume.has.without(&self.forwarded));
             if self.since_level.replacement {
                 // A backup may hold a write that was in flight, and that its original then lost.
                 let mut settled = theirs.settled.clone();
@@ -313,6 +328,10 @@ impl Oracle {
         let is_behind = (was.through_peer || claims.through_peer) && !may_have_switched;
         let takes_writes = was.sharing || claims.sharing || self.link.has_followed[side.peer()];
         let mut theirs = peers.volume.clone();
+        let mut gives_way = Pieces::default();
+        if may_have_merged {
+            gives_way = self.passing_for_in_flight(&watched.disk, peers).without(&theirs.has);
+        }
         if is_behind {
             // Fetching never touches the volume. A write of part of a block brings the rest of it.
             let open = watched.requests.values().filter_map(|pending| pending.write);
@@ -336,6 +355,7 @@ impl Oracle {
         } else {
             disk.volume.receive(&theirs);
         }
+        disk.volume.has.remove(&gives_way);
         if has_switched {
             disk.volume.has.add(&theirs.has);
             disk.volume.has.remove(&self.link.waived);
@@ -358,7 +378,10 @@ impl Oracle {
             if write.side == side && write.over[side] == NEVER {
                 write.link = watched.link.or(write.link);
                 write.beneath.add(&beneath);
-                if !watched.claims.connected {
+                if watched.claims.guest {
+                    self.forwarded.extend(write.pieces());
+                }
+                if !watched.claims.connected && write.awaited_until == NEVER {
                     let overwritten =
                         |it: &&mut Damage| blocks_of(&write.cells).contains(&it.block);
                     self.damage.iter_mut().filter(overwritten).for_each(|it| it.has_spare = false);
@@ -387,6 +410,7 @@ impl Oracle {
         }
         if self.is_level() {
             self.since_level = SinceLevel::default();
+            let calm = calm && !self.nodes.iter().any(|node| node.is_troubled_since(self.tick));
             self.nodes.iter_mut().filter(|_| calm).for_each(|n| n.on_its_own.set(false, self.tick));
         }
     }

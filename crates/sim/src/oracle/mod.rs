@@ -85,6 +85,7 @@ struct Watched {
     hung: Spell,
     paused: Spell,
     says_failed: Spell,
+    says_hung: Spell,
     outdated: Spell,
     through_peer: Spell,
     not_connected: Spell,
@@ -100,8 +101,8 @@ struct Watched {
     freezing: BTreeMap<CommandId, Version>,
     /// The copy that it has been told to promote.
     promoting: Option<Version>,
-    /// It has been told to throw its volume away, and is in a state to obey.
-    emptying: bool,
+    /// The commands to throw its volume away that it has been in a state to obey.
+    emptying: BTreeSet<CommandId>,
 }
 
 /// What has happened since both nodes last said `connected`.
@@ -121,6 +122,8 @@ pub(crate) struct Oracle {
     live: Vec<WriteId>,
     /// Pieces that were open while their node was not mirroring, or that it acknowledged.
     counted: Pieces,
+    /// Pieces that were open on a guest. Its peer may have written them alone, whatever it did later.
+    forwarded: Pieces,
     /// Pieces that were acknowledged for one volume only.
     lone: Pieces,
     /// Those of them that were acknowledged with no link at all.
@@ -135,7 +138,8 @@ pub(crate) struct Oracle {
     orders: Vec<(CommandId, Resolution, Option<LinkId>)>,
     /// Some volume may have been made by a merge or a promotion.
     rewritten: bool,
-    has_had_a_backup: bool,
+    /// When a disk was last replaced, or 0.
+    replaced_at: Tick,
     /// When an operator last had a volume replaced.
     overruled_at: Tick,
     copies: BTreeMap<CopyId, Image>,
@@ -159,6 +163,7 @@ impl Oracle {
             writes: Writes::new(setup.layout.blocks.len()),
             live: Vec::new(),
             counted: Pieces::default(),
+            forwarded: Pieces::default(),
             lone: Pieces::default(),
             unlinked: Pieces::default(),
             clients: BTreeMap::new(),
@@ -168,7 +173,7 @@ impl Oracle {
             rounds: [0; 4],
             orders: Vec::new(),
             rewritten: setup.config.auto_merge,
-            has_had_a_backup: false,
+            replaced_at: 0,
             overruled_at: 0,
             copies: BTreeMap::new(),
             releases: BTreeMap::new(),
@@ -239,7 +244,7 @@ impl Oracle {
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Owed>) {
         self.nodes[side].disk = backup.unwrap_or_else(|| Owed { empty: true, ..Owed::default() });
         let is_second = std::mem::replace(&mut self.since_level.replacement, true);
-        self.has_had_a_backup = true;
+        self.replaced_at = self.tick();
         self.link.left_behind[side] = true;
         self.damage.iter_mut().for_each(|damage| damage.has_spare = false);
         for copy in self.copies.values_mut() {

@@ -36,8 +36,8 @@ pub(super) struct Pending {
 #[derive(Default)]
 pub(super) struct Client {
     pub(super) gone: bool,
-    /// It may have seen something that its node's volume lacks, or will not keep.
-    pub(super) may_be_ahead: bool,
+    /// When it may first have seen something that its node's volume lacks, or will not keep.
+    pub(super) ahead_since: Option<Tick>,
     /// Acknowledged pieces that it has seen a later write in place of.
     replaced: Pieces,
 }
@@ -107,8 +107,9 @@ impl Oracle {
 
     /// A node closes one connection, or all.
     pub(crate) fn disconnects(&self, side: Side, client: Option<ClientId>) {
-        let may_be_ahead =
-            client.and_then(|client| self.clients.get(&client)).is_some_and(|c| c.may_be_ahead);
+        let may_be_ahead = client
+            .and_then(|client| self.clients.get(&client))
+            .is_some_and(|c| c.ahead_since.is_some());
         assert!(
             may_be_ahead || self.nodes[side].evicting.holds(),
             "{side} closes a connection for no reason: {client:?}"
@@ -193,8 +194,7 @@ impl Oracle {
         let is_ahead = |request: &Pending| {
             let blocks = blocks_of(&request.cells);
             let shares_block = |it: Range<usize>| it.start < blocks.end && blocks.start < it.end;
-            let mut in_doubt =
-                self.writes.since(watched.disk.confirmed).filter(|it| it.is_in_doubt());
+            let mut in_doubt = self.writes.since(watched.disk.confirmed);
             watched.through_peer.since(request.began)
                 || (watched.not_connected.since(request.began)
                     && request.write.is_none()
@@ -202,17 +202,20 @@ impl Oracle {
         };
         let mut open = watched.requests.values().filter(|request| request.client == client);
         let client = self.clients.get_mut(&client).expect("it has made a request");
-        client.may_be_ahead = client.may_be_ahead || open.any(is_ahead);
+        client.ahead_since = client.ahead_since.or_else(|| open.any(is_ahead).then_some(self.tick));
     }
 
     fn acknowledged(&mut self, side: Side, id: WriteId) {
         let (claims, pieces) = (self.nodes[side].claims, self.writes[id].pieces());
+        let is_outdated = self.nodes[side].outdated.holds() || self.is_blank(side);
         // A guest's reply may still be waiting for its own disk when the link goes.
-        let is_guest = claims.guest || (!claims.sharing && self.nodes[side].outdated.holds());
+        let is_guest = claims.guest || (!claims.sharing && is_outdated);
         let on_both_disks = !is_guest
             && (claims.sharing || (claims.diverged && self.has_room_for_replica(side.peer())));
         let is_connected = claims.sharing && self.nodes.iter().any(|node| node.claims.connected);
         let in_both_volumes = claims.connected || claims.through_peer || is_connected;
+        let was_awaited = claims.sharing || self.counted.contains(pieces.start);
+        assert!(was_awaited, "{side} applies w{id} alone, though its client had gone before");
         self.writes[id].acknowledged = true;
         self.counted.extend(pieces.clone());
 
@@ -267,10 +270,10 @@ impl Oracle {
     /// gone before it began, or if their node is standing still.
     fn overtakes(&mut self, side: Side, id: WriteId) {
         let (peer, began) = (&self.nodes[side.peer()], self.writes[id].began);
-        let still_since = match (peer.hung.holds(), peer.says_failed.holds()) {
+        let still_since = match peer.says_hung.holds() {
             _ if self.nodes[side].peer_is_frozen => began,
-            (true, true) => began.min(peer.says_failed.began()),
-            _ => 0,
+            true => began.min(peer.says_hung.began()),
+            false => 0,
         };
         for &other in &self.live {
             let write = &mut self.writes[other];
