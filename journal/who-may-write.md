@@ -55,3 +55,12 @@ The service unit lost `ProtectProc=invisible`, which hid the command and the sta
 
 The kernel's client outlives `nbd-client`, so a process counts only if it was there while the connection wrote. That is checked at the first write, and then at most once a second.
 The price is that a client behind a proxy that forks for each connection has no grace period. It could not be fenced either, and the guide says to use no proxy.
+
+**Measured.** A script wrote 32 blocks, disconnected, connected to the other node and wrote until that succeeded, 300 times in turn. It was a development build, on one machine with a load average of about 50 on 32 cores.
+
+| From the disconnect to the next acknowledged write | Median | p99 | Worst |
+|---|---|---|---|
+| Unix socket | 1.3 ms | 8.5 ms | 15 ms |
+| Loopback TCP, with the search for the process | 1.7 ms | 15 ms | 55 ms |
+
+A write that arrives within that time may be refused, and many of the script's were. Twenty moves of a mounted ext4 over `nbdfuse`, with no pause between them, had no refusal.

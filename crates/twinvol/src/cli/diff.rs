@@ -141,13 +141,13 @@ fn print_choices(directory: &Directory, diff: &Diff, sides: [&SideReport; 2]) ->
             say!("  Do not use --merge: it would mix two versions of one file system.");
         }
         (None, Some(_)) => {
-            say!("  {resolve} {} --merge --force", first.node);
+            let is_in_use = first.holds || second.holds || second.clients > 0;
+            let clients = if is_in_use { " --disconnect-clients" } else { "" };
+            say!("  {resolve} {} --merge --force{clients}", first.node);
             say!(
                 "      Keeps both sides' writes. No partition was written by both sides, but make"
             );
-            say!(
-                "      sure that no file system spans partitions. Disconnect both sides' clients."
-            );
+            say!("      sure that no file system spans partitions. Unmount on both sides first.");
         }
         (None, None) => {
             let clients = if second.clients > 0 { " --keep-clients" } else { "" };
