@@ -23,7 +23,7 @@ client's write waits for the switch, or is refused if the peer holds. A holder w
 **Decisions.** `resolve` does not switch a volume under its holder without `--disconnect-clients`, which evicts it; in a merge that goes for the winner too. A merge of an exclusive volume needs `--force`.
 
 **What a node knows.** It is *current* only while linked. Otherwise it is *behind* or *possibly behind*, and says whether it has run ever since it was last current, or was down. It records that its
-peer has writes which it has yet to get. If the peer comes back without them, that is a *loss*, until `accept`. A node whose files are copies serves nothing until it has met a peer that can vouch for them, and two
+peer has writes which it has yet to get. If the peer comes back without them, that is a *loss*, until `accept`. So is an empty peer that a node finds after it has been down, since it cannot know what went with the old disk. A node whose files are copies serves nothing until it has met a peer that can vouch for them, and two
 new stores on nodes that have had a volume do not form a blank pair; `accept` overrules both.
 
 ## Options

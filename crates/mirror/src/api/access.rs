@@ -53,8 +53,8 @@ pub struct ClientInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     pub node: String,
-    /// At most this many.
-    pub blocks: u64,
-    /// When this node last saw the peer with them.
+    /// At most this many. `None` if this node was down, and so cannot know whether there were any.
+    pub blocks: Option<u64>,
+    /// When this node last saw the peer with them, or else found its disk gone.
     pub seen_unix_seconds: u64,
 }

@@ -145,13 +145,13 @@ pub enum Act {
     Loss {
         #[serde(rename = "writer")]
         node: String,
-        blocks: u64,
+        blocks: Option<u64>,
     },
     AcceptLoss {
         asker: Option<Asker>,
         #[serde(rename = "writer")]
         node: String,
-        blocks: u64,
+        blocks: Option<u64>,
     },
 }
 

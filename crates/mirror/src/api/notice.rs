@@ -58,7 +58,7 @@ pub enum Notice {
     /// See [`Loss`](crate::Loss).
     WritesLost {
         node: String,
-        blocks: u64,
+        blocks: Option<u64>,
     },
     CopyMade {
         id: String,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::state::{DiskHealth, Node, Phase};
-use crate::api::{self, Act, Effect, LinkId, LinkLoss, Notice};
+use crate::api::{self, Act, Effect, LinkId, LinkLoss, Notice, Rule};
 use crate::meeting::{Meeting, Outcome};
 use crate::parts::Parts;
 use crate::session::Session;
@@ -72,7 +72,8 @@ impl Node {
             Outcome::Strangers(rule) => (Verdict::Refuse(*rule), 0),
             Outcome::Pair(met) => (met.verdict, met.theirs.changed_blocks),
         };
-        let (rule, versions) = (verdict.rule(), &mut self.parts.versions);
+        let (rule, was_down, versions) =
+            (verdict.rule(), self.was_down(), &mut self.parts.versions);
         versions.audit(Act::Verdict {
             rule,
             outcome: match verdict {
@@ -83,6 +84,11 @@ impl Node {
             changed_blocks: versions.changed().len(),
             peer_changed_blocks,
         });
+        if let (Outcome::Pair(met), Verdict::Lead(Rule::EmptyDisk), true) =
+            (&outcome, verdict, was_down)
+        {
+            versions.record_unknown_loss(&met.peer);
+        }
         self.parts.out.notice(Notice::Judged { rule });
         (self.memory.last_rule, self.timers.looking_until) = (Some(rule), None);
         // The peer may be a backup, and only a replica that it continues would show that it is not.

@@ -66,7 +66,7 @@ impl Node {
         let missing = session
             .filter(|session| session.is_fed())
             .map(|session| session.missing_blocks(versions));
-        let behind_by = missing.or(versions.expected().map(|expected| expected.blocks));
+        let behind_by = missing.or(versions.expected().and_then(|expected| expected.blocks));
         let is_behind = session.is_some_and(Session::serves_through_peer)
             || versions.is_behind_replica()
             || (behind_by.is_some() && versions.changed().is_empty());
@@ -234,13 +234,18 @@ impl Node {
              is gone for good, save its disk and run `twinvol accept`",
         );
         for Loss { node, blocks, .. } in &versions.ledger().losses {
-            let sentence = format!(
-                "{node} had up to {blocks} block(s) that never reached this node, and its disk no longer has them; \
-                 bring that disk back, or run `twinvol accept`"
-            );
+            let what = match blocks {
+                Some(blocks) => format!(
+                    "{node} had up to {blocks} block(s) that never reached this node, and its disk no longer has them"
+                ),
+                None => format!(
+                    "{node}'s disk was replaced, and may have had writes from while this node was down"
+                ),
+            };
+            let sentence = format!("{what}; bring that disk back, or run `twinvol accept`");
             report(Problem::WritesLost, true, &sentence);
         }
-        if let Some(Loss { node, blocks, .. }) = self.writes_out_of_reach() {
+        if let Some(Loss { node, blocks: Some(blocks), .. }) = self.writes_out_of_reach() {
             let sentence = format!(
                 "{node} has up to {blocks} block(s) that have not reached this node; bring it back, or if it is \
                  gone for good, run `twinvol accept`"
@@ -252,6 +257,12 @@ impl Node {
             session.is_some_and(|session| session.is_pinned(&self.parts)),
             "the other node wrote while a client here held the volume, and that client still has the old version; \
              if it writes, the pair diverges, so send it away with `twinvol hold --release`",
+        );
+        report(
+            Problem::SwitchWaits,
+            session.is_some_and(Session::peer_is_pinned),
+            "this node wrote while a client of the other held the volume, so the resync cannot end until that \
+             client leaves; send it away with `twinvol hold --take`",
         );
         let peers_disk = session.map(|session| session.met().theirs.disk);
         report(

@@ -19,7 +19,7 @@ use crate::out::Out;
 use crate::parts::Parts;
 use crate::requests::Route;
 use crate::resync::{Receiver, Sender};
-use crate::verdict::{Verdict, is_old};
+use crate::verdict::{FollowersHold, Verdict, followers_hold, is_old};
 use crate::versions::{MAX_COPIES, Resolved, Versions};
 use crate::wire::{Decided, DiskState, Message, Ordered, Pulse, Standing};
 
@@ -220,6 +220,13 @@ impl Session {
         let is_behind =
             self.serves_through_peer() && self.is_fed() && self.met.theirs.wrote.is_some();
         self.is_pinned(parts) || (is_behind && parts.hold.is_exclusive() && !parts.hold.holds())
+    }
+
+    pub(crate) fn peer_is_pinned(&self) -> bool {
+        self.leads()
+            && self.peer_holds()
+            && self.outbound.as_ref().is_some_and(|feed| !feed.is_level())
+            && followers_hold(&self.met.ours, &self.met.theirs) == FollowersHold::Pinned
     }
 
     pub(crate) fn peer_holds(&self) -> bool {

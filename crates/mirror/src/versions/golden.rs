@@ -10,7 +10,8 @@ use crate::golden::{assert_unchanged, generation, stamp, tip};
 
 #[test]
 fn the_golden_notes_of_format_2_are_unchanged() {
-    let loss = |blocks| Loss { node: "b".into(), blocks, seen_unix_seconds: blocks + 1 };
+    let loss =
+        |blocks| Loss { node: "b".into(), blocks: Some(blocks), seen_unix_seconds: blocks + 1 };
     let ledger = Ledger {
         identity: Identity { volume: "v".into(), node: "a".into(), size_bytes: 4 << 40 },
         disk_id: u64::MAX,

@@ -1,6 +1,8 @@
 //! What the peer had, and this node never got. If the peer's disk then goes, only this node can say
 //! that those writes ever existed, so it remembers until an operator accepts the loss.
 
+use twinvol_store::Set;
+
 use super::notes::Expected;
 use super::state::Versions;
 use crate::api::{Act, Asker, Loss, Notice};
@@ -15,7 +17,7 @@ impl Versions {
         if is_durable || self.ledger.expected.is_none() {
             let what = Loss {
                 node: node.to_owned(),
-                blocks,
+                blocks: Some(blocks),
                 seen_unix_seconds: self.unix_time().as_secs(),
             };
             self.ledger.expected = Some(Expected { tip: tip.clone(), is_durable, what });
@@ -35,8 +37,15 @@ impl Versions {
         let Expected { tip, what, .. } = self.ledger.expected.as_ref()?;
         let has_all_marks =
             self.replica_tip().is_some_and(|replica| self.history.contains(replica, tip));
-        let blocks = if has_all_marks { self.missing_in_replica() } else { what.blocks };
-        (blocks > 0).then(|| Loss { blocks, ..what.clone() })
+        let blocks = match self.progress.replica.as_ref().filter(|_| has_all_marks) {
+            None => what.blocks?,
+            Some(replica) if replica.by_hash => self.missing_in_replica(),
+            // The replica also lacks the old data of what only this side wrote.
+            Some(replica) => {
+                self.missing_in_replica().min(self.set(Set::Changed(replica.version)).len().max(1))
+            }
+        };
+        (blocks > 0).then(|| Loss { blocks: Some(blocks), ..what.clone() })
     }
 
     /// At a meeting, once the peer's copies are listed here: finds out whether it still has them.
@@ -53,13 +62,26 @@ impl Versions {
         self.expect_nothing();
     }
 
+    /// The peer's disk has gone while this node was down, with whatever was written there meanwhile.
+    pub(crate) fn record_unknown_loss(&mut self, node: &str) {
+        if self.ledger.losses.is_empty() {
+            let seen_unix_seconds = self.unix_time().as_secs();
+            self.record(Loss { node: node.to_owned(), blocks: None, seen_unix_seconds });
+        }
+    }
+
     fn record_loss(&mut self) {
-        let Some(loss) = self.expected() else { return };
+        self.expected().into_iter().for_each(|loss| self.record(loss));
+    }
+
+    fn record(&mut self, loss: Loss) {
         self.audit(Act::Loss { node: loss.node.clone(), blocks: loss.blocks });
         self.notices.push(Notice::WritesLost { node: loss.node.clone(), blocks: loss.blocks });
         let losses = &mut self.ledger.losses;
         match losses.get_mut(MAX_LOSSES - 1) {
-            Some(last) => last.blocks = last.blocks.saturating_add(loss.blocks),
+            Some(last) => {
+                last.blocks = last.blocks.zip(loss.blocks).map(|(a, b)| a.saturating_add(b))
+            }
             None => losses.push(loss),
         }
         self.save_ledger();

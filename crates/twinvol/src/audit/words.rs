@@ -3,6 +3,7 @@
 use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome};
 
 use super::Event;
+use crate::report::access::lost_writes;
 use crate::units::blocks;
 
 /// One line, safe for a terminal whatever has been done to the log.
@@ -95,13 +96,11 @@ fn describe(act: &Act) -> String {
             format!("{} let {} write again", who(asker.as_ref()), names(clients))
         }
         Act::Loss { node, blocks: lost } => {
-            format!("up to {} that only {node} had are gone with its disk", blocks(*lost))
+            format!("{} are gone with its disk", lost_writes(node, *lost))
         }
-        Act::AcceptLoss { asker, node, blocks: lost } => format!(
-            "{} accepted the loss of up to {} that only {node} had",
-            who(asker.as_ref()),
-            blocks(*lost)
-        ),
+        Act::AcceptLoss { asker, node, blocks: lost } => {
+            format!("{} accepted the loss of {}", who(asker.as_ref()), lost_writes(node, *lost))
+        }
         Act::Empty { asker } => {
             format!("{} emptied this volume, to be filled from the other node", who(asker.as_ref()))
         }

@@ -3,6 +3,7 @@
 use twinvol_mirror::{Command, Notice, Whose};
 
 use crate::audit::words::loss;
+use crate::report::access::lost_writes;
 use crate::units::{blocks, size};
 
 /// Completes "... asks to".
@@ -71,9 +72,9 @@ pub(super) fn describe(notice: &Notice) -> String {
             format!("{client} did not come back within hold_grace, and no longer holds the volume")
         }
         Notice::Evicted { clients } => format!("WARNING: took the hold from {}", clients.join(", ")),
-        Notice::WritesLost { node, blocks: count } => format!(
-            "ERROR: up to {} that only {node} had are lost; see `twinvol status`",
-            blocks(*count)
+        Notice::WritesLost { node, blocks } => format!(
+            "ERROR: {} are lost; see `twinvol status`",
+            lost_writes(node, *blocks)
         ),
         Notice::CopyMade { id, node, changed_blocks } => {
             format!("divergence copy {id} keeps {} that {node} wrote", blocks(*changed_blocks))

@@ -31,7 +31,7 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
     let status = &report.status;
     let oldest_copy = report.held_copies().map(|copy| copy.created_unix_seconds).min();
     let holds = |node: &String| status.holders.contains(node);
-    let lost = status.losses.iter().map(|loss| loss.blocks).fold(0, u64::saturating_add);
+    let lost = status.losses.iter().filter_map(|loss| loss.blocks).fold(0, u64::saturating_add);
     let peers_clients = status.client_list.iter().filter(|client| client.node != status.node);
     let age = |since: Option<u64>| since.map_or(0, |since| now.saturating_sub(since));
     [

@@ -43,8 +43,15 @@ pub(crate) fn describe_client(client: &ClientInfo) -> String {
     }
 }
 
-pub(crate) fn describe_loss(Loss { node, blocks: count, seen_unix_seconds }: &Loss) -> String {
-    format!("up to {} that only {node} had, as of {}", blocks(*count), date(*seen_unix_seconds))
+pub(crate) fn describe_loss(Loss { node, blocks, seen_unix_seconds }: &Loss) -> String {
+    format!("{}, as of {}", lost_writes(node, *blocks), date(*seen_unix_seconds))
+}
+
+pub(crate) fn lost_writes(node: &str, count: Option<u64>) -> String {
+    match count {
+        Some(count) => format!("up to {} that only {node} had", blocks(count)),
+        None => format!("any writes that {node} made while this node was down"),
+    }
 }
 
 /// For [`RequestError::Held`] and [`RequestError::Fenced`].
