@@ -48,10 +48,10 @@ tests:
               summary: "v on a has the problem DISK_FULL"
               description: "`twinvol status` says what to do."
 
-  - name: a loss at once, and with no second alert
+  - name: a loss at once, even of unknown size, and with no second alert
     interval: 1m
     input_series:
-      - {series: 'twinvol_unaccepted_loss_bytes{volume="v",node="a"}', values: 0 4096x4}
+      - {series: 'twinvol_unaccepted_loss_bytes{volume="v",node="a"}', values: 0x5}
       - {series: 'twinvol_problem{volume="v",node="a",id="WRITES_LOST",level="err"}', values: 0 1x4}
     alert_rule_test:
       - {alertname: TwinvolWritesLost, eval_time: 0m, exp_alerts: []}
@@ -59,7 +59,7 @@ tests:
       - alertname: TwinvolWritesLost
         eval_time: 1m
         exp_alerts:
-          - exp_labels: {volume: v, node: a, severity: critical}
+          - exp_labels: {volume: v, node: a, id: WRITES_LOST, level: err, severity: critical}
             exp_annotations:
               summary: "v on a lacks writes that went with the other node's disk"
               description: "Bring that disk back, or run `twinvol accept`."

@@ -27,8 +27,9 @@ groups:
           summary: "{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
           description: "`twinvol status` says what to do."
 
+      # Not by its bytes, since a node that was down cannot count what it has lost.
       - alert: TwinvolWritesLost
-        expr: twinvol_unaccepted_loss_bytes > 0
+        expr: twinvol_problem{id="WRITES_LOST"} == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.volume }} on {{ $labels.node }} lacks writes that went with the other node's disk"
