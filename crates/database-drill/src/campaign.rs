@@ -50,6 +50,9 @@ pub(crate) struct Plan {
     /// Begin no more rounds after this many have failed
     #[arg(long, default_value_t = 5)]
     max_failures: usize,
+    /// Print the story of every round
+    #[arg(long)]
+    verbose: bool,
 }
 
 struct Round {
@@ -115,6 +118,9 @@ impl Campaign<'_> {
             let mut score = depot.play(scenario, *seed)?;
             let (seconds, sales) =
                 (began.elapsed().as_secs_f32(), score.reached("sales committed"));
+            if self.plan.verbose {
+                eprint!("{}", depot.story());
+            }
             let verdict = if score.passed() { "ok  " } else { "FAIL" };
             eprintln!("{verdict} {name} ({seconds:.1} s, {sales} sales)");
             score.evidence.iter_mut().for_each(|line| *line = format!("{name}: {line}"));

@@ -546,8 +546,9 @@ fn read_only_standby(depot: &mut Depot, here: Side) -> Result<()> {
     standby.read_everything()?;
     depot.open(here)?;
     depot.close(here)?;
-    if standby.remount_writable().is_ok() && depot.start_service(there, standby, PATIENCE).is_ok() {
-        depot.try_to_sell(there);
+    match standby.remount_writable().and_then(|()| depot.start_service(there, standby, PATIENCE)) {
+        Ok(()) => drop(depot.try_to_sell(there)),
+        Err(error) => depot.note(&format!("the standby does not start: {error:#}")),
     }
     Ok(())
 }

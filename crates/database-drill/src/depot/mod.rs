@@ -156,6 +156,10 @@ impl Depot {
         self.story.push(format!("{:7.3} {text}", self.began.elapsed().as_secs_f32()));
     }
 
+    pub(crate) fn story(&self) -> String {
+        self.story.join("\n") + "\n"
+    }
+
     /// Counts a situation for the report.
     pub(crate) fn reach(&mut self, situation: &str) {
         self.note(&format!("({situation})"));
@@ -270,7 +274,7 @@ impl Depot {
     pub(crate) fn keep_evidence(mut self, dir: &Path) -> Result<()> {
         self.offices = [None, None];
         fs::create_dir_all(dir)?;
-        fs::write(dir.join("story.txt"), self.story.join("\n") + "\n")?;
+        fs::write(dir.join("story.txt"), self.story())?;
         for side in Side::BOTH {
             self.node(side).kill();
             fs::write(dir.join(format!("{}.log", side.name())), self.node(side).log())?;

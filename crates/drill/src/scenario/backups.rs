@@ -3,6 +3,8 @@
 //! The record's rules do not hold on a disk that goes back in time and then serves alone, so most
 //! clients here sell tickets beside the area instead. The rule is that every ticket can be found.
 
+use std::time::Duration;
+
 use anyhow::Result;
 
 use super::link::flaps;
@@ -72,7 +74,7 @@ pub(super) fn original_disk(stage: &Stage, cast: &Cast) -> Result<()> {
         stage.reach("original disks put back, with sales that were nowhere else");
     }
     tickets.put_back(unmirrored);
-    return_to_peer(stage, victim, tickets)?;
+    return_to_peer(stage, victim, tickets, false)?;
     find_on_both(tickets, Promise::RolledBack)
 }
 
@@ -87,15 +89,18 @@ fn restore(
     let (backup, unmirrored_from) = tickets.during(|| back_up_and_lose(stage, cast, tickets))?;
     let lost = (stage.depot.disks[victim].backup(), tickets.take(victim, unmirrored_from..NEVER));
     stage.recorder.event(What::SetBack(victim), || put_back(stage, victim, backup, by_copying))?;
-    return_to_peer(stage, victim, tickets)?;
+    return_to_peer(stage, victim, tickets, by_copying)?;
     Ok(lost)
 }
 
-fn return_to_peer(stage: &Stage, victim: Node, tickets: &Tickets) -> Result<()> {
+fn return_to_peer(stage: &Stage, victim: Node, tickets: &Tickets, copied: bool) -> Result<()> {
     tickets.during(|| {
         if stage.one_in(2) {
             stage.cut();
             recover(stage, &[victim])?;
+            if copied {
+                accept_copied_files(stage, victim)?;
+            }
             // A backup from the middle of a refill knows that it is old, and rightly sells nothing.
             if stage.depot.node(victim).status()["outdated"] != true {
                 stage.reach("old disks that were written to before they met the peer");
@@ -109,6 +114,18 @@ fn return_to_peer(stage: &Stage, victim: Node, tickets: &Tickets) -> Result<()> 
         stage.settle_under_load(true)
     })?;
     stage.settle_under_load(true).map(drop)
+}
+
+/// Files that were copied back serve nothing alone, until an operator accepts them.
+fn accept_copied_files(stage: &Stage, node: Node) -> Result<()> {
+    const BEYOND_THE_SEARCH: Duration = Duration::from_secs(3);
+    let process = stage.depot.node(node);
+    let read = process.connect(&process.uri(), BEYOND_THE_SEARCH).and_then(|mut c| c.read(0, 512));
+    stage.recorder.inspect(Promise::CatchesUpFirst, read.is_err(), || {
+        format!("node {node} answered alone, from files that were copied back")
+    });
+    stage.reach("copied backups that were accepted before they met the peer");
+    stage.order(node, "accept", &["--yes"], Promise::StaysWritable)
 }
 
 /// Leaves the victim stopped. Returns its backup, and from when its sales may be on no other disk.
