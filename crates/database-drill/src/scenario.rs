@@ -18,7 +18,7 @@ const CRITICAL: Option<i32> = Some(2);
 pub(crate) struct Scenario {
     pub(crate) name: &'static str,
     pub(crate) play: fn(&mut Depot, Side) -> Result<()>,
-    /// The documents say that this loses sales. It is played only if asked for by name.
+    /// The design does not prevent this from losing sales. It is played only if asked for by name.
     pub(crate) known_limit: bool,
 }
 
@@ -357,12 +357,17 @@ fn lost_disk(depot: &mut Depot, here: Side) -> Result<()> {
         depot.settle()?;
     }
     depot.reach("losses that the survivor had seen coming");
-    let (losses, health) = (depot.status(there)["losses"].clone(), depot.health(there)?);
-    let reported = list(&losses).iter().any(|loss| loss["node"] == here.name());
+    accept_loss(depot, there)
+}
+
+/// The pair is level again, and the survivor must not have forgotten.
+fn accept_loss(depot: &mut Depot, survivor: Side) -> Result<()> {
+    let (losses, health) = (depot.status(survivor)["losses"].clone(), depot.health(survivor)?);
+    let reported = list(&losses).iter().any(|loss| loss["node"] == survivor.other().name());
     depot.check(Promise::ReportsLoss, reported && health == CRITICAL, || {
         format!("after the replacement, health gave {health:?}, with the losses {losses}")
     });
-    depot.decide(there, &["accept", "--yes"], &["accept", "accept_loss"], Promise::ReportsLoss)
+    depot.decide(survivor, &["accept", "--yes"], &["accept_loss"], Promise::ReportsLoss)
 }
 
 /// The survivor was down, so all that it can report is that it does not know.
@@ -379,6 +384,11 @@ fn lost_unseen(depot: &mut Depot, here: Side) -> Result<()> {
     depot.replace_disk(here)?;
     depot.revive(there)?;
     check_admits_it_was_down(depot, there)?;
+    if depot.one_in(2) {
+        depot.open(there)?;
+        depot.settle()?;
+        return accept_loss(depot, there);
+    }
     depot.decide(there, &["accept", "--yes"], &["accept", "accept_loss"], Promise::ReportsLoss)?;
     depot.open(there)
 }
