@@ -6,8 +6,9 @@ TOOLS := $(or $(CARGO_TARGET_DIR),target)/tools
 SCRATCH := $(or $(CARGO_TARGET_DIR),target)/tmp
 
 # Real clients, real firewalls and real file systems, for the end-to-end tests.
-TEST_PACKAGES := bsdutils chromium e2fsprogs fdisk fio fuse3 iproute2 jq libnbd-bin man-db mount \
-	nbdkit nftables openssl postgresql python3-libnbd qemu-utils sqlite3 util-linux
+TEST_PACKAGES := bsdutils btrfs-progs chromium cryptsetup-bin dosfstools e2fsprogs fdisk fio fuse3 \
+	iproute2 jq libnbd-bin lvm2 man-db mount nbdkit nftables openssl postgresql python3-libnbd \
+	qemu-utils sqlite3 util-linux xfsprogs
 
 # Part of qemu-utils in newer releases, which the older package would displace.
 NEED_STORAGE_DAEMON := command -v qemu-storage-daemon >/dev/null || scripts/need-packages qemu-system-common

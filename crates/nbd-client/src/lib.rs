@@ -111,6 +111,11 @@ impl Client {
         self.call(Request::Flush).map(drop)
     }
 
+    /// Says that it has finished. A client that is merely dropped looks like a broken connection.
+    pub fn disconnect(self) -> Result<()> {
+        self.sender.disconnect()
+    }
+
     /// Sends one request and waits for its reply: the data for a read, else empty.
     pub fn call(&mut self, request: Request<'_>) -> Result<Vec<u8>> {
         self.sender.send(0, request)?;

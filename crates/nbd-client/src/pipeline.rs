@@ -14,6 +14,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 
 const CMD_READ: u16 = 0;
 const CMD_WRITE: u16 = 1;
+const CMD_DISC: u16 = 2;
 const CMD_FLUSH: u16 = 3;
 const CMD_TRIM: u16 = 4;
 const CMD_WRITE_ZEROES: u16 = 6;
@@ -92,6 +93,11 @@ impl Sender {
     /// Sends all that is queued.
     pub fn push(&mut self) -> Result<()> {
         Ok(self.socket.flush()?)
+    }
+
+    pub(crate) fn disconnect(mut self) -> Result<()> {
+        self.header(0, CMD_DISC, 0, 0, 0)?;
+        self.push()
     }
 
     pub fn stream(&self) -> &Stream {

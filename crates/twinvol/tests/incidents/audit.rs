@@ -17,7 +17,7 @@ fn log_file(node: &Node) -> PathBuf {
 
 /// An intact log that has caught up with the store.
 #[track_caller]
-fn settled(node: &Node) -> Value {
+pub(crate) fn settled(node: &Node) -> Value {
     let mut audit = Value::Null;
     wait_until("the log has every deed", || {
         audit = node.run("audit", &["--json"]).json();
@@ -34,7 +34,7 @@ fn all(audit: &Value, event: &str) -> Vec<Value> {
 }
 
 #[track_caller]
-fn assert_one(audit: &Value, event: &str, facts: Value) -> Value {
+pub(crate) fn assert_one(audit: &Value, event: &str, facts: Value) -> Value {
     let facts = facts.as_object().unwrap();
     let mut found = all(audit, event);
     found.retain(|entry| facts.iter().all(|(name, value)| entry[name] == *value));
@@ -50,11 +50,11 @@ fn diverge(pair: &Pair) {
     pair.rejoin("diverged");
 }
 
-fn sudo(node: &Node, user: &str, subcommand: &str, options: &[&str]) {
+pub(crate) fn sudo(node: &Node, user: &str, subcommand: &str, options: &[&str]) {
     run(node.twinvol(subcommand).args(options).arg("--yes").env("SUDO_USER", user)).ok();
 }
 
-fn root_for(claim: &str, node: &str) -> Value {
+pub(crate) fn root_for(claim: &str, node: &str) -> Value {
     json!({ "name": "root", "proof": "uid 0 on the control socket", "claim": claim, "node": node })
 }
 

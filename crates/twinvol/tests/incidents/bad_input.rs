@@ -145,7 +145,12 @@ fn a_peer_from_another_depot_with_the_same_names_is_refused() {
         assert_eq!(wait_for_problem(node, "share no history")["state"], "separated");
     }
     record.assert_on(&pair.a);
+    // Its files are copies, and no peer has vouched for them.
+    let unread = others_record.try_read(&mut pair.b.client(), [0], "b");
+    assert_eq!(unread.unwrap_err().errno(), Some(twinvol_rig::nbd::errno::EIO));
+    pair.b.run("accept", &["--yes"]).ok();
     others_record.assert_on(&pair.b);
+    record.assert_on(&pair.a);
 }
 
 #[test]

@@ -106,6 +106,10 @@ fn a_merge_is_suggested_only_while_each_side_keeps_to_its_own_partition() {
     follow(&pair.b.run("diff", &[]).ok(), "--merge");
     pair.wait_for("connected");
     assert!(pair.a.copies().is_empty());
+    // The merge sent away this process, which had never given up its holds.
+    for node in pair.nodes() {
+        node.run("hold", &["--unfence", "--yes"]).ok();
+    }
 
     // No block overlaps, and yet a merge would corrupt the first file system.
     pair.separate();

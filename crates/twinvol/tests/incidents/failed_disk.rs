@@ -10,13 +10,13 @@ use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side};
 use crate::support::*;
 
 /// Makes `data/` lead to a directory on another disk, in place of whatever it was.
-fn put_data_in(node: &Node, place: &Path) {
+pub(crate) fn put_data_in(node: &Node, place: &Path) {
     fs::create_dir_all(place).unwrap();
     let _ = fs::remove_dir_all(data_dir(node));
     symlink(place, data_dir(node)).unwrap();
 }
 
-fn with_data_in(depot: Builder, side: Side, place: &Path) -> Pair {
+pub(crate) fn with_data_in(depot: Builder, side: Side, place: &Path) -> Pair {
     let pair = depot.init();
     put_data_in(pair.node(side), place);
     pair.start();

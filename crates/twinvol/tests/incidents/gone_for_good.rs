@@ -9,7 +9,8 @@ use crate::support::*;
 
 #[test]
 fn the_survivor_has_a_whole_file_system_and_a_new_peer_can_join() {
-    let mut pair = depot().cuttable().size_bytes(128 * MIB).start();
+    // A node that is behind takes no writes to an exclusive volume.
+    let mut pair = depot().cuttable().size_bytes(128 * MIB).config("access = 'shared'").start();
     let office = Office::found(&pair.a.uri(), &(0..127 * MIB));
     let before_the_cut = office.sell(0..100);
     pair.separate();

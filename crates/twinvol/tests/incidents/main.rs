@@ -6,6 +6,7 @@
 
 mod support;
 
+mod access;
 mod audit;
 mod bad_input;
 mod clients;
@@ -15,10 +16,12 @@ mod diff;
 mod divergence;
 mod export;
 mod failed_disk;
+mod failover;
 mod fleet;
 mod footprint;
 mod full_disk;
 mod gone_for_good;
+mod hold;
 mod import;
 mod interrupted_resync;
 mod late_writes;

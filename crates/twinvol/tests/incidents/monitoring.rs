@@ -62,7 +62,11 @@ fn status_and_health_tell_each_state_and_what_to_do() {
     });
 
     pair.separate();
-    let behind = assert_health(&pair.b, "WARN", &["SERVING_OLD_IMAGE", "REPLICA_HELD"]);
+    let behind = assert_health(
+        &pair.b,
+        "ERR",
+        &["WRITES_OUT_OF_REACH", "REPLICA_HELD", "SERVING_OLD_IMAGE"],
+    );
     assert_mentions(&behind, "only part of");
     Record::written(&pair.b, 0..1);
     pair.limit_resync(RESUME);

@@ -185,6 +185,7 @@ fn sales_made_on_a_restored_backup_are_kept() {
 
     pair.separate();
     restore(&pair.b, &backup);
+    pair.b.run("accept", &["--yes"]).ok();
     restored.write(&pair.b, 900..910);
     // Only `b` wrote during this split, but making it the source would lose 200 sales.
     pair.rejoin("diverged");

@@ -9,6 +9,8 @@ use crate::support::*;
 
 const TABLE: &str =
     "label: gpt\nstart=1MiB, size=500MiB, name=tickets\nsize=300MiB, name=rosters\nname=logs";
+/// A partition table makes the volume exclusive, and the writers here never disconnect cleanly.
+const KEEP_HOLDS: &str = "hold_grace = '1h'";
 const MARKUP: &str = "<img/src=x/onerror=alert(1)>";
 
 /// Runs of blocks that thin out from `start_mib`, as a file system's might.
@@ -21,7 +23,7 @@ fn scattered(start_mib: u64, runs: u64) -> impl Iterator<Item = u64> {
 
 #[test]
 fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
-    let pair = depot().http().config("peer_search = '0s'").start();
+    let pair = depot().http().config("peer_search = '0s'").config(KEEP_HOLDS).start();
     partition(&pair.a, TABLE);
     pair.b.stop();
     Record::written(&pair.a, 5000..5010);
@@ -35,7 +37,7 @@ fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
     browser.open(pair.a.settings.http.as_ref().unwrap());
     browser.evaluate("window.neverReloaded = true");
     assert_eq!(browser.text("h1"), "depot is diverged");
-    assert_eq!(browser.text(".node h2"), "a diverged | b diverged");
+    assert_eq!(browser.text(".node h2"), "a holder diverged | b holder diverged");
     assert_eq!(browser.text(".partitions text"), "1 tickets | 2 rosters | 3 logs");
     // Where each strip's last bar is drawn, in MiB: the last runs start at 860, 32 and 662.
     let last_bars = browser.evaluate(
@@ -55,7 +57,7 @@ fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
     browser.screenshot("resyncing");
 
     pair.limit_resync(RESUME);
-    resolve(&pair.a, "a", &[]).ok();
+    resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
     browser.wait_for("h1", "connected");
     assert_eq!(browser.text("#map"), "");
     assert_mentions(&browser.text("#copies"), copy_id(&pair.a.copies()[0]));
@@ -67,7 +69,7 @@ fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
     pair.b.stop();
     Record::written(&pair.a, scattered(300, 20));
     browser.wait_for("#map", "unknown");
-    assert_eq!(browser.text(".node h2"), "a separated | b unknown");
+    assert_eq!(browser.text(".node h2"), "a holder separated | b unknown");
     browser.resize(390, 800);
     browser.prefer_dark();
     assert_eq!(browser.evaluate("document.body.scrollWidth <= innerWidth"), true);
@@ -85,7 +87,8 @@ fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
 #[test]
 fn the_fleets_page_needs_only_a_read_only_key_and_shows_markup_as_text() {
     let fleet = Fleet::new();
-    let pairs = ["bath", "hull", "leeds", "york"].map(|name| fleet.enlist(name, depot()));
+    let pairs = ["bath", "hull", "leeds", "york"]
+        .map(|name| fleet.enlist(name, depot().config(KEEP_HOLDS)));
     let (key_file, key) = fleet.keygen("page.key");
     for node in pairs.iter().flat_map(|pair| pair.nodes()) {
         let dir = text(&node.settings.dir);
@@ -126,7 +129,7 @@ fn the_fleets_page_needs_only_a_read_only_key_and_shows_markup_as_text() {
     browser.evaluate("all('.pair a')[0].click()");
     browser.wait_for("h1", "york is diverged");
     browser.wait_until("document.readyState == 'complete'");
-    assert_eq!(browser.text(".node h2"), "a diverged | b diverged");
+    assert_eq!(browser.text(".node h2"), "a holder diverged | b holder diverged");
     assert_eq!(browser.text(".partitions text"), format!("1 {MARKUP}"));
     assert_eq!(browser.evaluate(only_our_image), true);
     assert_eq!(browser.evaluate("all('.generation .ring').length"), 2);

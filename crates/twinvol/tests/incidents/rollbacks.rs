@@ -43,6 +43,8 @@ fn copied_files_that_lack_only_the_last_sale_are_recognised() {
     let mut disk = FaultyDisk::new();
     let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
     restore(&pair.a, &snapshot);
+    assert_critical(&pair.a, "OLD_DISK");
+    pair.a.run("accept", &["--yes"]).ok();
     before.write(&pair.a, [8]);
     pair.rejoin("diverged");
     after.assert_on(&pair.b);

@@ -11,7 +11,7 @@ use twinvol_rig::{Pair, run, tied_command};
 
 use crate::support::*;
 
-const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+pub(crate) const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 const SIZE: u64 = 128 * MIB;
 
 /// The commands under these numbered headings.

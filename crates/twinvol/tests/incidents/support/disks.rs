@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use twinvol_rig::{Node, Process, run, tied_command, wait_until, within};
+use twinvol_rig::{Node, Output, Process, run, tied_command, wait_until, within};
 
 use super::{pages, text, tool};
 
@@ -29,6 +29,11 @@ impl FuseFile {
 
     pub(crate) fn path(&self) -> PathBuf {
         self.mount_point.path().join("disk")
+    }
+
+    /// What the nodes should call this client.
+    pub(crate) fn name(&self) -> String {
+        format!("nbdfuse (pid {}, user root)", self.nbdfuse.id())
     }
 
     fn drop_cache(&self) {
@@ -95,9 +100,14 @@ impl Mount {
     }
 
     fn with(image: &Path, options: &str) -> Mount {
+        Mount::try_with(image, options).unwrap()
+    }
+
+    pub(crate) fn try_with(image: &Path, options: &str) -> Result<Mount, Output> {
         let mount_point = TempDir::with_prefix("twinvol-mount-").unwrap();
-        tool("mount", &["-t", "ext4", "-o", options, text(image), text(mount_point.path())]);
-        Mount { mount_point }
+        let arguments = ["-t", "ext4", "-o", options, text(image), text(mount_point.path())];
+        let mount = run(tied_command("mount").args(arguments));
+        if mount.succeeded() { Ok(Mount { mount_point }) } else { Err(mount) }
     }
 
     /// A file system of its own, small enough to fill.

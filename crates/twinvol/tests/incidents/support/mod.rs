@@ -3,8 +3,10 @@
 mod browser;
 mod disks;
 mod fleet;
+mod holds;
 mod load;
 mod office;
+mod qemu;
 mod record;
 mod rot;
 mod steps;
@@ -21,8 +23,10 @@ use twinvol_rig::{Builder, Node, PATIENCE, Pair, run, tied_command};
 pub(crate) use browser::Browser;
 pub(crate) use disks::{FaultyDisk, FuseFile, Mount, ScratchedDisk, copy_part, partition};
 pub(crate) use fleet::Fleet;
+pub(crate) use holds::{assert_critical, assert_held, wait_for_clients, wait_for_holders};
 pub(crate) use load::Load;
 pub(crate) use office::{Office, sales_in, sales_on, selling};
+pub(crate) use qemu::Qemu;
 pub(crate) use record::Record;
 pub(crate) use rot::{flip_bit, pages, rot};
 pub(crate) use steps::{

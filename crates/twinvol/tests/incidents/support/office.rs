@@ -5,31 +5,32 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use twinvol_rig::nbd::Uri;
+use twinvol_rig::{Output, run, tied_command};
 
 use super::{FuseFile, Mount, text, tool};
 
 pub(crate) struct Office {
     pub(crate) mount: Mount,
     // Declared last, so dropped last.
-    _volume: FuseFile,
+    pub(crate) volume: FuseFile,
 }
 
 impl Office {
     /// On the whole volume.
     pub(crate) fn open(uri: &Uri) -> Office {
         let volume = FuseFile::new(&[&uri.to_string()]);
-        Office { mount: Mount::new(&volume.path()), _volume: volume }
+        Office { mount: Mount::new(&volume.path()), volume }
     }
 
     pub(crate) fn open_part(uri: &Uri, partition: &Range<u64>) -> Office {
         let volume = FuseFile::new(&[&uri.to_string()]);
-        Office { mount: Mount::part(&volume.path(), partition), _volume: volume }
+        Office { mount: Mount::part(&volume.path(), partition), volume }
     }
 
     /// On a new file system in these bytes of the volume.
     pub(crate) fn found(uri: &Uri, partition: &Range<u64>) -> Office {
         let volume = FuseFile::new(&[&uri.to_string()]);
-        Office { mount: Mount::format_part(&volume.path(), partition), _volume: volume }
+        Office { mount: Mount::format_part(&volume.path(), partition), volume }
     }
 
     pub(crate) fn database(&self) -> PathBuf {
@@ -38,8 +39,12 @@ impl Office {
 
     /// One durable transaction for each ticket.
     pub(crate) fn sell(&self, tickets: Range<u32>) -> Range<u32> {
-        tool("sqlite3", &["-bail", text(&self.database()), &selling(tickets.clone())]);
+        self.try_sell(tickets.clone()).ok();
         tickets
+    }
+
+    pub(crate) fn try_sell(&self, tickets: Range<u32>) -> Output {
+        run(tied_command("sqlite3").arg("-bail").arg(self.database()).arg(selling(tickets)))
     }
 }
 

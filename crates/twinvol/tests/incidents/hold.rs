@@ -1,0 +1,400 @@
+//! Who may write to an exclusive volume: how the hold is kept, passed on, taken and shown.
+
+use std::collections::BTreeSet;
+use std::sync::Barrier;
+use std::time::Duration;
+
+use serde_json::json;
+use twinvol_rig::nbd::{Request, errno};
+use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side, run};
+
+use crate::audit::{assert_one, root_for, settled, sudo};
+use crate::support::*;
+
+/// No test can wait for this grace period.
+fn exclusive() -> Builder {
+    depot().config("access = 'exclusive'\nhold_grace = '1h'")
+}
+
+/// One node orders the pair's writes, and decides who holds. So a holder is tried on each.
+fn on_each_side(builder: Builder, incident: impl Fn(&Pair, &Node, &Node)) {
+    for side in Side::BOTH {
+        let pair = builder.clone().start();
+        incident(&pair, pair.node(side), pair.node(side.other()));
+    }
+}
+
+#[track_caller]
+fn assert_everywhere(pair: &Pair, block: u64, byte: u8) {
+    for node in pair.nodes() {
+        let data = node.client().read(block * BLOCK, 4096).unwrap();
+        assert!(data == [byte; 4096], "{} has {} in block {block}", node.settings.name, data[0]);
+    }
+}
+
+/// The message that comes with the error, which libnbd shows only when it is asked to.
+fn message_for_a_writer(node: &Node) -> String {
+    let connect = ["-m", "nbd", "--verbose", "-u", &node.uri().to_string()];
+    let mut nbdsh = node.command("/usr/bin/python3");
+    run(nbdsh.args(connect).args(["-c", "h.pwrite(b'sale', 0)"])).refused()
+}
+
+#[test]
+fn the_other_node_serves_reads_and_tells_a_writer_who_holds_and_what_to_do() {
+    on_each_side(exclusive(), |pair, here, there| {
+        let mut holder = Qemu::holding(here);
+        assert_held(there);
+        assert!(holder.write(100, 2));
+        assert_everywhere(pair, 100, 2);
+
+        let (own, other) = (&here.settings.name, &there.settings.name);
+        wait_for_holders(there, &[own]);
+        for text in [message_for_a_writer(there), there.log()] {
+            assert_mentions(&text, &format!("node {own} holds it for {}", holder.name()));
+            assert_mentions(&text, &format!("`twinvol hold dir --take` on node {other}"));
+        }
+        there.run("health", &[]).ok();
+    });
+}
+
+#[test]
+fn of_two_first_writes_at_the_same_moment_exactly_one_is_taken() {
+    let pair = exclusive().start();
+    for round in 0..40 {
+        let ready = Barrier::new(2);
+        let race = |node: &Node, byte| {
+            let mut client = node.client();
+            ready.wait();
+            let outcome = client.write(round * BLOCK, &[byte; 4096]).map_err(|error| error.errno());
+            (outcome, client)
+        };
+        let ((a, on_a), (b, on_b)) = std::thread::scope(|scope| {
+            let b = scope.spawn(|| race(&pair.b, 2));
+            (race(&pair.a, 1), b.join().unwrap())
+        });
+        let winner = match (a, b) {
+            (Ok(()), Err(Some(errno::EPERM))) => 1,
+            (Err(Some(errno::EPERM)), Ok(())) => 2,
+            outcomes => panic!("round {round}: {outcomes:?}"),
+        };
+        // Another connection of this process would be the holder's too, and would not end cleanly.
+        for mut client in [on_a, on_b] {
+            assert!(client.read(round * BLOCK, 4096).unwrap() == [winner; 4096]);
+            client.disconnect().unwrap();
+        }
+        pair.nodes().iter().for_each(|node| wait_for_holders(node, &[]));
+    }
+}
+
+#[test]
+fn a_planned_move_is_to_unmount_here_and_mount_there() {
+    for builder in [depot(), depot().nbd_over_tcp()] {
+        let pair = builder.size_bytes(64 * MIB).config("hold_grace = '1h'").start();
+        Office::found(&pair.a.uri(), &(0..64 * MIB)).sell(0..10);
+        for (turn, node) in (1..).zip([&pair.b, &pair.a, &pair.b]) {
+            wait_for_holders(node, &[]);
+            let office = Office::open(&node.uri());
+            office.sell(turn * 10..turn * 10 + 10);
+            wait_for_holders(&pair.a, &[&node.settings.name]);
+        }
+        for node in pair.nodes() {
+            let sales = sales_on(&node.uri(), &pair.scratch().join("audit.img"));
+            assert_eq!(sales, BTreeSet::from_iter(0..40));
+            assert_eq!(node.status()["fenced"], json!([]));
+        }
+    }
+}
+
+#[test]
+fn a_standby_that_was_refused_gets_the_hold_when_the_holder_disconnects() {
+    on_each_side(exclusive(), |pair, here, there| {
+        let (holder, mut standby) = (Qemu::holding(here), Qemu::attach(there));
+        assert!(!standby.write(100, 2));
+        holder.quit();
+        wait_for_holders(there, &[]);
+        assert!(standby.write(100, 3));
+        assert_held(here);
+        assert_everywhere(pair, 100, 3);
+    });
+}
+
+#[test]
+fn separated_both_nodes_take_writes_and_diverged_each_holds_its_own_version() {
+    let pair = exclusive().cuttable().start();
+    let mut clients = [Qemu::holding(&pair.a), Qemu::attach(&pair.b)];
+    assert!(!clients[1].write(100, 2));
+    pair.separate();
+    assert!(clients[0].write(101, 3) && clients[1].write(101, 4));
+    pair.rejoin("diverged");
+    assert!(clients[0].write(102, 5) && clients[1].write(102, 6));
+    wait_for_holders(&pair.a, &["a", "b"]);
+
+    // The loser's cache would corrupt the winner's version, so it cannot be kept.
+    for options in [&[][..], &["--keep-clients"]] {
+        assert_mentions(&resolve(&pair.a, "a", options).refused(), "a client of b holds");
+    }
+    resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
+    pair.wait_for("connected");
+    let [mut winner, mut loser] = clients;
+    assert!(winner.write(103, 7));
+    winner.quit();
+    wait_for_holders(&pair.b, &[]);
+    assert!(!loser.write(103, 8));
+    for (block, byte) in [(101, 3), (102, 5), (103, 7)] {
+        assert_everywhere(&pair, block, byte);
+    }
+    let copy = open_copy(&pair.a, &copy_of(&pair.a, "b")).read(101 * BLOCK, 8192).unwrap();
+    assert!(copy == [[4; 4096], [6; 4096]].concat());
+}
+
+#[test]
+fn the_hold_outlasts_a_crash_of_either_node_or_both_and_its_client_reconnects() {
+    on_each_side(exclusive(), |pair, here, there| {
+        let mut holder = Qemu::holding(here);
+        for (byte, victims) in (2..).zip([&[here][..], &[there], &[here, there]]) {
+            // So that the hold is the store's doing, and not that of a quick reconnect.
+            assert!(holder.process.pause());
+            victims.iter().for_each(|node| node.kill());
+            victims.iter().for_each(|node| node.start());
+            pair.wait_for("connected");
+            assert_held(there);
+            holder.process.resume();
+            assert!(holder.write(100, byte));
+            pair.wait_for("connected");
+            assert_everywhere(pair, 100, byte);
+        }
+    });
+}
+
+#[test]
+fn a_client_that_stays_away_loses_the_hold_after_the_grace_period_and_cannot_come_back() {
+    let pair = exclusive().config("hold_grace = '1s'").start();
+    let mut holder = Qemu::holding(&pair.a);
+    let mut stay_away = |meanwhile: &dyn Fn()| {
+        assert!(holder.process.pause());
+        pair.a.stop();
+        pair.a.start();
+        pair.wait_for("connected");
+        pair.nodes().iter().for_each(|node| wait_for_holders(node, &[]));
+        meanwhile();
+        holder.process.resume();
+        holder.write(101, 2)
+    };
+    assert!(stay_away(&|| ()), "nobody has written, so its cache is still right");
+    assert!(!stay_away(&|| {
+        Qemu::holding(&pair.b).quit();
+        wait_for_holders(&pair.a, &[]);
+    }));
+}
+
+#[test]
+fn an_operator_takes_the_hold_from_a_client_that_is_gone_and_both_logs_say_so() {
+    on_each_side(exclusive(), |pair, here, there| {
+        // Its connection breaks, and its process runs on.
+        here.client().write(0, b"sale").unwrap();
+        let status = there.wait_until("the holder has gone", PATIENCE, |status| {
+            status["client_list"][0]["connections"] == 0
+        });
+        assert_held(there);
+
+        sudo(there, "alice", "hold", &["--take"]);
+        Qemu::holding(there).quit();
+        let taken = json!({
+            "asker": root_for("alice", &there.settings.name),
+            "holder": here.settings.name,
+            "clients": [status["client_list"][0]["name"]],
+        });
+        for node in pair.nodes() {
+            assert_one(&settled(node), "evict", taken.clone());
+        }
+
+        wait_for_holders(here, &[]);
+        assert_held(here);
+        sudo(here, "bob", "hold", &["--unfence"]);
+        here.client().write(0, b"sale").unwrap();
+        let lifted = json!({ "asker": root_for("bob", &here.settings.name) });
+        assert_one(&settled(here), "unfence", lifted);
+    });
+}
+
+#[test]
+fn a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write() {
+    for (builder, side) in [(exclusive(), Side::A), (exclusive().nbd_over_tcp(), Side::B)] {
+        let pair = builder.cuttable().start();
+        let (here, there) = (pair.node(side), pair.node(side.other()));
+        let mut hung = Qemu::holding(here);
+        assert!(hung.process.pause());
+        hung.begin_write(100, 9);
+        there.run("hold", &["--take", "--yes"]).ok();
+        let mut successor = Qemu::attach(there);
+        assert!(successor.write(100, 2));
+
+        hung.process.resume();
+        assert!(!hung.finish_write());
+        hung.assert_reads(100, 2);
+        assert_eq!(here.status()["fenced"], json!([hung.name()]));
+        assert_mentions(&here.log(), "mount afresh from a new process");
+
+        // Not when nobody holds, nor after a crash, nor when every other client may write.
+        successor.quit();
+        wait_for_holders(here, &[]);
+        assert!(!hung.write(100, 9));
+        here.kill();
+        here.start();
+        pair.wait_for("connected");
+        assert!(!hung.write(100, 9));
+        pair.separate();
+        assert!(!hung.write(100, 9));
+        let mut fresh = Qemu::attach(here);
+        assert!(fresh.write(101, 3));
+        assert!(!hung.write(100, 9));
+        pair.rejoin("connected");
+        assert_everywhere(&pair, 100, 2);
+    }
+}
+
+#[test]
+fn a_hold_that_is_taken_during_a_cut_fences_its_client_at_the_next_meeting() {
+    on_each_side(exclusive().cuttable(), |pair, here, there| {
+        let mut idle = Qemu::holding(here);
+        pair.separate();
+        there.run("hold", &["--take", "--yes"]).ok();
+        there.kill();
+        there.start();
+        let mut successor = Qemu::attach(there);
+        assert!(successor.write(100, 2));
+        pair.rejoin("connected");
+        successor.quit();
+        wait_for_holders(here, &[]);
+        assert!(!idle.write(100, 9));
+        assert_everywhere(pair, 100, 2);
+    });
+}
+
+#[test]
+fn taking_the_hold_back_and_forth_under_load_loses_no_acknowledged_write() {
+    let pair = exclusive().start();
+    let mut record = Record::default();
+    for side in Side::BOTH.into_iter().cycle().take(20) {
+        let (here, there) = (pair.node(side), pair.node(side.other()));
+        let load = Load::start(here, &record, 0..200);
+        assert_held(there);
+        load.assert_advancing();
+        there.run("hold", &["--take", "--yes"]).ok();
+        // No write that was in flight may land on these.
+        let mut successor = there.client();
+        let mut after = Record::default();
+        after.try_write(&mut successor, 0..100).unwrap();
+        load.finish_interrupted(&mut record);
+        record.add(after);
+        record.assert_on(here);
+        here.run("hold", &["--unfence", "--yes"]).ok();
+    }
+    pair.assert_level(&record);
+}
+
+#[test]
+fn a_holder_whose_disk_fails_keeps_the_hold_and_sells_on_through_its_peer() {
+    for side in Side::BOTH {
+        let (builder, disk) = (exclusive(), FaultyDisk::new());
+        let pair = crate::failed_disk::with_data_in(builder, side, &disk.join("data"));
+        let (here, there) = (pair.node(side), pair.node(side.other()));
+        let mut record = Record::default();
+        let load = Load::start(here, &record, 0..1000);
+        disk.fail();
+        here.wait_for("failed");
+        load.assert_advancing();
+        assert_held(there);
+        wait_for_holders(there, &[side.name()]);
+
+        crate::failed_disk::put_data_in(here, &pair.scratch().join("new-disk"));
+        here.run("attach", &[]).ok();
+        pair.wait_for("connected");
+        assert_held(there);
+        load.assert_advancing();
+        load.finish(&mut record);
+        pair.assert_level(&record);
+    }
+}
+
+#[test]
+fn a_node_that_is_behind_gets_the_hold_only_once_it_is_level() {
+    let pair = exclusive().cuttable().start();
+    pair.separate();
+    Qemu::holding(&pair.a).quit();
+    pair.limit_resync(PAUSE);
+    pair.rejoin("resyncing");
+    assert_eq!(pair.b.status()["freshness"], "behind");
+    assert_everywhere(&pair, 100, 1);
+
+    let (mut sender, mut receiver) = pair.b.client().split();
+    sender.send(0, Request::Write { offset: 101 * BLOCK, data: &[2; 4096], fua: false }).unwrap();
+    receiver.stream().set_timeout(Duration::from_millis(500)).unwrap();
+    assert!(receiver.try_receive().unwrap().is_none(), "b answered while it was behind");
+    pair.limit_resync(RESUME);
+    receiver.stream().set_timeout(PATIENCE).unwrap();
+    receiver.receive().unwrap().result.unwrap();
+    assert_held(&pair.a);
+    assert_everywhere(&pair, 101, 2);
+}
+
+#[test]
+fn a_holder_reads_its_own_version_until_it_leaves_and_only_then_does_its_node_switch() {
+    on_each_side(exclusive().cuttable(), |pair, here, there| {
+        let mut idle = Qemu::holding(here);
+        pair.separate();
+        let mut other = Qemu::attach(there);
+        assert!(other.write(100, 2));
+        pair.link().heal();
+        here.wait_until("only the switch is left", PATIENCE, |status| {
+            status["switch_waits"] == true && status["missing_blocks"] == 0
+        });
+        assert!(other.write(101, 3));
+        idle.assert_reads(100, 1);
+        idle.assert_reads(101, 0);
+
+        idle.quit();
+        pair.wait_for("connected");
+        there.kill();
+        assert!(here.client().read(100 * BLOCK, 8192).unwrap() == [[2; 4096], [3; 4096]].concat());
+    });
+}
+
+#[test]
+fn status_the_page_and_the_fleet_show_the_holder_the_clients_and_how_fresh_each_node_is() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", exclusive().http());
+    let (mut holder, reader) = (Qemu::holding(&pair.b), Qemu::attach(&pair.a));
+    let (holders_name, readers_name) = (holder.name(), reader.name());
+    let row = || {
+        let table = fleet.run(&["status", "--timeout", "30s"]).stdout;
+        let row = table.lines().find(|line| line.starts_with("york")).expect(&table);
+        Vec::from_iter(row.split_whitespace()).join(" ")
+    };
+    let assert_shown = |node: &Node, wanted: &[&str]| {
+        for text in [node.run("status", &[]).ok(), http_get(node, "/")] {
+            wanted.iter().for_each(|wanted| assert_mentions(&text, wanted));
+        }
+    };
+
+    let holding = format!("{holders_name}, holds the volume");
+    for node in pair.nodes() {
+        wait_for_clients(node, &[("a", &readers_name, false), ("b", &holders_name, true)]);
+        assert_eq!(node.status()["freshness"], "current");
+        assert_shown(node, &["exclusive: access is set to exclusive", &holding, &readers_name]);
+        assert_mentions(&node.run("hold", &[]).ok(), &format!("holder: b, for {holders_name}"));
+    }
+    let nodes = format!(" b a connected [{readers_name}], b connected [{holders_name}]");
+    assert_mentions(&row(), &nodes);
+
+    pair.a.stop();
+    assert!(holder.write(101, 2));
+    assert_shown(&pair.b, &["possibly behind", &holding]);
+    assert_mentions(&row(), "b separated [possibly behind");
+
+    pair.limit_resync(PAUSE);
+    pair.a.start();
+    pair.wait_for("resyncing");
+    assert_shown(&pair.a, &["behind: the other node has writes"]);
+    assert_mentions(&row(), "a resyncing [behind");
+}

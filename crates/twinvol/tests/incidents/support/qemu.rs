@@ -1,0 +1,92 @@
+//! QEMU's NBD client, as a virtual machine has it: it stays connected, and reconnects by itself.
+
+use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
+
+use twinvol_rig::nbd::Address;
+use twinvol_rig::{Node, PATIENCE, Process};
+
+use super::{BLOCK, text};
+
+const PROMPT: &[u8] = b"qemu-io> ";
+
+pub(crate) struct Qemu {
+    pub(crate) process: Process,
+    commands: PipeWriter,
+    output: BufReader<PipeReader>,
+}
+
+impl Qemu {
+    /// Returns once it is connected. It has not written yet.
+    pub(crate) fn attach(node: &Node) -> Qemu {
+        let server = match &node.settings.nbd {
+            Address::Unix(path) => format!("server.type=unix,server.path={}", text(path)),
+            Address::Tcp(address) => {
+                let (host, port) = address.split_once(':').unwrap();
+                format!("server.type=inet,server.host={host},server.port={port}")
+            }
+        };
+        let options = format!("driver=nbd,{server},reconnect-delay={}", PATIENCE.as_secs());
+        let ((input, commands), (output, results)) = (io::pipe().unwrap(), io::pipe().unwrap());
+        let mut command = node.command("qemu-io");
+        command.args(["--image-opts", &options]).stdin(input).stdout(results);
+        let process = Process::spawn(command);
+        let mut qemu = Qemu { process, commands, output: BufReader::new(output) };
+        qemu.result();
+        qemu
+    }
+
+    /// One that has written `1` to block 100, and so holds an exclusive volume.
+    #[track_caller]
+    pub(crate) fn holding(node: &Node) -> Qemu {
+        let mut qemu = Qemu::attach(node);
+        assert!(qemu.write(100, 1), "{} refused its first write", node.settings.name);
+        qemu
+    }
+
+    /// What the nodes should call it.
+    pub(crate) fn name(&self) -> String {
+        format!("qemu-io (pid {}, user root)", self.process.id())
+    }
+
+    /// Fills a block with this byte. False if that is not permitted; any other error panics.
+    #[must_use]
+    #[track_caller]
+    pub(crate) fn write(&mut self, block: u64, byte: u8) -> bool {
+        self.begin_write(block, byte);
+        self.finish_write()
+    }
+
+    pub(crate) fn begin_write(&mut self, block: u64, byte: u8) {
+        writeln!(self.commands, "write -P {byte} {} {BLOCK}", block * BLOCK).unwrap();
+    }
+
+    #[must_use]
+    #[track_caller]
+    pub(crate) fn finish_write(&mut self) -> bool {
+        let result = self.result();
+        let wrote = result.contains("wrote 4096/4096");
+        assert!(wrote || result.contains("Operation not permitted"), "{result}");
+        wrote
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_reads(&mut self, block: u64, byte: u8) {
+        writeln!(self.commands, "read -P {byte} {} {BLOCK}", block * BLOCK).unwrap();
+        let result = self.result();
+        assert!(result.contains("read 4096/4096") && !result.contains("failed"), "{result}");
+    }
+
+    /// It disconnects cleanly.
+    pub(crate) fn quit(mut self) {
+        writeln!(self.commands, "quit").unwrap();
+        self.process.wait(PATIENCE).expect("qemu-io quits");
+    }
+
+    fn result(&mut self) -> String {
+        let mut result = Vec::new();
+        while !result.ends_with(PROMPT) {
+            assert!(self.output.read_until(b' ', &mut result).unwrap() > 0, "qemu-io has ended");
+        }
+        String::from_utf8(result).unwrap()
+    }
+}
