@@ -70,6 +70,11 @@ impl Stale {
     }
 }
 
+/// For writes that cannot be answered yet. Requests are read in order, so a later one's reply tells.
+fn wait_until_taken(client: &mut Client) {
+    client.read(ALL.end * BLOCK, 4096).unwrap();
+}
+
 fn unread_through_a_pause(depot: Builder, tills: Tills) {
     let pair = depot.start();
     for side in Side::BOTH {
@@ -107,11 +112,33 @@ fn writes_abandoned_in_a_pause_too_short_to_separate_do_not_land_late() {
 
         let mut newer = Record::default();
         newer.send(&mut successor, CONTESTED).unwrap();
-        // This reply shows that the peer has taken them. They now wait for the victim.
-        successor.read(ALL.end * BLOCK, 4096).unwrap();
+        wait_until_taken(&mut successor);
         victim.resume();
         newer.receive(&mut successor, CONTESTED.count()).unwrap();
         victim.wait_until("the closed connections are gone", PATIENCE, |it| it["clients"] == 0);
+        stale.sent.add(newer);
+        pair.assert_level(&stale.sent);
+    }
+    assert_eq!(pair.a.count("separations_total"), 0);
+}
+
+#[test]
+fn writes_abandoned_in_a_cut_too_short_to_separate_do_not_land_late() {
+    let pair = depot().cuttable().config(NEVER_GIVE_UP).start();
+    for side in Side::BOTH {
+        let (victim, mut successor) = (pair.node(side), pair.node(side.other()).client());
+        let mut stale = Stale::connect(victim);
+        pair.link().cut();
+        stale.send(0..4);
+        stale.clients.iter_mut().for_each(wait_until_taken);
+        stale.clients.clear();
+        victim.wait_until("the closed connections are gone", PATIENCE, |it| it["clients"] == 0);
+
+        let mut newer = Record::default();
+        newer.send(&mut successor, CONTESTED).unwrap();
+        wait_until_taken(&mut successor);
+        pair.link().heal();
+        newer.receive(&mut successor, CONTESTED.count()).unwrap();
         stale.sent.add(newer);
         pair.assert_level(&stale.sent);
     }
@@ -126,10 +153,7 @@ fn half_done_at_a_pause(tills: Tills) {
         let mut stale = Stale::connect(victim);
         pair.link().cut();
         stale.send(0..4);
-        // Requests are read in order, so the reply to this shows that the writes have been taken.
-        for client in &mut stale.clients {
-            client.read(ALL.end * BLOCK, 4096).unwrap();
-        }
+        stale.clients.iter_mut().for_each(wait_until_taken);
         assert!(victim.pause());
         stale.overtake(&pair, side, tills, || {
             pair.link().heal();
