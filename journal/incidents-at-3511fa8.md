@@ -1,7 +1,7 @@
 # The incidents that fail at 3511fa8
 
 Each fault that led to [the rebuild](fetch-then-switch.md) has a test with real processes in
-`crates/twinvol/tests/incidents`. All but the short pause were written from the reports and the design,
+`crates/twinvol/tests/incidents`. All but the short pause and the short cut were written from the reports and the design,
 before the new core existed. To see them fail, check out 3511fa8, replace its `crates/twinvol/tests` with this
 one except for `page_cache.rs`, and run `cargo test -p twinvol --test incidents -- NAME` as root. The table shows the first
 assertion that failed, in one run of each.
@@ -12,7 +12,7 @@ assertion that failed, in one run of each.
 | The same, with the client still waiting | `writes_that_wait_in_the_socket…` | The same |
 | Either, behind a hung disk | `writes_…_behind_a_hung_disk…` | The same |
 | Either, taken before the pause and never sent | `writes_…_half_done…` | The same |
-| Abandoned, in a pause too short to separate the pair | `writes_abandoned_in_a_pause_too_short…` | The same |
+| Abandoned, in a pause or a cut too short to separate the pair | `writes_abandoned_in_a_…_too_short…` (two) | The same |
 | Abandoned, and the node wakes without its peer | `abandoned_writes_make_no_divergence…` | All 100 are written alone |
 | A diverged side's disk dies | `every_sale_of_a_diverged_side…`, `the_replica_of_a_dead_disk…` | The survivor has no copy |
 | A diverged write is on one disk | `no_diverged_write_is_acknowledged…` | It is acknowledged while the peer's disk hangs |
