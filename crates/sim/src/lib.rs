@@ -7,7 +7,8 @@
 //! - a random [`schedule`], in which each seed picks its own workload and faults;
 //! - a bounded [`search`], which tries each fault at every step of a meeting.
 //!
-//! The same seed always gives the same run. Set `TWINVOL_SIM_TRACE` to see it.
+//! The same seed always gives the same run. Set `TWINVOL_SIM_TRACE` to see it, or set it to `io` to
+//! see messages and disk operations too. With `TWINVOL_SIM_AUDIT`, a loss is noticed at once.
 
 mod content;
 mod coverage;

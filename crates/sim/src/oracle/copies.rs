@@ -25,11 +25,12 @@ pub(super) struct Image {
     pub(super) own: Pieces,
     /// For a frozen image: the freezes that have not been thawed.
     pub(super) freezes: u32,
-    /// It was a replica, and so the same name may stand for another on a disk that has been put in.
+    /// It was a replica, and a crash or a backup has brought that back. So its name may come to stand
+    /// for other contents, until the pair is level.
     pub(super) is_ambiguous: bool,
     /// The pair has been level since it was made.
     pub(super) replicated: bool,
-    /// A disk was replaced before that.
+    /// A disk was replaced before that, or it was made of what had arrived of a replica.
     pub(super) may_be_orphaned: bool,
 }
 
@@ -38,6 +39,8 @@ pub(super) struct Image {
 pub(super) enum Listed {
     Doubt,
     Whole,
+    /// It has all that the peer can supply, and says that some blocks are unreadable.
+    WithHoles,
     Incomplete,
     /// It changes whenever it is fed, so only the audit says what it must hold.
     Replica,
@@ -220,11 +223,11 @@ impl Oracle {
         for copy in &copies {
             let listed = match (copy.replica, copy.complete) {
                 (true, _) => Listed::Replica,
+                (false, true) if copy.unreadable_blocks > 0 => Listed::WithHoles,
                 (false, true) => Listed::Whole,
                 (false, false) => Listed::Incomplete,
             };
             self.nodes[side].listed.insert(copy.id, listed);
-            // A crash has taken back the commit that made a copy of it.
             if let Some(image) = self.copies.get_mut(&copy.id).filter(|_| copy.replica) {
                 image.is_ambiguous = true;
             }
@@ -376,7 +379,8 @@ impl Oracle {
     /// `side` says `connected`, so it has every copy that its peer must have.
     pub(super) fn check_level_copies(&mut self, side: Side, peers: &Owed) {
         for &id in peers.copies.iter().filter(|id| self.copies[id].loser.is_some()) {
-            let is_there = self.nodes[side].listed.get(&id) == Some(&Listed::Whole);
+            let is_there =
+                matches!(self.nodes[side].listed.get(&id), Some(Listed::Whole | Listed::WithHoles));
             assert!(is_there || self.is_released(id), "{side} is connected, but lacks copy {id}");
         }
         let (unknown, watched) = (self.unknown(), &mut self.nodes[side]);

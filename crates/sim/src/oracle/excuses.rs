@@ -8,7 +8,7 @@
 //! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or an earlier process wrote past it as a guest | Nothing on the disk says so, and promise 2 forbids waiting | `Oracle::served` |
 //! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay | `Oracle::peers` |
 //! | 5 | An abandoned write that is already on the link may land after one of the peer's | The news that its client has gone travels behind it | `Oracle::overtakes` |
-//! | 6 | A node gives up its last mirrored writes, for an ordinary copy, to a peer that was rolled back and has other writes | A rollback and a crash leave the same bytes | [`Oracle::passing_for_in_flight`] |
+//! | 6 | A node gives up its last mirrored writes, for an ordinary copy, to a peer that was rolled back and must lead | A rollback and a crash leave the same bytes | [`Oracle::passing_for_in_flight`] |
 //! | 7 | An ordinary copy is made unasked after a restart with writes in flight, a replaced disk or a promotion | The same; and a replica whose source is gone must be kept | [`Oracle::may_copy_unasked`] |
 //! | 8 | A divergence with one idle side, or a comparison of all data, after a promotion, a restore or a long history | Histories are bounded, and a decision is in no backup's | [`Oracle::history_may_prove_nothing`], [`Oracle::marks_may_be_void`] |
 //! | 9 | A divergence over a guest's write that both nodes then applied alone | Neither can learn that the other did | `Oracle::forwarded` |
@@ -17,6 +17,10 @@
 //! | 12 | A connection sees a block go back when an operator replaces the volume | The operator asked to keep it open | `Oracle::overruled_at` |
 //! | 13 | One version of a block is unreadable, if it was damaged and no sound copy is in reach | No disk can read it | [`Damage`] |
 //! | 14 | A request fails | Each case says why | [`Oracle::excuses`] |
+//!
+//! Two more are let pass although a cleverer pair could avoid them. Neither costs a write, and a client
+//! or `status` is told of each: [`Oracle::may_be_overtaken`] allows more refusals than are needed,
+//! and [`Oracle::has_lost_what_peer_has`] lets a copy stay whole on one disk only.
 //!
 //! There are also two things that cannot be seen from outside. A pair that merges by itself says only
 //! `resyncing`, so until it is connected each node may or may not show the other's writes. And a copy
@@ -189,11 +193,13 @@ impl Oracle {
 
 impl Oracle {
     /// What may leave our volume for a copy although it was acknowledged: the last mirrored writes,
-    /// if the other disk may have been rolled back, and has some write that ours lacks.
-    pub(super) fn passing_for_in_flight(&self, ours: &Owed, theirs: &Owed) -> Pieces {
+    /// if the other disk may have been rolled back, and must lead all the same.
+    pub(super) fn passing_for_in_flight(&self, side: Side, theirs: &Owed) -> Pieces {
+        let (watched, ours) = (&self.nodes[side], &self.nodes[side].disk);
+        let can_lead = !watched.outdated.holds() && !watched.is_troubled_since(self.link.began);
         let mut their_news = theirs.volume.may_have.without(&ours.volume.has);
         their_news.remove(&ours.settled);
-        if !self.since_level.replacement || their_news.is_empty() {
+        if !self.since_level.replacement || (can_lead && their_news.is_empty()) {
             return Pieces::default();
         }
         let recent: Pieces = self.writes.since(ours.confirmed).flat_map(Write::pieces).collect();
@@ -226,6 +232,17 @@ impl Oracle {
     /// Every generation has a write.
     pub(super) fn may_have_forgotten(&self) -> bool {
         self.writes.next_id() as usize > self.config.history_generations
+    }
+
+    /// It reports holes in a copy that no disk had in full, until a backup was put in.
+    pub(super) fn has_lost_what_peer_has(&self, side: Side) -> bool {
+        let mut listed = self.nodes[side].listed.iter();
+        listed.any(|(id, &listed)| {
+            let theirs = self.nodes[side.peer()].listed.get(id);
+            listed == Listed::WithHoles
+                && self.copies[id].may_be_orphaned
+                && theirs != Some(&listed)
+        })
     }
 
     pub(super) fn has_room_for_replica(&self, side: Side) -> bool {
@@ -274,54 +291,10 @@ impl Oracle {
                 });
                 is_ahead || (export == Export::Volume && watched.evicting.since(began))
             }
-            // Applying it might undo a later write. A bitmap says neither when nor by whom.
-            RequestError::Overtaken => {
-                let blocks = blocks_of(&request.cells);
-                let mut pieces = blocks.flat_map(|block| self.writes.pieces_in(block));
-                let stall = [watched.paused, watched.hung].into_iter().find(|it| it.since(began));
-                let is_news = |piece: usize| {
-                    let (id, _) = self.writes.locate(piece);
-                    let write = &self.writes[id];
-                    let is_since = stall.is_some_and(|stall| write.over[write.side] > stall.began);
-                    let is_apart =
-                        self.counted.contains(piece) && !watched.disk.settled.contains(piece);
-                    (is_since && write.side != side) || is_apart
-                };
-                request.write.is_some() && stall.is_some() && pieces.any(is_news)
-            }
-            RequestError::NoSuchExport => match (export, self.image(side, export)) {
-                (Export::Volume, _) => false,
-                (Export::Copy(id), _) => {
-                    let is_listed = request.listed.is_some() && watched.listed.contains_key(&id);
-                    !is_listed || watched.says_failed.since(began) || self.is_released(id)
-                }
-                (_, image) => {
-                    image.is_none_or(|image| image.freezes == 0 || self.was_full(image.made))
-                }
-            },
+            RequestError::Overtaken => self.may_be_overtaken(side, request),
             RequestError::Unavailable if watched.stopping => true,
-            // A replica is listed as partial, and a copy that was not listed is not promised.
-            RequestError::Unavailable if self.reads_replica(side, request) => true,
-            RequestError::Unavailable if matches!(export, Export::Copy(id) if request.listed.is_none() || self.is_released(id)) => {
-                true
-            }
-            RequestError::Unavailable if export != Export::Volume => {
-                self.image(side, export).is_none_or(|image| {
-                    let blocks = || blocks_of(&request.cells);
-                    let is_own =
-                        |block| self.writes.pieces_in(block).any(|p| image.own.contains(p));
-                    // The data is not on this disk yet, or never will be.
-                    let is_elsewhere =
-                        request.listed == Some(Listed::Incomplete) || image.may_be_orphaned;
-                    // A full disk keeps only what is nowhere else.
-                    let is_given_up = self.was_full(image.made) && !blocks().all(is_own);
-                    is_elsewhere
-                        || watched.says_failed.since(began)
-                        || image.is_ambiguous
-                        || is_given_up
-                        || blocks().any(|block| self.damage_in(block, &image.version).count() > 0)
-                })
-            }
+            _ if export != Export::Volume => self.excuses_image(side, request, export, error),
+            RequestError::NoSuchExport => false,
             RequestError::Unavailable => {
                 let needed = match request.write {
                     Some(write) => Vec::from_iter(self.writes[write].edges()),
@@ -334,6 +307,65 @@ impl Oracle {
                     || damage.any(|damage| !(damage.has_spare && can_repair))
             }
         }
+    }
+
+    /// The write waited while its node stood still, and applying it might undo one of the peer's.
+    /// A bitmap says neither when nor for whom, so any write on the peer since the split counts,
+    /// and so does all that a decision has brought.
+    fn may_be_overtaken(&self, side: Side, request: &Pending) -> bool {
+        let watched = &self.nodes[side];
+        let stall = [watched.paused, watched.hung].into_iter().find(|it| it.since(request.began));
+        let Some(stall) = stall.filter(|_| request.write.is_some()) else { return false };
+        let mut pieces = blocks_of(&request.cells).flat_map(|block| self.writes.pieces_in(block));
+        self.overruled_at > stall.began
+            || pieces.any(|piece| {
+                let (id, _) = self.writes.locate(piece);
+                let write = &self.writes[id];
+                let is_apart =
+                    self.counted.contains(piece) && !watched.disk.settled.contains(piece);
+                let is_theirs = write.side != side
+                    || (self.forwarded.contains(piece) && Some(id) != request.write);
+                is_theirs && (is_apart || write.over[write.side] > stall.began)
+            })
+    }
+
+    fn excuses_image(
+        &self,
+        side: Side,
+        read: &Pending,
+        export: Export,
+        error: RequestError,
+    ) -> bool {
+        let watched = &self.nodes[side];
+        let Some(image) = self.image(side, export) else { return true };
+        let listed = match export {
+            Export::Copy(id) if !self.is_released(id) => {
+                [read.listed, watched.listed.get(&id).copied()]
+            }
+            Export::Frozen(_) if image.freezes > 0 && !self.was_full(image.made) => {
+                [Some(Listed::Whole); 2]
+            }
+            // It has been let go of. A frozen image is also the first thing that a full disk drops.
+            _ => return true,
+        };
+        // It is only a replica or not on this disk, or this disk is out, and the peer need not have it.
+        if listed.contains(&None)
+            || listed.contains(&Some(Listed::Replica))
+            || watched.says_failed.since(read.began)
+        {
+            return true;
+        }
+        let is_own = |block| self.writes.pieces_in(block).any(|piece| image.own.contains(piece));
+        // A full disk keeps only what is nowhere else, and a dead one hands over nothing more.
+        let is_given_up = self.was_full(image.made) && !blocks_of(&read.cells).all(is_own);
+        let has_holes = listed.contains(&Some(Listed::WithHoles)) && image.may_be_orphaned;
+        let version = if image.is_ambiguous { &self.unknown().version } else { &image.version };
+        let is_damaged = |block| self.damage_in(block, version).next().is_some();
+        error == RequestError::Unavailable
+            && (listed.contains(&Some(Listed::Incomplete))
+                || has_holes
+                || is_given_up
+                || blocks_of(&read.cells).any(is_damaged))
     }
 
     fn was_full(&self, since: Tick) -> bool {

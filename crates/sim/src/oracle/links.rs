@@ -281,9 +281,12 @@ impl Oracle {
             let mut news =
                 ours.volume.may_have.without(&theirs.volume.has.without(&self.forwarded));
             if self.since_level.replacement {
-                // A backup may hold a write that was in flight, and that its original then lost.
+                // A backup may hold a write that its original then lost, or lack one that it had.
                 let mut settled = theirs.settled.clone();
                 settled.keep(&ours.settled);
+                let in_flight = self.writes.since(ours.confirmed).filter(|write| write.interrupted);
+                news.extend(in_flight.flat_map(|write| write.pieces()));
+                news.keep(&ours.volume.may_have);
                 news.remove(&settled);
             } else {
                 news.remove(&theirs.settled);
@@ -301,7 +304,7 @@ impl Oracle {
     fn check_may_follow(&mut self, side: Side) {
         let theirs = self.peers(side).unwrap_or_else(|| panic!("{side} follows nobody"));
         let ours = &self.nodes[side].disk;
-        let mut waived = self.passing_for_in_flight(ours, theirs);
+        let mut waived = self.passing_for_in_flight(side, theirs);
         waived.keep(&ours.volume.has.without(&theirs.volume.has));
         let news = ours.volume.has.without(&theirs.volume.may_have).without(&waived);
         let lacked = || self.writes.describe(&news);
@@ -330,7 +333,7 @@ impl Oracle {
         let mut theirs = peers.volume.clone();
         let mut gives_way = Pieces::default();
         if may_have_merged {
-            gives_way = self.passing_for_in_flight(&watched.disk, peers).without(&theirs.has);
+            gives_way = self.passing_for_in_flight(side, peers).without(&theirs.has);
         }
         if is_behind {
             // Fetching never touches the volume. A write of part of a block brings the rest of it.
@@ -398,11 +401,13 @@ impl Oracle {
         if newly {
             let peers = self.peers(side).expect("it mirrors").clone();
             let live = self.live.iter().flat_map(|&write| self.writes[write].pieces()).collect();
-            let watched = &mut self.nodes[side];
-            let disk = &mut watched.disk;
+            let lacks_part_of_a_copy = self.has_lost_what_peer_has(side);
+            let disk = &mut self.nodes[side].disk;
             disk.volume.has.add(&peers.volume.has);
             disk.volume.has.remove(&self.link.waived);
-            disk.somewhere.add(&peers.somewhere);
+            if !lacks_part_of_a_copy {
+                disk.somewhere.add(&peers.somewhere);
+            }
             disk.settled.add(&disk.volume.may_have.without(&live));
             disk.before.clear();
             (disk.empty, disk.bypassed) = (false, false);

@@ -40,6 +40,8 @@ pub struct Setup {
     pub socket_delay: Duration,
     /// The audit log takes no deeds, so they stay in the store.
     pub audit_log_is_stuck: bool,
+    /// Audit a disk after each of its writes, to find the moment at which something is lost.
+    pub audit_everything: bool,
     /// Print everything that happens.
     pub trace: bool,
     /// Down to each message and each operation of a disk.
@@ -65,6 +67,7 @@ impl Setup {
             burst: Duration::ZERO,
             socket_delay: Duration::ZERO,
             audit_log_is_stuck: false,
+            audit_everything: std::env::var_os("TWINVOL_SIM_AUDIT").is_some(),
             trace: std::env::var_os("TWINVOL_SIM_TRACE").is_some(),
             trace_io: std::env::var_os("TWINVOL_SIM_TRACE").is_some_and(|level| level == "io"),
         }
@@ -460,7 +463,7 @@ impl World {
     /// Recovering a disk costs more than all else that a write does, so most are not audited.
     fn sample(&mut self, side: Side, tear: bool) {
         let one_in = if tear { 24 } else { 16 } + self.machines[side].disk.pages() / 16;
-        if self.audits.usize(..one_in) == 0 {
+        if self.audits.usize(..one_in) == 0 || self.setup.audit_everything {
             self.audit(side, tear);
         }
     }
