@@ -16,7 +16,15 @@ use crate::verdict::{Verdict, judge, mismatch};
 use crate::versions::{MAX_COPIES_EVER, PeerView, Versions};
 use crate::wire::{DiskState, FirstWrite, Hello, Message, Standing, require, twins};
 
+/// A generation in which this process has mirrored, and with which of the peer's.
+#[derive(Clone, Copy)]
+pub(crate) struct Witnessed {
+    pub(crate) generation: GenerationId,
+    pub(crate) peers_incarnation: u64,
+}
+
 pub(crate) struct Meeting {
+    witnessed: Vec<Witnessed>,
     ours: Hello,
     /// The peer settles by our hello, so that waits for this commit.
     hello_at: Option<Ticket>,
@@ -59,7 +67,7 @@ impl Meeting {
     pub(crate) fn new(
         versions: &Versions,
         disk: DiskState,
-        witnessed: &[GenerationId],
+        witnessed: &[Witnessed],
         now: Duration,
     ) -> Meeting {
         let (ledger, catalogue) = (versions.ledger(), versions.catalogue());
@@ -78,13 +86,20 @@ impl Meeting {
             generations: versions.history().generations().map(Into::into).collect(),
             tip: versions.tip().into(),
             replica: versions.replica_tip().map(Into::into),
-            witnessed: witnessed.iter().map(|&id| id.into()).collect(),
+            witnessed: witnessed.iter().map(|it| it.generation.into()).collect(),
             copies: copies.collect(),
             releases: releases.map(|(id, asker)| (id.into(), asker.map(Into::into))).collect(),
         };
         let hello_at =
             Some(if disk == DiskState::Out { Ticket::default() } else { versions.ticket() });
-        Meeting { ours, hello_at, theirs: None, standing: None, began: now }
+        Meeting {
+            witnessed: witnessed.to_vec(),
+            ours,
+            hello_at,
+            theirs: None,
+            standing: None,
+            began: now,
+        }
     }
 
     /// A first lone write can make a divergence, so it waits for the verdict. A side that has
@@ -176,7 +191,10 @@ impl Meeting {
     ) -> Result<Standing, LinkLoss> {
         let tip = theirs.tip.checked()?;
         let replica = theirs.replica.as_ref().map(twins::Tip::checked).transpose()?;
-        let witnessed: Vec<_> = theirs.witnessed.iter().map(|&id| id.into()).collect();
+        // Either node may be the one that knows: the peer cannot name a feed whose start never left.
+        let ours = self.witnessed.iter().filter(|it| it.peers_incarnation == theirs.incarnation);
+        let witnessed = theirs.witnessed.iter().map(|&id| id.into());
+        let witnessed: Vec<_> = witnessed.chain(ours.map(|it| it.generation)).collect();
         let peer = PeerView {
             tip: &tip,
             replica: replica.as_ref(),

@@ -59,6 +59,9 @@ impl Node {
         if goes_back {
             parts.send_clients_away();
         }
+        if !parts.versions.is_durable(parts.versions.last_switch()) {
+            parts.reads.fall_back();
+        }
         let old = std::mem::replace(&mut parts.versions, *new);
         parts.versions.succeed(old);
         parts.writes.forget_disk(&mut parts.out);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::state::{DiskHealth, Node, Phase};
 use crate::api::{self, Act, Effect, LinkId, LinkLoss, Notice};
-use crate::meeting::{Circumstances, Meeting, Outcome};
+use crate::meeting::{Circumstances, Meeting, Outcome, Witnessed};
 use crate::parts::Parts;
 use crate::session::Session;
 use crate::verdict::Verdict;
@@ -157,7 +157,10 @@ impl Node {
 
     fn remember(&mut self, session: &Session) {
         let witnessed = &mut self.memory.witnessed;
-        witnessed.extend(session.generations());
+        let peers_incarnation = session.met().peers_incarnation;
+        witnessed.extend(
+            session.generations().map(|generation| Witnessed { generation, peers_incarnation }),
+        );
         witnessed.drain(..witnessed.len().saturating_sub(MAX_WITNESSED));
         self.memory.peer_missing_blocks =
             session.peer_missing_blocks().or(self.memory.peer_missing_blocks);

@@ -5,8 +5,7 @@ use std::time::Duration;
 use twinvol_store::Ticket;
 
 use crate::api::{Answer, CommandId, Rule};
-use crate::history::GenerationId;
-use crate::meeting::Meeting;
+use crate::meeting::{Meeting, Witnessed};
 use crate::parts::Parts;
 use crate::scrub::Scrub;
 use crate::session::Session;
@@ -69,7 +68,7 @@ pub(super) struct Timers {
 #[derive(Default)]
 pub(super) struct Memory {
     /// The latest generations in which it has mirrored.
-    pub(super) witnessed: Vec<GenerationId>,
+    pub(super) witnessed: Vec<Witnessed>,
     pub(super) last_rule: Option<Rule>,
     /// What the peer had yet to fetch of this volume.
     pub(super) peer_missing_blocks: Option<u64>,

@@ -72,6 +72,8 @@ pub(crate) struct Reads {
     /// They have their result, and wait until it is safe to show.
     finished: Vec<Started>,
     ahead: BTreeSet<ClientId>,
+    /// Until the last switch.
+    was_ahead: BTreeSet<ClientId>,
     /// They have read a write that was in flight, which the peer may yet overrule.
     saw_doubt: BTreeSet<ClientId>,
 }
@@ -253,7 +255,12 @@ impl Reads {
 
     /// The volume has all that any client has read.
     pub(crate) fn caught_up(&mut self) {
-        self.ahead.clear();
+        self.was_ahead = std::mem::take(&mut self.ahead);
+    }
+
+    /// The disk was replaced before that switch was durable.
+    pub(crate) fn fall_back(&mut self) {
+        self.ahead.append(&mut self.was_ahead);
     }
 
     fn start(
@@ -369,7 +376,8 @@ impl Reads {
             .map(|started| started.read)
             .chain(self.waiting.extract_if(.., |read| is_meant(read)));
         reads.for_each(|read| read.fail(out, error));
-        self.saw_doubt.retain(|&saw| client.is_some_and(|meant| saw != meant));
-        self.ahead.retain(|&ahead| client.is_some_and(|meant| ahead != meant));
+        for clients in [&mut self.saw_doubt, &mut self.ahead, &mut self.was_ahead] {
+            clients.retain(|&it| client.is_some_and(|meant| it != meant));
+        }
     }
 }
