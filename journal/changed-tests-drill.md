@@ -28,8 +28,10 @@ Three of the checker's own tests changed with these: the one for errors, the one
 | 11, seed 8, 2 rounds | It did not excuse closing a connection that had read a write in doubt, which the core had just begun to do so as to keep 38 | That is excused, if the record shows such a read |
 | `emptied`, seeds 1 and 2 | It asked for `empty` on a disk with room. The design offers it only without | The disk is filled first |
 | `emptied`, seed 3 | It asked for `empty` on a disk too full to record anything | Such a node is given room instead |
+| `emptied`, seed 1 | The disk had found room again just before `empty`, which was rightly refused | It asks whenever the node says that it is full, and the node must be emptied or level within 60 s |
+| 7, seed 1, 1 round | It took a read for one on a connected node, since the history was the same before and after. The node had been `separated` in between; a meeting no longer begins a generation by itself | The count of separations must be the same too, which the history used to imply |
 | `promote`, seed 5 | It waited for a sale after the last ticket had been sold | Sales slow down, and never stop |
 | `promote` | None; changed with the fix to `--force` | After `--force` of a partial copy, a block that the copy lacks may keep the old volume's ticket |
 
-The records that failed 39 and 11 pass the corrected checker. `a_node_that_is_behind_reads_nothing_old_while_linked` and
+The records that failed 7, 11 and 39 pass the corrected checker. `what_a_connected_node_served_survives`, `a_node_that_is_behind_reads_nothing_old` and
 `so_is_one_that_has_seen_a_write_in_doubt` have both sides of each change.

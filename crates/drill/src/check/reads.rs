@@ -46,8 +46,7 @@ fn served_in_flight(round: &Round, timeline: &Timeline, writes: &Writes) -> Floo
         for (sector, &value) in request.span().zip(values) {
             if let Some(write) = writes.with_stamp(value)
                 && write.shared > end
-                && timeline.shared_at(node, start, end) == end
-                && !timeline.through_peer(node, start, end)
+                && timeline.connected_throughout(node, start, end)
             {
                 steps.push((sector, end, write.start));
             }

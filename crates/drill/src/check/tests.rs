@@ -230,6 +230,12 @@ fn what_a_connected_node_served_survives_the_peers_power_loss() {
     let rebooted = served.then(What::Cut).then(What::PowerLoss(B)).then(What::Start(B));
     rebooted.clone().read(B, 1, 1).keeps(NoDirtyReads);
     rebooted.read(B, 1, OLD).breaks(&[NoDirtyReads]);
+
+    // A node that was separated in between need not have begun a generation.
+    let apart = story().request(B, 1, WRITE, Outcome::Lost).then(What::PowerLoss(B)).answer(0);
+    let rebooted = apart.read(A, 1, 1).then(What::PowerLoss(B)).then(What::Start(B));
+    let again = |sample: &mut Sample| (sample.history_digest, sample.separations) = (Some(0), 1);
+    rebooted.read(B, 1, OLD).says_with(A, State::Connected, again).breaks(&[]);
 }
 
 #[test]

@@ -81,6 +81,19 @@ impl<'a> Timeline<'a> {
         })
     }
 
+    /// Whether `node` was `connected` before and after this period, over one link.
+    pub(super) fn connected_throughout(&self, node: Node, start: Time, end: Time) -> bool {
+        let samples = &self.connected[node];
+        let next = samples.partition_point(|s| s.start < end);
+        let before = samples[..next].iter().rfind(|s| s.end <= start);
+        before.zip(samples.get(next)).is_some_and(|(before, after)| {
+            before.history_digest.is_some()
+                && (before.history_digest, before.separations)
+                    == (after.history_digest, after.separations)
+                && self.during(before.start, after.end, |what| stops(what, node)).is_none()
+        })
+    }
+
     /// From when a write that `node` acknowledged is known to be in both volumes.
     ///
     /// A node stops saying `connected` before it acknowledges alone, and says it again only when

@@ -147,19 +147,21 @@ pub(super) fn emptied(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.recorder.event(What::DiskFault(target), || disk.fill())?;
     stage.start(target);
     stage.load.read_on(target, true);
-    let full =
-        stage.insist(Promise::Settles, "the target to be level, or say that it is full", || {
-            let status = stage.depot.node(target).try_status()?;
-            let full =
-                status["findings"].as_array()?.iter().any(|finding| finding["id"] == "DISK_FULL");
-            ((full && status["linked"] == true) || status["state"] == "connected").then_some(full)
-        })?;
-    // Earlier rounds may have left enough room inside the store's files. And a disk that is too
-    // full to record anything cannot record that it was emptied.
-    if full && stage.await_status(target, "it is linked", |s| s.linked)?.state != State::Failed {
-        stage.load.write_on(target, cast.both_write);
-        stage.linger(0..200);
-        stage.order(target, "empty", &["--yes"], Promise::Settles)?;
+    stage.load.write_on(target, cast.both_write);
+    // The store may find room in its own files, at once or after it has said that it is full. And a
+    // disk that is too full to record anything cannot record that it was emptied.
+    let emptied = stage.insist(Promise::Settles, "the target to be level or emptied", || {
+        let status = stage.depot.node(target).try_status()?;
+        if status["state"] == "connected" || status["state"] == "failed" {
+            return Some(false);
+        }
+        status["findings"].as_array()?.iter().find(|finding| finding["id"] == "DISK_FULL")?;
+        let (decision, mut command) = stage.ask(target, "empty", &["--yes"]);
+        let emptied = twinvol_rig::run(&mut command).succeeded();
+        stage.expect_logged(target, &decision, emptied);
+        emptied.then_some(true)
+    })?;
+    if emptied {
         stage.reach("volumes emptied");
         stage.linger(0..300);
         if stage.one_in(2) {
