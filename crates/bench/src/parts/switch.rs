@@ -145,11 +145,9 @@ impl Split {
     fn make(&self, depot: &Depot) -> Result<()> {
         let pair = &depot.pair;
         pair.separate();
-        if self.is_real {
-            return on_both(|side| self.write(depot, side, &self.places[side.index()]));
-        }
+        let written = if self.is_real { &self.places } else { &TINY_SPLIT };
         on_both(|side| match self.case.writers().contains(&side) {
-            true => self.write(depot, side, &TINY_SPLIT[side.index()]),
+            true => self.write(depot, side, &written[side.index()]),
             false => Ok(()),
         })?;
         if self.case == Case::Switch {
@@ -159,6 +157,9 @@ impl Split {
             depot.reach_whole_replicas(None);
         }
         pair.separate();
+        if self.is_real {
+            return Ok(());
+        }
         pair.nodes().into_iter().for_each(Node::stop);
         on_both(|side| self.forge(pair.node(side), side))?;
         pair.start();
@@ -263,6 +264,8 @@ fn measure(
         let spec = spec.pattern(Pattern::Scattered(LOADS[side.index()].clone()));
         spec.start(&Endpoint::volume_of(pair.node(side)))
     };
+    let splits = || pair.nodes().map(|node| node.count("separations_total"));
+    let splits_before = splits();
     let mut loads: Vec<Load> =
         case.writers().iter().map(|side| start_load(*side)).collect::<Result<_>>()?;
     let loaded = now();
@@ -291,7 +294,6 @@ fn measure(
     sleep(args.after);
     let times = Times { loaded, healed, met, asked, level, ended: now() };
     let records: Vec<Record> = loads.into_iter().map(Load::finish).collect::<Result<_>>()?;
-    let splits = pair.nodes().map(|node| node.count("separations_total"));
     let peak_rss_mib = depot.peak_rss_mib();
     let checked = read_back(split, depot, &records, &times)?;
 
@@ -327,7 +329,7 @@ fn measure(
     sheet.put(row, Lower("link less writes, MiB"), mib(carried) - mib(mirrored));
     sheet.put(row, Lower("peak RSS, MiB"), peak_rss_mib);
     sheet.put(row, Higher("read back right"), checked as f64);
-    ensure!(splits == [0, 0], "the pair split on the way");
+    ensure!(splits() == splits_before, "the pair split on the way");
     Ok(())
 }
 
