@@ -7,7 +7,7 @@ Each is as of when it was written. Present figures are in [docs/benchmark.md](..
 |---|---|
 | The protocol | [core-protocol](core-protocol.md), [link](link.md), [link-timeout](link-timeout.md), [restored-disks](restored-disks.md), [merging-by-itself](merging-by-itself.md) |
 | The store | [store-layout](store-layout.md), [store-format](store-format.md), [large-maps](large-maps.md), [disk-engines](disk-engines.md), [device-queue](device-queue.md), [full-disk](full-disk.md), [vouching](vouching.md) |
-| Speed | [baseline](baseline.md), [load-generator](load-generator.md), [write-path](write-path.md), [resync-order](resync-order.md), [resync-pacing](resync-pacing.md), [ceiling](ceiling.md), [short-turns](short-turns.md) |
+| Speed | [baseline](baseline.md), [load-generator](load-generator.md), [write-path](write-path.md), [resync-order](resync-order.md), [resync-pacing](resync-pacing.md), [ceiling](ceiling.md), [short-turns](short-turns.md), [timing-switches](timing-switches.md) |
 | Many pairs | [storm](storm.md), [sharing](sharing.md), [cheap-nodes](cheap-nodes.md), [fleet](fleet.md) |
 | Clients | [nbd-protocol](nbd-protocol.md), [client-bounds](client-bounds.md), [late-writes](late-writes.md) |
 | Operators | [deciding](deciding.md), [audit-log](audit-log.md), [monitoring](monitoring.md), [log-backlog](log-backlog.md), [admin-api](admin-api.md), [pages](pages.md), [key-check](key-check.md), [key-proof](key-proof.md), [packaging](packaging.md) |
