@@ -7,7 +7,6 @@ use super::state::{Session, send_in_order};
 use crate::api::{
     Answer, Asker, CommandId, DivergenceId, LinkLoss, LosersClients, Means, Refusal, Resolution,
 };
-use crate::meeting::Met;
 use crate::out::Out;
 use crate::parts::Parts;
 use crate::verdict::Verdict;
@@ -53,6 +52,7 @@ impl Session {
             && self.decisions.is_idle()
         {
             let choice = Choice {
+                id: 0,
                 first_wins: true,
                 merge: true,
                 automatic: true,
@@ -97,6 +97,7 @@ impl Session {
             return Err(Refusal::Busy);
         }
         let choice = Choice {
+            id: parts.versions.new_decision_id(),
             first_wins: winner == 0,
             merge: resolution.merge,
             automatic: false,
@@ -273,7 +274,7 @@ impl Session {
             }
             None => versions.switch_to_replica(Means::Resolve),
         };
-        decision.record(versions, &self.met);
+        decision.record(versions);
         decision.stage = Stage::Switching(versions.ticket());
         self.inbound.as_mut().expect("it is whole").switched();
         (self.outbound, self.met.verdict) = (None, Verdict::Follow(self.met.verdict.rule()));
@@ -328,7 +329,7 @@ impl Session {
             versions.peer_switched();
             versions.leave_replica();
         }
-        decision.record(versions, &self.met);
+        decision.record(versions);
         decision.stage = Stage::Switching(versions.ticket());
         (self.inbound, self.met.verdict) = (None, Verdict::Lead(self.met.verdict.rule()));
         Ok(())
@@ -382,14 +383,13 @@ impl Decision {
         Ok(())
     }
 
-    fn record(&self, versions: &mut Versions, met: &Met) {
+    fn record(&self, versions: &mut Versions) {
         if self.choice.automatic {
             return;
         }
-        let loser = if self.we_win { met.theirs } else { met.ours };
         let copy = self.copy.and_then(|id| versions.catalogue().get(id));
         versions.record_decision(Resolved {
-            id: loser.wrote.map_or(0, |first| first.generation),
+            id: self.choice.id,
             we_won: self.we_win,
             asker: self.choice.asker.clone().map(Into::into),
             merge: self.choice.merge,

@@ -40,7 +40,6 @@ pub(crate) struct Ledger {
 /// An operator's `resolve`, which belongs in both audit logs, once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Resolved {
-    /// The loser's first generation in that divergence.
     pub(crate) id: u32,
     pub(crate) we_won: bool,
     pub(crate) asker: Option<Asker>,

@@ -26,6 +26,10 @@ impl Versions {
         self.audit(Act::Switch { generation, by, copy: copy.map(|id| id.to_string()) });
     }
 
+    pub(crate) fn new_decision_id(&mut self) -> u32 {
+        self.rng.u32(..)
+    }
+
     /// Puts it in the audit log, unless it is there.
     pub(crate) fn record_decision(&mut self, decision: Resolved) {
         if self.ledger.decision.as_ref().is_some_and(|last| last.id == decision.id) {

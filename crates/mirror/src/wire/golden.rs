@@ -107,6 +107,7 @@ fn of_a_decision() -> Vec<Message> {
     let choice = |pattern: u8| {
         let bit = |place: u8| pattern >> place & 1 == 1;
         Box::new(Choice {
+            id: 7,
             first_wins: bit(0),
             merge: bit(1),
             automatic: bit(2),

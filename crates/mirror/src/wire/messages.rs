@@ -292,6 +292,8 @@ pub(crate) enum CopiesMessage {
 /// An operator's choice, or that of a volume which merges by itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Choice {
+    /// Random, so that each audit log has the decision once.
+    pub(crate) id: u32,
     pub(crate) first_wins: bool,
     pub(crate) merge: bool,
     /// It holds only if nothing overlaps.
