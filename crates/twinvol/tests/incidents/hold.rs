@@ -5,8 +5,8 @@ use std::sync::Barrier;
 use std::time::Duration;
 
 use serde_json::json;
-use twinvol_rig::nbd::{Request, errno};
-use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side, run};
+use twinvol_rig::nbd::{Address, Request, errno};
+use twinvol_rig::{Builder, Link, Node, PATIENCE, Pair, Side, run};
 
 use crate::audit::{assert_one, root_for, settled, sudo};
 use crate::support::*;
@@ -250,6 +250,58 @@ fn a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write() {
         assert!(!hung.write(100, 9));
         pair.rejoin("connected");
         assert_everywhere(&pair, 100, 2);
+    }
+}
+
+#[test]
+fn a_qemu_on_another_host_is_known_by_its_address_and_fenced_by_it() {
+    let pair = exclusive().cuttable().init();
+    // The other host is `b`'s.
+    let [server, host] = Link::HOSTS;
+    pair.a.configure(&format!("nbd = '{server}:10809'\nnbd_insecure = true"));
+    pair.start();
+    pair.wait_for("connected");
+    let address = Address::Tcp(format!("{server}:10809"));
+    let attach = || Qemu::attach_with(pair.b.command("qemu-io"), &address);
+
+    // A program that only looks, from the same host, does not give up the hold when it leaves.
+    let mut crashed = attach();
+    assert!(crashed.write(100, 1));
+    drop(crashed);
+    attach().quit();
+    pair.b.wait_until("nobody is connected", PATIENCE, |status| {
+        status["client_list"][0]["connections"] == 0
+    });
+    wait_for_clients(&pair.b, &[("a", host, true)]);
+    assert_held(&pair.b);
+
+    let mut moved = attach();
+    assert!(moved.write(100, 2));
+    moved.quit();
+    wait_for_holders(&pair.b, &[]);
+
+    let mut evicted = attach();
+    assert!(evicted.write(100, 3));
+    pair.b.run("hold", &["--take", "--yes"]).ok();
+    assert!(!evicted.write(100, 9) && !attach().write(100, 9));
+    evicted.assert_reads(100, 3);
+    evicted.quit();
+    pair.a.run("hold", &["--unfence", "--yes"]).ok();
+    assert!(attach().write(100, 4));
+}
+
+#[test]
+fn a_client_is_shown_with_its_own_user_on_either_kind_of_socket() {
+    for builder in [depot(), depot().nbd_over_tcp()] {
+        let pair = builder.start();
+        // It keeps root's right to open the socket.
+        let as_nobody = "--reuid 65534 --inh-caps +dac_override --ambient-caps +dac_override \
+                         --pdeathsig KILL qemu-io";
+        let mut command = pair.a.command("setpriv");
+        command.args(as_nobody.split(' '));
+        let client = Qemu::attach_with(command, &pair.a.settings.nbd);
+        let name = format!("qemu-io (pid {}, user nobody)", client.process.id());
+        pair.nodes().iter().for_each(|node| wait_for_clients(node, &[("a", &name, false)]));
     }
 }
 

@@ -1,6 +1,7 @@
 //! QEMU's NBD client, as a virtual machine has it: it stays connected, and reconnects by itself.
 
 use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
+use std::process::Command;
 
 use twinvol_rig::nbd::Address;
 use twinvol_rig::{Node, PATIENCE, Process};
@@ -18,7 +19,12 @@ pub(crate) struct Qemu {
 impl Qemu {
     /// Returns once it is connected. It has not written yet.
     pub(crate) fn attach(node: &Node) -> Qemu {
-        let server = match &node.settings.nbd {
+        Qemu::attach_with(node.command("qemu-io"), &node.settings.nbd)
+    }
+
+    /// `command` runs `qemu-io`, on some host or as some user.
+    pub(crate) fn attach_with(mut command: Command, address: &Address) -> Qemu {
+        let server = match address {
             Address::Unix(path) => format!("server.type=unix,server.path={}", text(path)),
             Address::Tcp(address) => {
                 let (host, port) = address.split_once(':').unwrap();
@@ -27,7 +33,6 @@ impl Qemu {
         };
         let options = format!("driver=nbd,{server},reconnect-delay={}", PATIENCE.as_secs());
         let ((input, commands), (output, results)) = (io::pipe().unwrap(), io::pipe().unwrap());
-        let mut command = node.command("qemu-io");
         command.args(["--image-opts", &options]).stdin(input).stdout(results);
         let process = Process::spawn(command);
         let mut qemu = Qemu { process, commands, output: BufReader::new(output) };
