@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use twinvol_mirror::{Command, CopyId, Export, LosersClients, Request, Resolution, Whose};
+use twinvol_mirror::{Client, Command, CopyId, Export, LosersClients, Request, Resolution, Whose};
 use twinvol_store::disk::DiskError;
 use twinvol_store::{BLOCK_BYTES, offset_of};
 
@@ -87,6 +87,20 @@ pub enum Action {
     Empty(bool),
     Freeze(bool),
     PauseResync(bool),
+    /// Writes the start of a LUKS header, which makes the volume exclusive.
+    Format(bool),
+    /// The node's client leaves, and one of two others comes.
+    ClientComes {
+        on: bool,
+        cleanly: bool,
+        first: bool,
+        is_process: bool,
+    },
+    Evict {
+        on: bool,
+        own: bool,
+    },
+    Unfence(bool),
 }
 
 /// Sixteen at each end of the volume.
@@ -146,7 +160,7 @@ impl Pair {
             Action::Compare(on) => self.command(on.into(), Command::Compare),
             Action::Resolve { on, winner, merge } => {
                 let (winner, clients) = (NAMES[usize::from(winner)].into(), LosersClients::Refuse);
-                let resolution = Resolution { winner, merge, clients };
+                let resolution = Resolution { winner, merge, force: true, clients };
                 self.command(on.into(), Command::Resolve(resolution));
             }
             Action::Release(on) => self.command(on.into(), Command::Release(self.copy(on))),
@@ -160,6 +174,23 @@ impl Pair {
             }
             Action::Accept(on) => self.command(on.into(), Command::Accept),
             Action::Empty(on) => self.command(on.into(), Command::Empty),
+            Action::Format(on) => {
+                let mut data = b"LUKS\xba\xbe\0\x02".to_vec();
+                data.resize(BLOCK_BYTES, 0);
+                self.request(on.into(), Request::Write { offset: 0, data: data.into() });
+            }
+            Action::ClientComes { on, cleanly, first, is_process } => {
+                let key = if first { "first" } else { "second" };
+                let who = Client { key: key.into(), is_process, name: key.into() };
+                self.introduce_client(on.into(), cleanly, who);
+            }
+            Action::Evict { on, own } => {
+                self.command(
+                    on.into(),
+                    Command::Evict(if own { Whose::Own } else { Whose::Peers }),
+                );
+            }
+            Action::Unfence(on) => self.command(on.into(), Command::Unfence),
             Action::Freeze(on) => self.command(on.into(), Command::Freeze),
             Action::PauseResync(paused) => {
                 self.command(0, Command::LimitResync { bytes_per_second: paused.then_some(0) });

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinvol::report::Report;
 use twinvol_mirror::{
-    Answer, Command, Config, Effect, Event, Identity, LosersClients, Node, OpenError, Opened,
-    Request, Resolution,
+    Answer, Client, Command, Config, Effect, Event, Identity, LosersClients, Node, OpenError,
+    Opened, Request, Resolution,
 };
 use twinvol_store::disk::Disk;
 use twinvol_store::{CHUNK_BLOCKS, Tuning, offset_of};
@@ -126,8 +126,17 @@ impl Pair {
     }
 
     pub(crate) fn replace_client(&mut self, side: usize) {
-        self.tell(side, Event::ClientGone(self.clients[side]));
+        self.tell(side, Event::ClientLeft { client: self.clients[side], cleanly: false });
         self.clients[side] = self.number();
+    }
+
+    pub(crate) fn introduce_client(&mut self, side: usize, last_left_cleanly: bool, who: Client) {
+        self.tell(
+            side,
+            Event::ClientLeft { client: self.clients[side], cleanly: last_left_cleanly },
+        );
+        self.clients[side] = self.number();
+        self.tell(side, Event::ClientCame { client: self.clients[side], who: Box::new(who) });
     }
 
     pub(crate) fn command(&mut self, side: usize, command: Command) {
@@ -200,7 +209,12 @@ impl Pair {
                 Effect::Answer { result: Ok(Answer::Compared(comparison)), .. } => {
                     for merge in [false, true] {
                         let (winner, clients) = (NAMES[side].into(), LosersClients::Refuse);
-                        _ = comparison.preview(&Resolution { winner, merge, clients });
+                        _ = comparison.preview(&Resolution {
+                            winner,
+                            merge,
+                            force: false,
+                            clients,
+                        });
                     }
                 }
                 _ => {}
@@ -226,6 +240,7 @@ impl Pair {
                 findings: Vec::new(),
                 state_since_unix_seconds: None,
                 space: None,
+                had_volume: true,
                 audit: Default::default(),
                 requests: Default::default(),
                 syncs: Default::default(),

@@ -156,7 +156,7 @@ impl Pair {
     /// Asks A to resolve, keeping the loser's clients.
     pub fn resolve(&mut self, winner: Side, merge: bool) -> Result<Option<CopyId>, Refusal> {
         let (winner, clients) = (winner.name().into(), LosersClients::Keep);
-        self.resolve_with(Resolution { winner, merge, clients })
+        self.resolve_with(Resolution { winner, merge, force: false, clients })
     }
 
     pub fn resolve_with(&mut self, resolution: Resolution) -> Result<Option<CopyId>, Refusal> {

@@ -114,7 +114,7 @@ const SITUATIONS: [(&str, Situation); 14] = [
 fn resolve(pair: &mut Pair, winner: Side, merge: bool) {
     pair.heal_until(State::Diverged);
     let (winner, clients) = (winner.name().into(), LosersClients::Keep);
-    pair.start_command(A, Command::Resolve(Resolution { winner, merge, clients }));
+    pair.start_command(A, Command::Resolve(Resolution { winner, merge, force: false, clients }));
 }
 
 pub struct Search {

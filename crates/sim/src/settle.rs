@@ -105,7 +105,7 @@ impl World {
             let (side, winner) = (Side::any(&mut self.rng), Side::any(&mut self.rng).name().into());
             let (merge, clients) = (self.rng.bool(), LosersClients::Keep);
             self.lift_limits();
-            let resolve = Command::Resolve(Resolution { winner, merge, clients });
+            let resolve = Command::Resolve(Resolution { winner, merge, force: false, clients });
             if matches!(self.command(side, resolve), Err(Refusal::TooManyCopies)) {
                 let oldest = self.node(side).expect("it answered").copies()[0].id;
                 let _ = self.command(side, Command::Release(oldest));
@@ -119,7 +119,9 @@ impl World {
             status.linked && !matches!(status.state, State::Connected | State::Resyncing);
         match status.rule.filter(|_| is_refused && self.oracle.may_lack_a_source()) {
             _ if status.state == State::Failed => self.mend_machines(),
-            Some(Rule::NoCurrentSource) => _ = self.command(side, Command::Accept),
+            Some(Rule::NoCurrentSource | Rule::BothEmptied) => {
+                _ = self.command(side, Command::Accept);
+            }
             Some(Rule::NoSharedHistory) => {
                 self.empty_disk(side);
                 self.start(side);

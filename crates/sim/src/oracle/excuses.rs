@@ -272,7 +272,7 @@ impl Oracle {
         let has_no_other_disk = watched.on_its_own.since(began) || export != Export::Volume;
         let disk_is_out = watched.failed.since(began) || watched.hung.since(began);
         match error {
-            RequestError::OutOfRange => false,
+            RequestError::OutOfRange | RequestError::Held | RequestError::Fenced => false,
             RequestError::DiskFailed => disk_is_out && has_no_other_disk,
             // The peer's disk may be the only one with the newest data.
             RequestError::NoSpace => {

@@ -414,7 +414,7 @@ impl Schedule {
         use LosersClients::{Disconnect, Keep, Refuse};
         let merge = self.rng.u8(..3) == 0;
         let clients = pick(&mut self.rng, &[Refuse, Keep, Disconnect]);
-        Command::Resolve(Resolution { winner: winner.name().into(), merge, clients })
+        Command::Resolve(Resolution { winner: winner.name().into(), merge, force: false, clients })
     }
 
     fn operators_command(&mut self, act: Act, side: Side) -> Option<Command> {

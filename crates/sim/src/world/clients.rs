@@ -29,14 +29,14 @@ impl World {
     pub fn close_connection(&mut self, side: Side) {
         let Some(client) = self.connection(side) else { return };
         self.trace(format_args!("{side}'s client {client} goes"));
-        self.closed(side, client);
+        self.closed(side, client, false);
     }
 
     /// The node closes one connection or all, and what is still in their sockets is lost.
     pub(super) fn disconnect(&mut self, side: Side, only: Option<ClientId>) {
         self.trace(format_args!("{side} closes connection {only:?}"));
         self.oracle.disconnects(side, only);
-        let open = self.machines[side].connections.into_iter().flatten();
+        let open = self.open_connections(side).into_iter();
         for closed in open.filter(|&client| only.is_none_or(|only| only == client)) {
             let is_its = |event: &mut Event| matches!(event, Event::Request { client, .. } if *client == closed);
             for event in self.machines[side].unread.extract_if(.., is_its) {
@@ -45,15 +45,13 @@ impl World {
                     self.outcomes.insert(id, Err(twinvol_mirror::RequestError::Abandoned));
                 }
             }
-            self.closed(side, closed);
-        }
-        if only.is_none() {
-            self.set_clients(side, 0);
+            self.closed(side, closed, false);
         }
     }
 
-    fn closed(&mut self, side: Side, client: ClientId) {
+    pub(super) fn closed(&mut self, side: Side, client: ClientId, cleanly: bool) {
         let machine = &mut self.machines[side];
+        machine.idle.retain(|&idle| idle != client);
         machine.connections.iter_mut().for_each(|slot| _ = slot.take_if(|its| *its == client));
         let queue = if machine.unread_since.is_some() { &machine.unread } else { &machine.inbox };
         let unread = Vec::from_iter(queue.iter().filter_map(|event| match event {
@@ -61,16 +59,16 @@ impl World {
             _ => None,
         }));
         self.oracle.client_gone(side, client, &unread);
-        self.via_socket(side, Event::ClientGone(client));
+        self.via_socket(side, Event::ClientLeft { client, cleanly });
         self.read_sockets(side);
     }
 
     /// A driver looks for closed connections before it reads the link.
     pub(super) fn has_unseen_close(&self, side: Side) -> bool {
-        self.machines[side].unread.iter().any(|event| matches!(event, Event::ClientGone(_)))
+        self.machines[side].unread.iter().any(|event| matches!(event, Event::ClientLeft { .. }))
     }
 
-    fn via_socket(&mut self, side: Side, event: Event) {
+    pub(super) fn via_socket(&mut self, side: Side, event: Event) {
         match self.machines[side].unread_since {
             Some(_) => self.machines[side].unread.push(event),
             None => self.deliver(side, event),
@@ -110,9 +108,7 @@ impl World {
 
     fn submit(&mut self, side: Side, ask: Ask, cells: Range<usize>, request: Request) -> RequestId {
         let id = self.new_id();
-        if self.node(side).is_some() && !self.is_stopping(side) {
-            let machine = &mut self.machines[side];
-            let client = *machine.connections[machine.client].get_or_insert(id);
+        if let Some(client) = self.connect(side).filter(|_| !self.is_stopping(side)) {
             let sent_after = self.clock(side, self.machines[side].unread_since.unwrap_or(self.now));
             if self.setup.trace {
                 let write = matches!(ask, Ask::Write | Ask::Zero).then(|| self.oracle.next_write());
@@ -137,11 +133,6 @@ impl World {
             self.deliver(side, Event::Command { id, command });
         }
         id
-    }
-
-    pub fn set_clients(&mut self, side: Side, clients: u32) {
-        self.trace(format_args!("{side} has {clients} clients"));
-        self.deliver(side, Event::Clients(clients));
     }
 
     pub fn take_outcome(&mut self, id: RequestId) -> Option<Outcome> {

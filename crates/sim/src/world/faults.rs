@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Config, Event, Export, Identity, Node, Offline, Opened};
+use twinvol_mirror::{Event, Export, Identity, Node, Offline, Opened};
 use twinvol_store::BLOCK_BYTES;
 
 use super::{Due, World};
@@ -41,7 +41,7 @@ impl World {
             return;
         }
         (machine.powered, machine.started, machine.last_ran) = (true, self.now, self.now);
-        let config = Config { home: Some(machine.home), ..self.setup.config.clone() };
+        let config = machine.config(&self.setup.config);
         match Node::open(&mut machine.disk, config, self.rng.u64(..)) {
             Ok(node) => {
                 machine.wake = Some(self.now);
@@ -82,7 +82,7 @@ impl World {
             self.format(side, &identity);
         }
         let (clock, machine) = (self.clock(side, self.now), &mut self.machines[side]);
-        let config = Config { home: Some(machine.home), ..self.setup.config.clone() };
+        let config = machine.config(&self.setup.config);
         let opened = match Opened::open(&mut machine.disk, &config) {
             Ok(opened) => opened,
             Err(error) => {
@@ -150,7 +150,7 @@ impl World {
         machine.unread.clear();
         (machine.paused, machine.wanted_link, machine.wake) = (false, false, None);
         (machine.stopping, machine.unread_since) = (false, None);
-        machine.connections = Default::default();
+        (machine.connections, machine.idle) = Default::default();
         self.oracle.stopped(side);
         self.disturb();
     }
@@ -352,6 +352,7 @@ impl World {
         self.kill(side);
         self.audit(side.peer(), false);
         self.trace(format_args!("{side} gets an empty disk"));
+        self.machines[side].had_volume &= *identity == self.identity(side);
         self.format(side, identity);
         self.oracle.replaced(side, None);
     }

@@ -1,6 +1,7 @@
 //! Two machines, the link between them and one clock: the driver's part, played from a seed.
 
 mod clients;
+mod connections;
 mod faults;
 mod link;
 mod trace;
@@ -38,6 +39,10 @@ pub struct Setup {
     pub burst: Duration,
     /// How long after a pause the driver may take to read its clients' sockets.
     pub socket_delay: Duration,
+    /// The program behind each of a node's clients. Two with the same are one that has two connections.
+    pub programs: [usize; CLIENTS],
+    /// The driver cannot tell which process a client is.
+    pub known_by_address: bool,
     /// The audit log takes no deeds, so they stay in the store.
     pub audit_log_is_stuck: bool,
     /// Audit a disk after each of its writes, to find the moment at which something is lost.
@@ -66,6 +71,8 @@ impl Setup {
             link_time_per_block: Duration::from_micros(30),
             burst: Duration::ZERO,
             socket_delay: Duration::ZERO,
+            programs: [0, 1, 2],
+            known_by_address: false,
             audit_log_is_stuck: false,
             audit_everything: std::env::var_os("TWINVOL_SIM_AUDIT").is_some(),
             trace: std::env::var_os("TWINVOL_SIM_TRACE").is_some(),
@@ -89,6 +96,9 @@ struct Machine {
     connections: [Option<ClientId>; CLIENTS],
     /// The one of them that is in use.
     client: usize,
+    /// Connections that never ask for anything.
+    idle: Vec<ClientId>,
+    programs: connections::Programs,
     /// What waits in clients' sockets, which were last read when a pause began.
     unread: Vec<Event>,
     unread_since: Option<Duration>,
@@ -100,6 +110,8 @@ struct Machine {
     disk: SimDisk,
     /// Changes when the disk's files are replaced by copies.
     home: u64,
+    /// The driver's own record, which outlasts the store unless the node is initialised anew.
+    had_volume: bool,
     outstanding: BTreeMap<u64, (OpId, Op, Moment)>,
     /// While the disk hangs, the operations that would have completed.
     hung: Option<Vec<u64>>,
@@ -120,6 +132,10 @@ struct Machine {
 }
 
 impl Machine {
+    fn config(&self, common: &Config) -> Config {
+        Config { home: Some(self.home), had_volume: self.had_volume, ..common.clone() }
+    }
+
     fn disk_is_sound(&self) -> bool {
         let fails = self.fails_after.is_some() || self.dead;
         !(fails
@@ -382,6 +398,8 @@ impl World {
         let wait = node.next_deadline().saturating_sub(clock);
         machine.wake = Some(self.now.saturating_add(wait.max(Duration::from_micros(20))));
         let wants_link = node.wants_link();
+        machine.had_volume |=
+            matches!(node.state(), State::Connected | State::Separated | State::Diverged);
         let just_lost = !std::mem::replace(&mut machine.wanted_link, wants_link);
 
         let is_done = |it: &mut Effect| matches!(it, Effect::Reply { result: Ok(Reply::Done), .. });

@@ -145,7 +145,7 @@ fn is_kept(pair: &mut Pair, side: Side, block: u32, sale: WriteId) -> bool {
 }
 
 fn wins(winner: Side, merge: bool) -> Resolution {
-    Resolution { winner: winner.name().into(), merge, clients: LosersClients::Keep }
+    Resolution { winner: winner.name().into(), merge, force: false, clients: LosersClients::Keep }
 }
 
 /// Returns the copy that holds what the volume was.
