@@ -322,7 +322,7 @@ impl Oracle {
             next.admit(&watched.disk.volume);
             next.has.clone_from(&watched.disk.volume.has);
         }
-        (self.rewritten, self.since_level.promotion) = (true, true);
+        (self.rewritten, self.since_level.promotion, watched.disk.bypassed) = (true, true, true);
         self.link.left_behind[side] = true;
         self.switched(side, next, copy);
     }

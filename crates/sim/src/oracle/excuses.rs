@@ -78,6 +78,14 @@ pub(super) struct Damage {
 }
 
 impl Watched {
+    fn stalls(&mut self) {
+        let stalled_since = |tick| self.paused.since(tick) || self.hung.since(tick);
+        if !self.requests.values().any(|request| stalled_since(request.began)) {
+            self.had_before_stall.clone_from(&self.disk.settled);
+            self.had_before_stall.add(&self.disk.volume.has);
+        }
+    }
+
     pub(super) fn is_troubled_since(&self, tick: Tick) -> bool {
         [self.failed, self.full, self.hung].iter().any(|spell| spell.since(tick))
     }
@@ -110,11 +118,15 @@ impl Oracle {
 
     pub(crate) fn disk_hung(&mut self, side: Side) {
         self.disturbed(Some(side));
+        self.nodes[side].stalls();
         self.nodes[side].hung.set(true, self.tick);
     }
 
     pub(crate) fn paused(&mut self, side: Side, paused: bool) {
         self.disturbed(None);
+        if paused {
+            self.nodes[side].stalls();
+        }
         self.nodes[side].paused.set(paused, self.tick);
     }
 
@@ -314,19 +326,16 @@ impl Oracle {
     /// and so does all that a decision has brought.
     fn may_be_overtaken(&self, side: Side, request: &Pending) -> bool {
         let watched = &self.nodes[side];
-        let stall = [watched.paused, watched.hung].into_iter().find(|it| it.since(request.began));
-        let Some(stall) = stall.filter(|_| request.write.is_some()) else { return false };
+        let stood_still = [watched.paused, watched.hung].iter().any(|it| it.since(request.began));
         let mut pieces = blocks_of(&request.cells).flat_map(|block| self.writes.pieces_in(block));
-        self.overruled_at > stall.began
-            || pieces.any(|piece| {
-                let (id, _) = self.writes.locate(piece);
-                let write = &self.writes[id];
-                let is_apart =
-                    self.counted.contains(piece) && !watched.disk.settled.contains(piece);
-                let is_theirs = write.side != side
-                    || (self.forwarded.contains(piece) && Some(id) != request.write);
-                is_theirs && (is_apart || write.over[write.side] > stall.began)
-            })
+        let is_theirs = |piece| {
+            let (id, _) = self.writes.locate(piece);
+            let was_on_peer = self.writes[id].side != side || self.forwarded.contains(piece);
+            was_on_peer && Some(id) != request.write && !watched.had_before_stall.contains(piece)
+        };
+        let is_overruled =
+            self.overruled_at > watched.paused.began.max(watched.hung.began).min(request.began);
+        request.write.is_some() && stood_still && (is_overruled || pieces.any(is_theirs))
     }
 
     fn excuses_image(

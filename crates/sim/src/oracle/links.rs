@@ -409,6 +409,7 @@ impl Oracle {
                 disk.somewhere.add(&peers.somewhere);
             }
             disk.settled.add(&disk.volume.may_have.without(&live));
+            disk.settled.add(&disk.volume.has);
             disk.before.clear();
             (disk.empty, disk.bypassed) = (false, false);
             self.check_level_copies(side, &peers);

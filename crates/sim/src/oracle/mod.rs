@@ -52,7 +52,7 @@ pub(crate) struct Owed {
     confirmed: Tick,
     /// It has had no volume of its own since it was made or emptied.
     empty: bool,
-    /// A client has written through the peer while this disk could record nothing.
+    /// It may lack writes that its node has had: one was made as a guest, or a copy was promoted.
     bypassed: bool,
     /// A bit has flipped in the store's own records.
     records_damaged: bool,
@@ -84,6 +84,8 @@ struct Watched {
     full: Spell,
     hung: Spell,
     paused: Spell,
+    /// What its volume had when it began to stand still, with writes that are open to this day.
+    had_before_stall: Pieces,
     says_failed: Spell,
     says_hung: Spell,
     outdated: Spell,
@@ -209,6 +211,7 @@ impl Oracle {
 
     fn throw_volume_away(&mut self, side: Side) {
         let watched = &mut self.nodes[side];
+        watched.had_before_stall = Pieces::default();
         (watched.disk.volume, watched.disk.before, watched.as_guest) = Default::default();
         let open = watched.requests.values().filter_map(|pending| pending.write);
         watched.disk.volume.may_have.extend(open.flat_map(|write| self.writes[write].pieces()));

@@ -291,7 +291,7 @@ impl Oracle {
         let (side, peer) = (write.side, write.side.peer());
         write.awaited_until = write.awaited_until.min(tick);
         write.over[side] = write.over[side].min(tick);
-        if write.link.is_none() || write.link != self.nodes[peer].link {
+        if !write.is_in_doubt() || write.link.is_none() || write.link != self.nodes[peer].link {
             write.over[peer] = write.over[peer].min(tick);
             self.live.retain(|&other| other != id);
         }
@@ -391,11 +391,10 @@ impl Oracle {
                 if bytes.end <= start || end <= bytes.start {
                     continue;
                 }
-                let changed = self.writes.to(cell).any(|(_, p)| must_be_changed.contains(p));
-                assert!(
-                    extent.changed || !changed,
-                    "{side} has no mark on cell {cell} of {export:?}"
-                );
+                let changed = self.writes.to(cell).find(|(_, it)| must_be_changed.contains(*it));
+                if let Some((id, _)) = changed.filter(|_| !extent.changed) {
+                    panic!("{side} has no mark for w{id} on cell {cell} of {export:?}");
+                }
                 match export {
                     _ if !extent.zero => {}
                     Export::Volume => self.check_value(side, ask, cell, 0),
