@@ -21,6 +21,7 @@ These are the changes to `crates/sim/tests/incidents` since 3511fa8, for an inde
 | `a_damaged_block_is_not_replaced` | The resync is paused, or the peer's replica would repair the block, which a new test demands |
 | `a_disk_with_no_room_for_reserved_space` | The full node's writes must now succeed through its peer. It is in `guests.rs` |
 | `resolve_refuses_while_either_disk_is_full`, `resolve_finds_out`, `a_dry_run_foresees` | The disk fills before the replica is fetched, and the pair gets a second to find that out. With whole replicas `resolve` needs no slots: see `a_disk_that_fills_once` |
+| `a_dry_run_foresees` | On the full node the comparison itself now gives the refusal, since that disk cannot take the peer's marks. So `diff` works only on the other node, where it worked on both |
 | `a_backup_from_a_resync_whose_source` | A merge with an old disk must now be refused. Its 40 flaps have writes, or they would begin no generation |
 | `a_resolve_is_in_the_outbox`, `a_release_is_in_the_outbox` | Nothing is undone any more, and a replica is not counted as a copy. The first also tries merges |
 | `a_pair_comes_to_rest_when_a_copy_is_released` | The copy is on its way to a new disk, since `resolve` moves none |
@@ -66,4 +67,5 @@ These are the changes to `crates/sim/tests/incidents` since 3511fa8, for an inde
 - `overwriting_for_ever_does_not_grow_the_files` failed, at 104 blocks after 500 writes and 114 after 5,500. The notes now grow by 16 KiB before they are rewritten, and a checkpoint's
   reserved space had no room for them. The store reserves that now, and the test is unchanged.
 - `s10` did not end in five minutes, since the oracle's audit of a disk was cubic in the number of writes. The audit was changed, and not the test.
-- The two `f4` tests run without the oracle, which would object to the lying node. Each checks that its lie was believed.
+- A write that a guest had forwarded could be refused as overtaken by itself (`one_client_that_goes`), and `Peek` of a node that is behind showed its peer's block. Both are fixed.
+- The two `f4` tests run without the oracle, which would object to the lying node. Each checks that its lie was believed, and both fail if the switch skips its own checks.

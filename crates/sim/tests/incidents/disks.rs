@@ -262,8 +262,12 @@ fn resolve_finds_out_that_a_disk_is_full_though_no_write_has_failed_since_the_no
 fn a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_cannot_resolve() {
     for (full, asked) in [(A, A), (A, B), (B, A), (B, B)] {
         let mut pair = diverged_on_a_full_disk(full, true);
-        let Ok(Answer::Compared(diff)) = pair.command(asked, Command::Compare) else { panic!() };
-        assert_eq!(diff.preview(&wins(A, false)).err(), Some(Refusal::NoSpace), "{full:?} is full");
+        // The full disk cannot take the peer's marks, so that node has nothing to compare.
+        let refusal = match pair.command(asked, Command::Compare) {
+            Ok(Answer::Compared(diff)) => diff.preview(&wins(A, false)).err(),
+            answer => answer.err().filter(|_| asked == full),
+        };
+        assert_eq!(refusal, Some(Refusal::NoSpace), "{full:?} is full");
     }
 }
 
