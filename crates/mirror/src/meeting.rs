@@ -76,7 +76,7 @@ impl Meeting {
             disk_id: ledger.disk_id,
             lineage: ledger.lineage,
             incarnation: versions.incarnation(),
-            has_moved: versions.has_moved(),
+            has_moved: versions.has_moved() || ledger.was_restored,
             disk,
             access: hold.setting().into(),
             layout: hold.saved().layout.clone(),

@@ -33,6 +33,8 @@ pub(crate) struct Ledger {
     pub(crate) outdated: bool,
     /// [`Config::home`](crate::Config::home) when the volume was last known to be current.
     pub(crate) home: Option<u64>,
+    /// An operator has accepted copied files, and the peer has yet to hear that they are copies.
+    pub(crate) was_restored: bool,
     pub(crate) last_own_write_unix_seconds: Option<u64>,
     /// On the winner, the last. On the loser, one that the winner may not have heard the end of.
     pub(super) decision: Option<Resolved>,

@@ -148,8 +148,8 @@ impl Versions {
 
     /// The peer has been met, and would have shown these files to be old if they were.
     pub(crate) fn move_in(&mut self) {
-        if self.has_moved() {
-            self.ledger.home = self.config.home;
+        if self.has_moved() || self.ledger.was_restored {
+            (self.ledger.home, self.ledger.was_restored) = (self.config.home, false);
             self.save_ledger();
         }
     }

@@ -98,6 +98,7 @@ impl Versions {
             empty: true,
             outdated: false,
             home: None,
+            was_restored: false,
             last_own_write_unix_seconds: None,
             expected: None,
             losses: Vec::new(),

@@ -182,6 +182,7 @@ impl Versions {
         if self.ledger.lineage.is_none() {
             self.found();
         }
+        self.ledger.was_restored |= self.has_moved();
         self.set_current();
         self.audit(Act::Accept { asker });
     }
