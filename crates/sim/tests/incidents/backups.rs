@@ -1,6 +1,6 @@
 //! Backups that the histories alone would not give away.
 
-use twinvol_mirror::{Command, Export, Notice, Refusal, State};
+use twinvol_mirror::{Command, Export, Notice, Refusal, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Backup, Pair, WriteId};
 
@@ -40,11 +40,18 @@ fn unconfirmed_sales(seed: u64) -> impl Iterator<Item = (Side, (Pair, Backup, Wr
     ways.into_iter().flat_map(move |way| Side::BOTH.map(|side| (side, way(seed, side))))
 }
 
+/// Files that are copies serve nothing alone until an operator says so.
+fn start_and_accept(pair: &mut Pair, side: Side) {
+    pair.start(side);
+    assert_eq!(pair.try_write(side, 2), Err(RequestError::Unavailable));
+    pair.command(side, Command::Accept).unwrap();
+}
+
 #[test]
 fn copied_files_that_lack_only_the_last_sale_are_an_old_disk() {
     for (side, (mut pair, backup, sale)) in unconfirmed_sales(1) {
         pair.restore_by_copying(&backup);
-        pair.start(side);
+        start_and_accept(&mut pair, side);
         let lone = pair.write(side, 2);
         pair.heal_until(State::Diverged);
         let copy = pair.resolve(side.peer(), false).unwrap().unwrap();
@@ -62,7 +69,7 @@ fn an_old_disk_that_wins_leaves_a_trim_that_it_never_had_in_the_copy() {
         pair.run_for(millis(500));
         pair.separate();
         pair.restore_by_copying(&backup);
-        pair.start(side);
+        start_and_accept(&mut pair, side);
         // So that neither node has data in the block when they compare what they hold.
         trim(&mut pair, side, 1);
         pair.heal_until(State::Diverged);
@@ -82,7 +89,7 @@ fn files_that_were_moved_and_lack_nothing_are_not_an_old_disk() {
     pair.kill(B);
     let files = pair.back_up(B);
     pair.restore_by_copying(&files);
-    pair.start(B);
+    start_and_accept(&mut pair, B);
     let lone = pair.write(B, 2);
     pair.heal_and_settle();
     assert_eq!(pair.read(A, 2), lone);

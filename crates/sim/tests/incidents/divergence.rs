@@ -187,8 +187,8 @@ fn resolve_refuses_while_the_loser_has_clients() {
     let order = |clients| Resolution { clients, ..wins(A, false) };
     assert_eq!(pair.resolve_with(order(LosersClients::Refuse)), Err(refusal));
     pair.resolve_with(order(LosersClients::Disconnect)).unwrap();
-    pair.heal_and_settle();
     assert_eq!(pair.status(B).clients, 0);
+    pair.heal_and_settle();
 }
 
 /// A's end is tried at every step of its order. An opposite order on B, which A never hears, must

@@ -181,10 +181,10 @@ fn f4_a_node_that_knows_that_both_wrote_obeys_no_plain_resync() {
     }
 }
 
-/// Makes `None` of `Standing::wrote`, which follows three one-byte fields. It holds a number, and
+/// Makes `None` of `Standing::wrote`, which follows five one-byte fields. It holds a number, and
 /// an optional number.
 fn without_its_first_write(standing: &[u8]) -> Bytes {
-    let (before, [1, wrote @ ..]) = standing.split_at(4) else { panic!("it did not write") };
+    let (before, [1, wrote @ ..]) = standing.split_at(6) else { panic!("it did not write") };
     let skip_number = |bytes: &[u8]| bytes.iter().position(|&byte| byte < 0x80).unwrap() + 1;
     let rest = match &wrote[skip_number(wrote)..] {
         [1, time @ ..] => &time[skip_number(time)..],
