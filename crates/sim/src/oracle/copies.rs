@@ -238,7 +238,7 @@ impl Oracle {
         let was_filled = |copy: &&CopyInfo| {
             copy.complete
                 && !copy.replica
-                && self.copies[&copy.id].made < self.link.began
+                && !self.link.has_followed[side.peer()]
                 && before.get(&copy.id) == Some(&Listed::Incomplete)
         };
         let left = new.iter().copied().rfind(|copy| copy.node == side.name());
@@ -292,7 +292,13 @@ impl Oracle {
             // It gives way only in blocks that the winner wrote too.
             let mut written = winners.may_have.clone();
             if !self.marks_may_be_void() {
-                written = written.without(&next.has).without(&watched.disk.settled);
+                // A first attempt at one of the loser's writes may count as the winner's.
+                let mut common = next.has.clone();
+                common.add(&watched.disk.settled);
+                let in_flight =
+                    self.writes.since(watched.disk.confirmed).filter(|it| it.interrupted);
+                common.remove(&in_flight.flat_map(|write| write.pieces()).collect());
+                written.remove(&common.without(&self.forwarded));
             }
             let blocks = written.iter().map(|piece| self.writes.locate(piece).1 / CELLS);
             let blocks = BTreeSet::from_iter(blocks).into_iter();

@@ -330,7 +330,9 @@ impl Oracle {
         let mut pieces = blocks_of(&request.cells).flat_map(|block| self.writes.pieces_in(block));
         let is_theirs = |piece| {
             let (id, _) = self.writes.locate(piece);
-            let was_on_peer = self.writes[id].side != side || self.forwarded.contains(piece);
+            let was_on_peer = self.writes[id].side != side
+                || self.forwarded.contains(piece)
+                || self.link.marks_may_be_void;
             was_on_peer && Some(id) != request.write && !watched.had_before_stall.contains(piece)
         };
         let is_overruled =

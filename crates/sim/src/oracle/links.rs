@@ -70,7 +70,7 @@ pub(super) struct Link {
     sent_before: [u64; 2],
     /// The same for the number of writes.
     first_write: WriteId,
-    marks_may_be_void: bool,
+    pub(super) marks_may_be_void: bool,
     confirmed: Tick,
 }
 
@@ -237,6 +237,8 @@ impl Oracle {
         self.live.retain(|&id| {
             let write = &mut self.writes[id];
             write.interrupted = true;
+            let overwritten = |it: &&mut Damage| blocks_of(&write.cells).contains(&it.block);
+            self.damage.iter_mut().filter(overwritten).for_each(|it| it.has_spare = false);
             if write.side != side && write.over[write.side] != NEVER {
                 write.over[side] = tick;
             }
@@ -348,6 +350,9 @@ impl Oracle {
             }
         }
         theirs.ruled_out.keep(&theirs.may_have);
+        if may_have_merged && is_merge_ordered {
+            self.forget_what_clients_saw();
+        }
         let disk = &mut self.nodes[side].disk;
         if may_have_switched || (may_have_merged && !was.merging) {
             disk.before.push((None, disk.volume.clone()));
@@ -384,11 +389,11 @@ impl Oracle {
                 if watched.claims.guest {
                     self.forwarded.extend(write.pieces());
                 }
-                if !watched.claims.connected && write.awaited_until == NEVER {
+                if !watched.claims.connected {
                     let overwritten =
                         |it: &&mut Damage| blocks_of(&write.cells).contains(&it.block);
                     self.damage.iter_mut().filter(overwritten).for_each(|it| it.has_spare = false);
-                    self.counted.extend(write.pieces());
+                    self.counted.extend(write.pieces().filter(|_| write.awaited_until == NEVER));
                 }
             } else if shared && write.link.is_some() && write.link == watched.link {
                 write.beneath.add(&beneath);
