@@ -335,8 +335,8 @@ impl Oracle {
                 || self.link.marks_may_be_void;
             was_on_peer && Some(id) != request.write && !watched.had_before_stall.contains(piece)
         };
-        let is_overruled =
-            self.overruled_at > watched.paused.began.max(watched.hung.began).min(request.began);
+        let is_overruled = self.overruled_at.max(self.merged_at)
+            > watched.paused.began.max(watched.hung.began).min(request.began);
         request.write.is_some() && stood_still && (is_overruled || pieces.any(is_theirs))
     }
 

@@ -350,8 +350,9 @@ impl Oracle {
             }
         }
         theirs.ruled_out.keep(&theirs.may_have);
-        if may_have_merged && is_merge_ordered {
-            self.forget_what_clients_saw();
+        if may_have_merged {
+            self.merged_at = self.tick;
+            is_merge_ordered.then(|| self.forget_what_clients_saw());
         }
         let disk = &mut self.nodes[side].disk;
         if may_have_switched || (may_have_merged && !was.merging) {

@@ -144,6 +144,8 @@ pub(crate) struct Oracle {
     replaced_at: Tick,
     /// When an operator last had a volume replaced.
     overruled_at: Tick,
+    /// When a merge may last have changed a volume.
+    merged_at: Tick,
     copies: BTreeMap<CopyId, Image>,
     /// For each copy, the commands to release it that have not been refused.
     releases: BTreeMap<CopyId, u32>,
@@ -177,6 +179,7 @@ impl Oracle {
             rewritten: setup.config.auto_merge,
             replaced_at: 0,
             overruled_at: 0,
+            merged_at: 0,
             copies: BTreeMap::new(),
             releases: BTreeMap::new(),
             damage: Vec::new(),
