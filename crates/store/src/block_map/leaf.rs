@@ -76,6 +76,8 @@ impl Tables {
 
 #[derive(Clone)]
 pub(super) enum Leaf {
+    /// Most leaves of a large volume with little in it. It needs no memory of its own.
+    One(Keyed),
     /// Sorted by key.
     Sparse(Vec<Keyed>),
     Dense(Box<[Packed]>),
@@ -96,6 +98,7 @@ impl Leaf {
 
     pub(super) fn get(&self, key: usize) -> Option<Entry> {
         match self {
+            Leaf::One(only) => entry_of(*only).filter(|_| key_of(only) == key),
             Leaf::Sparse(list) => entry_of(list[list.binary_search_by_key(&key, key_of).ok()?]),
             Leaf::Dense(table) => unpack(table[key]),
         }
@@ -104,6 +107,15 @@ impl Leaf {
     pub(super) fn set(&mut self, key: usize, entry: Option<Entry>) -> Option<Entry> {
         let list = match self {
             Leaf::Dense(table) => return unpack(std::mem::replace(&mut table[key], pack(entry))),
+            Leaf::One(only) if key_of(only) == key => {
+                let old = entry_of(*only);
+                *self = entry.map_or(Leaf::EMPTY, |_| Leaf::One(keyed(key, entry)));
+                return old;
+            }
+            Leaf::One(only) => {
+                *self = Leaf::Sparse(vec![*only]);
+                return self.set(key, entry);
+            }
             Leaf::Sparse(list) => list,
         };
         let keyed = keyed(key, entry);
@@ -117,6 +129,10 @@ impl Leaf {
                 entry_of(old)
             }
             (Err(_), None) => None,
+            (Err(_), Some(_)) if list.is_empty() => {
+                *self = Leaf::One(keyed);
+                None
+            }
             (Err(at), Some(_)) if list.len() < MAX_SPARSE => {
                 if list.len() == list.capacity() {
                     // Doubling would waste a third of the map. The allocator rounds sizes up
@@ -135,6 +151,10 @@ impl Leaf {
 
     pub(super) fn visit(&self, keys: Range<usize>, mut visit: impl FnMut(usize, Entry)) {
         match self {
+            Leaf::One(only) => {
+                let entry = entry_of(*only).filter(|_| keys.contains(&key_of(only)));
+                entry.into_iter().for_each(|entry| visit(key_of(only), entry));
+            }
             Leaf::Sparse(list) => {
                 let from = list.partition_point(|keyed| key_of(keyed) < keys.start);
                 for keyed in list[from..].iter().take_while(|keyed| key_of(keyed) < keys.end) {
@@ -152,6 +172,7 @@ impl Leaf {
     /// The two forms are told apart by their length.
     pub(super) fn as_bytes(&self) -> &[u8] {
         match self {
+            Leaf::One(only) => only,
             Leaf::Sparse(list) => list.as_flattened(),
             Leaf::Dense(table) => table.as_flattened(),
         }
@@ -165,6 +186,7 @@ impl Leaf {
         let valid = rest.is_empty()
             && list.is_sorted_by(|a, b| key_of(a) < key_of(b))
             && list.last().is_none_or(|last| key_of(last) < LEAF_BLOCKS as usize);
-        valid.then(|| Leaf::Sparse(list.to_vec()))
+        valid
+            .then(|| if let [only] = list { Leaf::One(*only) } else { Leaf::Sparse(list.to_vec()) })
     }
 }
