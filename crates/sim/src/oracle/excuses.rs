@@ -54,10 +54,6 @@ impl Spell {
         }
     }
 
-    pub(super) fn began(self) -> Tick {
-        self.began
-    }
-
     pub(super) fn holds(self) -> bool {
         self.ended == NEVER
     }
@@ -172,6 +168,9 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         watched.peer_is_frozen = sight.peer_is_frozen;
         let says = |problem| sight.node.problems().iter().any(|(it, _)| *it == problem);
+        if !watched.says_hung.holds() {
+            watched.before_hang = self.instant.1 + 1;
+        }
         watched.says_hung.set(state == State::Failed && says(Problem::DiskHung), tick);
         watched.says_failed.set(state == State::Failed, tick);
         watched.through_peer.set(watched.claims.through_peer, tick);

@@ -78,6 +78,7 @@ impl Oracle {
     /// Called after each turn of a node: after its acknowledgements, which rest on earlier turns,
     /// and before its other replies.
     pub(crate) fn observe(&mut self, side: Side, sight: &Sight) {
+        self.advance(sight.now);
         let (tick, state) = (self.tick(), sight.node.state());
         let (held, was) = (self.nodes[side].link, self.nodes[side].claims);
         if held.is_none() && sight.link.is_some() {
@@ -341,7 +342,10 @@ impl Oracle {
             // Fetching never touches the volume. A write of part of a block brings the rest of it.
             let open = watched.requests.values().filter_map(|pending| pending.write);
             let edges = open.flat_map(|write| self.writes[write].edges());
-            theirs.may_have.keep(&edges.flat_map(|block| self.writes.pieces_in(block)).collect());
+            let edges = edges.flat_map(|block| self.writes.pieces_in(block)).collect();
+            theirs.may_have.keep(&edges);
+            gives_way.clone_from(&self.link.waived);
+            gives_way.keep(&edges);
         } else if !may_have_switched && !may_have_merged {
             // What the peer has acknowledged already can come only by a switch.
             theirs.may_have.remove(&theirs.has);

@@ -23,6 +23,7 @@ mod version;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use twinvol_mirror::{ClientId, Command, CommandId, Config, CopyId, LinkId, RequestId, Resolution};
 
@@ -88,6 +89,8 @@ struct Watched {
     had_before_stall: Pieces,
     says_failed: Spell,
     says_hung: Spell,
+    /// The first tick of the instant at which it first said so.
+    before_hang: Tick,
     outdated: Spell,
     through_peer: Spell,
     not_connected: Spell,
@@ -119,6 +122,8 @@ pub(crate) struct Oracle {
     layout: Layout,
     config: Config,
     tick: Tick,
+    /// The world's time, and the last tick before it.
+    instant: (Duration, Tick),
     writes: Writes,
     /// The writes that may yet take effect somewhere.
     live: Vec<WriteId>,
@@ -164,6 +169,7 @@ impl Oracle {
             layout: setup.layout.clone(),
             config: setup.config.clone(),
             tick: 0,
+            instant: Default::default(),
             writes: Writes::new(setup.layout.blocks.len()),
             live: Vec::new(),
             counted: Pieces::default(),
@@ -183,6 +189,12 @@ impl Oracle {
             copies: BTreeMap::new(),
             releases: BTreeMap::new(),
             damage: Vec::new(),
+        }
+    }
+
+    fn advance(&mut self, now: Duration) {
+        if now > self.instant.0 {
+            self.instant = (now, self.tick);
         }
     }
 

@@ -1,6 +1,7 @@
 //! What each request may be answered with, and what an acknowledgement obliges each disk to hold.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use twinvol_mirror::{ClientId, Export, Extent, Reply, RequestError, RequestId};
 
@@ -54,7 +55,9 @@ impl Oracle {
         id: RequestId,
         ask: Ask,
         cells: Range<usize>,
+        now: Duration,
     ) {
+        self.advance(now);
         let began = self.tick();
         let write = matches!(ask, Ask::Write | Ask::Zero).then(|| self.next_write());
         if let Some(write) = write {
@@ -272,7 +275,7 @@ impl Oracle {
         let (peer, began) = (&self.nodes[side.peer()], self.writes[id].began);
         let still_since = match peer.says_hung.holds() {
             _ if self.nodes[side].peer_is_frozen => began,
-            true => began.min(peer.says_hung.began()),
+            true => began.min(peer.before_hang),
             false => 0,
         };
         for &other in &self.live {

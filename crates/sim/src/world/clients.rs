@@ -122,7 +122,7 @@ impl World {
                     "{side} request {id} of client {client}: {ask:?}{write} {place}"
                 ));
             }
-            self.oracle.request(side, client, id, ask, cells);
+            self.oracle.request(side, client, id, ask, cells, self.now);
             self.via_socket(side, Event::Request { id, client, sent_after, request });
         }
         id

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{
-    Anchor, Answer, ClientId, CommandId, Config, Effect, Event, LinkLoss, Node, Notice, Refusal,
-    Reply, RequestError, RequestId, State,
+    Anchor, Answer, ClientId, Command, CommandId, Config, Effect, Event, LinkLoss, Node, Notice,
+    Refusal, Reply, RequestError, RequestId, State,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
@@ -387,6 +387,12 @@ impl World {
         let is_done = |it: &mut Effect| matches!(it, Effect::Reply { result: Ok(Reply::Done), .. });
         let acknowledged =
             effects.extract_if(.., is_done).map(|it| self.carry_out(side, it)).count();
+        // Or the oracle could take the closing of connections in this turn for a promotion's.
+        let refused = effects.iter().position(|effect| {
+            matches!(effect, Effect::Answer { id, result: Err(_) }
+                if matches!(self.oracle.asked_to(side, *id), Command::Promote { .. }))
+        });
+        refused.inspect(|&index| self.carry_out(side, effects.remove(index)));
         self.show(side, &effects, |oracle, sight| oracle.observe(side, sight));
         for _ in 0..acknowledged {
             Side::BOTH.into_iter().for_each(|side| self.sample(side, false));
