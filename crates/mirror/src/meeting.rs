@@ -224,11 +224,13 @@ impl Meeting {
             generation: (id.random >> 32) as u32,
             unix_seconds: versions.history().get(id).map(|it| it.began_unix_seconds),
         };
+        let undecided = versions.tip().newest().filter(|_| versions.has_unsaved_decision());
         Ok(Standing {
             disk: self.ours.disk,
             is_new: self.ours.lineage.is_none(),
             outdated: versions.ledger().outdated,
-            wrote: versions.first_own_write(&peer).map(first_write),
+            wrote: versions.first_own_write(&peer).or(undecided).map(first_write),
+            saw_more: versions.saw_more_than(&tip),
             has_more: !versions.history().contains(&tip, versions.tip()),
             changed_covers_volume: versions.changed_covers(&tip),
             changed_covers_replica: peer.replica.is_some_and(|tip| versions.changed_covers(tip)),

@@ -129,6 +129,7 @@ mod tests {
                     outdated: bit(1),
                     wrote: bit(2).then_some(FirstWrite { generation: 0, unix_seconds: None }),
                     has_more: bit(3),
+                    saw_more: !bit(4),
                     changed_covers_volume: bit(4),
                     has_clients: bit(5),
                     changed_covers_replica: false,

@@ -66,8 +66,7 @@ impl Session {
         if leads && feeds {
             versions.leave_replica();
         }
-        // The peer's marks count from a version that this disk has had, and no longer has.
-        let is_old = !theirs.changed_covers_volume || (versions.has_moved() && theirs.has_more);
+        let is_old = theirs.saw_more || (versions.has_moved() && theirs.has_more);
         if follows && is_old && !ours.is_new && ours.disk != DiskState::Out {
             versions.set_outdated();
         }

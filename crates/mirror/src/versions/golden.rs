@@ -39,6 +39,7 @@ fn the_golden_notes_of_format_2_are_unchanged() {
     let progress = Progress {
         tip: tip(1),
         base: tip(7),
+        base_before_promotion: Some(tip(60)),
         told: tip(13),
         tail: [Mirrored { stamp: stamp(20), blocks: 23..24, common: false }].into(),
         doubt: vec![doubt(Finding::None), doubt(Finding::Unacknowledged)],

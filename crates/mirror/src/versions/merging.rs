@@ -170,14 +170,8 @@ impl Union {
             versions.rebase(winner.tip.clone());
             versions.assign(Set::Changed(merged), Set::Changed(loser.version));
             versions.edit(Set::Changed(merged), SetOp::Union, self.ours.all());
-            if generation.is_some() {
-                // If it turns out to have switched too, only later writes count as this side's.
-                versions.progress.told = tip.clone();
-            } else {
-                versions.progress.told = loser.tip.clone();
-                versions.assign(Set::Unsent, Set::Changed(winner.version));
-                versions.edit(Set::Unsent, SetOp::Union, self.theirs.all());
-            }
+            // If it turns out to have switched too, only later writes count as this side's.
+            versions.progress.told = tip.clone();
         }
         versions.assign(Set::Changed(loser.version), Set::Staged);
         versions.unstage();

@@ -23,6 +23,8 @@ pub(super) struct Progress {
     pub(super) tip: Tip,
     /// Writes that both volumes were known to have.
     pub(super) base: Tip,
+    /// After a promotion, `base` is a copy that the peer's volume may never have been.
+    pub(super) base_before_promotion: Option<Tip>,
     /// Writes that the peer was known to have, or to know that it is missing.
     pub(super) told: Tip,
     /// Mirrored writes that the peer has not confirmed yet, oldest first.
@@ -117,6 +119,7 @@ impl Progress {
         [&self.tip, &self.base, &self.told]
             .into_iter()
             .chain(replica.map(|it| &it.tip))
+            .chain(&self.base_before_promotion)
             .all(Tip::is_sound)
             && blocks.all(|blocks| blocks.end <= volume_blocks)
     }
@@ -178,6 +181,7 @@ impl Progress {
     /// Both volumes have `common`, and all else that this one has is in the tail.
     pub(super) fn rebase(&mut self, common: Tip) {
         (self.base, self.told) = (common.clone(), common);
+        self.base_before_promotion = None;
         self.doubt.clear();
         self.tail.iter_mut().for_each(|write| write.common = true);
     }

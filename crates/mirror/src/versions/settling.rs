@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use twinvol_store::{BlockSet, Set, SetOp};
+use twinvol_store::{BlockSet, Record, Set, SetOp};
 
-use super::progress::{Doubt, Finding, blocks_of};
+use super::progress::{Doubt, Finding, Progress, Replica, blocks_of};
 use super::state::Versions;
 use crate::change::overlap;
 use crate::history::{GenerationId, Stamp, Tip};
@@ -61,6 +61,7 @@ impl Versions {
     /// volume may still lack.
     pub(crate) fn settle(&mut self, peer: &PeerView) {
         if self.history.contains(peer.tip, &self.progress.tip) {
+            self.extend_replica_to_merge(peer.tip);
             let tip = self.progress.tip.clone();
             self.progress.rebase(tip);
             self.clear(Set::Changed(self.volume()));
@@ -98,6 +99,27 @@ impl Versions {
         self.edit(Set::Changed(self.volume()), SetOp::Union, written.clone());
         self.edit(Set::Unsent, SetOp::Union, written);
         self.save_progress();
+    }
+
+    /// The peer has merged this volume with the version that the replica is of. The replica can go on
+    /// as that merge, if it is missing what this side wrote.
+    fn extend_replica_to_merge(&mut self, peers_tip: &Tip) {
+        let Some(Replica { version, tip, .. }) = self.progress.replica.clone() else { return };
+        let contains = |whole, part| self.history.contains(whole, part);
+        let is_apart = !contains(&tip, self.tip()) && !contains(self.tip(), &tip);
+        if is_apart && contains(peers_tip, &tip) && self.changed_covers(&tip) {
+            let (set, with) = (Set::Missing(version), Set::Changed(self.volume()));
+            self.store.log(Record::Combine { set, op: SetOp::Union, with });
+            self.edit(set, SetOp::Union, self.doubt_beyond(&tip));
+            let tip = tip.union(self.tip());
+            self.progress.replica.iter_mut().for_each(|replica| replica.tip = tip.clone());
+        }
+    }
+
+    /// Whether the peer is known to have had writes that `tip` lacks.
+    pub(crate) fn saw_more_than(&self, tip: &Tip) -> bool {
+        let Progress { base, base_before_promotion, .. } = &self.progress;
+        !self.history.contains(tip, base_before_promotion.as_ref().unwrap_or(base))
     }
 
     /// Whether the changed blocks, with those in doubt, cover every write that `tip` lacks.

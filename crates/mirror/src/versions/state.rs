@@ -36,6 +36,8 @@ pub(crate) struct Versions {
     pub(super) lone: Option<GenerationId>,
     /// The commit of the last switch. No client is shown the volume before it is durable.
     pub(super) switched: Ticket,
+    /// The same for the last that was not a resync's.
+    pub(super) decided: Ticket,
     /// Renewed whenever the volume may have gone back: at a start, and by an operator.
     pub(super) incarnation: u64,
     /// A write found no room, and the store is still short of it.
@@ -126,6 +128,7 @@ impl Versions {
             step_bytes: 0,
             lone: None,
             switched: Ticket::default(),
+            decided: Ticket::default(),
             incarnation: seed,
             full: false,
             now: Duration::ZERO,
@@ -139,7 +142,17 @@ impl Versions {
         let held = copies.filter_map(|copy| copy.version).chain(versions.replica());
         held.chain([versions.volume()]).for_each(|version| _ = strays.remove(&version));
         strays.into_iter().for_each(|version| versions.store.log(Record::Drop(version)));
+        // Until another commit has its place, a torn one could pass for whole at a later start.
+        if torn_commits > 0 {
+            versions.save_ledger();
+            versions.switched = versions.ticket();
+        }
         Ok(versions)
+    }
+
+    /// The disk may still have writes that a decision has taken out of the volume.
+    pub(crate) fn has_unsaved_decision(&self) -> bool {
+        !self.is_durable(self.decided)
     }
 
     /// Whether this disk lacks writes that were durable on the one that it replaces.

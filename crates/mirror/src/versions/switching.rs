@@ -22,6 +22,9 @@ impl Versions {
 
     pub(super) fn record_switch(&mut self, by: Means, copy: Option<CopyId>) {
         let generation = self.progress.tip.newest().map(|id| id.to_string()).unwrap_or_default();
+        if by != Means::Resync {
+            self.decided = self.ticket();
+        }
         self.notices.push(Notice::Switched { generation: generation.clone() });
         self.audit(Act::Switch { generation, by, copy: copy.map(|id| id.to_string()) });
     }
@@ -171,7 +174,10 @@ impl Versions {
         self.switch(new, tip.clone());
         let copy = self.leave(old, &tip);
         // A partial copy is no version that the peer could have, so no marks can count from one.
+        let base = self.progress.base_before_promotion.take().unwrap_or(self.progress.base.clone());
         self.rebase(parents.unwrap_or(tip));
+        self.progress.base_before_promotion = Some(base);
+        self.save_progress();
         self.record_switch(Means::Promote, copy);
         copy
     }

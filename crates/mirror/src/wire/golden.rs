@@ -48,6 +48,7 @@ fn of_a_meeting() -> Vec<Message> {
             outdated: bit(1),
             wrote: Some(FirstWrite { generation: 1, unix_seconds: Some(2) }),
             has_more: bit(2),
+            saw_more: bit(0) != bit(1),
             changed_covers_volume: bit(3),
             changed_covers_replica: bit(4),
             unsent_covers_replica: bit(5),

@@ -76,6 +76,8 @@ pub(crate) struct Standing {
     pub(crate) wrote: Option<FirstWrite>,
     /// It has any write that the peer's lacks, even one that was only in flight.
     pub(crate) has_more: bool,
+    /// It has seen the peer with writes that the peer now lacks.
+    pub(crate) saw_more: bool,
     /// Which of its marks cover all that the peer's volume, or the peer's replica, lacks.
     pub(crate) changed_covers_volume: bool,
     pub(crate) changed_covers_replica: bool,
