@@ -138,7 +138,7 @@ pub(crate) fn followers_hold(leader: &Standing, follower: &Standing) -> Follower
 /// Whether the follower's disk lacks writes that it once had. The leader's marks then count from a
 /// version that it no longer has.
 pub(crate) fn is_old(follower: &Standing, leader: &Standing) -> bool {
-    follower.outdated || !leader.changed_covers_volume || (follower.has_moved && leader.has_more)
+    follower.outdated || leader.saw_more || (follower.has_moved && leader.has_more)
 }
 
 /// For the feed from `source` to `target`. A new replica starts from the target's volume.
@@ -167,6 +167,7 @@ mod tests {
                     outdated: bit(1),
                     wrote: bit(2).then_some(FirstWrite { generation: 0, unix_seconds: None }),
                     has_more: bit(3),
+                    saw_more: !bit(4),
                     changed_covers_volume: bit(4),
                     has_clients: bit(5),
                     is_emptied: bit(6),

@@ -54,10 +54,6 @@ impl Spell {
         }
     }
 
-    pub(super) fn began(self) -> Tick {
-        self.began
-    }
-
     pub(super) fn holds(self) -> bool {
         self.ended == NEVER
     }
@@ -172,6 +168,9 @@ impl Oracle {
         let watched = &mut self.nodes[side];
         watched.peer_is_frozen = sight.peer_is_frozen;
         let says = |problem| sight.node.problems().iter().any(|(it, _)| *it == problem);
+        if !watched.says_hung.holds() {
+            watched.before_hang = self.instant.1 + 1;
+        }
         watched.says_hung.set(state == State::Failed && says(Problem::DiskHung), tick);
         watched.says_failed.set(state == State::Failed, tick);
         watched.through_peer.set(watched.claims.through_peer, tick);
@@ -330,11 +329,13 @@ impl Oracle {
         let mut pieces = blocks_of(&request.cells).flat_map(|block| self.writes.pieces_in(block));
         let is_theirs = |piece| {
             let (id, _) = self.writes.locate(piece);
-            let was_on_peer = self.writes[id].side != side || self.forwarded.contains(piece);
+            let was_on_peer = self.writes[id].side != side
+                || self.forwarded.contains(piece)
+                || self.link.marks_may_be_void;
             was_on_peer && Some(id) != request.write && !watched.had_before_stall.contains(piece)
         };
-        let is_overruled =
-            self.overruled_at > watched.paused.began.max(watched.hung.began).min(request.began);
+        let is_overruled = self.overruled_at.max(self.merged_at)
+            > watched.paused.began.max(watched.hung.began).min(request.began);
         request.write.is_some() && stood_still && (is_overruled || pieces.any(is_theirs))
     }
 

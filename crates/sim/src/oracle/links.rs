@@ -70,7 +70,7 @@ pub(super) struct Link {
     sent_before: [u64; 2],
     /// The same for the number of writes.
     first_write: WriteId,
-    marks_may_be_void: bool,
+    pub(super) marks_may_be_void: bool,
     confirmed: Tick,
 }
 
@@ -78,6 +78,7 @@ impl Oracle {
     /// Called after each turn of a node: after its acknowledgements, which rest on earlier turns,
     /// and before its other replies.
     pub(crate) fn observe(&mut self, side: Side, sight: &Sight) {
+        self.advance(sight.now);
         let (tick, state) = (self.tick(), sight.node.state());
         let (held, was) = (self.nodes[side].link, self.nodes[side].claims);
         if held.is_none() && sight.link.is_some() {
@@ -237,6 +238,8 @@ impl Oracle {
         self.live.retain(|&id| {
             let write = &mut self.writes[id];
             write.interrupted = true;
+            let overwritten = |it: &&mut Damage| blocks_of(&write.cells).contains(&it.block);
+            self.damage.iter_mut().filter(overwritten).for_each(|it| it.has_spare = false);
             if write.side != side && write.over[write.side] != NEVER {
                 write.over[side] = tick;
             }
@@ -339,7 +342,10 @@ impl Oracle {
             // Fetching never touches the volume. A write of part of a block brings the rest of it.
             let open = watched.requests.values().filter_map(|pending| pending.write);
             let edges = open.flat_map(|write| self.writes[write].edges());
-            theirs.may_have.keep(&edges.flat_map(|block| self.writes.pieces_in(block)).collect());
+            let edges = edges.flat_map(|block| self.writes.pieces_in(block)).collect();
+            theirs.may_have.keep(&edges);
+            gives_way.clone_from(&self.link.waived);
+            gives_way.keep(&edges);
         } else if !may_have_switched && !may_have_merged {
             // What the peer has acknowledged already can come only by a switch.
             theirs.may_have.remove(&theirs.has);
@@ -348,6 +354,10 @@ impl Oracle {
             }
         }
         theirs.ruled_out.keep(&theirs.may_have);
+        if may_have_merged {
+            self.merged_at = self.tick;
+            is_merge_ordered.then(|| self.forget_what_clients_saw());
+        }
         let disk = &mut self.nodes[side].disk;
         if may_have_switched || (may_have_merged && !was.merging) {
             disk.before.push((None, disk.volume.clone()));
@@ -384,11 +394,11 @@ impl Oracle {
                 if watched.claims.guest {
                     self.forwarded.extend(write.pieces());
                 }
-                if !watched.claims.connected && write.awaited_until == NEVER {
+                if !watched.claims.connected {
                     let overwritten =
                         |it: &&mut Damage| blocks_of(&write.cells).contains(&it.block);
                     self.damage.iter_mut().filter(overwritten).for_each(|it| it.has_spare = false);
-                    self.counted.extend(write.pieces());
+                    self.counted.extend(write.pieces().filter(|_| write.awaited_until == NEVER));
                 }
             } else if shared && write.link.is_some() && write.link == watched.link {
                 write.beneath.add(&beneath);
