@@ -119,7 +119,7 @@ impl Versions {
     /// Whether the peer is known to have had writes that `tip` lacks.
     pub(crate) fn saw_more_than(&self, tip: &Tip) -> bool {
         let Progress { base, base_before_promotion, .. } = &self.progress;
-        !self.history.contains(tip, base_before_promotion.as_ref().unwrap_or(base))
+        base_before_promotion.iter().chain([base]).all(|seen| !self.history.contains(tip, seen))
     }
 
     /// Whether the changed blocks, with those in doubt, cover every write that `tip` lacks.
