@@ -16,3 +16,7 @@ All are in `crates/twinvol/tests/incidents`. None was deleted, and no limit or s
 ## The new incidents
 
 `failover.rs` has the seven ways in which sales vanished, `access.rs` what makes a volume exclusive, and `hold.rs` how the hold is kept, passed, taken and shown.
+Each of the seven was run against the binary of 3511fa8, and went wrong there. After the idle mount's one sale, SQLite found its database malformed.
+
+They found two bugs. A loss counted the survivor's own blocks along with the peer's. And `accept` made a node forget that its files were copies, so that the peer's last
+acknowledged sale went into a copy where the pair should have diverged.
