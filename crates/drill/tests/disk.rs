@@ -42,7 +42,7 @@ fn the_disk_keeps_what_was_synced_and_forgets_the_rest() {
     assert!(torn.chunks(BLOCK).any(|block| block.contains(&1) && block.contains(&3)));
 
     disk.fill().unwrap();
-    fs::File::open(file.with_file_name("filler")).unwrap().sync_all().unwrap();
+    after_power_loss(&disk, Unflushed::AllLost);
     disk.make_room().unwrap();
     after_power_loss(&disk, Unflushed::AllLost);
     assert!(!file.with_file_name("filler").exists());

@@ -101,7 +101,8 @@ impl Disk {
         // It fails, having taken what there is.
         let output = Command::new("fallocate").args(["-l", "8G"]).arg(&filler).output()?;
         ensure!(!output.status.success() && filler.exists(), "cannot fill the disk: {output:?}");
-        Ok(())
+        // Or the next power loss would make room.
+        Ok(fs::File::open(filler)?.sync_all()?)
     }
 
     pub fn make_room(&self) -> Result<()> {

@@ -57,6 +57,7 @@ struct Listed {
     id: serde_json::Value,
     node: String,
     uri: String,
+    complete: bool,
 }
 
 /// `twinvol diff --json`.
@@ -252,6 +253,8 @@ impl Stage<'_> {
         require(Promise::DiffShowsWrites, &diff)?;
         let before = self.copy_ids(loser)?;
         NODES.into_iter().try_for_each(|node| self.await_mirrored(node).map(drop))?;
+        // An older copy that a replaced disk lacks is fetched once the pair is level.
+        let copies_whole = self.list(0)?.iter().chain(&self.list(1)?).all(|copy| copy.complete);
         let sent_before = self.bytes_sent();
         let merge = self.resolve(winner, merge, "--keep-clients", last.went_back())?;
         // At once, since the command has returned. The round's record begins after these reads.
@@ -260,9 +263,13 @@ impl Stage<'_> {
             .into_iter()
             .try_for_each(|node| self.await_state(node, &[State::Connected]).map(drop))?;
         let moved = self.bytes_sent() - sent_before;
-        self.recorder.inspect(Promise::ResolveMovesNothing, moved == 0, || {
-            format!("{moved} bytes were sent; merge: {merge}")
-        });
+        if copies_whole {
+            self.recorder.inspect(Promise::ResolveMovesNothing, moved == 0, || {
+                format!("{moved} bytes were sent; merge: {merge}")
+            });
+        } else {
+            self.reach("resolutions while an older copy was on one disk");
+        }
         let made = self
             .list(loser)?
             .into_iter()
