@@ -78,7 +78,8 @@ impl Watched {
         let stalled_since = |tick| self.paused.since(tick) || self.hung.since(tick);
         if !self.requests.values().any(|request| stalled_since(request.began)) {
             self.had_before_stall.clone_from(&self.disk.settled);
-            self.had_before_stall.add(&self.disk.volume.has);
+            let durable = self.disk.before.first().map_or(&self.disk.volume, |(_, before)| before);
+            self.had_before_stall.add(&durable.has);
         }
     }
 
@@ -157,9 +158,14 @@ impl Oracle {
         self.nodes[side].disk.records_damaged
     }
 
-    /// Whether the disk with the newest data may be gone, so that an operator must make do.
-    pub(crate) fn may_lack_a_source(&self) -> bool {
+    /// A disk or a volume has been replaced, and the pair has not been level since.
+    pub(crate) fn depends_on_one_disk(&self) -> bool {
         self.since_level.replacement || self.since_level.promotion
+    }
+
+    /// Whether the newest data may be gone or impossible to tell, so that an operator must make do.
+    pub(crate) fn may_lack_a_source(&self) -> bool {
+        self.marks_may_be_void()
     }
 
     pub(super) fn note_spells(&mut self, side: Side, sight: &Sight, state: State) {
@@ -191,7 +197,7 @@ impl Oracle {
             watched.failed.set(false, tick);
             watched.hung.set(false, tick);
         }
-        if watched.full.since(tick - 1) && watched.through_peer.since(tick - 1) {
+        if watched.full.since(tick - 1) && watched.link.is_some() {
             for (&id, _) in watched.commands.iter().filter(|(_, it)| matches!(it, Command::Empty)) {
                 watched.emptying.insert(id);
                 (self.since_level.replacement, self.replaced_at) = (true, tick);

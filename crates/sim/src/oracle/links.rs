@@ -116,7 +116,7 @@ impl Oracle {
         let has_link = self.nodes[side].link.is_some();
         let is_accepting =
             self.nodes[side].commands.values().any(|it| matches!(it, Command::Accept));
-        let has_news = has_link || sight.replies || sight.evicts || is_accepting;
+        let has_news = has_link || sight.replies || sight.evicts;
         if (state == State::Connected && was.connected) || !has_news {
             return was;
         }
@@ -127,12 +127,8 @@ impl Oracle {
         assert!(generations <= self.config.history_generations, "{side}'s history is unbounded");
         self.check_verdict(side, status.rule.filter(|_| sight.link.is_some()), status.outdated);
         let is_outdated = status.outdated || state == State::Joining;
-        if is_accepting
-            && self.nodes[side].outdated.holds()
-            && !is_outdated
-            && !was.through_peer
-            && !status.serving_through_peer
-        {
+        let was_outdated = self.nodes[side].outdated.holds() || self.is_blank(side);
+        if is_accepting && sight.evicts && was_outdated && !is_outdated {
             self.accepted(side);
         } else if status.rule == Some(Rule::BothNew) && !behind && !was.through_peer {
             self.founds_volume(side);
@@ -212,6 +208,7 @@ impl Oracle {
         self.forget_what_clients_saw();
         let watched = &mut self.nodes[side];
         (watched.as_guest, watched.told_old, watched.must_find_peer) = Default::default();
+        self.link.left_behind[side] |= self.nodes[side].link.is_some();
         self.serves_zeros(side);
     }
 

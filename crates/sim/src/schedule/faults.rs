@@ -22,7 +22,7 @@ pub(super) enum Mend {
 impl Schedule {
     pub(super) fn inflict(&mut self, act: Act, side: Side) {
         let (world, rng) = (&mut self.world, &mut self.rng);
-        let spare_disk = self.reckless || !world.oracle.may_lack_a_source();
+        let spare_disk = self.reckless || !world.oracle.depends_on_one_disk();
         let mends: &[Mend] = match act {
             Act::Cut => {
                 world.cut_link();
@@ -190,7 +190,7 @@ impl Schedule {
             Mend::Disk(side) => world.hang_disk(side, false),
             Mend::Room(side) => world.limit_disk(side, None),
             Mend::Repair(side) if self.rng.u8(..3) > 0 => {
-                let spare_disk = self.reckless || !world.oracle.may_lack_a_source();
+                let spare_disk = self.reckless || !world.oracle.depends_on_one_disk();
                 if !world.attach(side, spare_disk && self.rng.u8(..3) == 0) {
                     self.mend(Mend::Restart(side));
                 }

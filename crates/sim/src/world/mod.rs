@@ -389,8 +389,8 @@ impl World {
             effects.extract_if(.., is_done).map(|it| self.carry_out(side, it)).count();
         // Or the oracle could take the closing of connections in this turn for a promotion's.
         let refused = effects.iter().position(|effect| {
-            matches!(effect, Effect::Answer { id, result: Err(_) }
-                if matches!(self.oracle.asked_to(side, *id), Command::Promote { .. }))
+            matches!(effect, Effect::Answer { id, result: Err(refusal) }
+                if *refusal != Refusal::NotServing && matches!(self.oracle.asked_to(side, *id), Command::Promote { .. }))
         });
         refused.inspect(|&index| self.carry_out(side, effects.remove(index)));
         self.show(side, &effects, |oracle, sight| oracle.observe(side, sight));
