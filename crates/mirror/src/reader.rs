@@ -19,6 +19,8 @@ pub(crate) enum Job {
     /// The partly covered blocks of a client's write, by its token.
     Edges(u64),
     Scrub,
+    /// Of a block that was lost.
+    Retry,
     /// Of no use once that link is gone.
     Session(Option<LinkId>, SessionJob),
     /// To repair the peer's blocks, by the token that it asked with.
@@ -57,6 +59,15 @@ pub(crate) struct Reader {
 impl Reader {
     pub(crate) fn start(&mut self, versions: &mut Versions, entries: Vec<(u32, Entry)>, job: Job) {
         self.jobs.insert(versions.read(entries), job);
+    }
+
+    /// The peer may be able to read them now. The scrub would take weeks to ask.
+    pub(crate) fn retry_lost(&mut self, versions: &mut Versions) {
+        let mut lost = versions.some_lost_blocks();
+        // Versions that share a block have one entry for it.
+        lost.sort_by_key(|(_, entry)| entry.slot);
+        lost.dedup();
+        lost.into_iter().for_each(|entry| self.start(versions, vec![entry], Job::Retry));
     }
 
     pub(crate) fn has_finished(&self) -> bool {

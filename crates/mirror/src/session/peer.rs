@@ -373,6 +373,7 @@ impl Session {
         if is_level && !self.was_level {
             parts.out.notice(Notice::Level);
             parts.versions.winner_knows();
+            parts.reader.retry_lost(&mut parts.versions);
             parts
                 .versions
                 .audit(Act::Level { moved_blocks: std::mem::take(&mut self.total_blocks) });

@@ -2,7 +2,7 @@
 //! needs no agreement and no undo.
 
 use bytes::Bytes;
-use twinvol_store::{Block, BlockSet, Mark, Place, Record, Set, SetOp, VersionId};
+use twinvol_store::{Block, BlockSet, Entry, Mark, Place, Record, Set, SetOp, VersionId};
 
 use super::progress::{Doubt, Replica};
 use super::state::Versions;
@@ -76,6 +76,17 @@ impl Versions {
         self.edit(missing, SetOp::Union, self.doubt_beyond(peers_tip));
         self.assign(unknown, missing);
         scratch
+    }
+
+    /// Some of the blocks that no disk could read, in each version.
+    pub(crate) fn some_lost_blocks(&self) -> Vec<(u32, Entry)> {
+        const MOST: usize = 256;
+        let lost_in = |version| {
+            self.set(Set::Lost(version))
+                .iter()
+                .flat_map(move |block| self.contents().slots_in(version, block..block + 1))
+        };
+        self.contents().versions().into_iter().flat_map(lost_in).take(MOST).collect()
     }
 
     /// A slice of the blocks that hold data, and the block from which to go on.

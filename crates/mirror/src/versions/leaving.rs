@@ -51,10 +51,13 @@ impl Versions {
     }
 
     pub(super) fn prove(&self, old: &Leaving, new: &Tip) -> Option<Proof> {
-        let unacknowledged =
-            old.doubt.iter().filter(|write| write.finding == Finding::Unacknowledged);
-        let dropped = unacknowledged.filter(|write| !self.history.has(new, write.stamp));
-        let in_flight = blocks_of(dropped.clone());
+        // A replica's history has a write in flight before the resync has brought any of it.
+        let missing = self.set(Set::Missing(old.version));
+        let is_absent = |write: &Doubt| write.blocks.clone().all(|block| missing.contains(block));
+        let excused =
+            old.doubt.iter().filter(|it| it.finding == Finding::Unacknowledged || is_absent(it));
+        let dropped = excused.filter(|write| !self.history.has(new, write.stamp));
+        let in_flight = blocks_of(dropped.clone().filter(|write| !is_absent(write)));
         let can_be_kept =
             in_flight.is_empty() || self.catalogue.doubt_copies().len() < MAX_DOUBT_COPIES;
         let is_proved = can_be_kept && self.first_beyond(&old.tip, new, dropped).is_none();
