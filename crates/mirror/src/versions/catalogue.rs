@@ -25,6 +25,8 @@ pub(crate) struct Listing {
     pub(crate) created_unix_seconds: u64,
     /// Its writes. `None` if it is partial, since it then is no version that a tip could name.
     pub(crate) tip: Option<Tip>,
+    /// Random if it is partial: two backups can make different copies of one replica, under its name.
+    pub(crate) salt: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ pub(super) fn describe_replica(
         changed_blocks: contents.set(Set::Changed(replica.version)).len(),
         created_unix_seconds: replica.created_unix_seconds,
         tip: None,
+        salt: 0,
     };
     let info = listing.describe(contents, Some(replica.version));
     Some(CopyInfo { partial: !info.complete, replica: true, ..info })

@@ -56,7 +56,8 @@ fn the_golden_notes_of_format_2_are_unchanged() {
     let progress = [encode(&progress), encode(&steps)].concat();
     assert_eq!(Progress::from_bytes(&progress).unwrap().tail.len(), 1);
     let (id, node, tip) = (CopyId(2), "b".to_owned(), Some(tip(5)));
-    let listing = Listing { ordinal: 1, id, node, changed_blocks: 3, created_unix_seconds: 4, tip };
+    let listing =
+        Listing { ordinal: 1, id, node, changed_blocks: 3, created_unix_seconds: 4, tip, salt: 9 };
     let copy = Copy { listing, version: Some(VersionId(11)), lost: true, doubt: false };
     let (was_mirroring, generation_name) = (true, "g".to_owned());
     let acts = [

@@ -109,6 +109,7 @@ impl Versions {
             changed_blocks: self.set(Set::Changed(version)).len(),
             created_unix_seconds,
             tip: is_whole.then_some(tip),
+            salt: if is_whole { 0 } else { self.rng.u32(..) },
         };
         self.list(listing, Some(version));
         id
@@ -131,6 +132,7 @@ impl Versions {
             changed_blocks: blocks.len(),
             created_unix_seconds: self.unix_time().as_secs(),
             tip: Some(old.tip),
+            salt: 0,
         };
         let version = self.branch_as_copy(old.version, blocks);
         self.list(listing, Some(version));
@@ -184,7 +186,7 @@ impl Versions {
         let (ordinal, created_unix_seconds) =
             (self.catalogue.next_ordinal(true), self.unix_time().as_secs());
         let listing =
-            Listing { ordinal, id, node, changed_blocks, created_unix_seconds, tip: None };
+            Listing { ordinal, id, node, changed_blocks, created_unix_seconds, tip: None, salt: 0 };
         let version = Some(self.store.excerpt(from, blocks));
         self.catalogue.add(&mut self.store, Copy { listing, version, lost: false, doubt: true });
         self.audit(Act::DoubtCopy { copy: id.to_string(), copy_blocks: changed_blocks });

@@ -15,7 +15,8 @@ fn blocks(from: u32) -> BlockSet {
 
 fn listing() -> twins::Listing {
     let (id, node, tip) = (CopyId(2), "b".into(), Some(tip(5)));
-    (&Listing { ordinal: 1, id, node, changed_blocks: 3, created_unix_seconds: 4, tip }).into()
+    (&Listing { ordinal: 1, id, node, changed_blocks: 3, created_unix_seconds: 4, tip, salt: 9 })
+        .into()
 }
 
 fn asker() -> Option<twins::Asker> {

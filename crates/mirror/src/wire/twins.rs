@@ -129,12 +129,14 @@ pub(crate) struct Listing {
     changed_blocks: u64,
     created_unix_seconds: u64,
     tip: Option<Tip>,
+    salt: u32,
 }
 
 impl From<&versions::Listing> for Listing {
     fn from(it: &versions::Listing) -> Listing {
         Listing {
             ordinal: it.ordinal,
+            salt: it.salt,
             id: it.id.into(),
             node: it.node.clone(),
             changed_blocks: it.changed_blocks,
@@ -148,6 +150,7 @@ impl Listing {
     pub(crate) fn checked(&self) -> Result<versions::Listing, LinkLoss> {
         Ok(versions::Listing {
             ordinal: self.ordinal,
+            salt: self.salt,
             id: self.id.into(),
             node: plain(&self.node),
             changed_blocks: sound(self.changed_blocks, |&blocks| blocks <= u32::MAX.into())?,
