@@ -161,6 +161,14 @@ impl Writes {
         !self.forwarded.is_empty()
     }
 
+    pub(crate) fn last_token(&self) -> u64 {
+        self.tokens
+    }
+
+    pub(crate) fn has_forwarded_up_to(&self, token: u64) -> bool {
+        self.forwarded.range(..=token).next().is_some()
+    }
+
     /// Some write of a client that has gone is still with the peer.
     pub(crate) fn has_abandoned(&self) -> bool {
         self.forwarded.values().any(|write| write.is_abandoned)

@@ -18,6 +18,9 @@ pub(super) struct Holding {
     peers_clients: Vec<ClientInfo>,
     /// What the peer has been told: the revision, and whether this node claims the hold.
     told: Option<(u64, bool)>,
+    /// What the peer has found on the volume, and the last write that we had forwarded by then. That
+    /// news may have overtaken earlier writes, which must not take the hold.
+    layout: Option<(String, u64)>,
     /// The peer has asked for an eviction, which is durable at this commit.
     evicting: Option<Ticket>,
     /// Our operators', until the peer confirms.
@@ -77,7 +80,9 @@ impl Holding {
             HoldMessage::Clients { claims, clients, layout } => {
                 self.peers_clients = clients.into_iter().map(|client| client.on(peer)).collect();
                 self.peer_holds = self.peers_clients.iter().any(|client| client.holds);
-                parts.hold.learn(&mut parts.versions, None, layout.as_deref());
+                self.layout =
+                    self.layout.take().or(layout.map(|it| (it, parts.writes.last_token())));
+                self.learn_layout(parts);
                 if !claims {
                     parts.hold.set_peer_holds(false);
                 }
@@ -90,13 +95,21 @@ impl Holding {
         }
     }
 
+    fn learn_layout(&mut self, parts: &mut Parts) {
+        let layout = self.layout.take_if(|(_, token)| !parts.writes.has_forwarded_up_to(*token));
+        parts.hold.learn(&mut parts.versions, None, layout.as_ref().map(|(it, _)| it.as_str()));
+    }
+
     /// Tells the peer what has changed. It goes behind the writes that this node has forwarded.
     pub(super) fn send(&mut self, parts: &mut Parts, has_disk: bool) {
+        self.learn_layout(parts);
         let Parts { versions, out, hold, writes, .. } = parts;
         self.pinned &= hold.holds();
         // The leader may have granted the hold for a write whose answer is still on its way.
-        let claims = hold.holds() || (hold.is_exclusive() && writes.has_forwarded());
-        if self.told.replace((hold.revision(), claims)) != Some((hold.revision(), claims)) {
+        // That write may be the very one that makes the volume exclusive.
+        let claims = hold.holds() || writes.has_forwarded();
+        let told = Some((hold.revision(), claims && hold.is_exclusive()));
+        if std::mem::replace(&mut self.told, told) != told {
             let clients = hold.describe("").into_iter().map(Into::into).collect();
             out.send(
                 Lane::Writes,
