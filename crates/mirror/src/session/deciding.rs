@@ -293,10 +293,15 @@ impl Session {
         (self.outbound, self.met.verdict) = (None, Verdict::Follow(self.met.verdict.rule()));
         self.sender.finish_volume();
         parts.reads.caught_up();
+        let merges = decision.choice.merge;
         if !decision.choice.keep_clients {
             parts.send_clients_away(decision.choice.asker.clone().map(Into::into));
         }
         parts.hold.written_by_peer(&mut parts.versions, false);
+        // If the link is cut now, the winner's holder must not be let onto the union.
+        if merges {
+            parts.hold.replaced_here(&mut parts.versions);
+        }
     }
 
     /// Nobody chose to let them see a write in flight go away in an automatic merge.
