@@ -100,9 +100,11 @@ impl Meeting {
     }
 
     /// A first lone write can make a divergence, so it waits for the verdict. A side that has
-    /// written alone already has nothing to wait for.
-    pub(crate) fn may_write_alone(&self, versions: &Versions) -> bool {
-        self.standing.map_or(!versions.changed().is_empty(), |standing| standing.wrote.is_some())
+    /// written alone already has nothing to wait for, unless it would take a hold that its standing denies.
+    pub(crate) fn may_write_alone(&self, versions: &Versions, hold: &Hold) -> bool {
+        self.standing.map_or(!versions.changed().is_empty(), |standing| {
+            standing.wrote.is_some() && (standing.holds || !hold.is_exclusive())
+        })
     }
 
     pub(crate) fn receive(

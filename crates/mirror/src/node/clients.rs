@@ -100,7 +100,9 @@ impl Node {
                 self.parts.out.now < self.timers.grace_until
                     && self.parts.versions.changed().is_empty()
             }
-            Phase::Meeting(meeting) => !meeting.may_write_alone(&self.parts.versions),
+            Phase::Meeting(meeting) => {
+                !meeting.may_write_alone(&self.parts.versions, &self.parts.hold)
+            }
             Phase::Strangers(_) | Phase::Session(_) => false,
         }
     }
