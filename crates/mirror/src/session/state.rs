@@ -80,6 +80,8 @@ impl Session {
         if theirs.wrote.is_some() {
             let is_durable = theirs.disk != DiskState::Out;
             versions.expect(&met.peer, &met.peers_tip, theirs.changed_blocks.max(1), is_durable);
+        } else if ours.disk != DiskState::Out && theirs.disk != DiskState::Out {
+            versions.expect_nothing();
         }
         if follows && !is_fed {
             out.notice(Notice::ServingThroughPeer);

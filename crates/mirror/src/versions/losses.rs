@@ -51,8 +51,12 @@ impl Versions {
     /// At a meeting, once the peer's copies are listed here: finds out whether it still has them.
     pub(crate) fn check_expected(&mut self, peers_tip: &Tip) {
         let Some(Expected { tip, is_durable, .. }) = &self.ledger.expected else { return };
+        // The meeting may be cut short before its verdict says what to expect now.
+        if self.history.contains(peers_tip, tip) && !self.history.contains(self.tip(), tip) {
+            return;
+        }
         let copies = self.catalogue.copies().iter().filter_map(|copy| copy.listing.tip.as_ref());
-        let exists = copies.chain([peers_tip, self.tip()]).any(|it| self.history.contains(it, tip));
+        let exists = copies.chain([self.tip()]).any(|it| self.history.contains(it, tip));
         // A disk that was failing may come back without its last writes, which nobody had acknowledged.
         let nearly_exists =
             !is_durable && !self.history.contains(self.tip(), &self.history.common(tip, peers_tip));
