@@ -324,8 +324,11 @@ impl EventLoop {
 
     /// Once, and on a thread of its own, since that directory's disk may be slow.
     fn mark_directory(&mut self) {
-        let has_volume = |_: &mut _| {
-            matches!(self.node.state(), State::Connected | State::Separated | State::Diverged)
+        let has_volume = |_: &mut _| match self.node.state() {
+            State::Connected | State::Diverged => true,
+            // A crash may yet take back the commit that founds the volume.
+            State::Separated => self.node.is_at_rest(),
+            _ => false,
         };
         let Some(directory) = self.unmarked.take_if(has_volume) else { return };
         std::thread::spawn(move || {
