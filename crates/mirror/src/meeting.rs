@@ -48,6 +48,7 @@ pub(crate) struct Met {
     pub(crate) theirs: Standing,
     pub(crate) peer: String,
     pub(crate) peers_incarnation: u64,
+    pub(crate) peers_disk_id: u64,
     /// As of its hello.
     pub(crate) peers_tip: Tip,
     pub(crate) peers_replica: Option<Tip>,
@@ -134,6 +135,7 @@ impl Meeting {
                     theirs,
                     peer: plain(&hello.node),
                     peers_incarnation: hello.incarnation,
+                    peers_disk_id: hello.disk_id,
                     peers_tip: hello.tip.checked()?,
                     peers_replica: hello.replica.as_ref().map(twins::Tip::checked).transpose()?,
                     listed,

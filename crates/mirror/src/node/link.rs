@@ -84,8 +84,11 @@ impl Node {
             changed_blocks: versions.changed().len(),
             peer_changed_blocks,
         });
-        if let (Outcome::Pair(met), Verdict::Lead(Rule::EmptyDisk), true) =
-            (&outcome, verdict, was_down)
+        // A disk that was already being filled has not been replaced since.
+        if let (Outcome::Pair(met), Verdict::Lead(Rule::EmptyDisk | Rule::BothNew)) =
+            (&outcome, verdict)
+            && versions.note_peers_empty_disk(Some(met.peers_disk_id))
+            && was_down
         {
             versions.record_unknown_loss(&met.peer);
         }

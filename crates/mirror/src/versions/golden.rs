@@ -21,6 +21,7 @@ fn the_golden_notes_of_format_2_are_unchanged() {
         outdated: false,
         home: Some(2),
         was_restored: true,
+        peers_empty_disk: Some(7),
         last_own_write_unix_seconds: Some(3),
         expected: Some(Expected { tip: tip(4), is_durable: true, what: loss(10) }),
         losses: vec![loss(12)],

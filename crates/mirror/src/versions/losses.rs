@@ -66,6 +66,15 @@ impl Versions {
         self.expect_nothing();
     }
 
+    /// Whether that is news.
+    pub(crate) fn note_peers_empty_disk(&mut self, disk_id: Option<u64>) -> bool {
+        let is_news = std::mem::replace(&mut self.ledger.peers_empty_disk, disk_id) != disk_id;
+        if is_news {
+            self.save_ledger();
+        }
+        is_news
+    }
+
     /// The peer's disk has gone while this node was down, with whatever was written there meanwhile.
     pub(crate) fn record_unknown_loss(&mut self, node: &str) {
         if self.ledger.losses.is_empty() {

@@ -35,6 +35,8 @@ pub(crate) struct Ledger {
     pub(crate) home: Option<u64>,
     /// An operator has accepted copied files, and the peer has yet to hear that they are copies.
     pub(crate) was_restored: bool,
+    /// The empty disk that the peer came with, until the pair is level.
+    pub(super) peers_empty_disk: Option<u64>,
     pub(crate) last_own_write_unix_seconds: Option<u64>,
     /// On the winner, the last. On the loser, one that the winner may not have heard the end of.
     pub(super) decision: Option<Resolved>,

@@ -101,6 +101,7 @@ impl Versions {
             outdated: false,
             home: None,
             was_restored: false,
+            peers_empty_disk: None,
             last_own_write_unix_seconds: None,
             expected: None,
             losses: Vec::new(),
