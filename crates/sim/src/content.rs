@@ -10,6 +10,8 @@ use twinvol_store::BLOCK_BYTES;
 pub const CELLS: usize = 3;
 const EDGES: [usize; CELLS + 1] = [0, 1001, 3003, BLOCK_BYTES];
 const MAGIC: u8 = 0xd5;
+/// The start of a LUKS volume, which is as long as one stamp.
+const HEADER: &[u8] = b"LUKS\xba\xbe\0\x02";
 
 pub(crate) static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
@@ -105,8 +107,13 @@ pub(crate) fn encode(write: WriteId, cells: Range<usize>) -> Bytes {
     data.into()
 }
 
+pub(crate) fn with_header(data: &[u8]) -> Bytes {
+    [HEADER, &data[HEADER.len()..]].concat().into()
+}
+
 /// The cell and write that `bytes` repeat, if they do.
 fn stamp(bytes: &[u8]) -> Option<(usize, WriteId)> {
+    let bytes = bytes.strip_prefix(HEADER).unwrap_or(bytes);
     let &[MAGIC, c0, c1, c2, w0, w1, w2, w3] = &bytes[..8] else { return None };
     let cell = u32::from_le_bytes([c0, c1, c2, 0]) as usize;
     (bytes[8..] == bytes[..bytes.len() - 8]).then_some((cell, u32::from_le_bytes([w0, w1, w2, w3])))

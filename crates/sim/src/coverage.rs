@@ -7,22 +7,28 @@ use twinvol_mirror::{Answer, Command, Notice, Refusal, RequestError, Rule};
 
 /// What a long run should reach, besides every [`Rule`].
 const EXPECTED: [(&str, &str); 8] = [
-    ("obeyed", "Accept Compare Empty Freeze Promote Release Resolve Stop Thaw Verify"),
+    (
+        "obeyed",
+        "Accept Compare Empty Evict Freeze Promote Release Resolve Stop Thaw Unfence Verify",
+    ),
     ("attach", "empty same"),
     ("damaged", "repaired unrepaired"),
-    ("error", "Abandoned DiskFailed NoSpace NoSuchExport Overtaken Replaced Unavailable"),
+    (
+        "error",
+        "Abandoned DiskFailed Fenced Held NoSpace NoSuchExport Overtaken Replaced Unavailable",
+    ),
     ("link lost", "Closed DiskFailed DiskFull DiskHung MeetAgain Paused Silent Stopping Stuck"),
     (
         "notice",
         "CopyMade CopyReleased DiskAttached DiskBlocked DiskFailed DiskFull DiskHasRoom \
-         DoubtCopyExpired DoubtCopyMade LateWritesRefused Level Mirroring Outdated ServingThroughPeer \
-         SurroundingsGivenUp Switched WritingAlone",
+         DoubtCopyExpired DoubtCopyMade Evicted Exclusive HoldLapsed LateWritesRefused Level Mirroring \
+         Outdated ServingThroughPeer SurroundingsGivenUp Switched SwitchWaits WritesLost WritingAlone",
     ),
     ("recovery", "clean interrupted refused torn"),
     (
         "refusal",
-        "Busy CannotEmpty CannotMerge CopyNotHere CopyIsPartial Interrupted LoserHasClients \
-         NoLink NoSpace NoSuchCopy NotDiverged NotLevel NotOutdated NotServing ResyncPaused",
+        "Busy CannotEmpty CannotMerge CopyNotHere CopyIsPartial Held Interrupted LoserHasClients \
+         MergeNeedsForce NoLink NoSpace NoSuchCopy NotDiverged NotLevel NotOutdated NotServing ResyncPaused",
     ),
 ];
 

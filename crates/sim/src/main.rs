@@ -22,6 +22,9 @@ struct Arguments {
     /// Fills them with resyncs and decisions that are cut short, lost disks and late writes.
     #[arg(long, global = true, conflicts_with = "restores")]
     switches: bool,
+    /// Makes their volume exclusive, with clients that come and go, and operators who evict them.
+    #[arg(long, global = true, conflicts_with_all = ["restores", "switches"])]
+    holds: bool,
 }
 
 #[derive(Subcommand)]
@@ -52,10 +55,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, threads, restores, switches } = Arguments::parse();
+    let Arguments { command, threads, restores, switches, holds } = Arguments::parse();
     let (run, flag): (fn(u64, bool) -> Coverage, _) = match (restores, switches) {
         (true, _) => (schedule::run_with_restores, " --restores"),
         (_, true) => (schedule::run_with_switches, " --switches"),
+        _ if holds => (schedule::run_with_holds, " --holds"),
         _ => (schedule::run, ""),
     };
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);

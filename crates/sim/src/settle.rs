@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Command, CopyId, Export, LosersClients, Refusal, Resolution, Rule, State};
+use twinvol_mirror::{
+    Command, CopyId, Export, LosersClients, Refusal, Resolution, Rule, State, Whose,
+};
 use twinvol_store::BLOCK_BYTES;
 
 use crate::content::CELLS;
@@ -103,9 +105,10 @@ impl World {
     fn play_operator(&mut self) {
         if self.both_are(State::Diverged) {
             let (side, winner) = (Side::any(&mut self.rng), Side::any(&mut self.rng).name().into());
-            let (merge, clients) = (self.rng.bool(), LosersClients::Keep);
+            let (merge, force) = (self.rng.bool(), self.oracle.may_be_exclusive());
+            let clients = if force { LosersClients::Disconnect } else { LosersClients::Keep };
             self.lift_limits();
-            let resolve = Command::Resolve(Resolution { winner, merge, force: false, clients });
+            let resolve = Command::Resolve(Resolution { winner, merge, force, clients });
             if matches!(self.command(side, resolve), Err(Refusal::TooManyCopies)) {
                 let oldest = self.node(side).expect("it answered").copies()[0].id;
                 let _ = self.command(side, Command::Release(oldest));
@@ -119,6 +122,7 @@ impl World {
             status.linked && !matches!(status.state, State::Connected | State::Resyncing);
         match status.rule.filter(|_| is_refused && self.oracle.may_lack_a_source()) {
             _ if status.state == State::Failed => self.mend_machines(),
+            _ if status.switch_waits => _ = self.command(side, Command::Evict(Whose::Own)),
             Some(Rule::NoCurrentSource | Rule::BothEmptied) => {
                 _ = self.command(side, Command::Accept);
             }

@@ -33,6 +33,13 @@ fn so_do_schedules_full_of_switches() {
 }
 
 #[test]
+fn so_do_schedules_on_an_exclusive_volume() {
+    let report = runner::run(0..2000, threads(), |seed| schedule::run_with_holds(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --holds"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
 fn no_fault_at_any_step_of_a_meeting_breaks_a_promise() {
     let search = Search::new(1);
     let report = runner::run(0..search.cases(), threads(), |case| search.run(case, false));

@@ -67,6 +67,7 @@ impl Oracle {
     /// A doubt copy does not count, since it expires.
     fn check_nothing_is_lost(&self, side: Side, versions: &[Contents]) {
         let mut owed = self.nodes[side].disk.somewhere.clone();
+        owed.add(&self.seen_and_not_lost(side));
         for &id in self.copies.keys().filter(|&&id| self.is_released(id)) {
             owed.remove(&self.expected(id).unwrap_or(&self.unknown().version).may_have);
         }

@@ -53,6 +53,7 @@ fn loser(order: &Resolution) -> Side {
 impl Oracle {
     pub(crate) fn command(&mut self, side: Side, id: CommandId, command: &Command) {
         self.tick();
+        self.hold_command(side, id, command);
         match command {
             Command::Resolve(order) | Command::ResolveExactly(order, _) => {
                 if Side::BOTH.iter().any(|side| side.name() == order.winner) {
@@ -131,6 +132,9 @@ impl Oracle {
             }
             _ => false,
         });
+        if result.is_ok() {
+            self.hold_obeyed(side, id, &command);
+        }
         self.concluded(side, id, &command, known);
     }
 

@@ -21,6 +21,11 @@
 //! Two more are let pass although a cleverer pair could avoid them. Neither costs a write, and a client
 //! or `status` is told of each: [`Oracle::may_be_overtaken`] allows more refusals than are needed,
 //! and [`Oracle::has_lost_what_peer_has`] lets a copy stay whole on one disk only.
+//! | 15 | A client writes with a stale cache if its node's record of it is gone: the disk was replaced, or was out until the process ended | Nothing is left to know it by | `Cache::is_recorded` |
+//! | 16 | So does one that is known only by its address, and lost the hold while it had no connection | The next mount after a reboot has the same address | `Oracle::check_holders` |
+//! | 17 | A holder is evicted unasked at a meeting, if the other side has written or holds | Its volume cannot serve it, or there would be two holders | [`Oracle::may_evict`] |
+//! | 18 | A write is refused for a holder that has just left | The news is still on the link | `NEWS_TIME` |
+//! | 19 | A loss is reported of writes that a failing disk showed, and then came back without | A rollback and a crash leave the same bytes | [`Oracle::may_report_a_loss`] |
 //!
 //! There are also two things that cannot be seen from outside. A pair that merges by itself says only
 //! `resyncing`, so until it is connected each node may or may not show the other's writes. And a copy
@@ -28,7 +33,7 @@
 //! versions on its disk it must hold all that the disk owes.
 
 use bytes::Bytes;
-use twinvol_mirror::{Command, Export, Problem, RequestError, State};
+use twinvol_mirror::{Command, Export, Problem, RequestError, State, Whose};
 
 use super::copies::Listed;
 use super::requests::{Ask, Pending};
@@ -289,7 +294,8 @@ impl Oracle {
         let has_no_other_disk = watched.on_its_own.since(began) || export != Export::Volume;
         let disk_is_out = watched.failed.since(began) || watched.hung.since(began);
         match error {
-            RequestError::OutOfRange | RequestError::Held | RequestError::Fenced => false,
+            RequestError::OutOfRange => false,
+            RequestError::Held | RequestError::Fenced => self.may_refuse(side, request, error),
             RequestError::DiskFailed => disk_is_out && has_no_other_disk,
             // The peer's disk may be the only one with the newest data.
             RequestError::NoSpace => {
@@ -328,11 +334,13 @@ impl Oracle {
 
     /// The write waited while its node stood still, and applying it might undo one of the peer's.
     /// A bitmap says neither when nor for whom, so any write on the peer since the split counts,
-    /// and so does all that a decision has brought.
+    /// and so does all that a decision has brought. In a file system, one block can undo any other.
     fn may_be_overtaken(&self, side: Side, request: &Pending) -> bool {
         let watched = &self.nodes[side];
         let stood_still = [watched.paused, watched.hung].iter().any(|it| it.since(request.began));
-        let mut pieces = blocks_of(&request.cells).flat_map(|block| self.writes.pieces_in(block));
+        let is_exclusive = self.holds[side].exclusive.holds();
+        let cells = if is_exclusive { 0..self.layout.cells() } else { request.cells.clone() };
+        let mut pieces = blocks_of(&cells).flat_map(|block| self.writes.pieces_in(block));
         let is_theirs = |piece| {
             let (id, _) = self.writes.locate(piece);
             let was_on_peer = self.writes[id].side != side
@@ -382,6 +390,27 @@ impl Oracle {
                 || has_holes
                 || is_given_up
                 || blocks_of(&read.cells).any(is_damaged))
+    }
+
+    /// A disk that is out may show writes that are not durable, and come back without them.
+    pub(super) fn may_report_a_loss(&self, side: Side) -> bool {
+        let was_out = self.nodes[side.peer()].is_troubled_since(0);
+        was_out || self.replaced_at > 0 || self.rewritten || self.may_have_forgotten()
+    }
+
+    /// Whether `side` may take the hold from its clients in this turn.
+    pub(super) fn may_evict(&self, side: Side) -> bool {
+        let (watched, peer) = (&self.nodes[side], &self.nodes[side.peer()]);
+        let is_asked = watched.commands.values().any(|it| matches!(it, Command::Evict(Whose::Own)))
+            || peer.disk.takes_hold.is_some()
+            || self.link.parted[side.peer()].as_ref().is_some_and(|it| it.takes_hold.is_some())
+            || watched.evicting.holds()
+            || watched.is_attaching
+            || self.orders.iter().any(|(_, order, _)| order.merge);
+        // It has just met a peer that has gone on without it, or has another disk's record of holders.
+        let has_just_met = watched.changed_at + 1 >= self.tick && self.link.has_followed[side];
+        is_asked
+            || (has_just_met && (self.peer_may_have_taken_over(side) || self.may_lack_a_source()))
     }
 
     fn was_full(&self, since: Tick) -> bool {

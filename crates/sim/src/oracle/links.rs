@@ -108,6 +108,11 @@ impl Oracle {
         if claims.connected {
             self.is_connected(side, sight.calm, !was.connected);
         }
+        if self.may_be_exclusive() || !(claims.connected && was.connected) {
+            let status = sight.node.status();
+            self.observe_holds(side, sight, &status);
+            self.observe_knowledge(side, sight, &status);
+        }
     }
 
     fn read_claims(&mut self, side: Side, sight: &Sight, state: State) -> Claims {
@@ -133,9 +138,12 @@ impl Oracle {
         } else if status.rule == Some(Rule::BothNew) && !behind && !was.through_peer {
             self.founds_volume(side);
         }
-        use Rule::{NoCurrentSource, NoSharedHistory, OtherSize, OtherVolume, SameNode};
-        if let Some(NoCurrentSource | NoSharedHistory | OtherSize | OtherVolume | SameNode) =
-            status.rule
+        use Rule::{
+            BothEmptied, NoCurrentSource, NoSharedHistory, OtherSize, OtherVolume, SameNode,
+        };
+        if let Some(
+            BothEmptied | NoCurrentSource | NoSharedHistory | OtherSize | OtherVolume | SameNode,
+        ) = status.rule
         {
             let is_refused =
                 sight.node.problems().iter().any(|(it, _)| *it == Problem::MirroringRefused);

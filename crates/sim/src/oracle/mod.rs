@@ -11,12 +11,16 @@
 //! | `requests` | Each reply, and what an acknowledgement obliges each disk to hold |
 //! | `links` | Each state that a node claims, and what may pass between the volumes in it |
 //! | `copies` | That a volume is left only for a reason, and that copies stay as they are |
+//! | `holds` | Who may write to an exclusive volume |
+//! | `knowledge` | That a node is `current` only if it is, and reports each loss that it can know of |
 //! | `audit` | That a disk, by itself and after a power loss, holds all that it owes |
 //! | `excuses` | Everything that is let pass, and why no pair of nodes could do better |
 
 mod audit;
 mod copies;
 mod excuses;
+mod holds;
+mod knowledge;
 mod links;
 mod requests;
 mod version;
@@ -57,6 +61,9 @@ pub(crate) struct Owed {
     bypassed: bool,
     /// A bit has flipped in the store's own records.
     records_damaged: bool,
+    known: knowledge::Knowledge,
+    /// Its operator has taken the hold. Since this time, the peer has had every chance to confirm that.
+    takes_hold: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -77,7 +84,12 @@ struct Watched {
     must_find_peer: bool,
     /// It has just been given a disk that may lack what its clients have seen, with no peer to stand in.
     disk_went_back: bool,
+    /// The same, in the moment before it sends them away.
+    is_attaching: bool,
     stopping: bool,
+    reports_loss: bool,
+    /// It has said `current` since this time, while its peer had let go of the link.
+    current_alone_since: Option<Duration>,
     /// What [`Sight`] last said.
     peer_is_frozen: bool,
 
@@ -137,6 +149,7 @@ pub(crate) struct Oracle {
     unlinked: Pieces,
     clients: BTreeMap<ClientId, Client>,
     nodes: [Watched; 2],
+    holds: [holds::Holds; 2],
     link: Link,
     since_level: SinceLevel,
     /// The last few acknowledgements that each followed the one before; see `confirm`.
@@ -178,6 +191,7 @@ impl Oracle {
             unlinked: Pieces::default(),
             clients: BTreeMap::new(),
             nodes: [new(), new()],
+            holds: Default::default(),
             link: Link::default(),
             since_level: SinceLevel::default(),
             rounds: [0; 4],
@@ -220,7 +234,9 @@ impl Oracle {
             self.replaced(side, None);
             self.nodes[side].disk.volume = volume;
         }
+        self.nodes[side].is_attaching = had_no_peer;
         self.reopened(side, sight);
+        self.nodes[side].is_attaching = false;
         self.nodes[side].disk_went_back = had_no_peer;
     }
 
@@ -243,6 +259,7 @@ impl Oracle {
 
     pub(crate) fn stopped(&mut self, side: Side) {
         self.leave_link(side);
+        self.hold_stopped(side);
         for (_, pending) in std::mem::take(&mut self.nodes[side].requests) {
             pending.write.into_iter().for_each(|write| self.ended(write));
         }
@@ -261,6 +278,7 @@ impl Oracle {
     /// `side`'s disk is now a backup, or an empty one.
     pub(crate) fn replaced(&mut self, side: Side, backup: Option<Owed>) {
         self.nodes[side].disk = backup.unwrap_or_else(|| Owed { empty: true, ..Owed::default() });
+        self.hold_replaced(side);
         let is_second = std::mem::replace(&mut self.since_level.replacement, true);
         self.replaced_at = self.tick();
         self.link.left_behind[side] = true;

@@ -64,6 +64,7 @@ impl Oracle {
             self.writes.begin(side, cells.clone(), ask == Ask::Zero, began);
             self.nodes[side].disk.volume.may_have.extend(self.writes[write].pieces());
             self.live.push(write);
+            self.write_sent(side, client);
         }
         let (mut volume, watched) = (self.served(side), &self.nodes[side]);
         if watched.must_find_peer || watched.disk.empty {
@@ -77,7 +78,10 @@ impl Oracle {
             _ => None,
         };
         let replaced = self.clients.entry(client).or_default().replaced.clone();
-        let pending = Pending { client, ask, cells, write, began, volume, replaced, listed };
+        let mut pending = Pending { client, ask, cells, write, began, volume, replaced, listed };
+        if self.is_pinned(side, &pending) {
+            pending.volume.or(&self.nodes[side].disk.volume);
+        }
         self.nodes[side].requests.insert(id, pending);
     }
 
@@ -114,7 +118,9 @@ impl Oracle {
             .and_then(|client| self.clients.get(&client))
             .is_some_and(|c| c.ahead_since.is_some());
         assert!(
-            may_be_ahead || self.nodes[side].evicting.holds(),
+            may_be_ahead
+                || client.is_some_and(|client| self.is_fenced(side, client))
+                || self.nodes[side].evicting.holds(),
             "{side} closes a connection for no reason: {client:?}"
         );
     }
@@ -145,6 +151,9 @@ impl Oracle {
         self.note_if_ahead(side, client);
         let mut pending = self.nodes[side].requests.remove(&id).expect("it was just seen");
         pending.volume.or(&self.served(side));
+        if self.is_pinned(side, &pending) {
+            pending.volume.or(&self.nodes[side].disk.volume);
+        }
         let reply = result.inspect_err(|&error| {
             assert!(self.excuses(side, &pending, error), "{side} fails request {id}: {error:?}");
             pending.write.into_iter().for_each(|write| self.ended(write));
@@ -155,6 +164,7 @@ impl Oracle {
         match (pending.ask, reply) {
             (Ask::Write | Ask::Zero, Reply::Done) => {
                 let write = pending.write.expect("it is a write");
+                self.check_may_write(side, &pending);
                 self.acknowledged(side, write);
                 pending.cells.clone().for_each(|cell| self.client_saw(&pending, cell, &[write]));
                 Ok(vec![write])
@@ -305,6 +315,7 @@ impl Oracle {
             return self.saw_in_image(side, read, export, cell, value);
         }
         self.check_value(side, read, cell, value);
+        self.check_holders_view(side, read, value);
         let writes = &self.writes;
         let shown = writes.behind(cell, value).filter(|&(_, it)| read.volume.may_have.contains(it));
         let shown = shown.filter(|&(_, piece)| !read.replaced.contains(piece)).map(|(id, _)| id);
@@ -318,7 +329,7 @@ impl Oracle {
 
         let writes = &self.writes;
         let (claims, changed_at) = (self.nodes[side].claims, self.nodes[side].changed_at);
-        if changed_at > read.began {
+        if changed_at > read.began || self.is_pinned(side, read) {
             return;
         }
         let was_over = |write: &Write| {

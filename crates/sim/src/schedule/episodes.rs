@@ -157,7 +157,7 @@ impl Schedule {
     }
 
     /// Usually starts from a level pair. Returns the side that the episode is about.
-    fn begin(&mut self) -> Side {
+    pub(super) fn begin(&mut self) -> Side {
         if self.rng.u8(..4) > 0 {
             self.mends.clear();
             self.world.mend_machines();
@@ -171,7 +171,7 @@ impl Schedule {
         Side::any(&mut self.rng)
     }
 
-    fn ask(&mut self, side: Side, acts: &[Act], how_many: Range<u8>) {
+    pub(super) fn ask(&mut self, side: Side, acts: &[Act], how_many: Range<u8>) {
         for _ in 0..self.rng.u8(how_many) {
             let act = pick(&mut self.rng, acts);
             self.on(side, act);
@@ -187,7 +187,7 @@ impl Schedule {
     }
 
     /// Counts in steps and not in time, so that it can end between any two of a handshake.
-    fn steps(&mut self, how_many: Range<u32>) {
+    pub(super) fn steps(&mut self, how_many: Range<u32>) {
         let limit = self.world.now() + Duration::from_millis(60);
         (0..self.rng.u32(how_many)).for_each(|_| _ = self.world.step(limit));
     }
@@ -206,7 +206,7 @@ impl Schedule {
         }
     }
 
-    fn separate(&mut self) {
+    pub(super) fn separate(&mut self) {
         self.world.cut_link();
         self.wait_until(|world| {
             Side::BOTH.iter().all(|&side| world.node(side).is_none_or(|node| node.wants_link()))
@@ -215,7 +215,7 @@ impl Schedule {
     }
 
     /// Gives up after a while.
-    fn wait_until(&mut self, done: impl Fn(&World) -> bool) {
+    pub(super) fn wait_until(&mut self, done: impl Fn(&World) -> bool) {
         self.world.run_until(Duration::from_millis(1500), |world| done(world));
     }
 }

@@ -3,6 +3,7 @@
 
 mod episodes;
 mod faults;
+mod holds;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -72,6 +73,8 @@ enum Act {
     NoRoomToFetch,
     LateWrite,
     CrashInBurst,
+
+    Hold(holds::HoldAct),
 }
 
 /// Each act, the percentage of seeds that have it, and its greatest weight.
@@ -211,16 +214,30 @@ pub fn run_with_switches(seed: u64, trace: bool) -> Coverage {
     )
 }
 
+/// The same on a volume that is exclusive, or becomes so; see [`holds`].
+pub fn run_with_holds(seed: u64, trace: bool) -> Coverage {
+    run_choosing(seed, trace, holds::choose)
+}
+
 fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
+    run_choosing(seed, trace, |_, _| always.to_vec())
+}
+
+fn run_choosing(
+    seed: u64,
+    trace: bool,
+    choose: impl FnOnce(&mut Setup, &mut Rng) -> Vec<(Act, u32)>,
+) -> Coverage {
     let mut rng = Rng::with_seed(seed).fork();
     let mut setup = setup(seed, &mut rng);
+    let always = choose(&mut setup, &mut rng);
     setup.trace |= trace;
     let blocks = setup.layout.blocks.len();
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))
     };
     let acts = ACTS.iter().filter_map(chosen).chain([(Act::Write, 1)]);
-    let acts = acts.chain(always.iter().copied()).collect();
+    let acts = acts.chain(always).collect();
     let writes_on_a = pick(&mut rng, &[0, 100, 5, 95, 50, 50, 50]);
     let auto_merge = setup.config.auto_merge;
     let mut schedule = Schedule {
@@ -356,6 +373,7 @@ impl Schedule {
             Act::LateWrite => self.late_write(),
             Act::CrashInBurst => self.crash_in_burst(),
             Act::RollBack => self.roll_back(),
+            Act::Hold(act) => self.act_on_hold(act),
             _ => {
                 let side = Side::any(&mut self.rng);
                 match self.operators_command(act, side) {
@@ -414,7 +432,8 @@ impl Schedule {
         use LosersClients::{Disconnect, Keep, Refuse};
         let merge = self.rng.u8(..3) == 0;
         let clients = pick(&mut self.rng, &[Refuse, Keep, Disconnect]);
-        Command::Resolve(Resolution { winner: winner.name().into(), merge, force: false, clients })
+        let force = self.world.oracle.may_be_exclusive() && self.rng.bool();
+        Command::Resolve(Resolution { winner: winner.name().into(), merge, force, clients })
     }
 
     fn operators_command(&mut self, act: Act, side: Side) -> Option<Command> {

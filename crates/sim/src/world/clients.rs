@@ -59,6 +59,7 @@ impl World {
             _ => None,
         }));
         self.oracle.client_gone(side, client, &unread);
+        self.oracle.client_left(side, client, cleanly);
         self.via_socket(side, Event::ClientLeft { client, cleanly });
         self.read_sockets(side);
     }
@@ -89,6 +90,16 @@ impl World {
         let (offset, _) = self.layout().span(&cells);
         let data = content::encode(self.oracle.next_write(), cells.clone());
         self.submit(side, Ask::Write, cells, Request::Write { offset, data })
+    }
+
+    /// Writes the first block so that it passes for an encrypted volume's.
+    pub fn start_format(&mut self, side: Side) -> RequestId {
+        let (cells, write) = (self.layout().block(0), self.oracle.next_write());
+        let data = content::with_header(&content::encode(write, cells.clone()));
+        if self.node(side).is_some() && !self.is_stopping(side) {
+            self.oracle.formats(side);
+        }
+        self.submit(side, Ask::Write, cells, Request::Write { offset: 0, data })
     }
 
     pub fn start_zero(&mut self, side: Side, cells: Range<usize>) -> RequestId {

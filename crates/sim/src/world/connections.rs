@@ -38,8 +38,35 @@ impl World {
         self.node(side).filter(|_| !self.is_stopping(side))?;
         let client = self.new_id();
         self.trace(format_args!("{side}'s {} connects as client {client}", who.key));
+        self.oracle.client_came(side, client, &who);
         self.via_socket(side, Event::ClientCame { client, who: Box::new(who) });
         Some(client)
+    }
+
+    /// The client in use closes its connection, cleanly unless it still waits for a reply.
+    pub fn leave(&mut self, side: Side) {
+        let Some(client) = self.connection(side) else { return };
+        let cleanly = !self.oracle.is_waiting(side, client);
+        self.trace(format_args!("{side}'s client {client} leaves, cleanly: {cleanly}"));
+        self.closed(side, client, cleanly);
+    }
+
+    /// The program of the client in use dies, and another takes its place.
+    pub fn end_process(&mut self, side: Side) {
+        let (who, programs) = (self.who(side), self.setup.programs);
+        let number = programs[self.machines[side].client];
+        self.trace(format_args!("{side}'s {} ends", who.key));
+        let connections = programs.into_iter().zip(self.machines[side].connections);
+        let its = Vec::from_iter(connections.filter(|&(it, _)| it == number).filter_map(|it| it.1));
+        its.iter().for_each(|&client| self.closed(side, client, false));
+        self.machines[side].programs.ended[number] += 1;
+        if who.is_process {
+            // A driver watches a process only as its connection closes.
+            self.oracle.client_ended(side, &who.key, !its.is_empty());
+            if !its.is_empty() {
+                self.via_socket(side, Event::ClientEnded { key: who.key });
+            }
+        }
     }
 
     /// Leaves `side` with so many connections that never ask for anything, and closes all others.

@@ -398,8 +398,8 @@ impl World {
         let wait = node.next_deadline().saturating_sub(clock);
         machine.wake = Some(self.now.saturating_add(wait.max(Duration::from_micros(20))));
         let wants_link = node.wants_link();
-        machine.had_volume |=
-            matches!(node.state(), State::Connected | State::Separated | State::Diverged);
+        machine.had_volume |= matches!(node.state(), State::Connected | State::Diverged)
+            || (node.state() == State::Separated && node.is_at_rest());
         let just_lost = !std::mem::replace(&mut machine.wanted_link, wants_link);
 
         let is_done = |it: &mut Effect| matches!(it, Effect::Reply { result: Ok(Reply::Done), .. });

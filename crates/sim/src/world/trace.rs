@@ -23,6 +23,12 @@ pub(super) fn status(node: &Node) -> String {
     ] {
         line += &if blocks > 0 { format!(", {blocks} {name}") } else { String::new() };
     }
+    for client in status.client_list.iter().filter(|it| it.holds) {
+        line += &format!(", {} holds ({})", client.name, client.connections);
+    }
+    status.fenced.iter().for_each(|client| line += &format!(", {client} fenced"));
+    line += ["", ", switch waits"][usize::from(status.switch_waits)];
+    line += ["", ", a loss"][usize::from(!status.losses.is_empty())];
     let copies = node.copies();
     if copies.len() > 3 {
         line += &format!(", {} older copies", copies.len() - 3);

@@ -11,6 +11,7 @@ mod every_step;
 mod first_design;
 mod guests;
 mod history;
+mod holds;
 mod in_flight;
 mod lying_peer;
 mod mirroring;

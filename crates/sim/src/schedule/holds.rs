@@ -1,0 +1,99 @@
+//! Clients that come and go on an exclusive volume, and operators who take it from them.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use twinvol_mirror::{Access, Command, Whose};
+
+use super::{Act, Schedule, pick};
+use crate::{Setup, Side};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum HoldAct {
+    Leave,
+    EndProcess,
+    Take,
+    Release,
+    Unfence,
+    Format,
+    /// Nothing happens for longer than a grace period, or than news can take.
+    Idle,
+    /// The service is unmounted on one node, and mounted on the other.
+    Move,
+    /// A mount is idle through a cut, while the other node's clients write.
+    IdleMount,
+}
+
+/// Chooses the settings for such a run, and what it will have besides the usual acts.
+pub(super) fn choose(setup: &mut Setup, rng: &mut Rng) -> Vec<(Act, u32)> {
+    setup.config.access = pick(rng, &[Access::Exclusive, Access::Exclusive, Access::Auto]);
+    setup.config.hold_grace = Duration::from_millis(pick(rng, &[200, 1500, 1500, 30_000]));
+    setup.known_by_address = rng.u8(..4) == 0;
+    setup.programs = pick(rng, &[[0, 0, 0], [0, 0, 1], [0, 1, 2]]);
+    // Each with the percentage of seeds that have it, and its greatest weight.
+    let acts = [
+        (Act::Hold(HoldAct::Leave), 80, 40),
+        (Act::Hold(HoldAct::EndProcess), 50, 12),
+        (Act::GiveUp, 40, 12),
+        (Act::Hold(HoldAct::Take), 45, 10),
+        (Act::Hold(HoldAct::Release), 35, 8),
+        (Act::Hold(HoldAct::Unfence), 40, 12),
+        (Act::Hold(HoldAct::Format), if setup.config.access == Access::Auto { 100 } else { 0 }, 12),
+        (Act::Hold(HoldAct::Idle), 25, 4),
+        (Act::Hold(HoldAct::Move), 40, 12),
+        (Act::Hold(HoldAct::IdleMount), 40, 8),
+        (Act::FlapInResync, 10, 6),
+        (Act::CutDecision, 15, 6),
+        (Act::LoseDisk, 15, 4),
+    ];
+    let chosen = |(act, percent, most)| (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)));
+    acts.into_iter().filter_map(chosen).collect()
+}
+
+impl Schedule {
+    pub(super) fn act_on_hold(&mut self, act: HoldAct) {
+        let side = self.side(50);
+        match act {
+            HoldAct::Leave => self.world.leave(side),
+            HoldAct::EndProcess => self.world.end_process(side),
+            HoldAct::Take => _ = self.world.start_command(side, Command::Evict(Whose::Peers)),
+            HoldAct::Release => _ = self.world.start_command(side, Command::Evict(Whose::Own)),
+            HoldAct::Unfence => _ = self.world.start_command(side, Command::Unfence),
+            HoldAct::Format => _ = self.world.start_format(side),
+            HoldAct::Idle => self.wait_for(Duration::from_secs(4)),
+            HoldAct::Move => {
+                self.unmount(side);
+                self.steps(0..12);
+                self.ask(side.peer(), &[Act::Write, Act::Read], 1..4);
+            }
+            HoldAct::IdleMount => self.idle_mount(),
+        }
+    }
+
+    fn unmount(&mut self, side: Side) {
+        self.wait_until(|world| world.oracle.unanswered(side).is_none());
+        for client in 0..self.clients {
+            self.world.use_client(side, client);
+            self.world.leave(side);
+        }
+    }
+
+    fn idle_mount(&mut self) {
+        let side = self.begin();
+        self.unmount(side.peer());
+        self.wait_for(Duration::from_millis(50));
+        self.ask(side, &[Act::Write], 1..3);
+        self.wait_until(|world| world.oracle.unanswered(side).is_none());
+        let fault =
+            pick(&mut self.rng, &[Act::Cut, Act::Cut, Act::Kill, Act::Pause, Act::BreakDisk]);
+        self.inflict(fault, side);
+        self.separate();
+        self.ask(side.peer(), &[Act::Write, Act::PartialWrite], 1..4);
+        if self.rng.bool() {
+            self.unmount(side.peer());
+        }
+        self.world.heal_link();
+        self.steps(0..80);
+        self.ask(side, &[Act::Read, Act::Read, Act::Read, Act::Write], 0..5);
+    }
+}

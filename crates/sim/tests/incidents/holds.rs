@@ -1,0 +1,226 @@
+//! Exclusive volumes, and what a node knows to be lost.
+
+use std::time::Duration;
+
+use twinvol_mirror::RequestError::{Fenced, Held};
+use twinvol_mirror::{Access, Command, LosersClients, Refusal, Resolution, State, Whose};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup, World};
+
+use crate::{heal_until_both_versions_are_whole, is_switch, millis, until_notice, wins};
+
+fn exclusive(seed: u64) -> Setup {
+    let mut setup = Setup::new(seed, Layout::dense(32));
+    setup.config.access = Access::Exclusive;
+    setup
+}
+
+/// A client of `side` has written block 1, and is still there.
+fn held_by(seed: u64, side: Side) -> Pair {
+    let mut pair = Pair::level_with(exclusive(seed));
+    pair.write(side, 1);
+    pair.run_for(millis(500));
+    pair
+}
+
+fn steps(pair: &mut Pair, count: u32) {
+    let limit = pair.now() + millis(1000);
+    (0..count).for_each(|_| _ = pair.step(limit));
+}
+
+#[test]
+fn the_hold_passes_as_soon_as_the_news_of_a_clean_leave_arrives() {
+    for side in Side::BOTH {
+        let mut pair = held_by(1, side);
+        assert_eq!(pair.try_write(side.peer(), 2), Err(Held));
+        pair.leave(side);
+        pair.run_for(millis(10));
+        pair.write(side.peer(), 2);
+        assert_eq!(pair.try_write(side, 3), Err(Held));
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn a_hold_outlasts_a_power_loss_and_then_its_client_by_the_grace_period() {
+    for side in Side::BOTH {
+        let mut pair = held_by(2, side);
+        pair.power_cycle(side);
+        pair.run_for(Duration::from_secs(29));
+        assert_eq!(pair.try_write(side.peer(), 2), Err(Held));
+        pair.run_for(Duration::from_secs(2));
+        pair.write(side.peer(), 2);
+        pair.leave(side.peer());
+        pair.run_for(millis(10));
+        assert_eq!(pair.try_write(side, 3), Err(Fenced));
+    }
+}
+
+#[test]
+fn an_evicted_client_may_reconnect_but_never_writes_until_it_is_unfenced() {
+    for side in Side::BOTH {
+        let mut pair = held_by(3, side);
+        pair.command(side.peer(), Command::Evict(Whose::Peers)).unwrap();
+        pair.power_cycle(side);
+        pair.separate();
+        assert_eq!(pair.try_write(side, 2), Err(Fenced));
+        pair.command(side, Command::Unfence).unwrap();
+        pair.write(side, 2);
+        pair.heal_and_settle();
+    }
+}
+
+/// `side`'s mount is idle while the peer's client writes block 1 alone, and leaves.
+fn idle_mount(seed: u64, side: Side) -> Pair {
+    let mut pair = held_by(seed, side);
+    let old = pair.read(side, 1);
+    pair.split_writing(side.peer(), &[1], &[]);
+    pair.leave(side.peer());
+    pair.heal_link();
+    pair.run_for(millis(3000));
+    assert!(pair.status(side).switch_waits);
+    assert_eq!(pair.read(side, 1), old);
+    pair
+}
+
+#[test]
+fn a_resync_does_not_change_the_volume_under_an_idle_mount() {
+    for side in Side::BOTH {
+        let mut pair = idle_mount(4, side);
+        pair.leave(side);
+        pair.heal_and_settle();
+    }
+}
+
+#[test]
+fn if_that_mount_writes_the_pair_is_diverged_and_a_decision_must_send_it_away() {
+    for side in Side::BOTH {
+        let mut pair = idle_mount(5, side);
+        pair.write(side, 2);
+        heal_until_both_versions_are_whole(&mut pair);
+        let held = Refusal::Held { node: side.name().into() };
+        assert_eq!(pair.resolve(side.peer(), false), Err(held));
+        assert!(matches!(pair.resolve(side, true), Err(Refusal::MergeNeedsForce { .. })));
+        let clients = LosersClients::Disconnect;
+        pair.resolve_with(Resolution { clients, ..wins(side.peer(), false) }).unwrap();
+        assert_eq!(pair.try_write(side, 3), Err(Fenced));
+        pair.heal_and_settle();
+    }
+}
+
+/// The follower's news of its new client used to cancel the hold that its first write had just won.
+#[test]
+fn the_write_that_makes_a_volume_exclusive_takes_the_hold_on_either_node() {
+    for side in Side::BOTH {
+        let mut pair = Pair::level(6);
+        let format = pair.start_format(side);
+        pair.wait_for(format).unwrap();
+        assert_eq!(pair.try_write(side.peer(), 2), Err(Held));
+        pair.write(side, 2);
+    }
+}
+
+/// The news that the volume is exclusive used to overtake it, so that it took the hold as well.
+#[test]
+fn a_write_that_came_just_before_that_one_takes_no_hold() {
+    for (side, count) in Side::BOTH.into_iter().flat_map(|side| (0..12).map(move |n| (side, n))) {
+        let mut pair = Pair::level(6);
+        pair.begin_write(side.peer(), 2);
+        steps(&mut pair, count);
+        pair.start_format(side);
+        pair.run_for(millis(100));
+        assert!(pair.status(side).holders.len() <= 1);
+    }
+}
+
+/// The verdict used to keep the follower's hold, since the leader's standing had named no holder.
+#[test]
+fn a_first_write_in_the_middle_of_a_meeting_does_not_make_a_second_holder() {
+    for count in 0..24 {
+        let mut pair = held_by(7, B);
+        pair.split_writing(A, &[2], &[]);
+        pair.leave(A);
+        // With its disk out, B's holder can only go on through A, or lose the hold.
+        pair.break_disk(B);
+        pair.command(B, Command::Unfence).unwrap_err();
+        pair.heal_until_dialled();
+        steps(&mut pair, count);
+        pair.write(A, 3);
+        pair.run_for(millis(500));
+        assert_eq!(pair.status(A).holders, ["a"]);
+    }
+}
+
+/// The winner then follows the loser, whose last write used to pass for the winner's own.
+#[test]
+fn a_merge_that_is_cut_short_does_not_reach_the_winners_holder_either() {
+    for winner in Side::BOTH {
+        let mut pair = Pair::level_with(exclusive(8));
+        pair.split_writing(A, &[1], &[2]);
+        heal_until_both_versions_are_whole(&mut pair);
+        let order =
+            Resolution { force: true, clients: LosersClients::Disconnect, ..wins(winner, true) };
+        pair.start_command(A, Command::Resolve(order));
+        until_notice(&mut pair, winner.peer(), is_switch);
+        pair.kill(winner);
+        pair.run_for(millis(500));
+        pair.start(winner);
+        pair.run_for(millis(3000));
+        assert!(pair.status(winner).switch_waits);
+        assert_eq!(pair.read(winner, if winner == A { 2 } else { 1 }), 0);
+        pair.settle();
+    }
+}
+
+/// A meeting that was cut before its verdict used to make A forget what it had yet to fetch.
+#[test]
+fn a_loss_is_reported_however_the_last_meeting_with_the_lost_disk_ended() {
+    for count in 0..16 {
+        let mut pair = Pair::level(11);
+        pair.interrupt_resync(B, &[1, 2, 3, 4, 5, 6]);
+        pair.limit_resync(Some(0));
+        pair.heal_until_dialled();
+        steps(&mut pair, count);
+        pair.separate();
+        pair.empty_disk(B);
+        pair.heal_and_settle();
+        assert!(has_a_loss(&pair));
+    }
+}
+
+/// A has been given an empty peer, and is paused in filling it.
+fn filling(seed: u64) -> Pair {
+    let mut pair = Pair::level(seed);
+    pair.write(A, 1);
+    pair.limit_resync(Some(0));
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.heal_until(State::Resyncing);
+    pair.run_for(millis(500));
+    pair
+}
+
+fn has_a_loss(world: &World) -> bool {
+    !world.node(A).unwrap().status().losses.is_empty()
+}
+
+#[test]
+fn a_restart_while_an_empty_disk_is_being_filled_is_no_loss() {
+    let mut pair = filling(9);
+    pair.power_cycle(A);
+    pair.heal_and_settle();
+    assert!(!has_a_loss(&pair));
+}
+
+#[test]
+fn but_another_empty_disk_is_until_it_is_accepted() {
+    let mut pair = filling(10);
+    pair.kill(A);
+    pair.empty_disk(B);
+    pair.heal_and_settle();
+    pair.power_cycle(A);
+    pair.heal_and_settle();
+    assert!(has_a_loss(&pair));
+    pair.command(A, Command::Accept).unwrap();
+    assert!(!has_a_loss(&pair));
+}
