@@ -285,7 +285,11 @@ impl Hold {
             return;
         }
         let mut is_news = !std::mem::replace(&mut self.saved.wrote_last, true);
-        if let Some((client, has_written @ false)) = self.attached.get_mut(&id) {
+        // It may have been fenced while that write was with the leader.
+        let is_fenced = self.is_fenced(id);
+        if let Some((client, has_written @ false)) = self.attached.get_mut(&id)
+            && !is_fenced
+        {
             let client = client.clone();
             *has_written = true;
             self.saved.lapsed.retain(|it| it.key != client.key);
@@ -327,6 +331,8 @@ impl Hold {
         }
         let clients: Vec<_> =
             self.saved.lapsed.iter().chain(&holders).map(|it| it.name.clone()).collect();
+        // One that has come back may have writes on their way to the leader.
+        connections.extend(self.saved.lapsed.iter().flat_map(|it| self.connections(&it.key)));
         self.fence_lapsed();
         for client in holders {
             let before = connections.len();
