@@ -120,7 +120,9 @@ impl World {
         let status = self.node(side).expect("it was started").status();
         let is_refused =
             status.linked && !matches!(status.state, State::Connected | State::Resyncing);
-        match status.rule.filter(|_| is_refused && self.oracle.may_lack_a_source()) {
+        let may_refuse = self.oracle.may_lack_a_source()
+            || (status.rule == Some(Rule::BothEmptied) && self.oracle.may_seem_emptied());
+        match status.rule.filter(|_| is_refused && may_refuse) {
             _ if status.state == State::Failed => self.mend_machines(),
             _ if status.switch_waits => _ = self.command(side, Command::Evict(Whose::Own)),
             Some(Rule::NoCurrentSource | Rule::BothEmptied) => {

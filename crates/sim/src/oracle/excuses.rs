@@ -25,7 +25,7 @@
 //! | 16 | So does one that is known only by its address, and lost the hold while it had no connection | The next mount after a reboot has the same address | `Oracle::check_holders` |
 //! | 17 | A holder is evicted unasked at a meeting, if the other side has written or holds | Its volume cannot serve it, or there would be two holders | [`Oracle::may_evict`] |
 //! | 18 | A write is refused for a holder that has just left | The news is still on the link | `NEWS_TIME` |
-//! | 19 | A loss is reported of writes that a failing disk showed, and then came back without | A rollback and a crash leave the same bytes | [`Oracle::may_report_a_loss`] |
+//! | 19 | A loss is reported of writes, or of a new volume, that a failing disk showed and then came back without | A rollback and a crash leave the same bytes | [`Oracle::may_report_a_loss`], [`Oracle::may_seem_emptied`] |
 //!
 //! There are also two things that cannot be seen from outside. A pair that merges by itself says only
 //! `resyncing`, so until it is connected each node may or may not show the other's writes. And a copy
@@ -392,6 +392,12 @@ impl Oracle {
                 || blocks_of(&read.cells).any(is_damaged))
     }
 
+    /// A disk went out before the volume's very first commit was durable, and came back blank.
+    pub(crate) fn may_seem_emptied(&self) -> bool {
+        self.nodes.iter().any(|watched| watched.is_troubled_since(0))
+            && self.nodes.iter().all(|watched| watched.disk.somewhere.is_empty())
+    }
+
     /// A disk that is out may show writes that are not durable, and come back without them.
     pub(super) fn may_report_a_loss(&self, side: Side) -> bool {
         let was_out = self.nodes[side.peer()].is_troubled_since(0);
@@ -408,7 +414,8 @@ impl Oracle {
             || watched.is_attaching
             || self.orders.iter().any(|(_, order, _)| order.merge);
         // It has just met a peer that has gone on without it, or has another disk's record of holders.
-        let has_just_met = watched.changed_at + 1 >= self.tick && self.link.has_followed[side];
+        let has_just_met = watched.changed_at + 1 >= self.tick
+            && (self.link.has_followed[side] || watched.link.is_none());
         is_asked
             || (has_just_met && (self.peer_may_have_taken_over(side) || self.may_lack_a_source()))
     }

@@ -314,7 +314,8 @@ impl Oracle {
         for (key, &away) in holders {
             assert!(holds.writers.contains(key), "{key} holds, and has never written");
             assert!(!holds.leaving.contains(key), "{key} holds after it has left for good");
-            assert!(!has_run_out(away), "{key} holds after its grace period");
+            let is_overdue = away.is_some_and(|at| holds.now >= at + self.config.hold_grace);
+            assert!(!is_overdue, "{key} holds after its grace period");
         }
         let lapsed = holds.holders.iter().filter(|&(_, &away)| has_run_out(away));
         let lapsed = BTreeSet::from_iter(lapsed.map(|(key, _)| key.clone()));

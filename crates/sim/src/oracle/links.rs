@@ -148,7 +148,9 @@ impl Oracle {
             let is_refused =
                 sight.node.problems().iter().any(|(it, _)| *it == Problem::MirroringRefused);
             assert!(
-                !is_refused || self.may_lack_a_source(),
+                !is_refused
+                    || self.may_lack_a_source()
+                    || (status.rule == Some(BothEmptied) && self.may_seem_emptied()),
                 "{side} refuses its peer: {:?}",
                 status.rule
             );

@@ -231,8 +231,9 @@ impl Oracle {
         if empty {
             self.throw_volume_away(side);
             let volume = std::mem::take(&mut self.nodes[side].disk.volume);
+            let takes_hold = self.nodes[side].disk.takes_hold;
             self.replaced(side, None);
-            self.nodes[side].disk.volume = volume;
+            (self.nodes[side].disk.volume, self.nodes[side].disk.takes_hold) = (volume, takes_hold);
         }
         self.nodes[side].is_attaching = had_no_peer;
         self.reopened(side, sight);

@@ -70,6 +70,21 @@ fn an_evicted_client_may_reconnect_but_never_writes_until_it_is_unfenced() {
     }
 }
 
+/// Its write then came back from the leader, and used to make it the holder, fenced as it was.
+#[test]
+fn so_is_one_that_is_back_after_its_grace_period_with_a_write_on_the_link() {
+    for side in Side::BOTH {
+        let mut pair = held_by(12, side);
+        pair.close_connection(side);
+        pair.run_for(Duration::from_secs(31));
+        let take = pair.start_command(side.peer(), Command::Evict(Whose::Peers));
+        pair.begin_write(side, 2);
+        pair.until(|world| world.take_answer(take).is_some());
+        pair.run_for(millis(10));
+        pair.write(side.peer(), 3);
+    }
+}
+
 /// `side`'s mount is idle while the peer's client writes block 1 alone, and leaves.
 fn idle_mount(seed: u64, side: Side) -> Pair {
     let mut pair = held_by(seed, side);
