@@ -245,6 +245,15 @@ mod tests {
     }
 
     #[test]
+    fn numbers_about_to_overflow_are_not_sound() {
+        let is_sound = |depth, count| {
+            let generation = GenerationId { depth, random: 1 };
+            Tip::from_iter([Stamp { generation, count }]).is_sound()
+        };
+        assert!(is_sound(0, 1) && !is_sound(0, u64::MAX) && !is_sound(u64::MAX, 1));
+    }
+
+    #[test]
     fn forgetting_generations_never_proves_more() {
         for (history, versions) in (0..20).map(|seed| versions(seed, 8)) {
             for ((a, a_writes), (b, b_writes)) in

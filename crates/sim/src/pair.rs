@@ -55,22 +55,8 @@ impl Pair {
     }
 
     pub fn try_write(&mut self, side: Side, block: u32) -> Result<WriteId, RequestError> {
-        self.ask(side, |pair| pair.begin_write(side, block))
-    }
-
-    /// A client whose connection is closed connects again, and repeats its request.
-    fn ask(
-        &mut self,
-        side: Side,
-        begin: impl Fn(&mut Pair) -> RequestId,
-    ) -> Result<WriteId, RequestError> {
-        let request = begin(self);
-        let mut outcome = self.wait_for(request);
-        if outcome.is_err() && self.connection(side).is_none() {
-            let request = begin(self);
-            outcome = self.wait_for(request);
-        }
-        outcome.map(|writes| writes[0])
+        let request = self.begin_write(side, block);
+        self.wait_for(request).map(|writes| writes[0])
     }
 
     #[track_caller]
@@ -86,7 +72,8 @@ impl Pair {
         block: u32,
     ) -> Result<WriteId, RequestError> {
         let cells = self.layout().block(block);
-        self.ask(side, |pair| pair.start_read(side, export, cells.clone()))
+        let request = self.start_read(side, export, cells);
+        self.wait_for(request).map(|writes| writes[0])
     }
 
     #[track_caller]

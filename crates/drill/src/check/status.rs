@@ -7,7 +7,8 @@ use super::writes::Writes;
 use crate::promise::{Promise, Tally};
 use crate::record::{Freshness, NODES, Node, Sample, State, What};
 
-const MAX_HISTORY: usize = 4096;
+/// As many as `status` lists. A node remembers more than a drill can make.
+const MAX_HISTORY: usize = 32;
 
 pub(super) fn check(timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
     for node in NODES {

@@ -95,7 +95,7 @@ fn restore(
 
 fn return_to_peer(stage: &Stage, victim: Node, tickets: &Tickets, copied: bool) -> Result<()> {
     tickets.during(|| {
-        if stage.one_in(2) {
+        if !stage.one_in(4) {
             stage.cut();
             recover(stage, &[victim])?;
             if copied {

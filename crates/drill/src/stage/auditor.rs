@@ -1,6 +1,5 @@
 //! The auditor: remembers each decision that was asked for and whether it took effect, and holds
-//! both nodes' audit logs to that. What took effect is learnt from the logs only where nothing
-//! else can show it.
+//! both nodes' audit logs to that. What took effect is never learnt from the logs themselves.
 
 use std::process::Command;
 
@@ -66,7 +65,7 @@ impl Log {
     }
 
     /// How often it says that `decision` took effect.
-    pub(super) fn times(&self, decision: &Decision) -> usize {
+    fn times(&self, decision: &Decision) -> usize {
         let its_own = |entry: &&Value| match entry["asker"]["claim"].as_str() {
             Some(claim) => claim == decision.claim,
             None => decision.copy.as_ref().is_some_and(|copy| entry["copy"] == **copy),

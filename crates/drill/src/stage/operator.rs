@@ -1,5 +1,6 @@
 //! What the operator does once the faults are over: wait, resolve, verify, read copies, release.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::thread;
 
@@ -12,8 +13,7 @@ use super::{Stage, Stuck};
 use crate::check::aftermath;
 use crate::promise::Promise;
 use crate::record::{
-    Action, CopyReading, Ending, Image, NODES, Node, ReplicaReading, Round, Sample, State, Time,
-    What, peer,
+    CopyReading, Ending, Image, NODES, Node, ReplicaReading, Round, Sample, State, Time, What, peer,
 };
 
 /// The copies that must exist, and those that must not.
@@ -135,7 +135,8 @@ impl Stage<'_> {
         let winner = self.below(2);
         let arguments = ["--winner", Side::BOTH[winner].name(), "--yes", "--keep-clients"];
         let (decision, mut command) = self.ask(self.below(2), "resolve", &arguments);
-        let began = self.recorder.now();
+        let written_by_winner = |node| self.lone_generations(node, winner);
+        let unknown_to_loser = &written_by_winner(winner) - &written_by_winner(peer(winner));
         command.args(self.one_in(2).then_some("--merge"));
         self.reach("resolutions with a fault in the middle");
         let samples = self.recorder.event(
@@ -149,14 +150,20 @@ impl Stage<'_> {
                 self.settle()
             },
         )?;
-        // Only a decision makes a diverged pair level. With clients writing it can diverge again, and
-        // then only the loser's log says whether there was one. The winner's must agree.
-        let written = (self.recorder.round().requests.iter())
-            .any(|request| matches!(request.action, Action::Write(_)) && request.end > began);
+        // Only a decision makes a diverged pair level. With clients writing it can diverge again, but
+        // then the loser's volume has what the winner had written.
         let took_effect = samples[0].state == State::Connected
-            || (written && self.audit(peer(winner))?.times(&decision) > 0);
+            || !written_by_winner(peer(winner)).is_disjoint(&unknown_to_loser);
         NODES.into_iter().for_each(|node| self.expect_logged(node, &decision, took_effect));
         Ok(())
+    }
+
+    /// The generations in `node`'s volume in which `writer` wrote alone.
+    fn lone_generations(&self, node: Node, writer: Node) -> HashSet<String> {
+        let status = self.depot.node(node).status();
+        let history = status["history"].as_array().into_iter().flatten();
+        let lone = history.filter(|entry| entry["node"] == Side::BOTH[writer].name());
+        lone.map(|entry| entry["id"].to_string()).collect()
     }
 
     /// This lasts until the faults are ended.
@@ -214,7 +221,7 @@ impl Stage<'_> {
         let mut arguments = vec!["--winner", Side::BOTH[winner].name(), "--yes", clients];
         arguments.extend(merge.then_some("--merge"));
         let output = self.decide(self.below(2), "resolve", &arguments);
-        if merge && went_back && output.code == Some(1) {
+        if merge && went_back && output.stderr.contains("one disk is an old one") {
             self.reach("merges that were refused for an old disk");
             return self.resolve(winner, false, clients, went_back);
         }

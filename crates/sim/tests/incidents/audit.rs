@@ -72,6 +72,7 @@ fn a_resolve_is_in_the_outbox_exactly_if_it_took_effect() {
         // The winner may hear of the loser's copy before its own commit makes that whole.
         let whole = copies(pair, side).iter().filter(|it| it.complete && !it.replica).count();
         assert_eq!(resolves, whole);
+        assert!(copies_made(pair, side) <= if side == Side::A { 1 } else { whole });
         resolves > 0
     });
 }

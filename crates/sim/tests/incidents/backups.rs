@@ -5,10 +5,7 @@ use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Backup, Pair, WriteId};
 
 use crate::in_flight::crash_with_a_write_only_on_the_peer;
-use crate::{
-    copies, filled_pair, heals_into_divergence, is_kept, millis, missing_blocks, only_copy, trim,
-    until_notice,
-};
+use crate::{copies, filled_pair, is_kept, millis, missing_blocks, only_copy, trim, until_notice};
 
 /// A backup of `side`, and then a sale of block 1 through it, which the peer never hears confirmed.
 fn last_sale_before_a_cut(seed: u64, side: Side) -> (Pair, Backup, WriteId) {
@@ -107,18 +104,15 @@ fn a_crash_after_a_restore_is_only_a_crash_however_soon_it_comes() {
     pair.heal_and_settle();
 }
 
-/// `side` has been rolled back, and now writes alone. Whatever the meeting makes of that, each sale
+/// `side` has been rolled back, and now writes alone. The pair must need no operator, and each sale
 /// must be where an auditor looks, on both nodes, and stay there.
 #[track_caller]
 fn write_alone_and_find(mut pair: Pair, side: Side, sales: &[(u32, WriteId)]) {
     pair.limit_resync(None);
     let lone = pair.write(side, 2);
-    if heals_into_divergence(&mut pair) {
-        pair.resolve(side, false).unwrap();
-    }
     pair.heal_and_settle();
     assert_eq!(pair.read(side.peer(), 2), lone);
-    (0..200).for_each(|round| _ = pair.write(side, 20 + round % 4));
+    (0..200).for_each(|round| _ = pair.write(side, round % 4));
     for side in Side::BOTH {
         pair.power_cycle(side);
         for &(block, sale) in sales {
@@ -369,7 +363,9 @@ fn a_disk_that_a_meeting_showed_to_be_old_serves_nothing_alone() {
     assert!(pair.status(B).outdated);
     let requests = [pair.start_read(B, Export::Volume, 3..6), pair.begin_write(B, 2)];
     pair.run_for(millis(15_000));
-    assert!(requests.iter().all(|&id| pair.take_outcome(id).is_none_or(|got| got.is_err())));
+    for request in requests {
+        assert_eq!(pair.take_outcome(request), Some(Err(RequestError::Unavailable)));
+    }
     pair.heal_and_settle();
     assert_eq!((pair.read(B, 1), pair.status(B).outdated), (newer, false));
 }

@@ -2,7 +2,7 @@
 
 use twinvol_mirror::{Answer, Command, Export, Identity, Notice, Refusal, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup};
+use twinvol_sim::{Layout, Pair, Setup, World};
 
 use crate::{
     blocks_copied, copies, diverged_pair, filled_pair, heal_until_both_versions_are_whole, is_kept,
@@ -228,15 +228,31 @@ fn diverged_on_a_full_disk(full: Side, restarts: bool) -> Pair {
         pair.kill(full);
         pair.start(full);
     }
-    pair.heal_link();
-    pair.run_for(millis(1000));
+    pair.heal_until(State::Diverged);
     pair
+}
+
+/// A node learns that its disk is full when the replica finds no room. It then drops the link once,
+/// and meets its peer again.
+#[track_caller]
+fn until_both_know_of_the_full_disk(pair: &mut Pair) {
+    let knows = |world: &World, side| {
+        let status = world.node(side).unwrap().status();
+        status.state == State::Diverged && status.problems.iter().any(|it| it.contains("is full"))
+    };
+    assert!(pair.run_until(millis(20), |world| Side::BOTH.iter().all(|&side| knows(world, side))));
 }
 
 #[track_caller]
 fn assert_resolves_only_with_room(pair: &mut Pair, full: Side, winner: Side) {
-    assert_eq!(pair.resolve(winner, false), Err(Refusal::NoSpace), "{full:?} is full");
+    let mut answer = pair.resolve(winner, false);
+    if answer == Err(Refusal::Interrupted) {
+        until_both_know_of_the_full_disk(pair);
+        answer = pair.resolve(winner, false);
+    }
+    assert_eq!(answer, Err(Refusal::NoSpace), "{full:?} is full");
     assert!(pair.both_are(State::Diverged));
+    assert!(Side::BOTH.iter().flat_map(|&side| copies(pair, side)).all(|copy| copy.replica));
 
     pair.limit_disk(full, None);
     pair.run_for(millis(2000));
@@ -262,6 +278,7 @@ fn resolve_finds_out_that_a_disk_is_full_though_no_write_has_failed_since_the_no
 fn a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_cannot_resolve() {
     for (full, asked) in [(A, A), (A, B), (B, A), (B, B)] {
         let mut pair = diverged_on_a_full_disk(full, true);
+        until_both_know_of_the_full_disk(&mut pair);
         // The full disk cannot take the peer's marks, so that node has nothing to compare.
         let refusal = match pair.command(asked, Command::Compare) {
             Ok(Answer::Compared(diff)) => diff.preview(&wins(A, false)).err(),
@@ -271,7 +288,7 @@ fn a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_cannot_resolve(
     }
 }
 
-/// Whether or not the decision still finds room, no sale may be lost to it.
+/// With whole replicas, the decision needs no more than the reserved space.
 #[test]
 fn a_disk_that_fills_once_both_versions_are_whole_costs_no_sale() {
     for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
@@ -281,15 +298,9 @@ fn a_disk_that_fills_once_both_versions_are_whole_costs_no_sale() {
         pair.limit_disk(full, Some(0));
         assert!((3..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
         let before = Side::BOTH.map(|side| volume(&mut pair, side));
-        let resolved = pair.resolve(winner, false);
-        pair.limit_disk(full, None);
-        pair.run_for(millis(2000));
-        let copy = match resolved {
-            Err(Refusal::NoSpace) => pair.resolve(winner, false),
-            resolved => resolved,
-        };
+        let copy = pair.resolve(winner, false).unwrap().unwrap();
         pair.heal_and_settle();
-        let copy = crate::image(&mut pair, full, Export::Copy(copy.unwrap().unwrap()));
+        let copy = crate::image(&mut pair, full, Export::Copy(copy));
         assert_eq!([&volume(&mut pair, full), &copy], [&before[winner], &before[winner.peer()]]);
     }
 }
@@ -322,6 +333,7 @@ fn a_block_that_its_holder_once_failed_to_read_still_reaches_the_peers_copy() {
     pair.fail_disk(B, Some(0));
     pair.limit_resync(None);
     heal_until_both_versions_are_whole(&mut pair);
+    assert!(noticed(&mut pair, |notice| matches!(notice, Notice::Damaged { block: 2, .. })));
     let copy = pair.resolve(A, false).unwrap().unwrap();
     pair.heal_until(State::Connected);
 

@@ -207,8 +207,7 @@ fn a_loser_may_send_its_clients_away_for_an_order_whose_node_has_died() {
         (0..steps).for_each(|_| _ = pair.step(limit));
         pair.lose_power(A);
         pair.start_command(B, Command::Resolve(merge(B)));
-        let write = pair.begin_write(B, 9);
-        pair.wait_for(write) == Err(RequestError::Replaced)
+        pair.try_write(B, 9) == Err(RequestError::Replaced)
     };
     assert!((0..100).filter(|&steps| sends_away(steps)).count() > 0, "B never switched alone");
 }

@@ -127,6 +127,8 @@ fn f5_after_a_read_and_a_cut_a_target_answers_every_read_at_once() {
         expected[9] = pair.write(target, 9);
         pair.separate();
         let began = pair.now();
+        // That connection has seen newer data, so it is closed, and the client connects again.
+        assert!(pair.try_read(target, Export::Volume, 0).is_err());
         assert_eq!(volume(&mut pair, target), expected);
         assert!(pair.now() < began + millis(200), "{:?}", pair.now() - began);
         pair.power_cycle(target);

@@ -122,8 +122,13 @@ fn a_restarted_writer_can_read_everything_wherever_the_next_cut_falls() {
         pair.separate();
         let sale = pair.wait_for(request).unwrap()[0];
         (1..=3).for_each(|block| _ = pair.read(writer, block));
+        let wrote_alone = pair.status(writer).changed_blocks > 0;
         pair.heal_and_settle();
         assert_eq!(pair.read(writer.peer(), 9), sale);
+        // Only a write made alone, before those three have come back, sets them aside.
+        let made = copies(&pair, writer);
+        assert!(made.len() <= wrote_alone.into(), "{made:?}");
+        assert!(made.iter().all(|copy| copy.changed_blocks <= 4), "{made:?}");
     }
 }
 

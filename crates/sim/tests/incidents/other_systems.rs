@@ -8,7 +8,7 @@ use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{
     blocks_copied, filled_pair, filled_with, is_mirroring, is_switch, millis, missing_blocks,
-    noticed, until_notice,
+    noticed, until_notice, volume,
 };
 
 #[test]
@@ -82,11 +82,13 @@ fn s05_writing_more_and_later_wins_nothing() {
         let early = pair.write(A, 0);
         pair.run_for(millis(30_000));
         (0..32).for_each(|block| _ = pair.write(B, block));
+        let before = Side::BOTH.map(|side| volume(&mut pair, side));
         pair.take_notices();
         pair.heal_until(State::Diverged);
         pair.run_for(millis(30_000));
         assert!(pair.both_are(State::Diverged) && !noticed(&mut pair, is_switch));
-        assert_eq!((pair.read(A, 0), pair.read(A, 31)), (early, 0));
+        assert_eq!(Side::BOTH.map(|side| volume(&mut pair, side)), before);
+        assert_eq!(before[A][0], early);
     }
 }
 
@@ -340,10 +342,11 @@ fn s23_freezing_either_node_in_a_resync_stops_neither_writes_nor_the_resync() {
     for frozen in Side::BOTH {
         let mut pair = Pair::level(23);
         pair.split_writing(A, &Vec::from_iter(0..32), &[]);
+        let mut sales = volume(&mut pair, A);
         pair.heal_until(State::Resyncing);
-        pair.write(frozen.peer(), 0);
+        sales[0] = pair.write(frozen.peer(), 0);
         pair.pause(frozen, true);
-        let sale = pair.write(frozen.peer(), 1);
+        sales[1] = pair.write(frozen.peer(), 1);
         pair.pause(frozen, false);
         // The target wrote on its old volume, so both sides wrote.
         if frozen == A {
@@ -351,7 +354,7 @@ fn s23_freezing_either_node_in_a_resync_stops_neither_writes_nor_the_resync() {
             pair.resolve(B, true).unwrap();
         }
         pair.heal_and_settle();
-        assert_eq!(pair.read(frozen, 1), sale);
+        assert_eq!(volume(&mut pair, frozen), sales);
     }
 }
 

@@ -49,6 +49,7 @@ fn a_machine_without_budget_holds_up_the_resync_but_no_client() {
         assert!(missing >= [32, 16][crowded], "{missing} are left, with {crowded} crowded");
 
         assert_eq!(pair.read(B, 31), pair.read(A, 31));
+        assert_eq!(pair.status(B).missing_blocks, missing);
         pair.write(B, 30);
         pair.use_up_budget(crowded, false, false);
         pair.until(|world| world.both_are(State::Connected));

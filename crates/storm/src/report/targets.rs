@@ -147,7 +147,7 @@ fn sizes(storm: &Storm) -> Vec<Target> {
         at_most(
             "A split adds at most 4 generations to the history",
             GENERATIONS_PER_SPLIT,
-            history.mean(),
+            history.max(),
             &history,
             |generations| format!("{generations:.2}"),
         ),

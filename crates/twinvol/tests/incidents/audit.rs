@@ -121,7 +121,7 @@ fn a_promotion_is_logged_with_who_asked() {
 
 /// What the log says is held must be what the store holds, and each copy must have its resolve.
 #[track_caller]
-fn assert_log_matches_store(node: &Node, audit: &Value) {
+fn assert_log_matches_store(node: &Node, audit: &Value, divergences: usize) {
     let ids = |event| all(audit, event).into_iter().map(|entry| entry["copy"].clone());
     let mut held: Vec<_> = ids("copy").collect();
     for gone in ids("release") {
@@ -133,7 +133,8 @@ fn assert_log_matches_store(node: &Node, audit: &Value) {
     let (replicas, copies): (Vec<_>, Vec<_>) =
         node.copies().into_iter().partition(|copy| copy["replica"] == true);
     let of_the_peer = |replica: &Value| replica["node"] != node.settings.name;
-    assert!(replicas.len() <= 1 && replicas.iter().all(of_the_peer), "{replicas:?}");
+    let undecided = all(audit, "resolve").len() < divergences;
+    assert!(replicas.len() <= undecided.into() && replicas.iter().all(of_the_peer), "{replicas:?}");
     let copies = Vec::from_iter(copies.iter().map(|copy| copy["id"].clone()));
     assert_eq!(held, copies, "{audit:#}");
     for copy in ids("copy") {
@@ -147,7 +148,7 @@ fn assert_log_matches_store(node: &Node, audit: &Value) {
 fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_step() {
     let pair = depot().config("peer_search = '50ms'").start();
     let (mut random, mut record) = (fastrand::Rng::with_seed(1), Record::default());
-    let mut interrupt = |subcommand: &str, options: &[&str]| {
+    let mut interrupt = |subcommand: &str, options: &[&str], divergences: usize| {
         let asked = pair.nodes()[random.usize(..2)];
         let load = Load::start(&pair.a, &record, 1000..2000);
         let (mut command, told) =
@@ -161,7 +162,7 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
         pair.nodes().iter().for_each(|node| node.kill());
         load.finish_interrupted(&mut record);
         for node in pair.nodes() {
-            assert_log_matches_store(node, &node.run("audit", &["--json"]).json());
+            assert_log_matches_store(node, &node.run("audit", &["--json"]).json(), divergences);
         }
         pair.start();
         pair.settle();
@@ -171,9 +172,9 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
             record.assert_on(&pair.b);
         }
     };
-    for _ in 0..6 {
+    for divergences in 1..=6 {
         let [on_a, on_b] = diverge_by_turns(&pair, 0..10, 0..10);
-        interrupt("resolve", &["--winner", "a"]);
+        interrupt("resolve", &["--winner", "a"], divergences);
         if pair.a.state() == "diverged" {
             resolve(&pair.b, "a", &[]).ok();
         }
@@ -182,10 +183,10 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
             on_a.assert_on(node);
             on_b.assert_in(&mut open_copy(node, node.copies().last().unwrap()), "the copy");
         }
-        interrupt("release", &[copy_id(&pair.a.copies()[0])]);
+        interrupt("release", &[copy_id(&pair.a.copies()[0])], divergences);
     }
     for node in pair.nodes() {
-        assert_log_matches_store(node, &settled(node));
+        assert_log_matches_store(node, &settled(node), 6);
     }
     pair.assert_level(&record);
 }

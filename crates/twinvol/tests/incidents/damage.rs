@@ -70,6 +70,28 @@ fn a_damaged_block_is_eio_if_the_peer_has_no_good_copy_of_that_version() {
     on_a.part(0..20).assert_on(&pair.a);
 }
 
+#[test]
+fn a_copy_with_a_block_that_no_disk_can_read_says_so_and_the_rest_can_be_saved() {
+    let pair = depot().size_bytes(64 * MIB).cuttable().config(NO_SCRUB).start();
+    pair.separate();
+    Record::written(&pair.a, [0]);
+    let on_b = Record::written(&pair.b, 0..20);
+    rot(&pair.b, &on_b, 10);
+    pair.rejoin("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+
+    let status = wait_for_problem(&pair.a, "--zero-unreadable");
+    assert_mentions(&pair.a.run("health", &[]).stdout, "copy_unreadable");
+    let (copy, image) = (&status["copies"][0], pair.scratch().join("salvage.img"));
+    assert_eq!(copy["unreadable_blocks"], 1);
+    let salvage = ["--copy", copy_id(copy), text(&image)];
+    assert_mentions(&pair.a.run("export", &salvage).refused(), "--zero-unreadable");
+    assert!(!image.exists());
+    pair.a.run("export", &[&salvage[..], &["--zero-unreadable"]].concat()).ok();
+    on_b.without(&[10]).assert_in_image(&image);
+}
+
 /// `a` wrote `new` alone, and can no longer read the `lost` blocks of it. Then it dies too.
 fn only_these_are_lost(pair: &Pair, mut new: Record, lost: &[u64]) {
     pair.link().heal();

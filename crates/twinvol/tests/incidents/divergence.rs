@@ -54,6 +54,9 @@ fn assert_copies(pair: &Pair, expected: &[&Record]) {
 #[test]
 fn a_divergence_is_held_through_restarts_with_both_sides_writable() {
     let (pair, mut on_a, mut on_b) = diverged();
+    pair.wait_for_replicas();
+    // Each node fetches the other's version of the 400 blocks that either wrote, and no more.
+    assert_eq!(pair.resync_bytes(), 2 * 400 * BLOCK);
     for side in Side::BOTH {
         on_a.write(&pair.a, 500..510);
         on_b.write(&pair.b, 505..520);
@@ -63,6 +66,9 @@ fn a_divergence_is_held_through_restarts_with_both_sides_writable() {
         on_a.assert_on(&pair.a);
         on_b.assert_on(&pair.b);
     }
+    pair.wait_for_replicas();
+    // Both counters began again at a restart. Only writes not yet confirmed then may be sent twice.
+    assert!(pair.resync_bytes() <= 2 * (10 + 15) * BLOCK, "{} bytes", pair.resync_bytes());
     assert!(listed(&pair).is_empty());
     assert!(!pair.a.run("verify", &[]).succeeded());
 }
@@ -205,6 +211,8 @@ fn opposite_resolves_at_the_same_moment_never_both_succeed() {
 #[test]
 fn a_crash_of_both_nodes_right_after_a_resolve_keeps_the_decision_and_the_copy() {
     let (pair, on_a, on_b) = diverged();
+    pair.wait_for_replicas();
+    pair.limit_resync(PAUSE);
     resolve(&pair.a, "a", &[]).ok();
     pair.a.kill();
     pair.b.kill();

@@ -135,7 +135,8 @@ fn a_loser_too_full_to_take_the_winners_blocks_keeps_its_own() {
     pair.link().heal();
     wait_for_problem(&pair.b, "full");
     wait_for_problem(&pair.a, "full");
-    resolve(&pair.a, "a", &[]).refused();
+    pair.wait_for("diverged");
+    assert_mentions(&resolve(&pair.a, "a", &[]).refused(), "disk is full");
     pair.b.run("empty", &["--yes"]).refused();
     on_a.write(&pair.a, 0..100);
     on_b.assert_on(&pair.b);

@@ -130,6 +130,9 @@ fn a_node_restarted_while_separated_still_knows_and_mirrors_nothing() {
     pair.wait_for_replicas();
     on_a.assert_on(&pair.a);
     on_b.assert_on(&pair.b);
+    // Only the replicas were fetched: each version of the blocks that either wrote before the verdict.
+    assert!(pair.resync_bytes() <= 2 * (140 + 10) * BLOCK, "{} bytes", pair.resync_bytes());
+    assert!(pair.nodes().iter().all(|node| node.copies().is_empty()));
 }
 
 #[test]
@@ -155,8 +158,10 @@ fn forty_flaps_under_load_leave_a_short_history_and_need_no_operator() {
     assert!(pair.a.log().matches("linked with").count() > 40);
     assert!(pair.a.count("separations_total") > 10, "the first flap, and each after a level one");
     // At three for each flap, the 4,096 that a node remembers last for over a thousand.
-    for generations in pair.nodes().map(|node| node.count("remembered_generations")) {
+    for node in pair.nodes() {
+        let generations = node.count("remembered_generations");
         assert!((40..=3 * 41).contains(&generations), "{generations} generations");
+        assert!(node.status()["history"].as_array().unwrap().len() <= 32);
     }
     assert!(pair.resync_bytes() < 20_000 * BLOCK, "{} bytes copied", pair.resync_bytes());
     assert!(pair.a.copies().is_empty());
