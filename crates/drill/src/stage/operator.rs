@@ -262,19 +262,18 @@ impl Stage<'_> {
         NODES.into_iter().try_for_each(|node| self.await_mirrored(node).map(drop))?;
         // An older copy that a replaced disk lacks is fetched once the pair is level.
         let copies_whole = self.list(0)?.iter().chain(&self.list(1)?).all(|copy| copy.complete);
-        let sent_before = self.bytes_sent();
+        let sent_before = self.bytes_sent(copies_whole);
         let merge = self.resolve(winner, merge, "--keep-clients", last.went_back())?;
         // At once, since the command has returned. The round's record begins after these reads.
         let volumes = [self.unrecorded_image(0)?, self.unrecorded_image(1)?];
         NODES
             .into_iter()
             .try_for_each(|node| self.await_state(node, &[State::Connected]).map(drop))?;
-        let moved = self.bytes_sent() - sent_before;
-        if copies_whole {
-            self.recorder.inspect(Promise::ResolveMovesNothing, moved == 0, || {
-                format!("{moved} bytes were sent; merge: {merge}")
-            });
-        } else {
+        let moved = self.bytes_sent(copies_whole) - sent_before;
+        self.recorder.inspect(Promise::ResolveMovesNothing, moved == 0, || {
+            format!("{moved} bytes were sent; merge: {merge}")
+        });
+        if !copies_whole {
             self.reach("resolutions while an older copy was on one disk");
         }
         let made = self
@@ -317,10 +316,11 @@ impl Stage<'_> {
         image.map_err(|e| Stuck(Promise::Resolves, format!("node {node}: {e}")).into())
     }
 
-    fn bytes_sent(&self) -> u64 {
-        let counts = ["resync_bytes_sent_total", "copy_bytes_sent_total"];
-        let sent = |node| counts.map(|count| self.depot.node(node).count(count));
-        NODES.into_iter().flat_map(sent).sum()
+    fn bytes_sent(&self, with_copies: bool) -> u64 {
+        let sent =
+            |count| NODES.iter().map(|&node| self.depot.node(node).count(count)).sum::<u64>();
+        sent("resync_bytes_sent_total")
+            + if with_copies { sent("copy_bytes_sent_total") } else { 0 }
     }
 
     fn check_diff(&self, diff: &Diff, written: &[Vec<u32>; 2]) {
