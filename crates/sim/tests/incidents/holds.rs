@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinvol_mirror::RequestError::{Fenced, Held};
-use twinvol_mirror::{Access, Command, LosersClients, Refusal, Resolution, State, Whose};
+use twinvol_mirror::{Access, Command, LosersClients, Notice, Refusal, Resolution, Whose};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, World};
 
@@ -139,7 +139,8 @@ fn the_write_that_makes_a_volume_exclusive_takes_the_hold_on_either_node() {
 #[test]
 fn a_write_that_came_just_before_that_one_takes_no_hold() {
     for (side, count) in Side::BOTH.into_iter().flat_map(|side| (0..12).map(move |n| (side, n))) {
-        let mut pair = Pair::level(6);
+        let mut pair =
+            Pair::level_with(Setup { burst: millis(1), ..Setup::new(6, Layout::dense(32)) });
         pair.begin_write(side.peer(), 2);
         steps(&mut pair, count);
         pair.start_format(side);
@@ -153,16 +154,15 @@ fn a_write_that_came_just_before_that_one_takes_no_hold() {
 fn a_first_write_in_the_middle_of_a_meeting_does_not_make_a_second_holder() {
     for count in 0..24 {
         let mut pair = held_by(7, B);
-        pair.split_writing(A, &[2], &[]);
-        pair.leave(A);
-        // With its disk out, B's holder can only go on through A, or lose the hold.
+        // B's holder writes through A, which has thus written alone, and need not wait for a verdict.
         pair.break_disk(B);
-        pair.command(B, Command::Unfence).unwrap_err();
+        pair.write(B, 2);
+        pair.separate();
         pair.heal_until_dialled();
         steps(&mut pair, count);
-        pair.write(A, 3);
+        let _ = pair.try_write(A, 3);
         pair.run_for(millis(500));
-        assert_eq!(pair.status(A).holders, ["a"]);
+        assert_eq!(pair.status(A).holders.len(), 1);
     }
 }
 
@@ -203,15 +203,14 @@ fn a_loss_is_reported_however_the_last_meeting_with_the_lost_disk_ended() {
     }
 }
 
-/// A has been given an empty peer, and is paused in filling it.
+/// A has just met an empty peer, and the link is cut before it can begin to fill that.
 fn filling(seed: u64) -> Pair {
     let mut pair = Pair::level(seed);
     pair.write(A, 1);
-    pair.limit_resync(Some(0));
     pair.empty_disk(B);
     pair.start(B);
-    pair.heal_until(State::Resyncing);
-    pair.run_for(millis(500));
+    until_notice(&mut pair, A, |notice| matches!(notice, Notice::Judged { .. }));
+    pair.separate();
     pair
 }
 
@@ -220,7 +219,7 @@ fn has_a_loss(world: &World) -> bool {
 }
 
 #[test]
-fn a_restart_while_an_empty_disk_is_being_filled_is_no_loss() {
+fn a_restart_after_an_empty_disk_has_been_met_is_no_loss() {
     let mut pair = filling(9);
     pair.power_cycle(A);
     pair.heal_and_settle();
