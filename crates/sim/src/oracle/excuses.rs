@@ -338,7 +338,9 @@ impl Oracle {
             let was_on_peer = self.writes[id].side != side
                 || self.forwarded.contains(piece)
                 || self.link.marks_may_be_void;
-            was_on_peer && Some(id) != request.write && !watched.had_before_stall.contains(piece)
+            was_on_peer
+                && (Some(id) != request.write || self.since_level.restart)
+                && !watched.had_before_stall.contains(piece)
         };
         let is_overruled = self.overruled_at.max(self.merged_at)
             > watched.paused.began.max(watched.hung.began).min(request.began);

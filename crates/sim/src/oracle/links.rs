@@ -89,6 +89,7 @@ impl Oracle {
         if claims != was {
             self.widen_open_reads(side);
             (self.nodes[side].claims, self.nodes[side].changed_at) = (claims, tick);
+            self.widen_open_reads(side);
         }
         self.note_spells(side, sight, state);
         if claims.diverged && !was.diverged {
@@ -208,6 +209,8 @@ impl Oracle {
         self.forget_what_clients_saw();
         let watched = &mut self.nodes[side];
         (watched.as_guest, watched.told_old, watched.must_find_peer) = Default::default();
+        // A blank volume is no version that the peer has had, any more than a promoted copy is.
+        self.since_level.promotion |= self.is_blank(side);
         self.link.left_behind[side] |= self.nodes[side].link.is_some();
         self.serves_zeros(side);
     }

@@ -394,8 +394,10 @@ impl Oracle {
                 if bytes.end <= start || end <= bytes.start {
                     continue;
                 }
+                // A promotion marks only what differs, and zeros may not.
+                let is_same = extent.zero && export != Export::Volume && self.rewritten;
                 let changed = self.writes.to(cell).find(|(_, it)| must_be_changed.contains(*it));
-                if let Some((id, _)) = changed.filter(|_| !extent.changed) {
+                if let Some((id, _)) = changed.filter(|_| !extent.changed && !is_same) {
                     panic!("{side} has no mark for w{id} on cell {cell} of {export:?}");
                 }
                 match export {
