@@ -11,7 +11,8 @@
 
 [docs/benchmark.md](../docs/benchmark.md#the-switches) has the method.
 
-**What it found.** The switches themselves were short from the first run: 7, 14 and 16 ms. But writes waited 200 to 780 ms whenever a snapshot began beside a large layer,
+**What it found.** The switches themselves were short in the first runs: 7, 14 and 16 ms, with the 32 cores half busy. With twice as many jobs as cores they were 21, 21 and 78 ms, so only an idle machine can judge the target.
+But writes waited 200 to 780 ms whenever a snapshot began beside a large layer,
 which happens after a diverged meeting and while a merge is built. A snapshot shares the layers, and a write copied the whole group of 64 leaves that it fell in, about 88 KB.
 So 15,000 scattered writes a second copied 360 MB within a second, and the profile was mostly page faults. Leaves are now shared one by one, for one more pointer in each lookup.
 
