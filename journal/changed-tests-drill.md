@@ -29,6 +29,7 @@ Three of the checker's own tests changed with these: the one for errors, the one
 | `emptied`, seeds 1 and 2 | It asked for `empty` on a disk with room. The design offers it only without | The disk is filled first |
 | `emptied`, seed 3 | It asked for `empty` on a disk too full to record anything | Such a node is given room instead |
 | `emptied`, seed 1 | The disk had found room again just before `empty`, which was rightly refused | It asks whenever the node says that it is full, and the node must be emptied or level within 60 s |
+| `emptied`, seed 1 | `empty` was rightly refused while a copy was held: one that had come back with an old disk, and that the drill did not know | Every listed copy is released first |
 | 7, seed 1, 1 round | It took a read for one on a connected node, since the history was the same before and after. The node had been `separated` in between; a meeting no longer begins a generation by itself | The count of separations must be the same too, which the history used to imply |
 | 42, seed 1, 1 round | It counted the fetch of an older copy, which an old disk lacked, against the `resolve` that preceded it | It is not judged unless all older copies are `complete` on both nodes |
 | `full-disk`, seed 1 | The drill stopped: a power loss had taken away the file that filled the disk | That file is synced, so the disk stays full |

@@ -131,7 +131,7 @@ pub(super) fn attach(stage: &Stage, cast: &Cast) -> Result<()> {
 pub(super) fn emptied(stage: &Stage, cast: &Cast) -> Result<()> {
     const CHUNKS: u64 = 256;
     let (source, target) = (cast.writer, peer(cast.writer));
-    stage.release_all_but(0, &mut stage.depot.memory().copies)?;
+    stage.release_all()?;
     let offsets: Vec<u64> =
         (0..CHUNKS).map(|n| stage.depot.area.spare().start + (n << 20)).collect();
     let mut client = stage.client(source)?;
@@ -184,7 +184,7 @@ fn make_room(stage: &Stage, node: Node, chunks: Vec<u64>) -> Result<()> {
 
 pub(super) fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
     // A copy may give up its surroundings on a full disk, and the drill expects them.
-    stage.release_all_but(0, &mut stage.depot.memory().copies)?;
+    stage.release_all()?;
     cast.begin(stage);
     let disk = &stage.depot.disks[cast.victim];
     stage.recorder.event(What::DiskFault(cast.victim), || disk.fill())?;

@@ -380,7 +380,15 @@ impl Stage<'_> {
         Ok(new_copies)
     }
 
-    pub(crate) fn release_all_but(&self, newest: usize, copies: &mut KnownCopies) -> Result<()> {
+    /// Also those that came back with an old disk, and that no level round has seen since.
+    pub(crate) fn release_all(&self) -> Result<()> {
+        self.release_all_but(0, &mut self.depot.memory().copies)?;
+        self.copy_ids(0)?.iter().try_for_each(|id| {
+            require(Promise::CopiesUntilReleased, &self.decide(0, "release", &[id, "--yes"]))
+        })
+    }
+
+    fn release_all_but(&self, newest: usize, copies: &mut KnownCopies) -> Result<()> {
         copies.released.drain(..copies.released.len().saturating_sub(4));
         for KeptCopy { id, .. } in copies.kept.drain(..copies.kept.len().saturating_sub(newest)) {
             let output = self.decide(self.below(2), "release", &[&id, "--yes"]);
