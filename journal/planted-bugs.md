@@ -8,7 +8,24 @@ A bug is one exact text substitution in a scratch copy of the tree. Cargo featur
 would have put the bugs into the product's source, and patch files break on every nearby edit. `make test`
 fails if a substitution no longer applies exactly once.
 
-## Result
+## Under fetch-then-switch
+
+`scripts/planted --no-named --seeds 6000` at 545deae tries the three kinds of schedule in turn. With no bug, all pass. **The random schedules catch 39 of the 43.**
+The drill was not run on them.
+
+| Bug | First seed |
+|---|---|
+| Recovery ignores the hash chain; a run of over 256 blocks is misplaced; a full slice loses a block | 1,703; 347; 347 |
+| Rule 1: `fetch-into-volume` | 13 |
+| Rule 2: `peer-writes-volume`, `switch-announced-early` | 13, 31 |
+| Rule 3: `switch-with-a-hole` | 2 |
+| Rule 4: `no-copy`, `replica-dropped` | 4, 41 |
+| `reuse-under-read`, `copy-readers-sent-away` | 663 of `--restores`, 4,320 |
+| 28 others | By seed 185 |
+| `no-vouching-in-a-lull`, `early-deed`, `forgotten-deed` | Missed. Named tests catch them: 1, 3 and 7 |
+| `switch-trusts-the-verdict` | Missed, since it takes a peer that lies |
+
+## Result under the first design
 
 **All 15 are caught by the random schedules, and by a named test. The drill catches 10 in one pass, and 12
 in four.** With no bug, all three pass. Measured at 6569264, in 5 minutes on 8 cores of a busy machine. Seeds

@@ -1,7 +1,34 @@
 # The simulator
 
 `crates/sim` runs two real nodes on a seeded disk, link and clock. `make sim` is the long run; `make test`
-runs 3,000 of the same seeds, the search with single faults, and the scripted incidents.
+runs 4,000 of the same seeds, the search with single faults, and the scripted incidents.
+
+## The second oracle: from outside
+
+**Problem.** The first oracle (below, and at 3511fa8) was told by notices when a node adopted, forked or mirrored, and read its sets. It grew an excuse for
+each exception, and some flags excused a block for the rest of a run. At most 32 blocks held data. Three planted bugs passed 100,000 seeds.
+
+**Options.** Recovering a copy of each disk after every commit gives the exact sequence of versions, but by arithmetic costs about 60 ms a seed. A set of possible
+versions for each node branches at every crash. What was built keeps three sets of *pieces* (one write in one cell) for each version: what it has, what it may have,
+and what a read has ruled out. Each write remembers what it may have landed on. A node's claims in `status` decide what may pass between the volumes.
+Each *disk* also owes a set of pieces, which must be in some version on it. That one rule is "no write is lost" and "survives either disk's death", and it goes into
+a backup with the disk, so any disk may be restored at any time. The excuses are in `crates/sim/src/oracle/excuses.rs`; the differences from the first oracle are in
+[changed-tests-sim.md](changed-tests-sim.md).
+
+**Wrong guesses.** It is not smaller: 2,400 lines against 2,070. "No longer behind" was taken for a switch, but a cut before the feed starts looks the same.
+A leader was allowed all that its follower had, which hid the question of who may follow. And recovery's result has to be pinned, or a torn commit that comes back looks like
+any unacknowledged write; that is what catches a recovery that ignores the hash chain.
+
+**What it found in the new core.** About thirty bugs. Two lost an acknowledged write, and both needed a restored backup: a write of part of a block, through the peer,
+replaced a suspect write before its copy was made; and forgetting a generation made a history prove more. Most of the others were a connection that saw a block go back,
+an error where the peer could have served, or a late write.
+
+**Cost.** 50,000 seeds took 79 s on 8 threads at a79a2b7, on a machine with 32 cores and a load of about 75. One seed in 128 has 1,000 to 5,000 blocks, and requests of up to a third of them.
+
+**Not covered.** The daemon's sockets, TLS and disk engines; a peer that lies; a node restored with its memory; two promotions at once on one node; bit flips in a commit that
+nothing has vouched for. `Stuck` is never reached, and `empty` is obeyed in about one `--switches` seed in a thousand.
+
+# The first oracle, up to 3511fa8
 
 ## The problem: an oracle that does not share the node's mistakes
 
