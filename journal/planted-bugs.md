@@ -23,7 +23,7 @@ The drill was not run on them.
 | `reuse-under-read`, `copy-readers-sent-away` | 663 of `--restores`, 4,320 |
 | 28 others | By seed 185 |
 | `no-vouching-in-a-lull`, `early-deed`, `forgotten-deed` | Missed. Named tests catch them: 1, 3 and 7 |
-| `switch-trusts-the-verdict` | Missed, since it takes a peer that lies |
+| `switch-trusts-the-verdict` | Missed, since it takes a peer that lies. One named test catches it |
 
 ## Result under the first design
 
