@@ -108,7 +108,8 @@ impl Late {
     pub(super) fn judge_forwarded(&self, write: Forwarded, blocks: Range<u32>) -> Judgement {
         let is_contested = |(contested, _): &(BlockSet, _)| contested.intersects(blocks.clone());
         let is_overtaken = match write.seen {
-            None => !self.recent.is_empty(),
+            // It may have been sent during the meeting, and this node has written alone since.
+            None => !self.recent.is_empty() || self.contested.as_ref().is_some_and(is_contested),
             Some(seen) => {
                 let mut unseen = self.recent.iter().rev().take_while(|(number, _)| *number > seen);
                 self.forgotten > seen || unseen.any(|(_, other)| overlap(other, &blocks))

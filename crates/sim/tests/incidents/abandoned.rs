@@ -160,3 +160,27 @@ fn one_client_that_goes_takes_no_write_of_another_with_it() {
         assert_eq!(volume(&mut pair, side)[1..=2], [ours, theirs]);
     }
 }
+
+/// An empty node forwards writes as soon as it has its verdict. Its peer may have yet to get that
+/// far, and writes alone meanwhile.
+#[test]
+fn a_write_from_a_dead_node_does_not_land_after_a_meeting_that_a_short_cut_held_up() {
+    for (steps, side) in (0..60).flat_map(|steps| Side::BOTH.map(|side| (steps, side))) {
+        let mut pair = filled_pair(steps);
+        pair.split_writing(side.peer(), &[1], &[]);
+        pair.empty_disk(side);
+        pair.start(side);
+        pair.heal_until_dialled();
+        (0..steps).for_each(|_| _ = pair.step(Duration::MAX));
+        pair.block_towards(side.peer(), true);
+        pair.begin_write(side, 2);
+        pair.run_for(millis(20));
+        pair.lose_power(side);
+        let sale = pair.begin_write(side.peer(), 2);
+        pair.run_for(millis(20));
+        pair.heal_link();
+        let sale = pair.wait_for(sale).unwrap()[0];
+        pair.heal_and_settle();
+        assert_eq!(pair.read(side, 2), sale, "after {steps} steps");
+    }
+}
