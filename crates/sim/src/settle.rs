@@ -189,5 +189,7 @@ impl World {
                 self.run_for(Duration::from_millis(60));
             }
         }
+        // A release must take nothing from the volume.
+        self.read_back();
     }
 }

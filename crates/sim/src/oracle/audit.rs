@@ -28,12 +28,14 @@ impl Oracle {
     /// Returns its volume, if it has one.
     pub(crate) fn audit(&self, side: Side, disk: &mut SimDisk) -> Contents {
         let watched = &self.nodes[side];
-        if watched.disk.records_damaged || !watched.emptying.is_empty() {
+        if !watched.emptying.is_empty() {
             return Vec::new();
         }
-        let offline = Offline::open(disk);
-        let offline =
-            offline.unwrap_or_else(|error| panic!("after a power loss on {side}: {error}"));
+        let offline = match Offline::open(disk) {
+            Ok(offline) => offline,
+            Err(_) if self.may_refuse_to_open(side) => return Vec::new(),
+            Err(error) => panic!("after a power loss on {side}: {error}"),
+        };
         let copies = offline.copies();
         let volume = self.recovered_volume(side, &copies, &offline.doubt_copies());
         let mut versions = vec![self.export(side, &offline, disk, Export::Volume)];
@@ -67,7 +69,9 @@ impl Oracle {
     /// A doubt copy does not count, since it expires.
     fn check_nothing_is_lost(&self, side: Side, versions: &[Contents]) {
         let mut owed = self.nodes[side].disk.somewhere.clone();
-        for &id in self.copies.keys().filter(|&&id| self.is_released(id)) {
+        for &id in
+            self.copies.keys().filter(|&&id| self.is_released(id) && !self.copies[&id].is_doubt)
+        {
             owed.remove(&self.expected(id).unwrap_or(&self.unknown().version).may_have);
         }
         let tops_of = |cell: usize| {

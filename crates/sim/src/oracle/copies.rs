@@ -30,6 +30,8 @@ pub(super) struct Image {
     pub(super) is_ambiguous: bool,
     /// The pair has been level since it was made.
     pub(super) replicated: bool,
+    /// It is a doubt copy, so no acknowledged write goes with it.
+    pub(super) is_doubt: bool,
     /// A disk was replaced before that, or it was made of what had arrived of a replica.
     pub(super) may_be_orphaned: bool,
 }
@@ -42,7 +44,7 @@ pub(super) enum Listed {
     /// It has all that the peer can supply, and says that some blocks are unreadable.
     WithHoles,
     Incomplete,
-    /// It changes whenever it is fed, so only the audit says what it must hold.
+    /// It changes whenever it is fed, so it is not known cell by cell; see `only_in_replica`.
     Replica,
 }
 
@@ -205,6 +207,7 @@ impl Oracle {
 
     /// An operator has been told that both nodes hold this decision.
     fn resolved(&mut self, order: &Resolution, copy: Option<CopyId>) {
+        assert!(copy.is_some() || order.merge, "{order:?} is confirmed with no copy");
         let Some(id) = copy else { return };
         let is_losers = self.copies.get(&id).is_some_and(|copy| copy.loser == Some(loser(order)));
         assert!(is_losers, "{order:?} is confirmed, but copy {id} is not the loser's volume");
@@ -258,7 +261,7 @@ impl Oracle {
             let id = copy.id.parse().expect("a copy's name");
             if !self.copies.contains_key(&id) {
                 assert!(self.had_writes_in_flight(), "{side} makes a doubt copy with no doubt");
-                self.copies.insert(id, self.unknown());
+                self.copies.insert(id, Image { is_doubt: true, ..self.unknown() });
             }
             self.nodes[side].listed.insert(id, Listed::Doubt);
         }
@@ -392,6 +395,10 @@ impl Oracle {
         let (unknown, watched) = (self.unknown(), &mut self.nodes[side]);
         for (id, &listed) in &watched.listed {
             assert!(listed != Listed::Replica, "{side} is connected, and lists a replica");
+            assert!(
+                listed != Listed::Incomplete,
+                "{side} is connected, but has yet to fetch copy {id}"
+            );
             let copy = self.copies.get_mut(id).expect("it was listed");
             if copy.is_ambiguous {
                 *copy = unknown.clone();
@@ -416,6 +423,24 @@ impl Oracle {
         [read.listed, self.nodes[side].listed.get(&id).copied()].contains(&Some(Listed::Replica))
     }
 
+    /// The acknowledged writes to `cell` that this disk owes, and that can be in no version but the
+    /// replica which `read` reads. Nothing feeds that without a link, so it must show them.
+    pub(super) fn only_in_replica(&self, side: Side, read: &Pending, cell: usize) -> Vec<WriteId> {
+        let (watched, writes) = (&self.nodes[side], &self.writes);
+        let is_alone = watched.link.is_none() && watched.changed_at < read.began;
+        let has_had_copies = self.copies.values().any(|copy| !copy.is_doubt);
+        if !is_alone || has_had_copies || read.listed != Some(Listed::Replica) {
+            return Vec::new();
+        }
+        let may_be_in_volume = |old| {
+            let mut held =
+                writes.to(cell).filter(|(_, it)| watched.disk.volume.may_have.contains(*it));
+            held.any(|(new, _)| writes.may_cover(new, old, cell))
+        };
+        let owed = writes.to(cell).filter(|(_, piece)| watched.disk.somewhere.contains(*piece));
+        owed.map(|(id, _)| id).filter(|&id| !may_be_in_volume(id)).collect()
+    }
+
     /// Both nodes share one expectation of a copy, so they cannot answer differently.
     pub(super) fn saw_in_image(
         &mut self,
@@ -426,6 +451,13 @@ impl Oracle {
         value: WriteId,
     ) {
         if self.reads_replica(side, read) {
+            for old in self.only_in_replica(side, read, cell) {
+                let mut shown = self.writes.behind(cell, value);
+                assert!(
+                    shown.any(|(new, _)| self.writes.may_cover(new, old, cell)),
+                    "{side}'s replica has w{value} in cell {cell}, in place of the acknowledged w{old}"
+                );
+            }
             return;
         }
         let image = match export {

@@ -1,5 +1,6 @@
 //! Everything that the oracle lets pass, and why no pair of nodes could do better. Each excuse ends
-//! with its cause: none outlasts the fault, or the version of a block, that it is about.
+//! with its cause, or with the version of a block that it is about. "An independent check" in
+//! `journal/simulator.md` says where they are wider than they need be.
 //!
 //! | | What is excused | Why it cannot be avoided | Where |
 //! |---|---|---|---|
@@ -7,7 +8,7 @@
 //! | 2 | A replaced disk owes only what its backup did. The other disk still owes all that it did | The rest went with the hardware | `Owed` |
 //! | 3 | A node that has not met its peer serves what its disk holds, even if that is a backup, or an earlier process wrote past it as a guest | Nothing on the disk says so, and promise 2 forbids waiting | `Oracle::served` |
 //! | 4 | A node that still holds a link misses what its peer wrote after letting go of it | Until the timeout, silence looks like delay | `Oracle::peers` |
-//! | 5 | An abandoned write that is already on the link may land after one of the peer's | The news that its client has gone travels behind it | `Oracle::overtakes` |
+//! | 5 | A write that is still awaited, and was on the link before its node stood still, may land after one of the peer's | The two overlap in time, and nothing tells the peer of the stall | `Oracle::overtakes` |
 //! | 6 | A node gives up its last mirrored writes, for an ordinary copy, to a peer that was rolled back and must lead | A rollback and a crash leave the same bytes | [`Oracle::passing_for_in_flight`] |
 //! | 7 | An ordinary copy is made unasked after a restart with writes in flight, a replaced disk or a promotion | The same; and a replica whose source is gone must be kept | [`Oracle::may_copy_unasked`] |
 //! | 8 | A divergence with one idle side, or a comparison of all data, after a promotion, a restore or a long history | Histories are bounded, and a decision is in no backup's | [`Oracle::history_may_prove_nothing`], [`Oracle::marks_may_be_void`] |
@@ -17,6 +18,7 @@
 //! | 12 | A connection sees a block go back when an operator replaces the volume | The operator asked to keep it open | `Oracle::overruled_at` |
 //! | 13 | One version of a block is unreadable, if it was damaged and no sound copy is in reach | No disk can read it | [`Damage`] |
 //! | 14 | A request fails | Each case says why | [`Oracle::excuses`] |
+//! | 15 | A disk cannot be opened after a bit has flipped in the store's own records | Refusing is all that is left where the damage cannot be mended | [`Oracle::may_refuse_to_open`] |
 //!
 //! Two more are let pass although a cleverer pair could avoid them. Neither costs a write, and a client
 //! or `status` is told of each: [`Oracle::may_be_overtaken`] allows more refusals than are needed,
@@ -219,7 +221,10 @@ impl Oracle {
         if !self.since_level.replacement || (can_lead && their_news.is_empty()) {
             return Pieces::default();
         }
-        let recent: Pieces = self.writes.since(ours.confirmed).flat_map(Write::pieces).collect();
+        // The rollback cannot have lost a write that came after it.
+        let recent =
+            self.writes.since(ours.confirmed).filter(|write| write.began < self.replaced_at);
+        let recent: Pieces = recent.flat_map(Write::pieces).collect();
         recent.without(&self.unlinked)
     }
 
@@ -246,9 +251,14 @@ impl Oracle {
         self.since_level.replacement || self.since_level.promotion || self.may_have_forgotten()
     }
 
-    /// Every generation has a write.
+    /// Every generation has a write. A level pair needs none of the earlier ones, but a version that
+    /// a backup or an operator brought back rests on them until it has been written to again.
     pub(super) fn may_have_forgotten(&self) -> bool {
-        self.writes.next_id() as usize > self.config.history_generations
+        let confirmed = self.nodes.iter().map(|node| node.disk.confirmed).min().unwrap_or(0);
+        let may_be_old = self.replaced_at.max(self.overruled_at) > confirmed;
+        let writes =
+            if may_be_old { self.writes.next_id() as usize } else { self.since_level.writes };
+        writes > self.config.history_generations
     }
 
     /// It reports holes in a copy that no disk had in full, until a backup was put in.
@@ -355,6 +365,14 @@ impl Oracle {
         error: RequestError,
     ) -> bool {
         let watched = &self.nodes[side];
+        let is_owed = |block: usize| {
+            let mut cells = block * CELLS..(block + 1) * CELLS;
+            cells.any(|cell| !self.only_in_replica(side, read, cell).is_empty())
+                && self.damage.iter().all(|damage| damage.block != block)
+        };
+        if blocks_of(&read.cells).all(is_owed) && !watched.is_troubled_since(read.began) {
+            return false;
+        }
         let Some(image) = self.image(side, export) else { return true };
         let listed = match export {
             Export::Copy(id) if !self.is_released(id) => {

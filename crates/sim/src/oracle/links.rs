@@ -124,9 +124,14 @@ impl Oracle {
         let status = sight.node.status();
         let behind = status.freshness == Freshness::Behind;
         assert!(state != State::Connected || !behind, "{side} is connected, and yet behind");
-        let generations = status.history.len();
-        assert!(generations <= self.config.history_generations, "{side}'s history is unbounded");
+        let most = self.config.history_generations as u64;
+        assert!(status.remembered_generations <= most, "{side}'s history is unbounded");
         self.check_verdict(side, status.rule.filter(|_| sight.link.is_some()), status.outdated);
+        if !was.sharing && !was.diverged && (is_mirroring(state) || state == State::Diverged) {
+            self.check_new_verdict(side, status.rule);
+        }
+        self.since_level.divergence |=
+            status.rule == Some(Rule::BothWrote) && state != State::Connected;
         let is_outdated = status.outdated || state == State::Joining;
         let was_outdated = self.nodes[side].outdated.holds() || self.is_blank(side);
         if is_accepting && sight.evicts && was_outdated && !is_outdated {
@@ -179,6 +184,15 @@ impl Oracle {
         assert!(
             !is_old || self.replaced_at > 0 || self.rewritten || self.may_have_forgotten(),
             "{side} finds an old disk, but none was put in"
+        );
+    }
+
+    /// `status` goes on showing a rule after its cause has ended, so only a new one is held to this.
+    fn check_new_verdict(&self, side: Side, rule: Option<Rule>) {
+        let is_old = matches!(rule, Some(Rule::OldDisk | Rule::OldDiskWrote));
+        assert!(
+            !is_old || self.marks_may_be_void() || self.since_level.divergence,
+            "{side} finds an old disk, but none was put in since the pair was level"
         );
     }
 
@@ -425,7 +439,12 @@ impl Oracle {
             self.check_level_copies(side, &peers);
         }
         if self.is_level() {
-            self.since_level = SinceLevel::default();
+            self.since_level = SinceLevel { writes: self.live.len(), ..SinceLevel::default() };
+            // The volume now has what its clients saw, unless that has been set aside or lost.
+            let overruled = self.overruled_at.max(self.replaced_at);
+            for client in self.clients.values_mut() {
+                client.ahead_since.take_if(|since| *since > overruled);
+            }
             let calm = calm && !self.nodes.iter().any(|node| node.is_troubled_since(self.tick));
             self.nodes.iter_mut().filter(|_| calm).for_each(|n| n.on_its_own.set(false, self.tick));
         }

@@ -116,6 +116,9 @@ struct SinceLevel {
     restart: bool,
     replacement: bool,
     promotion: bool,
+    divergence: bool,
+    /// With those that were still open then.
+    writes: usize,
 }
 
 pub(crate) struct Oracle {

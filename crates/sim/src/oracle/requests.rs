@@ -64,6 +64,7 @@ impl Oracle {
             self.writes.begin(side, cells.clone(), ask == Ask::Zero, began);
             self.nodes[side].disk.volume.may_have.extend(self.writes[write].pieces());
             self.live.push(write);
+            self.since_level.writes += 1;
         }
         let (mut volume, watched) = (self.served(side), &self.nodes[side]);
         if watched.must_find_peer || watched.disk.empty {
@@ -96,14 +97,12 @@ impl Oracle {
         pending.write.into_iter().for_each(|write| self.ended(write));
     }
 
-    /// `unread`: those of its requests that the node will get together with this news.
-    pub(crate) fn client_gone(&mut self, side: Side, client: ClientId, unread: &[RequestId]) {
+    pub(crate) fn client_gone(&mut self, side: Side, client: ClientId) {
         let tick = self.tick();
         self.clients.entry(client).or_default().gone = true;
-        for (id, pending) in &self.nodes[side].requests {
+        for pending in self.nodes[side].requests.values() {
             if let Some(write) = pending.write.filter(|_| pending.client == client) {
                 self.writes[write].awaited_until = tick;
-                self.writes[write].never_read = unread.contains(id);
             }
         }
     }
@@ -379,7 +378,11 @@ impl Oracle {
                 news.keep(&self.lone);
                 news.remove(&self.nodes[side].disk.settled);
                 if self.since_level.replacement || self.since_level.promotion {
-                    news = Pieces::default();
+                    // The marks of earlier writes may have gone with a disk or a volume.
+                    let at = self.replaced_at.max(self.overruled_at);
+                    let later = self.writes.since(at).filter(|write| write.began > at);
+                    news.keep(&later.flat_map(Write::pieces).collect());
+                    news.keep(&self.unlinked);
                 }
                 news
             }

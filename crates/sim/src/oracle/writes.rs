@@ -91,8 +91,6 @@ pub(super) struct Write {
     pub(super) beneath: Pieces,
     /// The peer's writes that it must not replace, since it would be landing late.
     pub(super) overtaken_by: Vec<WriteId>,
-    /// Its client went before the node had read it.
-    pub(super) never_read: bool,
 }
 
 impl Write {
@@ -151,7 +149,6 @@ impl Writes {
             interrupted: false,
             beneath: Pieces::default(),
             overtaken_by: Vec::new(),
-            never_read: false,
         });
     }
 
@@ -194,8 +191,7 @@ impl Writes {
     /// Whether `new` is `old`, or may have been made on top of it in `cell`.
     pub(super) fn may_cover(&self, new: WriteId, old: WriteId, cell: usize) -> bool {
         let (top, bottom) = (&self[new], &self[old]);
-        let is_late = top.overtaken_by.contains(&old)
-            || (bottom.began > top.awaited_until && (bottom.side == top.side || top.never_read));
+        let is_late = top.overtaken_by.contains(&old) || bottom.began > top.awaited_until;
         new == old || (top.beneath.contains(bottom.piece(cell)) && !is_late)
     }
 

@@ -55,12 +55,7 @@ impl World {
     fn closed(&mut self, side: Side, client: ClientId) {
         let machine = &mut self.machines[side];
         machine.connections.iter_mut().for_each(|slot| _ = slot.take_if(|its| *its == client));
-        let queue = if machine.unread_since.is_some() { &machine.unread } else { &machine.inbox };
-        let unread = Vec::from_iter(queue.iter().filter_map(|event| match event {
-            Event::Request { id, .. } => Some(*id),
-            _ => None,
-        }));
-        self.oracle.client_gone(side, client, &unread);
+        self.oracle.client_gone(side, client);
         self.via_socket(side, Event::ClientGone(client));
         self.read_sockets(side);
     }
