@@ -179,6 +179,10 @@ impl Hold {
     }
 
     /// How many connections have the volume open.
+    pub(crate) fn attached(&self) -> impl Iterator<Item = ClientId> {
+        self.attached.keys().copied()
+    }
+
     pub(crate) fn clients(&self) -> u32 {
         self.attached.len().try_into().unwrap_or(u32::MAX)
     }

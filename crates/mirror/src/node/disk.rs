@@ -53,11 +53,13 @@ impl Node {
         }
         // Unless the peer serves them already, clients have seen writes that may now be nowhere.
         let is_guest = self.phase.session().is_some_and(|session| session.follows());
-        let goes_back = !is_guest && new.is_older_than(&self.parts.versions);
+        let is_older = new.is_older_than(&self.parts.versions);
         self.lose_link(LinkLoss::MeetAgain);
         let parts = &mut self.parts;
-        if goes_back {
+        if is_older && !is_guest {
             parts.send_clients_away(None);
+        } else if is_older {
+            parts.hold.attached().for_each(|client| parts.reads.note_ahead(Some(client)));
         }
         if !parts.versions.is_durable(parts.versions.last_switch()) {
             parts.reads.fall_back();

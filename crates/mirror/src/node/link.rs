@@ -95,10 +95,12 @@ impl Node {
         self.parts.out.notice(Notice::Judged { rule });
         (self.memory.last_rule, self.timers.looking_until) = (Some(rule), None);
         // The peer may be a backup, and only a replica that it continues would show that it is not.
+        // The clients of an empty or outdated node are served before the replica knows what they see.
+        let can_serve = !versions.ledger().empty && !versions.ledger().outdated;
         if let Outcome::Pair(met) = &outcome
             && self.memory.peers_incarnation.replace(met.peers_incarnation)
                 != Some(met.peers_incarnation)
-            && !(met.ours.has_replica && matches!(verdict, Verdict::Follow(_)))
+            && !(met.ours.has_replica && can_serve && matches!(verdict, Verdict::Follow(_)))
         {
             self.parts.close_clients(self.parts.reads.ahead().clone());
         }

@@ -37,7 +37,7 @@ impl Node {
         self.parts.versions.catalogue().describe_doubt()
     }
 
-    /// The peer is there, and has no write that this node's clients cannot see.
+    /// The peer is there, and unless both wrote, has no write that this node's clients cannot see.
     pub(super) fn is_current(&self) -> bool {
         self.phase.session().is_some_and(|session| {
             !session.serves_through_peer()
@@ -70,7 +70,9 @@ impl Node {
         let is_behind = session.is_some_and(Session::serves_through_peer)
             || versions.is_behind_replica()
             || (behind_by.is_some() && versions.changed().is_empty());
-        let (freshness, reason) = if self.is_current() {
+        let (freshness, reason) = if session.is_some_and(Session::is_diverged) {
+            (Freshness::PossiblyBehind, "both nodes wrote, so this volume lacks the other's writes")
+        } else if self.is_current() {
             (Freshness::Current, "the other node is linked, and is not ahead")
         } else if versions.ledger().empty {
             (Freshness::Behind, "this disk is empty")

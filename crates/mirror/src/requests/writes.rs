@@ -124,7 +124,11 @@ impl Writes {
         woke_at: Duration,
         leads: bool,
     ) {
-        self.late.begin(now, woke_at, leads.then(|| versions.changed()));
+        self.late.begin(
+            now,
+            woke_at,
+            (leads && !versions.is_promoted()).then(|| versions.changed()),
+        );
         self.has_refused_late = false;
         // Their disk may be the reason why there is a new session.
         std::mem::take(&mut self.parked)

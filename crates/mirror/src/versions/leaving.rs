@@ -93,7 +93,12 @@ impl Versions {
         let is_whole = self.set(Set::Missing(version)).is_empty();
         self.clear(Set::Missing(version));
 
-        if let Some(id) = self.unfetched_copy_of(&tip).filter(|_| is_whole) {
+        // A promotion adds to a copy's own blocks, and the replica would not know which.
+        let own_blocks = self.set(Set::Changed(version)).len();
+        let has_them = |id: &CopyId| {
+            self.catalogue.get(*id).is_some_and(|it| it.listing.changed_blocks <= own_blocks)
+        };
+        if let Some(id) = self.unfetched_copy_of(&tip).filter(|id| is_whole && has_them(id)) {
             self.catalogue
                 .change(&mut self.store, id, |it| (it.version, it.lost) = (Some(version), false));
             return id;

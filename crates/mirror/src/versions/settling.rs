@@ -116,6 +116,11 @@ impl Versions {
         }
     }
 
+    /// The marks count from a copy, and so say nothing of what this side wrote before that.
+    pub(crate) fn is_promoted(&self) -> bool {
+        self.progress.base_before_promotion.is_some()
+    }
+
     /// Whether the peer is known to have had writes that `tip` lacks.
     pub(crate) fn saw_more_than(&self, tip: &Tip) -> bool {
         let Progress { base, base_before_promotion, .. } = &self.progress;

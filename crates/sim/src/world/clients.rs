@@ -53,12 +53,7 @@ impl World {
         let machine = &mut self.machines[side];
         machine.idle.retain(|&idle| idle != client);
         machine.connections.iter_mut().for_each(|slot| _ = slot.take_if(|its| *its == client));
-        let queue = if machine.unread_since.is_some() { &machine.unread } else { &machine.inbox };
-        let unread = Vec::from_iter(queue.iter().filter_map(|event| match event {
-            Event::Request { id, .. } => Some(*id),
-            _ => None,
-        }));
-        self.oracle.client_gone(side, client, &unread);
+        self.oracle.client_gone(side, client);
         self.oracle.client_left(side, client, cleanly);
         self.via_socket(side, Event::ClientLeft { client, cleanly });
         self.read_sockets(side);
