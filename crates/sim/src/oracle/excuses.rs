@@ -14,7 +14,7 @@
 //! | 8 | A divergence with one idle side, or a comparison of all data, after a promotion, a restore or a long history | Histories are bounded, and a decision is in no backup's | [`Oracle::history_may_prove_nothing`], [`Oracle::marks_may_be_void`] |
 //! | 9 | A divergence over a guest's write that both nodes then applied alone | Neither can learn that the other did | `Oracle::forwarded` |
 //! | 10 | A diverged node acknowledges from one disk while the other is full, hung or failed | That disk takes nothing, and a depot must go on selling | [`Oracle::has_room_for_replica`] |
-//! | 11 | A connection is closed, if it has been served through the peer or has read a write in doubt | It would otherwise see a block go back | `Client::ahead_since` |
+//! | 11 | A connection is closed, if it has been served through the peer, has read a write in doubt, or has outlived its node's disk | It would otherwise see a block go back | `Client::ahead_since` |
 //! | 12 | A connection sees a block go back when an operator replaces the volume | The operator asked to keep it open | `Oracle::overruled_at` |
 //! | 13 | One version of a block is unreadable, if it was damaged and no sound copy is in reach | No disk can read it | [`Damage`] |
 //! | 14 | A request fails | Each case says why | [`Oracle::excuses`] |
@@ -322,7 +322,9 @@ impl Oracle {
                     watched.on_its_own.since(began)
                         || self.overruled_at.max(self.replaced_at) > since
                 });
-                is_ahead || (export == Export::Volume && watched.evicting.since(began))
+                is_ahead
+                    || self.has_lost_what_clients_saw(side)
+                    || (export == Export::Volume && watched.evicting.since(began))
             }
             RequestError::Overtaken => self.may_be_overtaken(side, request),
             RequestError::Unavailable if watched.stopping => true,
@@ -438,6 +440,11 @@ impl Oracle {
             && (self.link.has_followed[side] || watched.link.is_none());
         is_asked
             || (has_just_met && (self.peer_may_have_taken_over(side) || self.may_lack_a_source()))
+    }
+
+    /// Its disk was replaced under its clients by an empty or older one, which has yet to catch up.
+    pub(super) fn has_lost_what_clients_saw(&self, side: Side) -> bool {
+        self.nodes[side].outdated.holds() && self.nodes[side].lost_its_disk
     }
 
     fn was_full(&self, since: Tick) -> bool {

@@ -169,6 +169,7 @@ impl Oracle {
         watched.told_old =
             behind && (watched.told_old || (status.serving_through_peer && status.outdated));
         watched.outdated.set(is_outdated, self.tick);
+        watched.lost_its_disk &= is_outdated;
         let history = Vec::from_iter(status.history.into_iter().map(|it| (it.id, it.writes)));
         watched.history_moved = history != watched.history;
         watched.history = history;

@@ -104,6 +104,8 @@ struct Watched {
     /// The first tick of the instant at which it first said so.
     before_hang: Tick,
     outdated: Spell,
+    /// It has been outdated or empty ever since it was given a disk.
+    lost_its_disk: bool,
     through_peer: Spell,
     not_connected: Spell,
     /// Something other than its own disk has gone wrong since the pair was last connected.
@@ -241,6 +243,7 @@ impl Oracle {
         self.nodes[side].is_attaching = had_no_peer;
         self.reopened(side, sight);
         self.nodes[side].is_attaching = false;
+        self.nodes[side].lost_its_disk = true;
         self.nodes[side].disk_went_back = had_no_peer;
     }
 

@@ -118,6 +118,7 @@ impl Oracle {
             .is_some_and(|c| c.ahead_since.is_some());
         assert!(
             may_be_ahead
+                || (client.is_some() && self.has_lost_what_clients_saw(side))
                 || client.is_some_and(|client| self.is_fenced(side, client))
                 || self.nodes[side].evicting.holds(),
             "{side} closes a connection for no reason: {client:?}"
