@@ -134,3 +134,18 @@ fn a_disk_with_no_room_for_reserved_space_holds_up_nobody_and_the_node_rejoins()
     pair.separate();
     assert_eq!(volume(&mut pair, A)[1..=3], [early[0], early[1], late]);
 }
+
+/// Its node then leads without a switch, and used to close it for having read through the peer.
+#[test]
+fn a_connection_stays_open_when_a_hung_disk_comes_back_and_lacks_nothing() {
+    let mut pair = filled_pair(20);
+    pair.hang_disk(A, true);
+    pair.begin_write(A, 1);
+    pair.run_for(millis(100));
+    pair.close_connection(A);
+    pair.run_for(millis(6000));
+    let read = pair.read(A, 1);
+    pair.hang_disk(A, false);
+    pair.heal_until(State::Connected);
+    assert_eq!(pair.read(A, 1), read);
+}
