@@ -35,6 +35,8 @@ pub(crate) struct Saved {
     pub(crate) fenced: Vec<Client>,
     /// The volume's last write was by one of this node's own clients.
     pub(crate) wrote_last: bool,
+    /// They wrote alone, and the peer's clients have since written through this node. Until level.
+    pub(crate) handed_over: bool,
     /// An operator has taken the hold from the peer, which has yet to confirm.
     pub(crate) evicts_peer: bool,
 }
@@ -48,6 +50,8 @@ pub(crate) struct Hold {
     away_until: BTreeMap<String, Duration>,
     /// This node leads, and has given the hold to its peer.
     peer_holds: bool,
+    /// No holder has written since this process started.
+    is_recovered: bool,
     /// Counts the changes that the peer should hear of.
     revision: u64,
 }
@@ -80,6 +84,7 @@ impl Hold {
             attached: BTreeMap::new(),
             away_until: BTreeMap::new(),
             peer_holds: false,
+            is_recovered: true,
             revision: 0,
         }
     }
@@ -295,7 +300,7 @@ impl Hold {
             && !is_fenced
         {
             let client = client.clone();
-            *has_written = true;
+            (*has_written, self.is_recovered) = (true, false);
             self.saved.lapsed.retain(|it| it.key != client.key);
             self.fence_lapsed();
             add(&mut self.saved.holders, client);
@@ -310,9 +315,21 @@ impl Hold {
     pub(crate) fn written_by_peer(&mut self, versions: &mut Versions, leads: bool) {
         self.peer_holds |= leads && self.is_exclusive();
         if std::mem::take(&mut self.saved.wrote_last) {
+            self.saved.handed_over |= leads && !versions.changed().is_empty();
             self.fence_lapsed();
             self.save(versions);
         }
+    }
+
+    /// The peer's disk has all that has happened, and so a true record of its holders.
+    pub(crate) fn level(&mut self, versions: &mut Versions) {
+        if std::mem::take(&mut self.saved.handed_over) {
+            self.save(versions);
+        }
+    }
+
+    pub(crate) fn is_recovered(&self) -> bool {
+        self.is_recovered
     }
 
     fn fence_lapsed(&mut self) {

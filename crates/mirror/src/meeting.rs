@@ -247,6 +247,8 @@ impl Meeting {
             has_clients: hold.clients() > 0,
             holds: hold.holds(),
             wrote_last: hold.saved().wrote_last,
+            handed_over: hold.saved().handed_over,
+            hold_is_recovered: hold.is_recovered(),
             evicts: hold.saved().evicts_peer,
             auto_merge: versions.config().auto_merge && !hold.is_exclusive(),
             changed_blocks: versions.changed().len(),

@@ -117,18 +117,19 @@ pub(crate) enum FollowersHold {
     /// The leader's own clients have written. The holder keeps the old volume, which does not switch
     /// until it leaves.
     Pinned,
-    /// The same, but the old volume cannot serve it.
+    /// The same, but the old volume cannot serve it, or the follower's record of it may be out of date.
     Lost,
 }
 
 pub(crate) fn followers_hold(leader: &Standing, follower: &Standing) -> FollowersHold {
     let is_superseded = leader.wrote.is_some() && leader.wrote_last;
+    let may_be_stale = leader.wrote.is_some() && leader.handed_over && follower.hold_is_recovered;
     let can_serve = !is_old(follower, leader) && follower.disk != DiskState::Out;
     if !follower.holds || leader.evicts {
         FollowersHold::None
     } else if is_superseded && can_serve {
         FollowersHold::Pinned
-    } else if is_superseded || (leader.holds && !follower.evicts) {
+    } else if is_superseded || may_be_stale || (leader.holds && !follower.evicts) {
         FollowersHold::Lost
     } else {
         FollowersHold::Kept
@@ -174,6 +175,8 @@ mod tests {
                     has_moved: bit(7),
                     holds: false,
                     wrote_last: false,
+                    handed_over: false,
+                    hold_is_recovered: false,
                     evicts: false,
                     changed_covers_replica: false,
                     unsent_covers_replica: false,

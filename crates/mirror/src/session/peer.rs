@@ -392,6 +392,7 @@ impl Session {
             parts.versions.winner_knows();
             parts.reader.retry_lost(&mut parts.versions);
             parts.versions.note_peers_empty_disk(None);
+            parts.hold.level(&mut parts.versions);
             parts
                 .versions
                 .audit(Act::Level { moved_blocks: std::mem::take(&mut self.total_blocks) });

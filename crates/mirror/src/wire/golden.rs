@@ -62,6 +62,8 @@ fn of_a_meeting() -> Vec<Message> {
             has_moved: bit(10),
             holds: bit(11),
             wrote_last: bit(12),
+            handed_over: bit(14),
+            hold_is_recovered: bit(15),
             evicts: bit(13),
             changed_blocks: 3,
             resync_limit: Some(4),

@@ -95,6 +95,10 @@ pub(crate) struct Standing {
     pub(crate) holds: bool,
     /// The last write in its volume was by its own clients.
     pub(crate) wrote_last: bool,
+    /// They wrote alone, but the peer's have written through it since.
+    pub(crate) handed_over: bool,
+    /// It knows of its holders only from its disk, which may have been out when they lost the hold.
+    pub(crate) hold_is_recovered: bool,
     /// Its operator has taken the hold from the peer.
     pub(crate) evicts: bool,
     pub(crate) auto_merge: bool,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use twinvol_mirror::RequestError::{Fenced, Held};
-use twinvol_mirror::{Access, Command, LosersClients, Notice, Refusal, Resolution, Whose};
+use twinvol_mirror::{Access, Command, LosersClients, Notice, Refusal, Resolution, State, Whose};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, World};
 
@@ -185,6 +185,24 @@ fn a_merge_that_is_cut_short_does_not_reach_the_winners_holder_either() {
         assert_eq!(pair.read(winner, if winner == A { 2 } else { 1 }), 0);
         pair.settle();
     }
+}
+
+/// The failed disk could not record the eviction, and the next client's write used to hide A's.
+#[test]
+fn a_restart_does_not_give_the_hold_back_to_a_client_that_lost_it_while_the_disk_was_out() {
+    let mut pair = held_by(13, B);
+    pair.break_disk(B);
+    pair.split_writing(A, &[2], &[]);
+    pair.command(B, Command::Unfence).unwrap_err();
+    pair.leave(A);
+    pair.heal_link();
+    pair.run_for(millis(500));
+    pair.use_client(B, 1);
+    pair.write(B, 3);
+    pair.power_cycle(B);
+    pair.heal_until(State::Connected);
+    pair.use_client(B, 0);
+    assert_eq!(pair.try_write(B, 4), Err(Fenced));
 }
 
 /// A meeting that was cut before its verdict used to make A forget what it had yet to fetch.
