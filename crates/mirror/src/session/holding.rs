@@ -1,5 +1,7 @@
 //! The hold, between two linked nodes.
 
+use std::collections::VecDeque;
+
 use twinvol_store::Ticket;
 
 use crate::api::{Answer, Asker, ClientInfo, CommandId, Lane, Notice, Refusal};
@@ -21,16 +23,17 @@ pub(super) struct Holding {
     /// What the peer has found on the volume, and the last write that we had forwarded by then. That
     /// news may have overtaken earlier writes, which must not take the hold.
     layout: Option<(String, u64)>,
-    /// The peer has asked for an eviction, which is durable at this commit.
-    evicting: Option<Ticket>,
-    /// Our operators', until the peer confirms.
-    commands: Vec<CommandId>,
+    /// The peer has asked for so many evictions, which are durable at this commit.
+    evicting: Option<(usize, Ticket)>,
+    /// Ours, until the peer confirms each. One that went with our standing has had its answer.
+    commands: VecDeque<Option<CommandId>>,
 }
 
 impl Holding {
     pub(super) fn new(parts: &mut Parts, met: &Met) -> Holding {
         let mut holding =
             Holding { peer_holds: met.theirs.holds && !met.ours.evicts, ..Holding::default() };
+        holding.commands.extend(met.ours.evicts.then_some(None));
         if met.theirs.evicts {
             holding.evict(parts, None);
         }
@@ -67,12 +70,13 @@ impl Holding {
 
     fn evict(&mut self, parts: &mut Parts, asker: Option<Asker>) {
         parts.evict(true, asker);
-        self.evicting = Some(parts.versions.ticket());
+        let earlier = self.evicting.map_or(0, |(count, _)| count);
+        self.evicting = Some((earlier + 1, parts.versions.ticket()));
     }
 
     pub(super) fn evict_peer(&mut self, out: &mut Out, command: CommandId, asker: Option<Asker>) {
         out.send(Lane::Writes, HoldMessage::Evict(asker.map(Into::into)));
-        self.commands.push(command);
+        self.commands.push_back(Some(command));
     }
 
     pub(super) fn receive(&mut self, parts: &mut Parts, peer: &str, message: HoldMessage) {
@@ -89,8 +93,10 @@ impl Holding {
             }
             HoldMessage::Evict(asker) => self.evict(parts, asker.map(Into::into)),
             HoldMessage::Evicted => {
-                parts.hold.set_evicts_peer(&mut parts.versions, false);
-                self.commands.drain(..).for_each(|id| parts.out.answer(id, Ok(Answer::Done)));
+                if let Some(Some(id)) = self.commands.pop_front() {
+                    parts.out.answer(id, Ok(Answer::Done));
+                }
+                parts.hold.set_evicts_peer(&mut parts.versions, !self.commands.is_empty());
             }
         }
     }
@@ -116,19 +122,19 @@ impl Holding {
                 HoldMessage::Clients { claims, clients, layout: hold.saved().layout.clone() },
             );
         }
-        if self
-            .evicting
-            .take_if(|ticket| {
-                !writes.has_abandoned() && (!has_disk || versions.is_durable(*ticket))
-            })
-            .is_some()
-        {
+        let done = self.evicting.take_if(|(_, ticket)| {
+            !writes.has_abandoned() && (!has_disk || versions.is_durable(*ticket))
+        });
+        for _ in 0..done.map_or(0, |(count, _)| count) {
             out.send(Lane::Writes, HoldMessage::Evicted);
         }
     }
 
     pub(super) fn end(self, parts: &mut Parts) {
         parts.hold.set_peer_holds(false);
-        self.commands.into_iter().for_each(|id| parts.out.answer(id, Err(Refusal::Interrupted)));
+        self.commands
+            .into_iter()
+            .flatten()
+            .for_each(|id| parts.out.answer(id, Err(Refusal::Interrupted)));
     }
 }

@@ -85,6 +85,22 @@ fn so_is_one_that_is_back_after_its_grace_period_with_a_write_on_the_link() {
     }
 }
 
+/// The confirmation of the first used to answer both.
+#[test]
+fn each_of_two_evictions_is_answered_only_once_it_has_happened() {
+    let mut pair = held_by(14, B);
+    pair.block_towards(A, true);
+    pair.start_command(A, Command::Evict(Whose::Peers));
+    pair.run_for(millis(50));
+    pair.block_towards(B, true);
+    let second = pair.start_command(A, Command::Evict(Whose::Peers));
+    pair.block_towards(A, false);
+    pair.run_for(millis(50));
+    assert!(pair.take_answer(second).is_none());
+    pair.heal_link();
+    pair.until(|world| world.take_answer(second).is_some());
+}
+
 /// `side`'s mount is idle while the peer's client writes block 1 alone, and leaves.
 fn idle_mount(seed: u64, side: Side) -> Pair {
     let mut pair = held_by(seed, side);
