@@ -214,10 +214,11 @@ impl Oracle {
             let connection = holds.connections.get_mut(&request.client).expect("it has a key");
             connection.has_written = true;
             let (since, is_process) = (self.tick, connection.who.is_process);
+            let is_fenced = holds.fenced.contains(&key);
             let new = Cache {
                 since,
                 is_process,
-                holds: true,
+                holds: !is_fenced,
                 is_recorded,
                 holds_on_record: false,
                 evicted_at: None,
