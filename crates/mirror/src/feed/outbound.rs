@@ -8,7 +8,7 @@ use twinvol_store::{BlockSet, Room, Set, Ticket};
 use super::syncing::Syncing;
 use crate::api::{Lane, LinkLoss, Notice};
 use crate::change::Change;
-use crate::history::{Generation, GenerationId, Tip};
+use crate::history::{Generation, GenerationId, Stamp, Tip};
 use crate::meeting::Met;
 use crate::out::Out;
 use crate::verdict::{Basis, Verdict, basis};
@@ -145,7 +145,7 @@ impl Outbound {
         change: Change,
         token: Option<u64>,
         follower_has_data: bool,
-    ) -> u64 {
+    ) -> (u64, Stamp) {
         let Stage::Mirroring(it) = &mut self.stage else {
             unreachable!("the caller saw that it mirrors")
         };
@@ -155,14 +155,14 @@ impl Outbound {
         } else {
             Destination::Volume
         };
-        versions.write_mirrored(&change, generation, to);
+        let stamp = versions.write_mirrored(&change, generation, to);
         it.written += 1;
         self.syncing.logged(versions, it.written);
         self.written.push(change.blocks());
         let after = if it.is_level { Ticket::default() } else { versions.ticket() };
         let change = (!follower_has_data).then_some(change);
         self.queue.push_back((after, Ordered::Write { token, change }));
-        it.written
+        (it.written, stamp)
     }
 
     /// Sends a message after all the writes so far, and before any other.

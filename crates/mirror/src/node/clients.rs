@@ -51,7 +51,13 @@ impl Node {
         }
         match &mut self.phase {
             Phase::Session(session) => session.complete_writes(&mut self.parts),
-            _ => self.parts.writes.complete(&self.parts.versions, &mut self.parts.out, 0, |_| {}),
+            _ => self.parts.writes.complete(
+                &self.parts.versions,
+                &mut self.parts.out,
+                0,
+                None,
+                |_| {},
+            ),
         }
         if !self.parts.reads.is_idle() {
             self.run_reads();

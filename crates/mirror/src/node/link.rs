@@ -94,22 +94,13 @@ impl Node {
         }
         self.parts.out.notice(Notice::Judged { rule });
         (self.memory.last_rule, self.timers.looking_until) = (Some(rule), None);
-        // The peer may be a backup, and only a replica that it continues would show that it is not.
-        // The clients of an empty or outdated node are served before the replica knows what they see.
-        let can_serve = !versions.ledger().empty && !versions.ledger().outdated;
-        if let Outcome::Pair(met) = &outcome
-            && self.memory.peers_incarnation.replace(met.peers_incarnation)
-                != Some(met.peers_incarnation)
-            && !(met.ours.has_replica && can_serve && matches!(verdict, Verdict::Follow(_)))
-        {
-            self.parts.close_clients(self.parts.reads.ahead().clone());
-        }
-        // A guest whose disk is back may turn out to have all that its clients read through the peer.
-        if let (Outcome::Pair(met), Verdict::Lead(_)) = (&outcome, verdict)
-            && !met.theirs.has_more
-            && !self.parts.reads.ahead().is_empty()
-        {
-            self.parts.reads.caught_up();
+        // The peer may be a backup by now. An empty node's own writes went through it too.
+        if let Outcome::Pair(met) = &outcome {
+            let seen = self.parts.reads.replace_seen(met.peers_tip.clone());
+            let lacks_ours = versions.ledger().empty && met.ours.has_more;
+            if lacks_ours || !versions.history().contains(&met.peers_tip, &seen) {
+                self.parts.close_clients(self.parts.reads.ahead().clone());
+            }
         }
         if let (Outcome::Pair(met), Verdict::Follow(_)) = (&outcome, verdict) {
             let saw_doubt = self.parts.reads.take_saw_doubt();

@@ -72,7 +72,6 @@ pub(super) struct Memory {
     pub(super) last_rule: Option<Rule>,
     /// What the peer had yet to fetch of this volume.
     pub(super) peer_missing_blocks: Option<u64>,
-    pub(super) peers_incarnation: Option<u64>,
     /// When this node last knew that it had every acknowledged write, since it last stood still.
     pub(super) last_current_unix_seconds: Option<u64>,
     /// An operator has accepted that it may not have.

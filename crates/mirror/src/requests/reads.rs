@@ -18,6 +18,7 @@ use crate::api::{
     ClientId, Export, Extent, Lane, LinkLoss, MAX_REQUEST_BYTES, Refusal, Reply, RequestError,
 };
 use crate::change::blocks_of;
+use crate::history::Tip;
 use crate::out::Out;
 use crate::reader::{Job, Reader};
 use crate::versions::Versions;
@@ -60,6 +61,8 @@ struct Started {
     result: Option<Result<Reply, RequestError>>,
 }
 
+const MAX_SEEN: usize = 1 << 16;
+
 #[derive(Default)]
 pub(crate) struct Reads {
     waiting: Vec<Read>,
@@ -72,6 +75,8 @@ pub(crate) struct Reads {
     /// They have their result, and wait until it is safe to show.
     finished: Vec<Started>,
     ahead: BTreeSet<ClientId>,
+    /// The peer's writes that they may have seen.
+    seen: Tip,
     /// Until the last switch.
     was_ahead: BTreeSet<ClientId>,
     /// They have read a write that was in flight, which the peer may yet overrule.
@@ -247,6 +252,17 @@ impl Reads {
 
     pub(crate) fn note_ahead(&mut self, client: Option<ClientId>) {
         self.ahead.extend(client);
+    }
+
+    /// False if that makes more generations than any one session writes in.
+    pub(crate) fn may_have_seen(&mut self, writes: &Tip) -> bool {
+        writes.stamps().for_each(|stamp| self.seen.add(stamp));
+        self.seen.stamps().count() <= MAX_SEEN
+    }
+
+    /// At a meeting, after which they may see all that the peer has.
+    pub(crate) fn replace_seen(&mut self, peers_tip: Tip) -> Tip {
+        std::mem::replace(&mut self.seen, peers_tip)
     }
 
     pub(crate) fn ahead(&self) -> &BTreeSet<ClientId> {

@@ -25,6 +25,7 @@ use super::origin::Origin;
 use crate::api::{ClientId, Lane, LinkLoss, Notice, RequestError, RequestId};
 use crate::change::{Change, Span, overlap};
 use crate::feed::Outbound;
+use crate::history::{Stamp, Tip};
 use crate::hold::Hold;
 use crate::out::Out;
 use crate::reader::{Job, Reader};
@@ -59,6 +60,8 @@ struct Applied {
     /// Those that it changed in the volume.
     blocks: Range<u32>,
     ticket: Ticket,
+    /// If this node ordered it.
+    stamp: Option<Stamp>,
     /// Its place in the feed, while the peer's disk is awaited.
     number: Option<u64>,
     /// When it was logged, if it is mirrored.
@@ -82,6 +85,8 @@ pub(crate) struct Writes {
     /// Writes that a cut interrupted, until their reply. Reads of their blocks wait: they might
     /// otherwise see such a write, then an older one applied again, and then the first once more.
     interrupted: Vec<(RequestId, Range<u32>)>,
+    /// Those that have completed, and that the peer has not been told of.
+    saved: Tip,
     late: Late,
     /// See [`Self::end_turn`].
     seen: Option<u64>,
@@ -350,18 +355,19 @@ impl Writes {
         is_aligned: bool,
     ) {
         let (blocks, token) = (change.blocks(), write.origin.token());
-        let (number, write) = match route {
+        let (number, stamp, write) = match route {
             Route::Alone(feed) => {
                 if token.is_some() && !versions.changed().intersects(blocks.clone()) {
                     self.late.writing_for_peer(blocks.clone());
                 }
-                versions.write_alone(&change);
+                let stamp = versions.write_alone(&change);
                 feed.iter_mut().for_each(|feed| feed.wrote_alone(blocks.clone()));
-                (None, Some(write))
+                (None, stamp, Some(write))
             }
             Route::Lead { feed, .. } => {
-                let number = feed.mirror(versions, change, token, token.is_some() && is_aligned);
-                (Some(number), token.is_none().then_some(write))
+                let (number, stamp) =
+                    feed.mirror(versions, change, token, token.is_some() && is_aligned);
+                (Some(number), stamp, token.is_none().then_some(write))
             }
             Route::Forward => unreachable!("it has been forwarded"),
         };
@@ -369,7 +375,14 @@ impl Writes {
             self.late.wrote(number, blocks.clone());
         }
         let (ticket, mirrored_at) = (versions.ticket(), number.map(|_| now));
-        self.applied.push_back(Applied { blocks, ticket, number, mirrored_at, write });
+        self.applied.push_back(Applied {
+            blocks,
+            ticket,
+            stamp: Some(stamp),
+            number,
+            mirrored_at,
+            write,
+        });
     }
 
     pub(crate) fn edges_read(&mut self, token: u64, blocks: Vec<Block>) {
@@ -406,6 +419,7 @@ impl Writes {
         self.applied.push_back(Applied {
             blocks,
             ticket: versions.ticket(),
+            stamp: None,
             number,
             mirrored_at: Some(now),
             write,
@@ -430,6 +444,7 @@ impl Writes {
                 let write = Some(write);
                 self.applied.push_back(Applied {
                     blocks: 0..0,
+                    stamp: None,
                     ticket,
                     number: None,
                     mirrored_at: None,
@@ -442,18 +457,30 @@ impl Writes {
     }
 
     /// Acknowledges what has become durable. The peer's disk has `on_peer` writes of the feed.
+    /// In a session, `peer_is_behind` if its clients are served from this volume.
     /// `took` is told the latency of each mirrored write.
     pub(crate) fn complete(
         &mut self,
         versions: &Versions,
         out: &mut Out,
         on_peer: u64,
+        peer_is_behind: Option<bool>,
         mut took: impl FnMut(Duration),
     ) {
-        let is_done = |write: &mut Applied| {
+        let is_done = |write: &Applied| {
             versions.is_durable(write.ticket) && write.number.is_none_or(|n| n <= on_peer)
         };
-        while let Some(done) = self.applied.pop_front_if(is_done) {
+        let count = self.applied.iter().take_while(|write| is_done(write)).count();
+        self.applied.iter().take(count).filter_map(|it| it.stamp).for_each(|it| self.saved.add(it));
+        // This goes ahead of every reply that could show one of them to the peer's clients.
+        if let Some(is_behind) = peer_is_behind.filter(|_| self.saved.newest().is_some()) {
+            let saved = std::mem::take(&mut self.saved);
+            if is_behind {
+                out.send(Lane::Writes, ClientMessage::Saved((&saved).into()));
+            }
+        }
+        for _ in 0..count {
+            let done = self.applied.pop_front().expect("they were just counted");
             self.completed += 1;
             if let Some(latency) = done.mirrored_at.map(|at| out.now.saturating_sub(at)) {
                 out.share.writes += 1;

@@ -86,6 +86,10 @@ impl Session {
                 writes.push(versions, out, Origin::Peer(token), span, Some(forwarded));
                 return Ok(());
             }
+            ClientMessage::Saved(tip) => {
+                require(reads.may_have_seen(&tip.checked()?))?;
+                return Ok(());
+            }
             ClientMessage::Ask { token } => {
                 writes.asked(token);
                 return Ok(());
@@ -208,7 +212,9 @@ impl Session {
             (None, feed) => feed.as_ref().map_or(0, Inbound::committed),
         };
         let now = out.now;
-        writes.complete(versions, out, on_peer, |latency| {
+        let peer_is_behind =
+            self.leads() && !self.outbound.as_ref().is_some_and(Outbound::is_level);
+        writes.complete(versions, out, on_peer, Some(peer_is_behind), |latency| {
             self.sender.write_took(now, pacing, latency, self.was_level)
         });
     }

@@ -65,7 +65,7 @@ impl Versions {
     }
 
     /// The caller has found room.
-    pub(crate) fn write_alone(&mut self, change: &Change) {
+    pub(crate) fn write_alone(&mut self, change: &Change) -> Stamp {
         assert!(!self.ledger.empty && !self.ledger.outdated, "it serves nothing alone");
         assert!(
             self.progress.tail.is_empty(),
@@ -78,6 +78,7 @@ impl Versions {
         self.step(&Step::Alone(open));
         change.apply(self.volume(), Mark::Alone, &mut self.store);
         self.note_own_write();
+        self.progress.open[usize::from(open)]
     }
 
     fn begin_lone_generation(&mut self) -> u8 {
@@ -104,7 +105,7 @@ impl Versions {
         change: &Change,
         generation: &Generation,
         to: Destination,
-    ) {
+    ) -> Stamp {
         if to == Destination::Through {
             self.keep_suspects_in(&change.blocks());
         }
@@ -134,6 +135,7 @@ impl Versions {
             }
             Destination::BothVolumes | Destination::Replica => {}
         }
+        self.progress.open[usize::from(open)]
     }
 
     /// The peer's disk has so many more of the volume's mirrored writes.

@@ -187,6 +187,7 @@ fn of_the_rest() -> Vec<Message> {
             forwarded: Forwarded { is_late: true, seen: Some(3) },
         }
         .into(),
+        ClientMessage::Saved((&tip(1)).into()).into(),
         ClientMessage::Ask { token: 1 }.into(),
         ClientMessage::Awaited { token: 1, is_awaited: true }.into(),
         Message::Decided(Box::new(Decided {

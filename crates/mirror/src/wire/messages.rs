@@ -208,6 +208,8 @@ pub(crate) enum ClientMessage {
         span: Span,
         forwarded: Forwarded,
     },
+    /// From the leader, while the follower is behind: its replies from here on may show these writes.
+    Saved(Tip),
     /// From the leader: does this write's client still wait for it?
     Ask {
         token: u64,
