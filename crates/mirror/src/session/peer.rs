@@ -145,7 +145,11 @@ impl Session {
             _ if versions.ledger().empty => true,
             None => is_changed || !self.met.theirs.changed_covers_volume,
             Some(replica) => {
+                // Zeros in both may be of a later write than the one that it saw.
+                let data_blocks =
+                    versions.contents().slots_in(versions.volume(), read.blocks()).len();
                 versions.set(Set::Missing(replica)).intersects(read.blocks())
+                    || (is_changed && data_blocks < read.blocks().len())
                     || !versions
                         .contents()
                         .differences(replica, versions.volume(), read.blocks())

@@ -85,7 +85,7 @@ impl Versions {
         }
     }
 
-    /// Makes it a copy, or this node's version of a copy that has the very same writes.
+    /// Makes it a copy. A replica may instead be this node's version of one that the peer has made.
     pub(super) fn set_aside(&mut self, old: Leaving, new: &Tip) -> CopyId {
         let Leaving { version, tip, doubt, node, listed_as } = old;
         let in_flight = blocks_of(doubt.iter().filter(|write| !self.history.has(new, write.stamp)));
@@ -98,7 +98,10 @@ impl Versions {
         let has_them = |id: &CopyId| {
             self.catalogue.get(*id).is_some_and(|it| it.listing.changed_blocks <= own_blocks)
         };
-        if let Some(id) = self.unfetched_copy_of(&tip).filter(|id| is_whole && has_them(id)) {
+        if let Some(id) = self
+            .unfetched_copy_of(&tip)
+            .filter(|id| is_whole && listed_as.is_some() && has_them(id))
+        {
             self.catalogue
                 .change(&mut self.store, id, |it| (it.version, it.lost) = (Some(version), false));
             return id;
