@@ -206,7 +206,6 @@ impl Node {
         }
         if is_suspect {
             self.start_afresh(asker.clone());
-            self.timers.looking_until = None;
         }
         if is_suspect || self.was_down() {
             self.parts.versions.accept(asker.clone());

@@ -129,7 +129,7 @@ impl Node {
             }
             DiskHealth::Good | DiskHealth::TooFullToMirror => (LinkLoss::MeetAgain, None),
         };
-        let had_link = out.link.is_some() || out.now < self.timers.grace_until;
+        let had_link = out.link.is_some();
         if health.state() != before.state() {
             self.lose_link(cause);
             // The peer may serve for a disk that is out, and may have gone on without one that was.

@@ -102,6 +102,13 @@ impl Node {
                 self.parts.close_clients(self.parts.reads.ahead().clone());
             }
         }
+        // A guest whose disk is back may turn out to have all that its clients read through the peer.
+        if let (Outcome::Pair(met), Verdict::Lead(_)) = (&outcome, verdict)
+            && !met.theirs.has_more
+            && !self.parts.reads.ahead().is_empty()
+        {
+            self.parts.reads.caught_up();
+        }
         if let (Outcome::Pair(met), Verdict::Follow(_)) = (&outcome, verdict) {
             let saw_doubt = self.parts.reads.take_saw_doubt();
             // This volume has writes that were in flight, and the one that replaces it does not.

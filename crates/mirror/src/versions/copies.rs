@@ -112,6 +112,9 @@ impl Versions {
             self.catalogue
                 .change(&mut self.store, id, |it| (it.version, it.lost) = (version, !is_found));
         }
+        if is_wanted && !is_found {
+            self.record_lost_copy(id);
+        }
         if !(is_wanted && is_found) {
             self.discard(branch);
         }

@@ -3,9 +3,10 @@
 
 use twinvol_store::Set;
 
+use super::catalogue::Copy;
 use super::notes::Expected;
 use super::state::Versions;
-use crate::api::{Act, Asker, Loss, Notice};
+use crate::api::{Act, Asker, CopyId, Loss, Notice};
 use crate::history::Tip;
 
 /// Later ones are added to the last.
@@ -81,6 +82,13 @@ impl Versions {
             let seen_unix_seconds = self.unix_time().as_secs();
             self.record(Loss { node: node.to_owned(), blocks: None, seen_unix_seconds });
         }
+    }
+
+    /// The only disk that had this copy has gone.
+    pub(super) fn record_lost_copy(&mut self, id: CopyId) {
+        let Some(Copy { listing, .. }) = self.catalogue.get(id) else { return };
+        let (node, blocks) = (listing.node.clone(), Some(listing.changed_blocks));
+        self.record(Loss { node, blocks, seen_unix_seconds: listing.created_unix_seconds });
     }
 
     fn record_loss(&mut self) {
