@@ -175,6 +175,10 @@ impl Hold {
             && self.key_of(id).is_some_and(|key| position(&self.saved.fenced, key).is_some())
     }
 
+    pub(crate) fn is_lapsed(&self, id: ClientId) -> bool {
+        self.key_of(id).is_some_and(|key| position(&self.saved.lapsed, key).is_some())
+    }
+
     fn key_of(&self, id: ClientId) -> Option<&str> {
         self.attached.get(&id).map(|(client, _)| client.key.as_str())
     }
@@ -330,6 +334,12 @@ impl Hold {
 
     pub(crate) fn is_recovered(&self) -> bool {
         self.is_recovered
+    }
+
+    /// The leader has refused one of them, since its own clients have written.
+    pub(crate) fn found_stale(&mut self, versions: &mut Versions) {
+        self.fence_lapsed();
+        self.save(versions);
     }
 
     fn fence_lapsed(&mut self) {

@@ -52,6 +52,8 @@ struct Write {
     edges: Vec<Block>,
     /// What the peer said of it, until that has been looked at.
     unjudged: Option<Forwarded>,
+    /// See [`Forwarded::is_lapsed`].
+    is_lapsed: bool,
     is_abandoned: bool,
 }
 
@@ -116,6 +118,7 @@ impl Writes {
                 arrived,
                 edges,
                 unjudged,
+                is_lapsed: unjudged.is_some_and(|it| it.is_lapsed),
                 is_abandoned: false,
             });
         }
@@ -225,6 +228,10 @@ impl Writes {
     ) -> Result<(), LinkLoss> {
         self.late.expire(out.now);
         while let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) {
+            // Another client's write would hide from the leader that its own clients wrote last.
+            if self.has_forwarded() && next.origin.client().is_some_and(|it| hold.is_lapsed(it)) {
+                break;
+            }
             let room = if let Route::Forward = route {
                 Room::Yes
             } else {
@@ -236,7 +243,13 @@ impl Writes {
                 (Room::Yes | Room::No, _) => {}
             }
             let mut write = self.queue.pop_front().expect("it was just seen");
-            if let Err(error) = hold.admit(write.origin.client()) {
+            let is_stale = write.is_lapsed && hold.saved().wrote_last;
+            let admitted = if is_stale {
+                Err(RequestError::Fenced)
+            } else {
+                hold.admit(write.origin.client())
+            };
+            if let Err(error) = admitted {
                 self.finish(out, write, Err(error));
                 continue;
             }
@@ -306,10 +319,11 @@ impl Writes {
         })
     }
 
-    fn forward(&mut self, out: &mut Out, write: Write) {
+    fn forward(&mut self, out: &mut Out, hold: &Hold, write: Write) {
         self.tokens += 1;
         let (token, span) = (self.tokens, write.span.clone());
-        let forwarded = Forwarded { is_late: self.is_late(&write), seen: self.seen };
+        let is_lapsed = write.origin.client().is_some_and(|client| hold.is_lapsed(client));
+        let forwarded = Forwarded { is_lapsed, is_late: self.is_late(&write), seen: self.seen };
         out.send(Lane::Writes, ClientMessage::Write { token, span, forwarded });
         self.forwarded.insert(token, write);
     }
@@ -324,7 +338,7 @@ impl Writes {
         write: Write,
     ) {
         if let Route::Forward = route {
-            return self.forward(out, write);
+            return self.forward(out, hold, write);
         }
         match Edges::of(&write.span, &write.edges, versions) {
             Edges::Known(edges) => {

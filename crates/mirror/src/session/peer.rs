@@ -101,6 +101,9 @@ impl Session {
                 if let Some(client) = writes.forwarded_client(token).filter(|_| result.is_ok()) {
                     hold.written_by(versions, client);
                 }
+                if result.map_err(RequestError::from) == Err(RequestError::Fenced) {
+                    hold.found_stale(versions);
+                }
                 // This node is about to acknowledge a write that its own volume lacks.
                 if result.is_ok() && self.inbound.is_none() && versions.ledger().lineage.is_some() {
                     versions.set_outdated();

@@ -184,7 +184,7 @@ fn of_the_rest() -> Vec<Message> {
         ClientMessage::Write {
             token: 1,
             span: Span { offset: 2, body: Body::Data(data()) },
-            forwarded: Forwarded { is_late: true, seen: Some(3) },
+            forwarded: Forwarded { is_lapsed: false, is_late: true, seen: Some(3) },
         }
         .into(),
         ClientMessage::Saved((&tip(1)).into()).into(),

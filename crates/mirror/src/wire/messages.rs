@@ -194,6 +194,8 @@ pub(crate) enum FeedMessage {
 /// What the leader needs in order to tell whether a newer write may have got ahead of this one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Forwarded {
+    /// Its client's grace period has ended. Only the leader is sure to know who has written since.
+    pub(crate) is_lapsed: bool,
     /// It was sent before the follower stood still.
     pub(crate) is_late: bool,
     /// Its client was still there after the follower had so many writes of the feed, if there is one.

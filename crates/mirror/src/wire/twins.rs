@@ -216,6 +216,7 @@ pub(crate) enum RequestError {
     NoSpace,
     Overtaken,
     Held,
+    Fenced,
 }
 
 impl From<api::RequestError> for RequestError {
@@ -225,6 +226,7 @@ impl From<api::RequestError> for RequestError {
             api::RequestError::NoSpace => RequestError::NoSpace,
             api::RequestError::Overtaken => RequestError::Overtaken,
             api::RequestError::Held => RequestError::Held,
+            api::RequestError::Fenced => RequestError::Fenced,
             _ => RequestError::Unavailable,
         }
     }
@@ -238,6 +240,7 @@ impl From<RequestError> for api::RequestError {
             RequestError::NoSpace => api::RequestError::NoSpace,
             RequestError::Overtaken => api::RequestError::Overtaken,
             RequestError::Held => api::RequestError::Held,
+            RequestError::Fenced => api::RequestError::Fenced,
         }
     }
 }

@@ -221,6 +221,20 @@ fn a_restart_does_not_give_the_hold_back_to_a_client_that_lost_it_while_the_disk
     assert_eq!(pair.try_write(B, 4), Err(Fenced));
 }
 
+/// A node without a disk does not see the leader's writes, and used to let that client back in.
+#[test]
+fn a_client_whose_grace_period_has_ended_is_fenced_on_a_guest_too() {
+    let mut pair = held_by(15, B);
+    pair.break_disk(B);
+    pair.write(B, 2);
+    pair.close_connection(B);
+    pair.run_for(Duration::from_secs(31));
+    pair.write(A, 3);
+    pair.leave(A);
+    pair.run_for(millis(10));
+    assert_eq!(pair.try_write(B, 4), Err(Fenced));
+}
+
 /// A meeting that was cut before its verdict used to make A forget what it had yet to fetch.
 #[test]
 fn a_loss_is_reported_however_the_last_meeting_with_the_lost_disk_ended() {
