@@ -153,7 +153,11 @@ impl Oracle {
             }
             Command::Accept | Command::Empty => self.nodes[side].disk.known = Default::default(),
             // The operator vouches for their caches.
-            Command::Unfence => self.holds[side].caches.retain(|_, cache| cache.holds),
+            Command::Unfence => {
+                // The node may evict a client, unfence it and let it hold again, all in one turn.
+                let is_evicting = self.holds.iter().any(|holds| !holds.evictions.is_empty());
+                self.holds[side].caches.retain(|_, cache| cache.holds && !is_evicting);
+            }
             _ => {}
         }
     }

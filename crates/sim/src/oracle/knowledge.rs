@@ -76,12 +76,8 @@ impl Oracle {
             lacked.remove(&self.passing_for_in_flight(side.peer(), ours));
             lacked.remove(&self.link.waived);
         }
-        let is_diverged = matches!(
-            status.rule,
-            Some(twinvol_mirror::Rule::BothWrote | twinvol_mirror::Rule::OldDiskWrote)
-        );
         assert!(
-            lacked.is_empty() || is_diverged,
+            lacked.is_empty(),
             "{side} is current, but lacks the acknowledged {}",
             self.writes.describe(&lacked)
         );
