@@ -5,7 +5,7 @@
 or the daemon. The checks of the first design, with the old numbers above 36, are in this file at commit 3511fa8.
 
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
-Its excuses are listed in one place, and [each change to it](changed-tests-drill.md) is on record.
+Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
 
 ## It fails on the first design
 
@@ -48,7 +48,7 @@ Release builds, on a 32-core virtual machine that other work kept at a load of 2
 **Open at a79a2b7.** A node with a hung disk was serving through its peer, which lost power and restarted. When they met again, the node closed three
 clients' connections, although the peer had all their writes. The check was not changed, and the run was not repeated.
 
-Three earlier whole runs, at d2038d0, 33bc655 and 2709daf, failed. The causes are above, or in [the list of changes](changed-tests-drill.md).
+Three earlier whole runs, at d2038d0, 33bc655 and 2709daf, failed. The causes are above, or in [the list of changes](changed-tests-round-2.md#the-drill-cratesdrill).
 
 ## Not covered
 

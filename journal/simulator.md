@@ -13,7 +13,7 @@ versions for each node branches at every crash. What was built keeps three sets 
 and what a read has ruled out. Each write remembers what it may have landed on. A node's claims in `status` decide what may pass between the volumes.
 Each *disk* also owes a set of pieces, which must be in some version on it. That one rule is "no write is lost" and "survives either disk's death", and it goes into
 a backup with the disk, so any disk may be restored at any time. The excuses are in `crates/sim/src/oracle/excuses.rs`; the differences from the first oracle are in
-[changed-tests-sim.md](changed-tests-sim.md).
+[changed-tests-round-2.md](changed-tests-round-2.md#the-simulators-oracle-schedules-and-planted-bugs).
 
 **Wrong guesses.** It is not smaller: 2,400 lines against 2,070. "No longer behind" was taken for a switch, but a cut before the feed starts looks the same.
 A leader was allowed all that its follower had, which hid the question of who may follow. And recovery's result has to be pinned, or a torn commit that comes back looks like
