@@ -22,7 +22,9 @@ The oracle was rewritten for [fetch, then switch](fetch-then-switch.md). The old
 | No leaked slots (read from the store) | `used_bytes` must equal the blocks that an export visits |
 | At most 32 generations | At most `history_generations`, as far as `status` shows them |
 
-**One check is weaker.** A backup restored *by copying* had to be recognised, so the peer's last mirrored writes could not leave the volume.
+[An independent check](simulator.md#an-independent-check) found more checks weaker than this table says, tightened most, and lists what remains.
+
+**One check was knowingly made weaker.** A backup restored *by copying* had to be recognised, so the peer's last mirrored writes could not leave the volume.
 Now they may, as after a rollback in place, but only for an ordinary copy. Before, a doubt copy was enough.
 
 **A pair that merges by itself** says `resyncing` while it is diverged, so until it is `connected` the oracle cannot tell whether it has merged,

@@ -25,6 +25,8 @@ The drill was not run on them.
 | `no-vouching-in-a-lull`, `early-deed`, `forgotten-deed` | Missed. Named tests catch them: 1, 3 and 7 |
 | `switch-trusts-the-verdict` | Missed, since it takes a peer that lies. One named test catches it |
 
+Nineteen more were added by [an independent check](simulator.md#an-independent-check), which says what catches each.
+
 ## Result under the first design
 
 **All 15 are caught by the random schedules, and by a named test. The drill catches 10 in one pass, and 12

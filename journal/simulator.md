@@ -28,6 +28,84 @@ an error where the peer could have served, or a late write.
 **Not covered.** The daemon's sockets, TLS and disk engines; a peer that lies; a node restored with its memory; two promotions at once on one node; bit flips in a commit that
 nothing has vouched for. `Stuck` is never reached, and `empty` is obeyed in about one `--switches` seed in a thousand.
 
+## An independent check
+
+The second oracle was compared with the first, check by check, by someone who wrote neither it nor the core.
+
+**As first written it was not as strict as the first, and one of its excuses hid a real bug.** An abandoned write was allowed to land on top of a later write
+of the peer's, on the argument that no pair could avoid that. But this pair does avoid it, by asking the follower. With the excuse removed, 3 of 20,000 `--restores` seeds
+showed the one route on which it did not. A follower forwarded a write while a short cut held up its leader's verdict, and then lost power. The leader acknowledged
+a newer write alone, and then applied the dead node's write over it, with no copy. The leader now asks about such a write too, and
+`a_write_from_a_dead_node_does_not_land_after_a_meeting_that_a_short_cut_held_up` fails without that fix.
+
+**It reads no inner set.** It calls `state`, `status`, `problems`, `copies` and `doubt_copies`, and exports copies of the disks. The world checks two notices for false complaints.
+**Every random run and every case of the search ends with a read-back.** A scripted incident has one only if it calls `settle`, as most do.
+
+### Each check of the first oracle
+
+| At 3511fa8 | As first rewritten | Now |
+|---|---|---|
+| A read returns a candidate and pins it; no invented data; no torn block; extents; one reply to each request | As strict, or stricter | |
+| A power loss leaves the volume right | Stricter in what it reads, but sampled less often on a large disk. Like the first, it stopped for good once a record was damaged | It skips only a disk that cannot be opened |
+| No node starts as mirroring, says `connected` while it acknowledges alone, or fails without a fault | As strict | |
+| Each error has an excuse | Stricter: a disk's fault excuses nothing once it has ended | |
+| No automatic verdict when both wrote | Weaker: writes made after a restore could pass for writes in flight, and so could those that copied files lack | The first is restored. The second remains |
+| No false divergence; no needless copy; a resync is no larger than what was written | Weaker: in a third of the seeds these were off for the rest of the run after 8 or 16 writes, as the history might be full | Writes are counted from when the pair was last level |
+| An old disk is found only after a replacement | Weaker: one replacement or merge, or `auto_merge`, excused it for the rest of the run | Each new verdict needs a cause since the pair was last level |
+| A lone write is marked | Weaker: off after a replacement. It is seen only in extents, and no longer at each start | It holds for the writes made after the replacement |
+| Whatever differs is marked, and nothing that nobody wrote | It needed the sets. A lost mark shows as a stale read, and a needless one as a resync that is too large | |
+| The history is bounded | Weaker: it counted only the 32 generations that `status` shows | It counts all that are remembered |
+| A confirmed `resolve` was obeyed, and kept the loser's copy | Weaker: an answer that named no copy passed | Only a merge may name none |
+| A copy holds the loser's volume, never changes, and is on both nodes when they are level | As strict for a copy that an operator asked for | No copy of any kind may be incomplete on a connected node |
+| A doubt copy is made, and holds the volume's blocks | Weaker: its contents are unknown. Its release also excused the loss of every earlier write from the audit | The release excuses nothing. The contents remain unchecked |
+| A frozen image stays as it was; `verify` finds no difference; no false report of damage; no leaks; the pair settles; a separated node answers | As strict. The ending in which no disk held a whole volume is no longer accepted | The read-back is repeated after the copies are released |
+| Forks, whole images, seals, undone adoptions, `revert` and `force` | They no longer apply | |
+
+Two checks are new. A node without a link must show, in reads of its replica, the acknowledged writes that it holds nowhere else; before, such a read could return anything.
+And a client that was served through the peer may no longer be closed for that once the pair has been level, unless what it saw has been set aside or lost.
+
+One more tightening was tried and withdrawn as wrong: that a write acknowledged while diverged never passes for one in flight. After two restores of one node with a `resolve`
+between them, its disk is the same as after a crash (`--restores` seed 30386 at 3bdd9c4). The write is kept in a copy.
+
+### The excuses
+
+They are listed in `excuses.rs`, each with its argument, though some are applied in other files. The numbers are those of that list.
+
+| Excuses | Could no pair of nodes avoid it? |
+|---|---|
+| 1, 2, 4, 5, 10, 12 | None could |
+| 3 | None could, if a node must serve alone at its start. It is an exception to promise 2 all the same: a guest that restarts without its peer does not read its own latest write |
+| 6, 7 | The two cases do look alike, but the choice is the design's. A pair could call both a divergence, at the price of an operator after ordinary crashes, or sync twice for each write. With copied files the node can tell, so there the excuse is too wide |
+| 8 | Only the bounded history is forced. A divergence with an idle side after a promotion or a merge is a limit of this history, and so is a comparison of all data after any restore |
+| 9 | It is a limit of this implementation. A guest's write could carry an ID that both nodes record |
+| 11 | It is a limit too. What was read could be taken into the volume, as the design allows |
+| 13 | None could while no sound copy exists. It also covers a sound copy on a peer that is resyncing or diverged, and a read that fails only once and is not retried |
+| 14 | Most cases are forced. These are not: errors on a diverged node whose disk is out although its peer has a whole replica, needless refusals of late writes, and a copy or a frozen image that is given up on one disk because the other was full |
+| 15 | It is a limit too. The store could keep its records twice |
+
+### Planted bugs
+
+The three bugs that passed every check of the first design, and ten others of the list, were planted again at 3bdd9c4. The random schedules caught each, by seed 1,703 at the latest.
+Twenty new ones were aimed at the four rules and at the excuses, each against 4,000 seeds with fewer of the other two kinds.
+
+| Caught by | Bugs |
+|---|---|
+| The random schedules, before the tightening too | `ahead-for-ever`, `unbounded-history`, `full-history-voids-marks`, `unknown-blocks-read`, `promote-drops-the-volume`, `diverged-reply-early`, `connected-without-copies`, `through-write-in-replica-only` |
+| The random schedules, only after it | `never-asks`, `replica-unreadable`, `replica-reads-the-volume`, `copy-not-named` |
+| Named tests only | `copied-files-pass-for-a-crash`, `no-doubt-copy`, `doubt-copy-of-the-new-volume`, `repair-not-written`, `repair-only-when-level`, `suspect-overwritten` |
+| Nothing, until `nor_one_that_holds_a_copy` was written | `empty-without-proof` |
+| Nothing | Leaving a writer's last unconfirmed writes in doubt (`wrote && !write.common` in `settle`). Their blocks are marked as changed anyway, and no run or story was found in which a client could tell. It is not in the list |
+
+### What is still weak
+
+- The oracle does not know what a doubt copy must hold, or that one must be made. It knows a copy that no operator asked for only through what its disk owes, and releasing one
+  excuses every earlier write from that audit, though not from the volume's. A replica's reads are checked only without a link, and before the run's first ordinary copy.
+- Damage excuses one version of a block on both disks until it is overwritten, even after a repair. For `verify` and for complaints of damage it excuses the block for the rest of the run, as in the first oracle.
+- A disk that has once been full excuses the surroundings of every older copy, on both nodes, for as long as that copy lasts.
+- With a history of 8 or 16 generations, a restore or a decision still turns off the checks for false divergences and needless copies until several more writes have been mirrored.
+- A merge after a restore may take either side's version of any block, provided that the loser's copy keeps the other.
+- The schedules seldom reach an `empty` that is obeyed, or a write of part of a block over a suspect one.
+
 # The first oracle, up to 3511fa8
 
 ## The problem: an oracle that does not share the node's mistakes

@@ -218,6 +218,22 @@ fn but_not_one_with_a_write_that_the_peer_lacks() {
     assert_eq!(pair.read(B, 1), sale);
 }
 
+#[test]
+fn nor_one_that_holds_a_copy() {
+    let mut pair = crate::filled_with(Setup::new(10, Layout::dense(100)));
+    pair.split_writing(A, &[1], &[2]);
+    let sale = pair.read(B, 2);
+    pair.heal_until(State::Diverged);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    pair.split_writing(A, &Vec::from_iter(0..100), &[]);
+    pair.limit_disk(B, Some(0));
+    pair.heal_link();
+    pair.run_for(millis(5000));
+    assert_eq!(pair.command(B, Command::Empty).unwrap_err(), Refusal::CannotEmpty);
+    assert_eq!(pair.read_copy(B, copy, 2), sale);
+}
+
 /// Both have written, and `full` has no room for a replica.
 fn diverged_on_a_full_disk(full: Side, restarts: bool) -> Pair {
     let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
