@@ -79,10 +79,11 @@ impl Member {
         own.or_else(|| self.address.clone()).unwrap_or_else(|| format!("line {}", self.line))
     }
 
-    /// What its state does not say: how fresh it is, unless it is current, and its clients.
+    /// What its state does not say: how fresh it is, unless it is current or diverged, and its clients.
     pub(crate) fn notes(&self) -> Option<String> {
         let status = &self.status.as_ref()?.status;
         let freshness = match status.freshness {
+            _ if status.state == State::Diverged => None,
             Freshness::Current => None,
             Freshness::Behind => Some("behind"),
             Freshness::PossiblyBehind => Some("possibly behind"),
