@@ -69,8 +69,9 @@ The choices in this table were weighed by reasoning and by the simulator. Only t
 - **A divergence fetches about twice the blocks.** No replica is kept while the nodes are apart, so it starts from the volume, and a node must also fetch
   the peer's version of each block that it has itself overwritten. Keeping the common version instead would make every lone write keep its old block, in every split, for the sake of the few that diverge.
 - **Each meeting sends the whole `changed` bitmap again,** though no data. At 18 million blocks that is 36 MB, and took 0.9 to 2 s on a busy machine.
+- **Writes are slower until the switch.** At 15,000/s the p99 while resyncing went from 3.1 to 4.4 ms, and while diverged from 1.2 ms on one disk to 4.0 ms on two ([docs/benchmark.md](../docs/benchmark.md#figures)).
 - **A target needs room** for its old volume and the replica together. `empty` is the way out.
-- **The code is larger.** `mirror` went from 8,764 lines to about 11,700, by `wc -l`. Forks, seals, debts and write-offs are gone. Guests, `attach`, `promote`, merges in slices, and the link's own types are new.
+- **The code is larger.** `mirror` went from 8,764 lines to about 12,000, by `wc -l`, before the hold was added. Forks, seals, debts and write-offs are gone. Guests, `attach`, `promote`, merges in slices, and the link's own types are new.
 - **Stores of format 1 are refused.** They are moved with the old release's `export`.
 
 ## Not built
@@ -82,5 +83,6 @@ by a node that has no disk, with a history of its own. Nothing is lost meanwhile
 
 - *"The window for a late write on a linked pair is tiny."* The drill hit it in one round of eight, and then with no race at all, through a cut shorter than the link timeout. See [late-writes.md](late-writes.md).
 - *"Forgetting a generation can only prove less."* That held for `contains`, and a test checked it. But the writes in flight were excused one by one, and a forgotten generation whose writes were all excused hid its parents.
-- *"A client that read through the peer is safe once the peer has nothing more."* The peer may be a backup by then. Such a client is now closed at a meeting with a peer that has restarted, unless the replica goes on.
+- *"A client that read through the peer is safe once the peer has nothing more."* The peer may be a backup by then. Closing such clients whenever the peer had restarted took three more patches, and still closed them after a mere power loss.
+  The rule that ended it is the history again: the leader says which writes its replies may show, and the clients are closed exactly if it later lacks one.
 - *"Sharing a map by groups of leaves makes a snapshot free."* Beside a layer of 18 million blocks, 15,000 random writes/s copied all of it within a second, and stalled for 200 to 780 ms. Maps are now shared leaf by leaf.
