@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
-use twinvol_mirror::{Access, Freshness};
+use twinvol_mirror::{Access, Freshness, State};
 
 use super::ask::ask_all_fairly;
 use super::condition::{self, Condition};
