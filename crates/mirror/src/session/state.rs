@@ -77,7 +77,9 @@ impl Session {
         if leads || follows || is_diverged {
             versions.move_in();
         }
-        if theirs.wrote.is_some() {
+        // Without a disk, this node has not checked for what it expected before, which comes first.
+        if theirs.wrote.is_some() && (ours.disk != DiskState::Out || versions.expected().is_none())
+        {
             let is_durable = theirs.disk != DiskState::Out;
             versions.expect(&met.peer, &met.peers_tip, theirs.changed_blocks.max(1), is_durable);
         } else if ours.disk != DiskState::Out && theirs.disk != DiskState::Out {
