@@ -306,3 +306,9 @@ and allows both. The old oracle was told by a notice.
 
 Those of seals, forks, write-offs, head starts, debts, `--force` and `revert` went with the code. `no-promotion` is now `not-applied-again`, `no-doubt-copy` is
 `rollback-in-a-doubt-copy`, and `revert-answered-early` is `promote-answered-early`. The others are planted in their new places.
+
+## A client that had not really gone
+
+`writes_abandoned_in_a_pause_too_short_to_separate` failed once in a whole `make test`, at a load of 60. It dropped its sockets to abandon its writes. But a child process that another
+test is starting holds a copy of every socket until it has run `exec`, so the node can still see the client, and rightly applies its writes. Alone, the test passed 48 of 48 runs under the same load.
+With a thread added that forks, it failed 8 of 8, in the same way. It and its twin for a short cut now shut their sockets down, which no copy can delay. Nothing else in them has changed.

@@ -111,6 +111,12 @@ impl Client {
         self.call(Request::Flush).map(drop)
     }
 
+    /// Breaks the connection now. A drop does not while a child that another thread is starting still
+    /// has a copy of the socket.
+    pub fn hang_up(self) {
+        self.sender.stream().shut_down();
+    }
+
     /// Says that it has finished. A client that is merely dropped looks like a broken connection.
     pub fn disconnect(self) -> Result<()> {
         self.sender.disconnect()

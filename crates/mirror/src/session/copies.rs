@@ -35,7 +35,6 @@ struct Surveying {
 /// News for the peer, once it is durable here.
 enum News {
     Listed(CopyId),
-    Release(CopyId, Option<Asker>),
     Released(CopyId),
 }
 
@@ -98,9 +97,6 @@ impl Copies {
                     .catalogue()
                     .get(id)
                     .map(|copy| CopiesMessage::Listed((&copy.listing).into())),
-                News::Release(id, asker) => {
-                    Some(CopiesMessage::Release(id.into(), asker.map(Into::into)))
-                }
                 News::Released(id) => Some(CopiesMessage::Released(id.into())),
             };
             message.into_iter().for_each(|message| out.send(Lane::Control, message));
@@ -115,12 +111,13 @@ impl Copies {
     pub(super) fn release(
         &mut self,
         versions: &mut Versions,
+        out: &mut Out,
         command: CommandId,
         id: CopyId,
         asker: Option<Asker>,
     ) {
         versions.release_on_both(id, asker.clone());
-        self.news.push((versions.ticket(), News::Release(id, asker)));
+        out.send(Lane::Control, CopiesMessage::Release(id.into(), asker.map(Into::into)));
         self.asked.push((id, command));
     }
 

@@ -449,7 +449,7 @@ impl Session {
         copy: CopyId,
         asker: Option<Asker>,
     ) {
-        self.copies.release(&mut parts.versions, command, copy, asker);
+        self.copies.release(&mut parts.versions, &mut parts.out, command, copy, asker);
     }
 
     pub(crate) fn deadline(&self, parts: &Parts) -> Option<Duration> {

@@ -108,7 +108,7 @@ fn writes_abandoned_in_a_pause_too_short_to_separate_do_not_land_late() {
         stale.send(0..2);
         assert!(victim.pause());
         stale.send(2..4);
-        stale.clients.clear();
+        stale.clients.drain(..).for_each(Client::hang_up);
 
         let mut newer = Record::default();
         newer.send(&mut successor, CONTESTED).unwrap();
@@ -131,7 +131,7 @@ fn writes_abandoned_in_a_cut_too_short_to_separate_do_not_land_late() {
         pair.link().cut();
         stale.send(0..4);
         stale.clients.iter_mut().for_each(wait_until_taken);
-        stale.clients.clear();
+        stale.clients.drain(..).for_each(Client::hang_up);
         victim.wait_until("the closed connections are gone", PATIENCE, |it| it["clients"] == 0);
 
         let mut newer = Record::default();
