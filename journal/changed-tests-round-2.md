@@ -312,3 +312,4 @@ Those of seals, forks, write-offs, head starts, debts, `--force` and `revert` we
 `writes_abandoned_in_a_pause_too_short_to_separate` failed once in a whole `make test`, at a load of 60. It dropped its sockets to abandon its writes. But a child process that another
 test is starting holds a copy of every socket until it has run `exec`, so the node can still see the client, and rightly applies its writes. Alone, the test passed 48 of 48 runs under the same load.
 With a thread added that forks, it failed 8 of 8, in the same way. It and its twin for a short cut now shut their sockets down, which no copy can delay. Nothing else in them has changed.
+Somebody else has checked that change, and found the tests as strict. The fork is inferred from those runs, and was not observed in the one that failed.

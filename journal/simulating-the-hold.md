@@ -39,3 +39,19 @@ Seven bugs were planted, and the random schedules caught each, at 7f38fad: `two-
 
 Two nodes with different `access` settings, how the daemon tells one client from another, and the audit log's entries. The hold must pass within 3 s of simulated time in a schedule, and within 10 ms only in a story.
 A connection that has only read has no cache, as far as the oracle is concerned.
+
+## An independent check
+
+Somebody who had not written these checks read them at 327b05c. No check that an acknowledged write is on disk had become weaker. But these excuses are wider than they need be, and **have not been narrowed yet**.
+The first five could hide a stale read, or a write from a stale cache.
+
+| Excuse | What it should require |
+|---|---|
+| A pinned holder reads old data | That it still holds. `lapsed` is never cleared |
+| A node's record of a holder is gone | A disk that is really out. It now drops every client known by address, and skips the first turn after a start |
+| A client known by address lost the hold while away | That no operator had evicted it |
+| `Unfence` drops live holders' caches | An open eviction that is aimed at that node |
+| A fenced client's write makes no holder | That the write began before the fence |
+| A connection that outlived its node's disk is closed | That the connection is older than the `attach` |
+| A holder is evicted unasked at a meeting | Two holders, or a volume that cannot serve |
+| A loss is reported after a disk fault | That fault. One now excuses reports for the rest of the run |

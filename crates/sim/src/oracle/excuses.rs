@@ -19,15 +19,15 @@
 //! | 13 | One version of a block is unreadable, if it was damaged and no sound copy is in reach | No disk can read it | [`Damage`] |
 //! | 14 | A request fails | Each case says why | [`Oracle::excuses`] |
 //! | 15 | A disk cannot be opened after a bit has flipped in the store's own records | Refusing is all that is left where the damage cannot be mended | [`Oracle::may_refuse_to_open`] |
+//! | 16 | A client writes with a stale cache if its node's record of it is gone: the disk was replaced, or was out until the process ended | Nothing is left to know it by | `Cache::is_recorded` |
+//! | 17 | So does one that is known only by its address, and lost the hold while it had no connection | The next mount after a reboot has the same address | `Oracle::check_holders` |
+//! | 18 | A holder is evicted unasked at a meeting, if the other side has written or holds | Its volume cannot serve it, or there would be two holders | [`Oracle::may_evict`] |
+//! | 19 | A write is refused for a holder that has just left | The news is still on the link | `NEWS_TIME` |
+//! | 20 | A loss is reported of writes, or of a new volume, that a failing disk showed and then came back without | A rollback and a crash leave the same bytes | [`Oracle::may_report_a_loss`], [`Oracle::may_seem_emptied`] |
 //!
 //! Two more are let pass although a cleverer pair could avoid them. Neither costs a write, and a client
 //! or `status` is told of each: [`Oracle::may_be_overtaken`] allows more refusals than are needed,
 //! and [`Oracle::has_lost_what_peer_has`] lets a copy stay whole on one disk only.
-//! | 15 | A client writes with a stale cache if its node's record of it is gone: the disk was replaced, or was out until the process ended | Nothing is left to know it by | `Cache::is_recorded` |
-//! | 16 | So does one that is known only by its address, and lost the hold while it had no connection | The next mount after a reboot has the same address | `Oracle::check_holders` |
-//! | 17 | A holder is evicted unasked at a meeting, if the other side has written or holds | Its volume cannot serve it, or there would be two holders | [`Oracle::may_evict`] |
-//! | 18 | A write is refused for a holder that has just left | The news is still on the link | `NEWS_TIME` |
-//! | 19 | A loss is reported of writes, or of a new volume, that a failing disk showed and then came back without | A rollback and a crash leave the same bytes | [`Oracle::may_report_a_loss`], [`Oracle::may_seem_emptied`] |
 //!
 //! There are also two things that cannot be seen from outside. A pair that merges by itself says only
 //! `resyncing`, so until it is connected each node may or may not show the other's writes. And a copy
