@@ -16,9 +16,10 @@ All were on one machine with 32 cores that was busy with other work, with Postgr
 | ecb92b2 | `--seed 3 --rounds 48 --only lost-disk,move` | 48 | 0 | 74,133 | 0 |
 | a0734b4 | none | 200 | 0 | 238,705 | 0 |
 | a0734b4 | `--seed 2 --rounds 160 --only anything,stall,idle-mount,take,move` | 160 | 0 | 112,598 | 0 |
-| **98c04c7** | none | **200** | **0** | **239,532** | **0** |
+| 98c04c7 | none | 200 | 0 | 239,532 | 0 |
+| **327b05c** | none | **200** | **0** | **242,530** | **0** |
 
-The last run had 138 power losses, 114 cuts, 47 kills, 28 hung disks, 18 pauses, 17 restored backups, 17 destroyed disks and 58 resolved divergences.
+The run at 98c04c7 had 138 power losses, 114 cuts, 47 kills, 28 hung disks, 18 pauses, 17 restored backups, 17 destroyed disks and 58 resolved divergences.
 All 200 volumes and 58 whole copies passed fsck and the databases' checks. 47,769 sales were found only in a copy. Another 9,883 were on one disk only when that was destroyed; each such loss was
 reported, and they are not counted as lost. 39 evicted mounts tried to sell, 12 of them through QEMU, and none could.
 

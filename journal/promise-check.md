@@ -40,15 +40,37 @@ Release builds, on a 32-core virtual machine that other work kept at a load of 2
 
 | Run | At | Seed | Result |
 |---|---|---|---|
+| **`make drill`, after the last fixes** | 27bc151 | 1 | **Nothing broken:** 387 rounds, 3,076,798 acknowledged writes, 513 power losses |
+| The same | 327b05c; 4940390 | 1 | Nothing broken: 528 and 515 power losses |
 | `make drill`, 8 pairs, 8 min 18 s | a79a2b7 | 1 | 370 rounds, 2,538,861 acknowledged writes, 520 power losses. Nothing was lost or answered wrongly. **One round broke 41**: see below |
 | The same, 9 minutes | ac4251c | 1 | 369 rounds, 2,056,622 acknowledged writes, 521 power losses. **One round failed**, by the drill's own fault: it asked for `empty` while a copy was held |
 | `--depth 128 --pairs 4 --passes 2 --flaps 8` | cc9a05f | 9 | Nothing broken: 81 rounds, 1,943,671 writes, 88 power losses. 35 faults came at 15,000 writes/s or more |
 | `--auto-merge --pairs 2 --passes 16` | f2c0924 | 5 | Nothing broken, 36 among them: 18 rounds, 59 power losses |
 
-**Open at a79a2b7.** A node with a hung disk was serving through its peer, which lost power and restarted. When they met again, the node closed three
-clients' connections, although the peer had all their writes. The check was not changed, and the run was not repeated.
+**At a79a2b7, and since fixed.** A node with a hung disk was serving through its peer, which lost power and restarted. When they met again, the node closed three
+clients' connections, although the peer had all their writes. The check was not changed. Connections are now closed only if the peer lacks what they may have seen.
 
 Three earlier whole runs, at d2038d0, 33bc655 and 2709daf, failed. The causes are above, or in [the list of changes](changed-tests-round-2.md#the-drill-cratesdrill).
+
+## The simulator, at 327b05c
+
+**The million schedules are not clean.** 12 of 1,000,000 failed, and so did 4 of 100,000 with `--holds`. There was no failure in 100,000 with `--restores`, in 30,000 with `--switches`, or in the 67,575 cases of
+`search --faults 1`. The seeds replay at that commit. The causes are from a first reading of the traces, and none has been confirmed by a fix.
+
+| Seeds | What the oracle says | A first reading |
+|---|---|---|
+| 775972 | An acknowledged write is in no version on the disk | Both disks that had it were rolled back in turn. Its copy is unreadable there, but no loss is reported |
+| 728352 | A node follows a peer that lacks its writes | The peer had promoted a copy that has them, so the oracle may be wrong |
+| 326536, 585703; `--holds` 64705 | A failed disk gives an error, though the peer is in reach | The first two remember only 8 generations, and had just resolved a divergence |
+| 163188, 539701, 613780 | A connection is closed for no reason | In the first two, the peer had just been given a disk |
+| 282675, 741333 | A copy's map lacks one of its own blocks | The first follows a restored backup |
+| 524958 | A copy is made for no reason | The winner missed the end of a `resolve` |
+| 745364 | A loss is reported without cause | Not read |
+| 639853 | 24 blocks are sent for 23 | Not read |
+| `--holds` 50079, 80826, 91068 | A hold outlasts its grace period | The first is on a node that has just woken from a pause |
+
+Seed 117490 fails again since 27bc151. A `release` reaches the peer before it is durable here, so a power loss can bring the copy back as lost, with a false alarm. Sending it only once durable put
+a second `level` in the audit log, and was taken back.
 
 ## Not covered
 
