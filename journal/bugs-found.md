@@ -245,3 +245,9 @@ Those above were in the first design. These were found while the second was bein
 | One bad sector still lost five blocks | `an_unreadable_sector_on_the_source` | The kernel merged the single-block retries. They now go one at a time |
 | A merge's last slices made a commit larger than the ring, which failed the disk | The simulator, with a small ring | They now wait for room like any other |
 | The winner's audit log lacked a `resolve` if the loser lost power just after its switch | The drill, promise 32 | The loser now tells it at the next link |
+| A write through a node that was behind replaced the rest of a sale's block before its copy was made | The simulator, after a rollback | The volume is now set aside before such a write |
+| A write that a dead node had forwarded during a meeting landed on a newer one | The independent check of the oracle, once an excuse was removed | The leader now asks about it too |
+| One passing read error left a hole in the peer's copy for good | The independent check of the changed tests | Lost blocks are asked for again whenever the pair becomes level |
+| Two backups made different copies under one name | The simulator | The second node renames its own |
+| A merge that was cut short left stale marks, so a later merge saw a false overlap | The simulator | Only later writes now count as the loser's |
+| A commit that recovery had dropped as torn came back at the next start | The simulator | Another commit now takes its place before anything is read |

@@ -71,7 +71,7 @@ The choices in this table were weighed by reasoning and by the simulator. Only t
 - **Each meeting sends the whole `changed` bitmap again,** though no data. At 18 million blocks that is 36 MB, and took 0.9 to 2 s on a busy machine.
 - **Writes are slower until the switch.** At 15,000/s the p99 while resyncing went from 3.1 to 4.4 ms, and while diverged from 1.2 ms on one disk to 4.0 ms on two ([docs/benchmark.md](../docs/benchmark.md#figures)).
 - **A target needs room** for its old volume and the replica together. `empty` is the way out.
-- **The code is larger.** `mirror` went from 8,764 lines to about 12,000, by `wc -l`, before the hold was added. Forks, seals, debts and write-offs are gone. Guests, `attach`, `promote`, merges in slices, and the link's own types are new.
+- **The code is larger.** `mirror` went from 8,764 lines to about 12,000, by `wc -l`, before the hold was added, and to 13,798 with it. Forks, seals, debts and write-offs are gone. Guests, `attach`, `promote`, merges in slices, and the link's own types are new.
 - **Stores of format 1 are refused.** They are moved with the old release's `export`.
 
 ## Not built

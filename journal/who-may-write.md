@@ -64,3 +64,13 @@ The price is that a client behind a proxy that forks for each connection has no 
 | Loopback TCP, with the search for the process | 1.7 ms | 15 ms | 55 ms |
 
 A write that arrives within that time may be refused, and many of the script's were. Twenty moves of a mounted ext4 over `nbdfuse`, with no pause between them, had no refusal.
+
+## A wrong guess, and a gap that is left
+
+Letting a connection that had only read take the hold was thought harmless. But a read-only mount on the standby has a cache too. Remounted for writing after the other node had
+written, it corrupted the file system in 2 of 17 rounds of the database drill. Neither rule below was built, and it has not been shown that none could work.
+
+| Rule | Why not |
+|---|---|
+| Refuse a connection that has read a block which the peer has since written | It also refuses a standby that only scanned partitions or verified data |
+| Refuse one that has read more than a partition scan does | A read-only mount may read less than that; this was not measured |

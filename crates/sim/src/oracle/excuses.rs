@@ -1,8 +1,8 @@
-//! Everything that the oracle lets pass, and why no pair of nodes could do better. Each excuse ends
-//! with its cause, or with the version of a block that it is about. "An independent check" in
-//! `journal/simulator.md` says where they are wider than they need be.
+//! Everything that the oracle lets pass, each with its argument. Not all are unavoidable, and a few
+//! last for the rest of a run. "An independent check", in `journal/simulator.md` and in
+//! `journal/simulating-the-hold.md`, says which are only limits of twinvol, or wider than they need be.
 //!
-//! | | What is excused | Why it cannot be avoided | Where |
+//! | | What is excused | The argument | Where |
 //! |---|---|---|---|
 //! | 1 | A write that was not acknowledged may or may not have happened | The fault can come between the disk and the reply | `Version::may_have` |
 //! | 2 | A replaced disk owes only what its backup did. The other disk still owes all that it did | The rest went with the hardware | `Owed` |
