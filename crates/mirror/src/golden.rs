@@ -17,7 +17,13 @@ pub(crate) fn tip(from: u64) -> Tip {
 
 pub(crate) fn generation(from: u64) -> Generation {
     let id = GenerationId { depth: from + 6, random: from + 7 };
-    Generation { id, parents: tip(from), node: Some("a".into()), began_unix_seconds: from + 8 }
+    Generation {
+        id,
+        parents: tip(from),
+        node: Some("a".into()),
+        writer: Some("b".into()),
+        began_unix_seconds: from + 8,
+    }
 }
 
 /// The fixture has a line of hexadecimal for each sample.

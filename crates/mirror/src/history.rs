@@ -49,6 +49,8 @@ pub(crate) struct Generation {
     pub(crate) parents: Tip,
     /// The node that wrote alone in it, unless its writes were mirrored.
     pub(crate) node: Option<String>,
+    /// The node whose clients made its writes, if any did.
+    pub(crate) writer: Option<String>,
     pub(crate) began_unix_seconds: u64,
 }
 
@@ -64,6 +66,15 @@ impl Tip {
 
     pub(crate) fn union(&self, other: &Tip) -> Tip {
         self.stamps().chain(other.stamps()).collect()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// How many writes of this generation it names itself.
+    pub(crate) fn count_of(&self, generation: GenerationId) -> u64 {
+        self.0.get(&generation).copied().unwrap_or(0)
     }
 
     pub(crate) fn newest(&self) -> Option<GenerationId> {
@@ -94,7 +105,7 @@ impl Generation {
     pub(crate) fn is_sound(&self) -> bool {
         self.parents.is_sound()
             && (self.parents.next_depth()..MAX_NUMBER).contains(&self.id.depth)
-            && self.node.as_ref().is_none_or(|node| node.len() < 256)
+            && self.node.iter().chain(&self.writer).all(|node| node.len() < 256)
     }
 }
 
@@ -174,6 +185,11 @@ impl History {
         self.shortened(
             &shared.map(|(last, shared)| Stamp { count: last.count.min(shared), ..last }).collect(),
         )
+    }
+
+    /// The stamps of `part` that `whole` cannot be shown to have.
+    pub(crate) fn lacking(&self, whole: &Tip, part: &Tip) -> Tip {
+        part.stamps().filter(|&stamp| !self.has(whole, stamp)).collect()
     }
 
     /// The same writes, without the stamps that later ones stand for.

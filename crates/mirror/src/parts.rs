@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use twinvol_store::OpenError;
 
 use crate::api::RequestError::{self, Replaced};
-use crate::api::{Asker, ClientId, Effect};
+use crate::api::{Asker, ClientId, Effect, Notice};
 use crate::hold::Hold;
 use crate::out::Out;
 use crate::reader::Reader;
@@ -37,8 +37,8 @@ impl Parts {
     }
 
     /// See [`Hold::evict`].
-    pub(crate) fn evict(&mut self, asked: bool, asker: Option<Asker>) {
-        for client in self.hold.evict(&mut self.versions, asked, asker) {
+    pub(crate) fn evict(&mut self, fences: bool, asker: Option<Asker>) {
+        for client in self.hold.evict(&mut self.versions, fences, asker) {
             self.drop_client(client, RequestError::Fenced);
             self.out.effects.push(Effect::Disconnect(client));
         }
@@ -46,13 +46,16 @@ impl Parts {
 
     /// The volume is being replaced under its clients, who must go before they ask for more.
     pub(crate) fn send_clients_away(&mut self, asker: Option<Asker>) {
-        self.evict(false, asker);
+        self.evict(true, asker);
         self.writes.fail_queued(&mut self.out, Replaced);
         self.reads.fail(&mut self.out, None, Replaced);
         self.out.effects.push(Effect::DisconnectClients);
     }
 
     pub(crate) fn close_clients(&mut self, clients: BTreeSet<ClientId>) {
+        if !clients.is_empty() {
+            self.out.notice(Notice::ClientsClosed { connections: clients.len() });
+        }
         for client in clients {
             self.drop_client(client, Replaced);
             self.out.effects.push(Effect::Disconnect(client));

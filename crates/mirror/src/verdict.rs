@@ -4,7 +4,7 @@
 //! clients are served from. It cannot cost a write: a switch checks for itself what it leaves.
 
 use crate::api::Rule;
-use crate::wire::{DiskState, Hello, Standing};
+use crate::wire::{Claim, DiskState, Fitness, Hello, Standing};
 
 /// As one of the two nodes sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,15 +60,14 @@ pub(crate) fn mismatch(a: &Hello, b: &Hello) -> Option<Rule> {
 /// The node with the better claim leads. Only the first reason is about safety. The writer leads
 /// where it can, so that a cut leaves nothing in flight on the other node alone.
 fn claim_to_lead(node: &Standing, is_first: bool) -> impl Ord {
-    let is_current = !node.is_new && !node.outdated;
-    let can_serve = is_current && node.disk != DiskState::Out;
+    let can_serve = node.fitness == Fitness::Current && node.disk != DiskState::Out;
     (
         node.wrote.is_some(),
         can_serve,
-        !node.is_new,
+        !node.fitness.is_new(),
         node.disk,
         node.has_more,
-        node.holds,
+        node.claim,
         node.has_clients,
         is_first,
     )
@@ -83,8 +82,8 @@ pub(crate) fn judge(ours: &Standing, theirs: &Standing, is_first: bool) -> Verdi
         (true, true) if marks_hold => Rule::BothWrote,
         (true, true) => Rule::OldDiskWrote,
         (false, true) => unreachable!("a node that wrote has the better claim"),
-        (_, false) if leader.is_new => Rule::BothNew,
-        (_, false) if other.is_new => Rule::EmptyDisk,
+        (_, false) if leader.fitness.is_new() => Rule::BothNew,
+        (_, false) if other.fitness.is_new() => Rule::EmptyDisk,
         (_, false) if !marks_hold => Rule::OldDisk,
         (true, false) => Rule::OneWrote,
         (false, false) => Rule::NeitherWrote,
@@ -92,10 +91,15 @@ pub(crate) fn judge(ours: &Standing, theirs: &Standing, is_first: bool) -> Verdi
     let both_wrote = other.wrote.is_some();
     let is_out = |node: &Standing| node.disk == DiskState::Out;
     // Only a disk that has stayed where it was can vouch for a backup, or two backups for each other.
-    let is_unvouched = leader.has_moved && (other.is_new || other.outdated || is_out(other));
-    if leader.is_new && (leader.is_emptied || other.is_emptied) {
+    let is_unvouched = leader.has_moved && (other.fitness != Fitness::Current || is_out(other));
+    // An outdated volume may be one side of a divergence, since an operator then has to look at it.
+    let is_unfit = match both_wrote {
+        true => [leader, other].iter().any(|node| node.fitness < Fitness::Outdated),
+        false => !matches!(leader.fitness, Fitness::New | Fitness::Current),
+    };
+    if leader.fitness.is_new() && [leader, other].iter().any(|it| it.fitness == Fitness::Emptied) {
         Verdict::Refuse(Rule::BothEmptied)
-    } else if is_unvouched || leader.outdated || (both_wrote && other.outdated) {
+    } else if is_unvouched || is_unfit {
         Verdict::Refuse(Rule::NoCurrentSource)
     } else if is_out(leader) || (both_wrote && is_out(other)) {
         Verdict::Apart(rule)
@@ -112,34 +116,32 @@ pub(crate) fn judge(ours: &Standing, theirs: &Standing, is_first: bool) -> Verdi
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FollowersHold {
     None,
-    /// The leader has no write that its holder does not know of.
+    /// The leader has no write that its holder does not know of, and no better claim.
     Kept,
     /// The leader's own clients have written. The holder keeps the old volume, which does not switch
     /// until it leaves.
     Pinned,
-    /// The same, but the old volume cannot serve it, or the follower's record of it may be out of date.
     Lost,
 }
 
 pub(crate) fn followers_hold(leader: &Standing, follower: &Standing) -> FollowersHold {
-    let is_superseded = leader.wrote.is_some() && leader.wrote_last;
-    let may_be_stale = leader.wrote.is_some() && leader.handed_over && follower.hold_is_recovered;
-    let can_serve = !is_old(follower, leader) && follower.disk != DiskState::Out;
-    if !follower.holds || leader.evicts {
-        FollowersHold::None
-    } else if is_superseded && can_serve {
-        FollowersHold::Pinned
-    } else if is_superseded || may_be_stale || (leader.holds && !follower.evicts) {
-        FollowersHold::Lost
-    } else {
-        FollowersHold::Kept
+    let leaders = if follower.evicts { Claim::None } else { leader.claim };
+    let can_serve = follower.fitness == Fitness::Current
+        && !is_old(follower, leader)
+        && follower.disk != DiskState::Out;
+    match follower.claim {
+        Claim::None => FollowersHold::None,
+        _ if leader.evicts => FollowersHold::None,
+        Claim::Writing if follower.is_superseded && can_serve => FollowersHold::Pinned,
+        claim if !follower.is_superseded && claim > leaders => FollowersHold::Kept,
+        _ => FollowersHold::Lost,
     }
 }
 
 /// Whether the follower's disk lacks writes that it once had. The leader's marks then count from a
 /// version that it no longer has.
 pub(crate) fn is_old(follower: &Standing, leader: &Standing) -> bool {
-    follower.outdated || leader.saw_more || (follower.has_moved && leader.has_more)
+    leader.saw_more || (follower.has_moved && leader.has_more)
 }
 
 /// For the feed from `source` to `target`. A new replica starts from the target's volume.

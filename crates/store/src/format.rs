@@ -18,7 +18,7 @@ use crate::disk::{File, Op};
 use crate::{BLOCK_BYTES, VersionId, offset_of};
 
 /// Covers the frames, the records and the owner's notes.
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 pub(crate) const RING_START: u32 = 2;
 pub(crate) const SUPERBLOCK_SEED: u64 = 0;
 const MAGIC: [u8; 4] = *b"twnV";

@@ -260,6 +260,9 @@ impl Store {
         offset_of(self.slots.used)
     }
 
+    /// What the files have room for without growing.
+    pub fn spare_bytes(&self) -> u64 { offset_of(self.slots.available()) }
+
     pub fn totals(&self) -> Totals {
         let Io { syncs, written_bytes, .. } = self.io;
         Totals { syncs, written_bytes, snapshots: self.checkpoints.snapshots_made }

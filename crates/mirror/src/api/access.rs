@@ -13,7 +13,7 @@ pub enum Access {
     /// Shared, until the volume is seen to hold something that only one host may use.
     #[default]
     Auto,
-    /// While linked, only the node with a writing client takes writes.
+    /// While linked, only one node at a time has clients that may write.
     Exclusive,
 }
 
@@ -34,6 +34,8 @@ pub struct Client {
     pub key: String,
     /// The key names one process. Otherwise it is an address, which a later client may have too.
     pub is_process: bool,
+    /// It is on this machine, and so does not outlast the boot.
+    pub is_local: bool,
     /// For people.
     pub name: String,
 }
@@ -45,16 +47,46 @@ pub struct ClientInfo {
     pub name: String,
     /// None if it has gone without a clean disconnect, and keeps the hold for the grace period.
     pub connections: u32,
-    /// It has written to an exclusive volume, and so its node holds that.
+    /// It has an exclusive volume open for writing, and so its node holds that.
     pub holds: bool,
 }
 
-/// Writes that the peer had, that this node never got, and that went with the peer's disk.
+/// Why a client may not open an exclusive volume for writing. Each message ends with the next step.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denial {
+    #[error(
+        "{client} on node {node} holds this exclusive volume; unmount and disconnect it there, run \
+         `twinvol hold --take` here, or open the read-only export, whose name ends in .ro"
+    )]
+    Held { node: String, client: String },
+    #[error(
+        "this client has lost the hold, and its cache may be stale; once it has unmounted or \
+         restarted, run `twinvol hold --unfence`"
+    )]
+    Fenced,
+    #[error(
+        "this node is catching up, and {missing_blocks} block(s) have yet to arrive; use the other \
+         node, or wait until `twinvol status` says connected"
+    )]
+    Behind { missing_blocks: u64 },
+    #[error(
+        "this node's disk is empty, old or out of service, and the other node cannot stand in for \
+         it; see `twinvol status`"
+    )]
+    NoData,
+    #[error(
+        "the two nodes have yet to agree on who may write; see `twinvol status`, and try again"
+    )]
+    Undecided,
+}
+
+/// Acknowledged writes that are in no whole version on either disk any more.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
+    /// The node whose disk had them.
     pub node: String,
-    /// At most this many. `None` if this node was down, and so cannot know whether there were any.
+    /// At most this many. `None` if nobody had counted them.
     pub blocks: Option<u64>,
-    /// When this node last saw the peer with them, or else found its disk gone.
+    /// When the loss was found.
     pub seen_unix_seconds: u64,
 }

@@ -98,7 +98,7 @@ pub enum Act {
         copy: String,
         copy_blocks: u64,
     },
-    /// A doubt copy reached the end of its lifetime.
+    /// Only in old logs: doubt copies used to have a lifetime.
     Expired {
         copy: String,
         copy_blocks: u64,
@@ -153,6 +153,10 @@ pub enum Act {
         node: String,
         blocks: Option<u64>,
     },
+    /// For lack of space. The peer's volume had every write in it.
+    ReplicaGivenUp {
+        blocks: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +187,19 @@ impl Act {
             )
     }
 
+    /// What it changes is in the memo, so it takes effect even while the disk is out.
+    pub(crate) fn changes_memo(&self) -> bool {
+        matches!(
+            self,
+            Act::Accept { .. }
+                | Act::Exclusive { .. }
+                | Act::Evict { .. }
+                | Act::Unfence { .. }
+                | Act::Loss { .. }
+                | Act::AcceptLoss { .. }
+        )
+    }
+
     /// It bears on whose writes survive. The others come with every flap of the link.
     pub fn is_grave(&self) -> bool {
         match self {
@@ -195,6 +212,7 @@ impl Act {
             | Act::Release { .. }
             | Act::Expired { .. }
             | Act::GivenUp { .. }
+            | Act::ReplicaGivenUp { .. }
             | Act::Exclusive { .. }
             | Act::Evict { .. }
             | Act::Unfence { .. }

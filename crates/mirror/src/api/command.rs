@@ -22,6 +22,8 @@ pub enum Command {
     Resolve(Resolution),
     /// The same, but refused unless this is still the divergence that the operator looked at.
     ResolveExactly(Resolution, DivergenceId),
+    /// Takes back a `Resolve` that is still waiting, whichever node it was given to.
+    Withdraw,
     /// Answered once both nodes have dropped the copy. A doubt copy is on one node only.
     Release(CopyId),
     /// Compares the two nodes' contents, repairing damaged blocks on the way. Needs a level pair.
@@ -34,7 +36,7 @@ pub enum Command {
         force: bool,
     },
     /// Accepts, on the record, whatever this node knows to be lost or out of reach. An outdated node
-    /// then serves what it has, and disconnects its clients.
+    /// then serves what it has, or if its disk is out, what the peer has. It disconnects its clients.
     Accept,
     /// Takes the hold from one side's clients, disconnects them and fences them. If the peer cannot be
     /// reached, it is answered once this node has recorded it, and the peer hears at the next meeting.

@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::access::Access;
 
+/// Each call draws afresh from the system. A generator in memory would repeat its IDs on a machine
+/// that is restored together with its memory.
+pub type Entropy = Box<dyn FnMut() -> u64 + Send>;
+
 /// Fixed when the store is created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -26,8 +30,8 @@ pub struct Config {
     pub access: Access,
     /// How long a client that has gone without a clean disconnect keeps the hold.
     pub hold_grace: Duration,
-    /// The driver knows that this node has had a volume, though its store may be a new one.
-    pub had_volume: bool,
+    /// Names this boot of the machine, which no local client outlasts.
+    pub boot: String,
     /// Merge a divergence without an operator if nothing overlaps. Both nodes must agree.
     pub auto_merge: bool,
     /// Keep deeds for an audit log. The driver must then take them: see `Node::take_deeds`.
@@ -41,9 +45,8 @@ pub struct Config {
     /// The most generations that a node remembers. A flap with writes costs up to three. A backup
     /// from before the oldest can no longer be proved to be one, so an operator decides.
     pub history_generations: usize,
-    /// A doubt copy is dropped, on the record, once it is this old.
-    pub doubt_copy_lifetime: Duration,
-    /// The wall clock when `now` was zero. It is shown to people, and ages doubt copies.
+
+    /// The wall clock when `now` was zero. It is only shown to people.
     pub unix_time_at_zero: Duration,
     /// Stands for the very files that hold the store: a copy of them has another, and a reboot
     /// does not change it. `None` if the driver cannot tell.
@@ -59,7 +62,7 @@ impl Default for Config {
             peer_search: Duration::from_secs(2),
             access: Access::Auto,
             hold_grace: Duration::from_secs(30),
-            had_volume: false,
+            boot: String::new(),
             auto_merge: false,
             audited: false,
             // A full 4 TiB in seven weeks. Twice this takes an idle node past 0.5% of a core.
@@ -67,7 +70,7 @@ impl Default for Config {
             resync_batch_blocks: 64,
             slice_blocks: 16 << 10,
             history_generations: 4096,
-            doubt_copy_lifetime: Duration::from_secs(30 * 24 * 3600),
+
             unix_time_at_zero: Duration::ZERO,
             home: None,
             store: twinvol_store::Tuning::default(),

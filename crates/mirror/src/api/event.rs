@@ -7,7 +7,7 @@ use twinvol_store::disk::{Op, OpId, Outcome};
 
 use twinvol_store::BLOCK_BYTES;
 
-use super::access::Client;
+use super::access::{Client, Denial};
 use super::asker::Asker;
 use super::command::{Answer, Command};
 use super::ids::Export;
@@ -56,23 +56,33 @@ pub enum Event {
         command: Command,
         asker: Box<Asker>,
     },
-    /// A connection has opened the volume, not a copy. This comes before its first request.
-    ClientCame {
+    /// A connection asks to open the volume, not a copy. Unless it leaves first, it gets one
+    /// [`Effect::Opened`] within ten seconds, and it makes no request before that.
+    Opening {
         client: ClientId,
         who: Box<Client>,
+        writable: bool,
     },
     /// That connection is closed, by either end. `cleanly`: the client said that it had finished.
     ClientLeft {
         client: ClientId,
         cleanly: bool,
     },
-    /// The client with this key has left, and can never come back, so it needs no grace period.
+    /// One of [`Node::absent_processes`](crate::Node::absent_processes) is dead.
     ClientEnded {
         key: String,
     },
     Disk {
         id: OpId,
         outcome: Outcome,
+    },
+    /// That [`Effect::SaveMemo`] is durable.
+    MemoSaved(u64),
+    /// What is free on the store's file system, and how much a fetch must leave for this node's own
+    /// writes. Until the first of these, every fetch is taken to fit.
+    Space {
+        available_bytes: u64,
+        reserve_bytes: u64,
     },
     /// An authenticated connection to the peer is ready. There is one at a time: the driver
     /// offers it only while [`Node::wants_link`](crate::Node::wants_link).
@@ -101,6 +111,16 @@ pub enum Effect {
     Disk {
         id: OpId,
         op: Op,
+    },
+    Opened {
+        client: ClientId,
+        result: Result<(), Denial>,
+    },
+    /// Keep these bytes for [`Node::open`](crate::Node::open), apart from the store's disk. A later
+    /// one may take the place of one that has not begun.
+    SaveMemo {
+        number: u64,
+        bytes: Bytes,
     },
     /// Messages of one lane arrive in order. One may overtake those of a *later* lane.
     Send {

@@ -15,13 +15,13 @@ mod resolution;
 mod rule;
 mod share;
 
-pub use self::access::{Access, Client, ClientInfo, Loss};
+pub use self::access::{Access, Client, ClientInfo, Denial, Loss};
 pub use self::act::{Act, Anchor, Deed, Means, Outcome, Witness};
 pub use self::asker::Asker;
 pub(crate) use self::asker::plain;
 pub use self::command::*;
 pub use self::comparison::{Comparison, Preview, Side};
-pub use self::config::{Config, Identity};
+pub use self::config::{Config, Entropy, Identity};
 pub use self::event::*;
 pub use self::ids::{CopyId, DivergenceId, Export};
 pub use self::notice::{LinkLoss, Notice};

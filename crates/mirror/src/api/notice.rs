@@ -47,6 +47,10 @@ pub enum Notice {
     },
     /// The peer wrote while a client here held the volume. The switch waits until that client leaves.
     SwitchWaits,
+    /// They had read newer data through the peer than this node can now serve.
+    ClientsClosed {
+        connections: usize,
+    },
     /// Its grace period has ended.
     HoldLapsed {
         client: String,
@@ -76,9 +80,12 @@ pub enum Notice {
     SurroundingsGivenUp {
         id: String,
     },
-    DoubtCopyExpired {
-        id: String,
+    /// A write would have failed for lack of room, so the peer's writes are on its disk only again.
+    ReplicaGivenUp {
+        blocks: u64,
     },
+    /// See [`Problem::MemoLate`](crate::Problem::MemoLate).
+    MemoLate,
     Damaged {
         block: u32,
         repaired: bool,

@@ -27,7 +27,7 @@ pub enum State {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Freshness {
-    /// The peer is there, and is not ahead. Both sides of a divergence are current.
+    /// The peer is there, and is not ahead.
     Current,
     /// The peer has, or had, all of this volume's writes and more.
     Behind,
@@ -98,10 +98,11 @@ pub struct Status {
     pub doubt_blocks: u64,
     /// What this node has yet to fetch, of the peer's volume and of copies.
     pub missing_blocks: u64,
-    /// Blocks of this node's volume that are on this disk only. Without a link it is an upper bound.
+    /// Blocks of this node's volume and copies that are on this disk only. Without a link it is an
+    /// upper bound.
     #[serde(default)]
     pub unmirrored_blocks: u64,
-    /// Blocks of the peer's volume that are on the peer's disk only, as far as this node knows.
+    /// The same for the peer's disk, as far as this node knows.
     #[serde(default)]
     pub peer_unmirrored_blocks: u64,
     /// Blocks of the volume that neither disk could read. Writing them again mends them.
@@ -145,6 +146,10 @@ pub enum Problem {
     /// This node was down while its peer may have written, and has not met it since.
     WasDown,
     SwitchWaits,
+    /// The node has gone on without its memo, and would not know what went with its disk now.
+    MemoLate,
+    /// The next mount from the same address, or with the same certificate, would be refused too.
+    ClientFenced,
 }
 
 /// Since this node started.
@@ -191,14 +196,19 @@ pub struct CopyInfo {
     pub partial: bool,
     /// It is this node's replica of the peer, and is listed only while nothing feeds it.
     pub replica: bool,
+    /// This node has it, and the other is not known to.
+    pub on_one_disk: bool,
 }
 
-/// Blocks that were in flight when mirroring ended, and that a switch then replaced. The peer had
-/// kept running and never had them, so they were never acknowledged. It is on this node only.
+/// Blocks that were in flight when mirroring ended, and that a switch then replaced. Neither disk shows
+/// that they were acknowledged. It is on this node only, and stays until it is released.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DoubtCopyInfo {
     /// It is read like the divergence copy of this name.
     pub id: String,
+    /// Whose volume had them.
+    #[serde(default)]
+    pub node: String,
     pub blocks: u64,
     pub created_unix_seconds: u64,
 }

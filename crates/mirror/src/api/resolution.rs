@@ -108,4 +108,6 @@ pub enum Refusal {
          linked and has every write in it; see `twinvol status` and `twinvol copies`"
     )]
     CannotEmpty,
+    #[error("an operator has withdrawn the decision, and the pair is still diverged")]
+    Withdrawn,
 }

@@ -46,12 +46,20 @@ impl Node {
             _ if command.is_decision() && !self.parts.versions.outbox().takes_decisions() => {
                 return Err(Refusal::AuditBacklog);
             }
-            _ if self.disk.is_out() => return Err(Refusal::NotServing),
+
             Command::Evict(whose) => self.evict(id, whose, asker),
             Command::Unfence => {
                 self.parts.hold.unfence(&mut self.parts.versions, asker);
-                self.answer_when_durable(id, Answer::Done);
+                self.answer_when_noted(id);
             }
+            Command::Accept => self.accept(id, asker)?,
+            _ if self.disk.is_out() => return Err(Refusal::NotServing),
+            Command::Withdraw => match &mut self.phase {
+                Phase::Session(session) if session.is_diverged() => {
+                    session.withdraw(&mut self.parts, id)
+                }
+                _ => return self.diverged().map(|_| None),
+            },
             Command::Compare => self.diverged()?.compare(id),
             Command::Resolve(resolution) => self.resolve(id, resolution, None, asker)?,
             Command::ResolveExactly(resolution, shown) => {
@@ -74,7 +82,6 @@ impl Node {
             },
             Command::Release(copy) => self.release(id, copy, asker)?,
             Command::Promote { copy, force } => self.promote(id, copy, force, asker)?,
-            Command::Accept => self.accept(id, asker)?,
             Command::Empty => self.empty(id, asker)?,
             Command::Freeze => self.freeze(id)?,
         }
@@ -83,6 +90,11 @@ impl Node {
 
     fn answer_when_durable(&mut self, id: CommandId, answer: Answer) {
         self.deferred.push((self.parts.versions.ticket(), id, answer));
+    }
+
+    fn answer_when_noted(&mut self, id: CommandId) {
+        self.parts.versions.await_memo();
+        self.noting.push(id);
     }
 
     fn diverged(&mut self) -> Result<&mut Session, Refusal> {
@@ -186,33 +198,57 @@ impl Node {
         self.parts.versions.may_promote(copy, force)?;
         self.start_afresh(asker.clone());
         let copy = self.parts.versions.promote(copy, force, asker);
-        self.parts.hold.replaced_here(&mut self.parts.versions);
+
         self.memory.peer_missing_blocks = None;
         self.answer_when_durable(id, Answer::Promoted { copy });
         Ok(())
     }
 
     fn accept(&mut self, id: CommandId, asker: Option<Asker>) -> Result<(), Refusal> {
-        let (versions, follows) =
-            (&self.parts.versions, self.phase.session().is_some_and(Session::follows));
-        let is_suspect = (versions.is_suspect() || versions.is_emptied()) && !follows;
-        let is_gone = self.writes_out_of_reach().is_some();
-        if !(is_suspect || is_gone || self.was_down() || !versions.ledger().losses.is_empty()) {
-            return Err(if follows && versions.is_suspect() {
-                Refusal::PeerReachable
-            } else {
-                Refusal::NotOutdated
+        let (versions, session, is_out) =
+            (&self.parts.versions, self.phase.session(), self.disk.is_out());
+        let follows = session.is_some_and(Session::follows);
+        let is_suspect = (versions.is_suspect() || versions.is_emptied()) && !follows && !is_out;
+        let stand_in =
+            session.filter(|it| is_out && it.peer_has_disk() && it.met().ours.wrote.is_some());
+        let stand_in = stand_in.map(|session| session.met().peers_tip.clone());
+        let (is_gone, was_down) =
+            (!is_out && self.writes_out_of_reach().is_some(), !is_out && self.was_down());
+        if !(is_suspect
+            || is_gone
+            || was_down
+            || stand_in.is_some()
+            || versions.losses().next().is_some())
+        {
+            return Err(match follows && versions.is_suspect() {
+                true => Refusal::PeerReachable,
+                false if is_out => Refusal::NotServing,
+                false => Refusal::NotOutdated,
             });
         }
-        if is_suspect {
+        if is_suspect || stand_in.is_some() {
             self.start_afresh(asker.clone());
         }
-        if is_suspect || self.was_down() {
+        if is_gone {
+            self.parts.versions.give_up_on_peer();
+        }
+        if let Some(peers_tip) = stand_in {
+            self.parts.versions.give_up_on_disk(&peers_tip);
+            self.look_for_peer();
+        } else if is_suspect || was_down {
             self.parts.versions.accept(asker.clone());
             self.memory.is_accepted = true;
         }
-        self.parts.versions.accept_losses(asker, is_gone);
-        self.answer_when_durable(id, Answer::Done);
+        let Parts { versions, out, .. } = &mut self.parts;
+        versions.accept_losses(asker);
+        if self.phase.session().is_some() {
+            out.send(Lane::Control, Message::WrittenOff(versions.written_off().to_vec()));
+        }
+        if is_out {
+            self.answer_when_noted(id)
+        } else {
+            self.answer_when_durable(id, Answer::Done)
+        }
         Ok(())
     }
 
@@ -220,7 +256,7 @@ impl Node {
         let parts = &mut self.parts;
         if whose == Whose::Own {
             parts.evict(true, asker);
-            return self.answer_when_durable(id, Answer::Done);
+            return self.answer_when_noted(id);
         }
         let holders =
             self.phase.session().into_iter().flat_map(Session::peers_clients).filter(|it| it.holds);
@@ -235,7 +271,7 @@ impl Node {
             _ => {
                 // Our standing may have gone out without it.
                 self.lose_link(LinkLoss::MeetAgain);
-                self.answer_when_durable(id, Answer::Done);
+                self.answer_when_noted(id);
             }
         }
     }
@@ -275,12 +311,17 @@ impl Node {
                 if versions.is_durable(ticket) { Ok(answer) } else { Err(Refusal::NotServing) },
             );
         }
+        if versions.is_noted() {
+            self.noting.drain(..).for_each(|id| out.answer(id, Ok(Answer::Done)));
+        }
         if self.stopping.is_none() || !writes.is_idle() || !reads.is_idle() {
             return;
         }
         self.lose_link(LinkLoss::Stopping);
-        let is_at_rest =
-            has_failed || self.disk == DiskHealth::Blocked || self.parts.versions.is_at_rest();
+        self.parts.versions.flush_memo();
+        let (versions, is_stuck) =
+            (&self.parts.versions, has_failed || self.disk == DiskHealth::Blocked);
+        let is_at_rest = if is_stuck { versions.memo_is_at_rest() } else { versions.is_at_rest() };
         if let Some(commands) = self.stopping.as_mut().filter(|it| is_at_rest && !it.is_empty()) {
             self.parts.versions.audit(Act::Stop {});
             commands.drain(..).for_each(|id| self.parts.out.answer(id, Ok(Answer::Done)));

@@ -8,6 +8,7 @@ mod clients;
 mod commands;
 mod disk;
 mod link;
+mod openings;
 mod state;
 mod status;
 mod turn;

@@ -76,7 +76,7 @@ impl Node {
             (Freshness::Current, "the other node is linked, and is not ahead")
         } else if versions.ledger().empty {
             (Freshness::Behind, "this disk is empty")
-        } else if versions.ledger().outdated {
+        } else if versions.is_outdated() {
             (Freshness::Behind, "this disk lacks writes that this node once had or acknowledged")
         } else if is_behind {
             (Freshness::Behind, "the other node has writes that this volume lacks")
@@ -108,10 +108,18 @@ impl Node {
         }
     }
 
-    fn unmirrored_blocks(&self) -> u64 {
+    pub(super) fn unmirrored_in_volume(&self) -> u64 {
         let (versions, session) = (&self.parts.versions, self.phase.session());
         match session {
             Some(session) if session.follows() => 0,
+            // The marks say nothing of what an empty or an old disk lacks.
+            Some(session)
+                if session.peer_missing_blocks().is_none()
+                    && !session.met().ours.changed_covers_volume
+                    && session.peer_has_disk() =>
+            {
+                versions.store().used_bytes() / crate::BLOCK_BYTES as u64
+            }
             _ => session.and_then(Session::peer_missing_blocks).unwrap_or_else(|| {
                 let (unsent, changed) = (versions.set(Set::Unsent).len(), versions.changed().len());
                 self.memory
@@ -132,6 +140,9 @@ impl Node {
             versions.history().line(versions.tip()).take(SHOWN_GENERATIONS).map(describe).collect();
         history.reverse();
         let (hold, (freshness, freshness_reason)) = (&self.parts.hold, self.freshness());
+        let copies = self.copies();
+        let on_one_disk =
+            copies.iter().filter(|it| it.on_one_disk).map(|it| it.changed_blocks.max(1));
         let mut client_list = hold.describe(&ledger.identity.node);
         client_list.extend(session.into_iter().flat_map(Session::peers_clients).cloned());
         let mut holders: Vec<_> =
@@ -152,12 +163,12 @@ impl Node {
             access_setting: hold.access(),
             access_reason: hold.reason(versions.config().auto_merge),
             holders,
-            fenced: hold.saved().fenced.iter().map(|client| client.name.clone()).collect(),
+            fenced: hold.fenced().map(|client| client.name.clone()).collect(),
             switch_waits: session.is_some_and(|session| session.is_pinned(&self.parts)),
             freshness,
             freshness_reason,
             last_current_unix_seconds: self.memory.last_current_unix_seconds,
-            losses: ledger.losses.clone(),
+            losses: versions.losses().cloned().collect(),
             serving_through_peer: session.is_some_and(Session::serves_through_peer),
             outdated: versions.is_suspect() && !ledger.empty,
             changed_blocks,
@@ -166,8 +177,10 @@ impl Node {
                 .filter(|_| changed_blocks > 0),
             doubt_blocks,
             missing_blocks: missing + versions.missing_in_copies(),
-            unmirrored_blocks: self.unmirrored_blocks(),
-            peer_unmirrored_blocks: missing,
+            unmirrored_blocks: on_one_disk.fold(self.unmirrored_in_volume(), u64::saturating_add),
+            peer_unmirrored_blocks: missing
+                .max(versions.expected().and_then(|it| it.blocks).unwrap_or(0))
+                + versions.missing_in_copies(),
             lost_blocks: versions.set(Set::Lost(versions.volume())).len(),
             doubt_copies: self.doubt_copies(),
             resync_total_blocks: total,
@@ -211,7 +224,7 @@ impl Node {
                     "the disk is too full to record anything; make room on it, and the node rejoins"
                 }
                 DiskHealth::TooFullToMirror => {
-                    "the disk is full, so it takes none of the other node's writes; make room on it, \
+                    "the disk has no room for the other node's writes, so it takes none; make room on it, \
                      release a divergence copy, or see `twinvol empty`"
                 }
                 _ => "the disk is full; make room on it, or release a divergence copy",
@@ -219,13 +232,13 @@ impl Node {
         );
         report(
             Problem::OldDisk,
-            versions.ledger().outdated && self.parts.out.link.is_none(),
+            versions.is_outdated() && self.parts.out.link.is_none(),
             "this disk lacks acknowledged writes, and serves nothing until it has caught up; restore \
              the link, or if the other node is gone for good, run `twinvol accept`",
         );
         report(
             Problem::OldDisk,
-            versions.has_moved() && !versions.ledger().outdated && self.parts.out.link.is_none(),
+            versions.has_moved() && !versions.is_outdated() && self.parts.out.link.is_none(),
             "this node's files are copies, and may be an old backup, so it serves nothing until it has met \
              the other node; restore the link, or if that node is gone for good, run `twinvol accept`",
         );
@@ -235,13 +248,13 @@ impl Node {
             "this node was down, and the other may have written meanwhile; restore the link, or if that node \
              is gone for good, save its disk and run `twinvol accept`",
         );
-        for Loss { node, blocks, .. } in &versions.ledger().losses {
+        for Loss { node, blocks, .. } in versions.losses() {
             let what = match blocks {
                 Some(blocks) => format!(
-                    "{node} had up to {blocks} block(s) that never reached this node, and its disk no longer has them"
+                    "{node} had up to {blocks} block(s) that were whole on its disk only, and no disk has them now"
                 ),
                 None => format!(
-                    "{node}'s disk was replaced, and may have had writes from while this node was down"
+                    "{node}'s disk was replaced or restored, and may have had writes that no disk has now"
                 ),
             };
             let sentence = format!("{what}; bring that disk back, or run `twinvol accept`");
@@ -266,6 +279,18 @@ impl Node {
             "this node wrote while a client of the other held the volume, so the resync cannot end until that \
              client leaves; send it away with `twinvol hold --take`",
         );
+        report(
+            Problem::MemoLate,
+            versions.memo_is_late(),
+            "this node cannot save its memo in time, so it might not know what went with its data disk; check the disk of its directory",
+        );
+        for client in self.parts.hold.fenced().filter(|client| !client.is_process) {
+            let sentence = format!(
+                "{} has lost the hold, and the next mount from there would be refused too; once it has unmounted or restarted, run `twinvol hold --unfence`",
+                client.name
+            );
+            report(Problem::ClientFenced, true, &sentence);
+        }
         let peers_disk = session.map(|session| session.met().theirs.disk);
         report(
             Problem::PeerDiskFull,

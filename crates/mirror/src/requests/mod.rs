@@ -12,4 +12,4 @@ mod writes;
 
 pub(crate) use self::origin::{Caller, Origin};
 pub(crate) use self::reads::{Read, Reads, Source, Wants};
-pub(crate) use self::writes::{Route, Writes};
+pub(crate) use self::writes::{NoRoom, Route, Writes};

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::api::{Answer, ClientId, CommandId, Effect, Lane, Reply, RequestError, RequestId};
+use crate::history::Tip;
 use crate::out::Out;
 use crate::wire::ClientMessage;
 
@@ -63,15 +64,19 @@ impl Origin {
         }
     }
 
-    pub(super) fn reply_to_write(self, out: &mut Out, result: Result<(), RequestError>) {
+    /// The peer is told the stamp of a write that was made alone for it.
+    pub(super) fn reply_to_write(self, out: &mut Out, result: Result<Tip, RequestError>) {
         match self {
             Origin::Client(Caller { id, .. }) => {
                 out.counters.client_writes_total += u64::from(result.is_ok());
-                out.effects.push(Effect::Reply { id, result: result.map(|()| Reply::Done) });
+                out.effects.push(Effect::Reply { id, result: result.map(|_| Reply::Done) });
             }
             Origin::Peer(token) => out.send(
                 Lane::Writes,
-                ClientMessage::Written { token, result: result.map_err(Into::into) },
+                ClientMessage::Written {
+                    token,
+                    result: result.map(|it| (&it).into()).map_err(Into::into),
+                },
             ),
             Origin::Operator(_) => unreachable!("operators only read"),
         }

@@ -56,7 +56,12 @@ impl Receiver {
 
     /// Sends one slice of a claim and takes in one batch, so that clients get their turn before the
     /// next.
-    pub(crate) fn poll(&mut self, versions: &mut Versions, out: &mut Out) -> Result<(), LinkLoss> {
+    pub(crate) fn poll(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        is_diverged: bool,
+    ) -> Result<(), LinkLoss> {
         if let Some((target, left)) = self.unclaimed.front_mut() {
             let (target, blocks, is_last) =
                 (*target, left.take_front(versions.config().slice_blocks), left.is_empty());
@@ -68,7 +73,7 @@ impl Receiver {
         if let Some(next) = self.batches.front_mut() {
             let to = fillable(versions, next.target);
             next.data.retain(|&(block, _)| is_missing(versions, to, block));
-            match versions.room(next.data.len() + next.lost.len()) {
+            match versions.room_to_fetch(next.data.len() + next.lost.len(), is_diverged) {
                 Room::Yes => {
                     self.take_in(versions, to);
                     out.goes_on |= !self.batches.is_empty();

@@ -191,10 +191,12 @@ impl Copies {
             .copies()
             .iter()
             .filter(|it| it.missing_blocks(versions.contents()) > 0);
-        let lacking: Vec<_> =
-            lacking.map(|copy| (copy.listing.id, copy.version.is_some())).collect();
-        for (copy, is_surveyed) in lacking {
-            if is_surveyed && self.claimed.insert(copy) {
+        let lacking: Vec<_> = lacking
+            .map(|it| (it.listing.id, it.version.is_some(), it.missing_blocks(versions.contents())))
+            .collect();
+        for (copy, is_surveyed, blocks) in lacking {
+            if is_surveyed && !self.claimed.contains(&copy) && versions.fits(blocks, true) {
+                self.claimed.insert(copy);
                 receiver.claim(versions, Target::Copy(copy.into()));
                 out.goes_on = true;
             } else if !is_surveyed && self.wanted.is_none() {

@@ -70,6 +70,8 @@ pub(super) struct Decisions {
     /// On the second node: the command that the first has yet to answer.
     pub(super) proposed: Option<CommandId>,
     pub(super) current: Option<Decision>,
+    /// Commands to take it back, until it has ended one way or the other.
+    pub(super) withdrawals: Vec<CommandId>,
     /// How many have begun on this link.
     pub(super) begun: u64,
     /// An automatic merge found blocks that both sides wrote. More writes cannot mend that.
@@ -118,7 +120,8 @@ impl Decisions {
 
     pub(super) fn end(mut self, versions: &mut Versions, out: &mut Out) {
         self.abandon(versions, out, Some(Refusal::Interrupted));
-        let commands = self.asked.into_iter().map(|(id, _)| id).chain(self.proposed);
+        let commands =
+            self.asked.into_iter().map(|(id, _)| id).chain(self.proposed).chain(self.withdrawals);
         commands.for_each(|id| out.answer(id, Err(Refusal::Interrupted)));
     }
 }

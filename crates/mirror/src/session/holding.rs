@@ -1,63 +1,92 @@
-//! The hold, between two linked nodes.
+//! The hold, between two linked nodes that serve one volume.
+//!
+//! The leader has it unless it has *granted* it to the follower. The follower claims it for an opening,
+//! and gives it back once it has no holder, and none of its writes is under way. All of that goes in
+//! the lane of the writes, so the leader never sees a write before or after its grant.
 
 use std::collections::VecDeque;
 
-use twinvol_store::Ticket;
-
-use crate::api::{Answer, Asker, ClientInfo, CommandId, Lane, Notice, Refusal};
+use super::state::Session;
+use crate::api::{Answer, Asker, ClientInfo, CommandId, Denial, Lane, LinkLoss, Notice, Refusal};
 use crate::meeting::Met;
 use crate::out::Out;
 use crate::parts::Parts;
 use crate::verdict::{FollowersHold, Verdict, followers_hold};
-use crate::wire::HoldMessage;
+use crate::wire::{Claim, HoldMessage, require};
+
+/// The follower's right to the hold, as either node last knew.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Grant {
+    #[default]
+    None,
+    /// On the follower: an opening needs it.
+    Wanted,
+    Claimed,
+    Granted,
+}
 
 #[derive(Default)]
 pub(super) struct Holding {
+    grant: Grant,
     /// This node follows, but its holder has a cache of the old volume, and keeps that.
     pinned: bool,
     /// As the peer last said.
     peer_holds: bool,
     peers_clients: Vec<ClientInfo>,
-    /// What the peer has been told: the revision, and whether this node claims the hold.
-    told: Option<(u64, bool)>,
-    /// What the peer has found on the volume, and the last write that we had forwarded by then. That
-    /// news may have overtaken earlier writes, which must not take the hold.
-    layout: Option<(String, u64)>,
-    /// The peer has asked for so many evictions, which are durable at this commit.
-    evicting: Option<(usize, Ticket)>,
+    /// The revision that the peer has been told of.
+    told: Option<u64>,
+    /// The peer has asked for so many evictions, which have yet to be confirmed.
+    evicting: usize,
     /// Ours, until the peer confirms each. One that went with our standing has had its answer.
     commands: VecDeque<Option<CommandId>>,
 }
 
 impl Holding {
     pub(super) fn new(parts: &mut Parts, met: &Met) -> Holding {
-        let mut holding =
-            Holding { peer_holds: met.theirs.holds && !met.ours.evicts, ..Holding::default() };
+        let peer_holds = met.theirs.claim != Claim::None && !met.ours.evicts;
+        let mut holding = Holding { peer_holds, ..Holding::default() };
         holding.commands.extend(met.ours.evicts.then_some(None));
         if met.theirs.evicts {
             holding.evict(parts, None);
         }
         match met.verdict {
-            Verdict::Lead(_) => {
-                parts
-                    .hold
-                    .set_peer_holds(followers_hold(&met.ours, &met.theirs) == FollowersHold::Kept);
-            }
+            Verdict::Lead(_) => match followers_hold(&met.ours, &met.theirs) {
+                FollowersHold::Kept => {
+                    parts.evict(false, None);
+                    parts.hold.grant_to_peer(true);
+                    holding.grant = Grant::Granted;
+                }
+                FollowersHold::Pinned => {}
+                FollowersHold::None | FollowersHold::Lost => holding.peer_holds = false,
+            },
             Verdict::Follow(_) => match followers_hold(&met.theirs, &met.ours) {
+                FollowersHold::Kept => {
+                    (holding.grant, holding.peer_holds) = (Grant::Granted, false)
+                }
                 FollowersHold::Pinned => {
                     holding.pinned = true;
                     parts.out.notice(Notice::SwitchWaits);
                 }
-                FollowersHold::Lost => parts.evict(false, None),
-                FollowersHold::None | FollowersHold::Kept => {}
+                FollowersHold::None | FollowersHold::Lost => {
+                    parts.evict(met.ours.is_superseded, None)
+                }
             },
             Verdict::Diverged(_) | Verdict::Apart(_) | Verdict::Refuse(_) => {}
         }
+        holding.release_pin(parts);
         holding
     }
 
     pub(super) fn is_pinned(&self, parts: &Parts) -> bool {
         self.pinned && parts.hold.holds()
+    }
+
+    /// Only a holder that is there keeps the old volume.
+    pub(super) fn release_pin(&mut self, parts: &mut Parts) {
+        if self.pinned {
+            parts.hold.fence_absent(&mut parts.versions);
+            self.pinned = parts.hold.holds();
+        }
     }
 
     pub(super) fn peer_holds(&self) -> bool {
@@ -70,8 +99,8 @@ impl Holding {
 
     fn evict(&mut self, parts: &mut Parts, asker: Option<Asker>) {
         parts.evict(true, asker);
-        let earlier = self.evicting.map_or(0, |(count, _)| count);
-        self.evicting = Some((earlier + 1, parts.versions.ticket()));
+        parts.versions.await_memo();
+        self.evicting += 1;
     }
 
     pub(super) fn evict_peer(&mut self, out: &mut Out, command: CommandId, asker: Option<Asker>) {
@@ -79,17 +108,42 @@ impl Holding {
         self.commands.push_back(Some(command));
     }
 
-    pub(super) fn receive(&mut self, parts: &mut Parts, peer: &str, message: HoldMessage) {
+    pub(super) fn receive(
+        &mut self,
+        parts: &mut Parts,
+        met: &Met,
+        message: HoldMessage,
+    ) -> Result<(), LinkLoss> {
+        let (leads, follows) =
+            (matches!(met.verdict, Verdict::Lead(_)), matches!(met.verdict, Verdict::Follow(_)));
         match message {
-            HoldMessage::Clients { claims, clients, layout } => {
-                self.peers_clients = clients.into_iter().map(|client| client.on(peer)).collect();
+            HoldMessage::Clients { clients, layout } => {
+                self.peers_clients = clients.into_iter().map(|it| it.on(&met.peer)).collect();
                 self.peer_holds = self.peers_clients.iter().any(|client| client.holds);
-                self.layout =
-                    self.layout.take().or(layout.map(|it| (it, parts.writes.last_token())));
-                self.learn_layout(parts);
-                if !claims {
-                    parts.hold.set_peer_holds(false);
+                parts.hold.learn(&mut parts.versions, None, layout.as_deref());
+                // One of the leader's clients has just made the volume exclusive.
+                if follows && self.grant != Grant::Granted && !self.pinned && parts.hold.holds() {
+                    parts.evict(true, None);
                 }
+            }
+            HoldMessage::Claim => {
+                require(leads && self.grant == Grant::None)?;
+                self.grant = Grant::Claimed;
+            }
+            HoldMessage::Granted { stamp, layout } => {
+                require(follows)?;
+                parts.hold.learn(&mut parts.versions, None, layout.as_deref());
+                parts.versions.rely_on_peer(&stamp.checked()?);
+                (self.grant, self.peer_holds) = (Grant::Granted, false);
+            }
+            HoldMessage::Declined => {
+                require(follows && self.grant == Grant::Claimed)?;
+                self.grant = Grant::None;
+            }
+            HoldMessage::Released => {
+                require(leads && self.grant == Grant::Granted)?;
+                (self.grant, self.peer_holds) = (Grant::None, false);
+                parts.hold.grant_to_peer(false);
             }
             HoldMessage::Evict(asker) => self.evict(parts, asker.map(Into::into)),
             HoldMessage::Evicted => {
@@ -99,42 +153,100 @@ impl Holding {
                 parts.hold.set_evicts_peer(&mut parts.versions, !self.commands.is_empty());
             }
         }
+        Ok(())
     }
 
-    fn learn_layout(&mut self, parts: &mut Parts) {
-        let layout = self.layout.take_if(|(_, token)| !parts.writes.has_forwarded_up_to(*token));
-        parts.hold.learn(&mut parts.versions, None, layout.as_ref().map(|(it, _)| it.as_str()));
-    }
-
-    /// Tells the peer what has changed. It goes behind the writes that this node has forwarded.
-    pub(super) fn send(&mut self, parts: &mut Parts, has_disk: bool) {
-        self.learn_layout(parts);
+    /// Tells the peer what has changed. It comes before the feed sends this turn's writes.
+    pub(super) fn send(&mut self, parts: &mut Parts, leads: bool) {
+        let news = if leads { self.lead(parts) } else { self.follow(parts) };
         let Parts { versions, out, hold, writes, .. } = parts;
-        self.pinned &= hold.holds();
-        // The leader may have granted the hold for a write whose answer is still on its way.
-        // That write may be the very one that makes the volume exclusive.
-        let claims = hold.holds() || writes.has_forwarded();
-        let told = Some((hold.revision(), claims && hold.is_exclusive()));
-        if std::mem::replace(&mut self.told, told) != told {
+        // Whoever is declined must know who holds. Whoever is granted must not think that nobody is.
+        let (before, after) = match news {
+            Some(HoldMessage::Declined) => (None, news),
+            news => (news, None),
+        };
+        before.into_iter().for_each(|message| out.send(Lane::Writes, message));
+        if self.told.replace(hold.revision()) != self.told {
             let clients = hold.describe("").into_iter().map(Into::into).collect();
             out.send(
                 Lane::Writes,
-                HoldMessage::Clients { claims, clients, layout: hold.saved().layout.clone() },
+                HoldMessage::Clients { clients, layout: hold.saved().layout.clone() },
             );
         }
-        let done = self.evicting.take_if(|(_, ticket)| {
-            !writes.has_abandoned() && (!has_disk || versions.is_durable(*ticket))
-        });
-        for _ in 0..done.map_or(0, |(count, _)| count) {
-            out.send(Lane::Writes, HoldMessage::Evicted);
+        after.into_iter().for_each(|message| out.send(Lane::Writes, message));
+        if !writes.has_abandoned() && versions.is_noted() {
+            for _ in 0..std::mem::take(&mut self.evicting) {
+                out.send(Lane::Writes, HoldMessage::Evicted);
+            }
         }
     }
 
+    fn lead(&mut self, parts: &mut Parts) -> Option<HoldMessage> {
+        if self.grant == Grant::Granted {
+            return None;
+        } else if parts.hold.is_granted_to_peer() {
+            // One of the follower's clients has just made the volume exclusive.
+            parts.evict(true, None);
+        } else if self.grant != Grant::Claimed {
+            return None;
+        } else if parts.hold.holds() {
+            self.grant = Grant::None;
+            return Some(HoldMessage::Declined);
+        } else if parts.writes.has_own_under_way() {
+            return None;
+        }
+        self.grant = Grant::Granted;
+        parts.hold.grant_to_peer(true);
+        let (stamp, layout) = ((&parts.versions.stamp()).into(), parts.hold.saved().layout.clone());
+        Some(HoldMessage::Granted { stamp, layout })
+    }
+
+    fn follow(&mut self, parts: &Parts) -> Option<HoldMessage> {
+        let message;
+        (self.grant, message) = match self.grant {
+            Grant::Wanted => (Grant::Claimed, HoldMessage::Claim),
+            Grant::Granted if !parts.hold.holds() && !parts.writes.has_forwarded() => {
+                (Grant::None, HoldMessage::Released)
+            }
+            _ => return None,
+        };
+        Some(message)
+    }
+
     pub(super) fn end(self, parts: &mut Parts) {
-        parts.hold.set_peer_holds(false);
-        self.commands
-            .into_iter()
-            .flatten()
-            .for_each(|id| parts.out.answer(id, Err(Refusal::Interrupted)));
+        parts.hold.grant_to_peer(false);
+        let commands = self.commands.into_iter().flatten();
+        commands.for_each(|id| parts.out.answer(id, Err(Refusal::Interrupted)));
+    }
+}
+
+impl Session {
+    /// Whether a client may take the hold now. If that is for the leader to say, this asks it.
+    pub(crate) fn judge_opening(&mut self, parts: &Parts) -> Result<(), Denial> {
+        let held = || {
+            let holder = self.peers_clients().iter().find(|client| client.holds);
+            let client = holder.map_or("a client", |client| &client.name).to_owned();
+            Err(Denial::Held { node: self.met.peer.clone(), client })
+        };
+        // Writes through a node that is behind would leave its volume a mix of old and new, which no
+        // file system survives. One that serves nothing alone anyway has no such volume to spoil.
+        let is_behind = self.serves_through_peer()
+            && self.is_fed()
+            && !(parts.versions.is_outdated() || parts.versions.ledger().empty);
+        match self.holding.grant {
+            _ if self.is_deciding() => Err(Denial::Undecided),
+            _ if parts.hold.is_granted_to_peer() => held(),
+            _ if !self.follows() => Ok(()),
+            Grant::Granted => Ok(()),
+            _ if self.peer_holds() => held(),
+            _ if is_behind || self.is_pinned(parts) => {
+                Err(Denial::Behind { missing_blocks: self.missing_blocks(&parts.versions) })
+            }
+            Grant::Claimed => Err(Denial::Undecided),
+            Grant::None | Grant::Wanted => {
+                self.holding.grant = Grant::Wanted;
+                Err(Denial::Undecided)
+            }
+        }
     }
 }

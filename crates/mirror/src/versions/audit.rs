@@ -53,13 +53,13 @@ impl Outbox {
     }
 
     /// Call it in the same step as the change that it records, with no poll in between.
-    pub(super) fn push(&mut self, store: &mut Store, deed: Deed) {
+    pub(super) fn push(&mut self, store: &mut Store, deed: Deed, needs_commit: bool) {
         if self.waiting.len() >= if deed.act.is_grave() { MAX_DEEDS } else { MAX_ROUTINE } {
             self.missed = self.missed.saturating_add(1);
             return;
         }
         let mut commit = Ticket::default();
-        if deed.act.changes_store() {
+        if needs_commit {
             self.save_soon(store);
             commit = store.ticket();
         }

@@ -11,7 +11,7 @@ use crate::history::Tip;
 pub(crate) const MAX_COPIES: usize = 64;
 /// Crashes and restored disks can take a pair past that, but at this many no switch is made.
 pub(crate) const MAX_COPIES_EVER: usize = 4 * MAX_COPIES;
-/// Over a hundred a day, for as long as they are kept. Beyond it, an ordinary copy is made.
+/// One a day for ten years. Beyond it, an ordinary copy is made, which somebody will notice.
 pub(super) const MAX_DOUBT_COPIES: usize = 4096;
 
 /// What both nodes know about a copy.
@@ -25,6 +25,8 @@ pub(crate) struct Listing {
     pub(crate) created_unix_seconds: u64,
     /// Its writes. `None` if it is partial, since it then is no version that a tip could name.
     pub(crate) tip: Option<Tip>,
+    /// Outside its map of changed blocks, it has no write that this version lacks.
+    pub(crate) base: Tip,
     /// Random if it is partial: two backups can make different copies of one replica, under its name.
     pub(crate) salt: u32,
 }
@@ -36,7 +38,7 @@ pub(crate) struct Copy {
     pub(crate) version: Option<VersionId>,
     /// The only disk that had it is gone. It stays listed, so that the loss is seen.
     pub(crate) lost: bool,
-    /// It holds only blocks that were never acknowledged, and is on this node alone.
+    /// It holds only blocks that were in flight, and is on this node alone.
     pub(crate) doubt: bool,
 }
 
@@ -60,11 +62,19 @@ impl Listing {
             unreadable_blocks: count(Set::Unknown).into_iter().chain(count(Set::Lost)).sum(),
             partial: self.tip.is_none(),
             replica: false,
+            on_one_disk: false,
         }
     }
 }
 
 impl Copy {
+    /// This node has it, with no holes.
+    pub(crate) fn is_whole(&self, contents: &Contents) -> bool {
+        self.version.is_some_and(|it| {
+            contents.set(Set::Missing(it)).is_empty() && contents.set(Set::Unknown(it)).is_empty()
+        })
+    }
+
     /// What this node has yet to fetch of it. Before it has a version, that is a guess.
     pub(crate) fn missing_blocks(&self, contents: &Contents) -> u64 {
         match self.version {
@@ -81,7 +91,7 @@ impl Catalogue {
         all.sort_by_key(|copy| (copy.listing.ordinal, copy.listing.id));
         let mut versions = std::collections::BTreeSet::from([contents.volume()]);
         let is_sound = |copy: &Copy| {
-            copy.listing.tip.as_ref().is_none_or(Tip::is_sound)
+            copy.listing.tip.iter().chain([&copy.listing.base]).all(Tip::is_sound)
                 && copy.version.is_none_or(|version| {
                     contents.has(version)
                         && contents.is_excerpt(version) == copy.doubt
@@ -175,6 +185,7 @@ impl Catalogue {
     pub(crate) fn describe_doubt(&self) -> Vec<DoubtCopyInfo> {
         let describe = |Copy { listing, .. }: &Copy| DoubtCopyInfo {
             id: listing.id.to_string(),
+            node: listing.node.clone(),
             blocks: listing.changed_blocks,
             created_unix_seconds: listing.created_unix_seconds,
         };

@@ -124,6 +124,7 @@ impl Versions {
         &mut self,
         new: Option<Scratch>,
         tip: Tip,
+        base: Tip,
         doubt: Vec<Doubt>,
         by_hash: bool,
     ) {
@@ -133,11 +134,11 @@ impl Versions {
                     self.history.contains(&tip, &old.tip),
                     "rule 4: a replica only gains writes"
                 );
-                Replica { tip, doubt, by_hash: by_hash || old.by_hash, ..old }
+                Replica { tip, base, doubt, by_hash: by_hash || old.by_hash, ..old }
             }
             (None, Some(Scratch(version))) => {
                 let (id, created_unix_seconds) = (self.new_copy_id(), self.unix_time().as_secs());
-                Replica { version, tip, doubt, by_hash, id, created_unix_seconds }
+                Replica { version, tip, base, doubt, by_hash, id, created_unix_seconds }
             }
             _ => unreachable!("a feed branches exactly if there is no replica"),
         };
@@ -150,7 +151,6 @@ impl Versions {
     /// A new disk becomes one of this volume's.
     pub(crate) fn join(&mut self, lineage: u64) {
         if self.ledger.lineage.replace(lineage).is_none() {
-            self.ledger.outdated = true;
             self.save_ledger();
         }
     }
@@ -185,6 +185,13 @@ impl Versions {
         let version = self.checked(to);
         assert_ne!(Some(version), self.replica(), "rule 3: a volume never has holes");
         let blocks = blocks.intersection(self.set(Set::Missing(version)));
+        let mut copies = self.catalogue.copies().iter().filter(|_| !blocks.is_empty());
+        // What a partial copy lacks was reported when it was made.
+        if let Some(copy) =
+            copies.find(|it| it.version == Some(version) && it.listing.tip.is_some())
+        {
+            self.record_lost_copy(copy.listing.id);
+        }
         self.edit(Set::Unknown(version), SetOp::Union, blocks.clone());
         self.edit(Set::Missing(version), SetOp::Subtract, blocks);
     }

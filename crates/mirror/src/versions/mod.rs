@@ -8,7 +8,8 @@
 //! | 4. A version that is left becomes a copy, unless this node proves that nothing is lost | `leaving`: dropping one takes a `Proof` |
 //!
 //! `state` has [`Versions`], which owns the store. `progress`, `catalogue`, `audit` and `notes` are
-//! the plain data that it keeps there. `settling` brings that up to date at a meeting.
+//! the plain data that it keeps there. `settling` brings that up to date at a meeting. `memo` is
+//! what outlasts the disk, `losses` what went with one, and `room` who gets the last of it.
 
 mod audit;
 mod catalogue;
@@ -18,10 +19,12 @@ mod fetching;
 mod golden;
 mod leaving;
 mod losses;
+mod memo;
 mod merging;
 mod notes;
 mod offline;
 mod progress;
+mod room;
 mod settling;
 mod state;
 mod switching;
@@ -29,10 +32,12 @@ mod writing;
 
 pub(crate) use self::catalogue::{Listing, MAX_COPIES, MAX_COPIES_EVER};
 pub(crate) use self::fetching::{Fillable, Scratch};
+pub(crate) use self::losses::MAX_LOSS_IDS;
+
 pub(crate) use self::merging::Union;
 pub(crate) use self::notes::Resolved;
 pub use self::offline::Offline;
 pub(crate) use self::progress::{Doubt, Finding};
 pub(crate) use self::settling::{MAX_DOUBT, PeerView};
 pub(crate) use self::state::Versions;
-pub(crate) use self::writing::Destination;
+pub(crate) use self::writing::{Author, Destination};

@@ -5,13 +5,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
-use crate::api::{Asker, CopyId, Identity, Loss};
-use crate::history::{GenerationId, Tip};
+use crate::api::{Asker, CopyId, Identity};
+use crate::history::GenerationId;
 
 pub(super) const LEDGER: NoteKey = NoteKey(0, 0);
 pub(super) const PROGRESS: NoteKey = NoteKey(0, 1);
 pub(super) const AUDIT: NoteKey = NoteKey(0, 2);
-pub(super) const HOLD: NoteKey = NoteKey(0, 3);
+pub(super) const MEMO: NoteKey = NoteKey(0, 3);
 pub(super) const GENERATIONS: u8 = 1;
 pub(super) const COPIES: u8 = 2;
 pub(super) const RELEASES: u8 = 3;
@@ -29,28 +29,15 @@ pub(crate) struct Ledger {
     pub(crate) peer: Option<String>,
     /// The volume has yet to be filled.
     pub(crate) empty: bool,
-    /// The volume lacks writes that this node once had or acknowledged. It serves nothing alone.
-    pub(crate) outdated: bool,
+
     /// [`Config::home`](crate::Config::home) when the volume was last known to be current.
     pub(crate) home: Option<u64>,
     /// An operator has accepted copied files, and the peer has yet to hear that they are copies.
     pub(crate) was_restored: bool,
-    /// The empty disk that the peer came with, until the pair is level.
-    pub(super) peers_empty_disk: Option<u64>,
+
     pub(crate) last_own_write_unix_seconds: Option<u64>,
     /// On the winner, the last. On the loser, one that the winner may not have heard the end of.
     pub(super) decision: Option<Resolved>,
-    pub(super) expected: Option<Expected>,
-    /// Those that no operator has accepted yet.
-    pub(crate) losses: Vec<Loss>,
-}
-
-/// The peer was last seen with writes that this node has yet to get.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Expected {
-    pub(super) tip: Tip,
-    pub(super) is_durable: bool,
-    pub(super) what: Loss,
 }
 
 /// An operator's `resolve`, which belongs in both audit logs, once.

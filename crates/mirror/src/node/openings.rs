@@ -1,0 +1,62 @@
+//! Who may open the volume. Only a writable opening of an exclusive volume is ever refused, since that
+//! takes the hold. It waits while the answer may yet change, and never for long.
+
+use std::time::Duration;
+
+use super::state::{Node, Phase};
+use crate::api::{Access, ClientId, Denial};
+use crate::parts::Parts;
+use crate::requests::Source;
+
+/// Under the ten seconds that are promised.
+const LONGEST_WAIT: Duration = Duration::from_secs(9);
+/// In a planned move, the news that the last holder has left may be only a moment behind.
+const HANDOVER_WAIT: Duration = Duration::from_millis(250);
+
+impl Node {
+    pub(super) fn serve_openings(&mut self) {
+        for (client, asked_at) in Vec::from_iter(self.parts.hold.undecided()) {
+            let result = self.judge_opening(client);
+            let wait = match result {
+                Ok(()) | Err(Denial::Fenced) => Duration::ZERO,
+                Err(Denial::Held { .. }) => HANDOVER_WAIT,
+                Err(Denial::NoData) => self.parts.versions.config().peer_search.min(LONGEST_WAIT),
+                Err(Denial::Behind { .. } | Denial::Undecided) => LONGEST_WAIT,
+            };
+            let Parts { versions, out, hold, .. } = &mut self.parts;
+            if out.now >= asked_at + wait {
+                let is_refused = hold.is_exclusive();
+                hold.decide(versions, out, client, if is_refused { result } else { Ok(()) });
+            }
+        }
+        self.parts.hold.poll(&mut self.parts.versions, &mut self.parts.out);
+    }
+
+    /// As things stand.
+    fn judge_opening(&mut self, client: ClientId) -> Result<(), Denial> {
+        if let Some(result) = self.parts.hold.judge(client) {
+            return result;
+        }
+        let Parts { versions, out, hold, .. } = &self.parts;
+        let is_looking =
+            self.timers.looking_until.is_some() || matches!(self.phase, Phase::Meeting(_));
+        if !hold.is_exclusive() {
+            // A new node has yet to hear what the volume holds.
+            let may_turn = hold.access() == Access::Auto && !versions.had_volume() && is_looking;
+            return if may_turn { Err(Denial::Undecided) } else { Ok(()) };
+        }
+        let may_be_near = out.now < self.timers.parted_at + versions.config().peer_search;
+        match &mut self.phase {
+            Phase::Session(session) => session.judge_opening(&self.parts)?,
+            Phase::Alone | Phase::Meeting(_) if is_looking || may_be_near => {
+                return Err(Denial::Undecided);
+            }
+            _ => {}
+        }
+        match self.source() {
+            Source::Local(_) | Source::Peer => Ok(()),
+            Source::Wait if self.phase.session().is_some_and(|it| it.follows()) => Ok(()),
+            Source::Wait | Source::Fail(_) => Err(Denial::NoData),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Room goes to sales first, and nothing is dropped without proof.
+//!
+//! A fetch begins only if it fits, and one that no switch will end leaves a *reserve* for this node's
+//! own writes. If the disk fills up all the same, a copy gives up what the volume has too, and then
+//! the replica goes if the peer has all of it.
+
+use twinvol_store::{BLOCK_BYTES, Record, Room, Set};
+
+use super::state::Versions;
+use crate::api::{Act, Notice};
+use crate::history::Tip;
+
+#[derive(Default)]
+pub(super) struct Space {
+    /// What the store's blocks may take in all, as last measured.
+    capacity_bytes: Option<u64>,
+    reserve_bytes: u64,
+    /// A fetch waits until so much is free.
+    wanted_bytes: u64,
+    /// Something found no room, and there is still none.
+    is_full: bool,
+}
+
+impl Versions {
+    pub(crate) fn measured(&mut self, available_bytes: u64, reserve_bytes: u64) {
+        let taken = self.store.used_bytes() + self.store.spare_bytes();
+        self.space.capacity_bytes = Some(available_bytes.saturating_add(taken));
+        self.space.reserve_bytes = reserve_bytes;
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.space.capacity_bytes.map_or(u64::MAX, |it| it.saturating_sub(self.store.used_bytes()))
+    }
+
+    /// Whether so many of the peer's blocks fit. If not, the disk counts as full until they do.
+    pub(crate) fn fits(&mut self, blocks: u64, beside_reserve: bool) -> bool {
+        let reserve = if beside_reserve && blocks > 0 { self.space.reserve_bytes } else { 0 };
+        let needed = blocks.saturating_mul(BLOCK_BYTES as u64).saturating_add(reserve);
+        let fits = needed <= self.free_bytes();
+        if !fits {
+            // With a margin, or the pair would meet again for each block that is freed.
+            self.space.wanted_bytes = needed.saturating_add(reserve / 8);
+            self.set_full(true);
+        }
+        fits
+    }
+
+    /// The next fetch may need less than the last one did.
+    pub(crate) fn forget_wanted_room(&mut self) {
+        self.space.wanted_bytes = 0;
+    }
+
+    /// Room for some of the peer's blocks.
+    pub(crate) fn room_to_fetch(&mut self, blocks: usize, beside_reserve: bool) -> Room {
+        if beside_reserve && !self.fits(blocks as u64, true) { Room::No } else { self.room(blocks) }
+    }
+
+    pub(crate) fn room(&mut self, blocks: usize) -> Room {
+        match self.store.room(blocks) {
+            Room::No if self.shrink_a_copy() => Room::Later,
+            Room::No => {
+                self.set_full(true);
+                Room::No
+            }
+            room => room,
+        }
+    }
+
+    /// A copy gives up its *surroundings*, the blocks outside its map, if the volume has every write
+    /// of the version from which that map counts.
+    fn shrink_a_copy(&mut self) -> bool {
+        let copies = self.catalogue.copies().iter();
+        let proved = copies.filter(|it| self.history.contains(self.tip(), &it.listing.base));
+        let mut proved = proved.filter_map(|it| Some((it.listing.id, it.version?)));
+        let Some((id, version)) = proved.find(|&(_, it)| !self.contents().is_shrunk(it)) else {
+            return false;
+        };
+        self.store.log(Record::Shrink(version));
+        self.audit(Act::GivenUp { copy: id.to_string() });
+        self.notices.push(Notice::SurroundingsGivenUp { id: id.to_string() });
+        true
+    }
+
+    pub(crate) fn replica_is_within(&self, peers_tip: &Tip) -> bool {
+        self.replica_tip().is_some_and(|tip| self.history.contains(peers_tip, tip))
+    }
+
+    /// The peer's disk works, and the peer knows that this one takes none of its writes.
+    pub(crate) fn give_up_replica(&mut self, peers_tip: &Tip) {
+        assert!(self.replica_is_within(peers_tip), "nothing is dropped without proof");
+        let replica = self.progress.replica.take().expect("it was just seen");
+        let blocks = self.set(Set::Changed(replica.version)).len();
+        self.hear_peers_stamp(&replica.tip, blocks);
+        self.save_memo();
+        self.save_progress();
+        self.store.log(Record::Drop(replica.version));
+        self.audit(Act::ReplicaGivenUp { blocks });
+        self.notices.push(Notice::ReplicaGivenUp { blocks });
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.space.is_full
+    }
+
+    pub(crate) fn is_short_of_space(&self) -> bool {
+        self.store.is_short_of_space() || self.free_bytes() < self.space.wanted_bytes
+    }
+
+    /// `blocked`: the disk has been too full to record anything.
+    pub(crate) fn check_room(&mut self, blocked: bool) {
+        if self.free_bytes() >= self.space.wanted_bytes {
+            self.forget_wanted_room();
+        }
+        if blocked {
+            self.space.is_full = true;
+        } else if !self.is_short_of_space() {
+            self.set_full(false);
+        }
+    }
+
+    fn set_full(&mut self, is_full: bool) {
+        if std::mem::replace(&mut self.space.is_full, is_full) != is_full {
+            self.notices.push(if is_full { Notice::DiskFull } else { Notice::DiskHasRoom });
+        }
+    }
+}
