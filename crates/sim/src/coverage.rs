@@ -35,7 +35,7 @@ const EXPECTED: [(&str, &str); 8] = [
 #[derive(Clone, Debug, Default)]
 pub struct Coverage(BTreeMap<String, u64>);
 
-fn variant(value: &dyn Debug) -> String {
+pub(crate) fn variant(value: &dyn Debug) -> String {
     let mut name = format!("{value:?}");
     name.truncate(name.find(|c: char| !c.is_alphanumeric()).unwrap_or(name.len()));
     name

@@ -1,14 +1,18 @@
 //! Runs two real [`Node`](twinvol_mirror::Node)s on a seeded disk, link and clock.
 //!
 //! A [`World`] plays the driver's part and can inflict any fault. An oracle watches everything that
-//! clients send and get back, and panics when a promise is broken. Three things drive a world:
+//! clients send and get back, and reports each [`failure`]. Four things drive a world:
 //!
 //! - a scripted [`Pair`], for tests that read as incidents;
 //! - a random [`schedule`], in which each seed picks its own workload and faults;
+//! - a [`story`], which is a failing schedule that has been shrunk to a few lines of text;
 //! - a bounded [`search`], which tries each fault at every step of a meeting.
 //!
 //! The same seed always gives the same run. Set `TWINVOL_SIM_TRACE` to see it, or set it to `io` to
 //! see messages and disk operations too. With `TWINVOL_SIM_AUDIT`, a loss is noticed at once.
+
+#[macro_use]
+pub mod failure;
 
 mod content;
 mod coverage;
@@ -19,6 +23,7 @@ pub mod runner;
 pub mod schedule;
 pub mod search;
 mod settle;
+pub mod story;
 mod world;
 
 use std::fmt;

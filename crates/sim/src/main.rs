@@ -4,9 +4,11 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
+use twinvol_sim::failure;
 use twinvol_sim::runner::{self, Report};
+use twinvol_sim::schedule::Kind;
 use twinvol_sim::search::Search;
-use twinvol_sim::{Coverage, schedule};
+use twinvol_sim::story::{self, Story};
 
 /// Runs a real pair on a seeded disk, link and clock, and checks every promise.
 #[derive(Parser)]
@@ -16,7 +18,7 @@ struct Arguments {
     /// Defaults to one for each core.
     #[arg(long, global = true)]
     threads: Option<usize>,
-    /// Fills the schedules of `run` and `replay` with restores from backups.
+    /// Fills the schedules of `run`, `shrink` and `replay` with restores from backups.
     #[arg(long, global = true)]
     restores: bool,
     /// Fills them with resyncs and decisions that are cut short, lost disks and late writes.
@@ -25,6 +27,9 @@ struct Arguments {
     /// Makes their volume exclusive, with clients that come and go, and operators who evict them.
     #[arg(long, global = true, conflicts_with_all = ["restores", "switches"])]
     holds: bool,
+    /// Gives each only two to five kinds of fault, as frequent as writes and aimed at each recovery.
+    #[arg(long, global = true, conflicts_with_all = ["restores", "switches", "holds"])]
+    swarm: bool,
 }
 
 #[derive(Subcommand)]
@@ -42,9 +47,20 @@ enum Command {
         #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
         faults: u8,
     },
-    /// Runs one seed of `run`, or one case of `search`.
+    /// Prints a failing seed of `run` as a short story, which `replay` takes.
+    Shrink {
+        #[arg(long)]
+        seed: u64,
+        /// Keeps the failure whose message has this text. The default is the gravest.
+        #[arg(long, default_value = "")]
+        failure: String,
+    },
+    /// Runs one seed of `run`, one case of `search`, or a story's file.
     Replay {
-        number: u64,
+        number_or_file: String,
+        /// Plays the story with this seed alone. With `--trace`, the default is its own.
+        #[arg(long)]
+        seed: Option<u64>,
         /// The number is a case of `search` with this many faults.
         #[arg(long)]
         faults: Option<u8>,
@@ -55,40 +71,88 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, threads, restores, switches, holds } = Arguments::parse();
-    let (run, flag): (fn(u64, bool) -> Coverage, _) = match (restores, switches) {
-        (true, _) => (schedule::run_with_restores, " --restores"),
-        (_, true) => (schedule::run_with_switches, " --switches"),
-        _ if holds => (schedule::run_with_holds, " --holds"),
-        _ => (schedule::run, ""),
-    };
+    let Arguments { command, threads, restores, switches, holds, swarm } = Arguments::parse();
+    let flags = [
+        (restores, Kind::Restores),
+        (switches, Kind::Switches),
+        (holds, Kind::Holds),
+        (swarm, Kind::Swarm),
+    ];
+    let kind = flags.into_iter().find(|(is_set, _)| *is_set).map_or(Kind::Ordinary, |it| it.1);
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (threads, began) = (threads.unwrap_or_else(cores), Instant::now());
-    let conclude = |report: Report, cases: u64, flags: &str| {
-        print!("{}", report.coverage);
-        print!("{}", report.describe_failures(|case| format!("replay {case} --trace{flags}")));
-        let (failed, seconds) = (report.failures.len(), began.elapsed().as_secs_f64());
-        println!("{failed} of {cases} failed, in {seconds:.1} s on {threads} threads");
-        if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let conclude = |report: Report, cases: u64, replay: &dyn Fn(u64) -> String| {
+        print!("{}", report.describe_failures(|case| format!("replay {}", replay(case))));
+        let ((grave, lesser), seconds) = (report.grave_and_lesser(), began.elapsed().as_secs_f64());
+        println!(
+            "{} of {cases} failed ({grave} grave, {lesser} only lesser), in {seconds:.1} s on {threads} threads",
+            grave + lesser
+        );
+        if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     };
     match command {
         Command::Run { seeds, first } => {
-            let report = runner::run(first..first + seeds, threads, |seed| run(seed, false));
-            conclude(report, seeds, flag)
+            let report = runner::run(first..first + seeds, threads, |seed| kind.run(seed, false));
+            print!("{}", report.coverage);
+            conclude(report, seeds, &|seed| format!("{seed} --trace{}", kind.flag()))
         }
         Command::Search { faults } => {
             let search = Search::new(faults);
             eprintln!("{} cases", search.cases());
             let report = runner::run(0..search.cases(), threads, |case| search.run(case, false));
-            conclude(report, search.cases(), &format!(" --faults {faults}"))
+            print!("{}", report.coverage);
+            conclude(report, search.cases(), &|case| format!("{case} --trace --faults {faults}"))
         }
-        Command::Replay { number, faults, trace } => {
-            match faults {
-                Some(faults) => Search::new(faults).run(number, trace),
-                None => run(number, trace),
-            };
-            println!("every promise held");
-            ExitCode::SUCCESS
+        Command::Shrink { seed, failure } => shrink(kind, seed, &failure, threads),
+        Command::Replay { number_or_file: file, seed, faults, trace } => {
+            if let Ok(number) = file.parse() {
+                return replay(|| match faults {
+                    Some(faults) => Search::new(faults).run(number, trace),
+                    None => kind.run(number, trace),
+                });
+            }
+            let text = std::fs::read_to_string(&file).map_err(|error| error.to_string());
+            match text.and_then(|text| text.parse::<Story>()) {
+                Ok(story) if trace || seed.is_some() => {
+                    replay(|| story.play(seed.unwrap_or(story.seed), trace))
+                }
+                Ok(story) => conclude(story.run(threads), story::SEEDS, &|seed| {
+                    format!("{file} --seed {seed} --trace")
+                }),
+                Err(error) => {
+                    eprintln!("{file}: {error}");
+                    ExitCode::from(2)
+                }
+            }
         }
     }
+}
+
+fn replay<T>(case: impl FnOnce() -> T) -> ExitCode {
+    let (_, failures) = failure::judge(case);
+    failures.iter().for_each(|failure| println!("{failure}"));
+    if !failures.is_empty() {
+        return ExitCode::FAILURE;
+    }
+    println!("every promise held");
+    ExitCode::SUCCESS
+}
+
+fn shrink(kind: Kind, seed: u64, text: &str, threads: usize) -> ExitCode {
+    let (story, failures) = kind.record(seed);
+    let Some(wanted) = failures.iter().find(|it| it.message.contains(text)) else {
+        eprintln!("seed {seed}{} has no such failure", kind.flag());
+        return ExitCode::FAILURE;
+    };
+    let steps = story.steps.len();
+    let story = story.shrink(wanted);
+    let seeds = story.run(threads).failures.iter().filter(|(_, it)| it.kind == wanted.kind).count();
+    println!("# {}: {}", wanted.grade, wanted.kind);
+    println!(
+        "# Shrunk from the {steps} steps of seed {seed}{}. It then failed with {seeds} of its {} seeds.",
+        kind.flag(),
+        story::SEEDS
+    );
+    print!("{story}");
+    ExitCode::SUCCESS
 }

@@ -192,10 +192,10 @@ impl World {
                 world.node(side).expect("it is connected").status().used_bytes / BLOCK_BYTES as u64
             };
             let deadline = self.now() + Duration::from_secs(2);
-            while used(self) > held {
-                assert!(self.now() < deadline, "{side} has leaked {} blocks", used(self) - held);
+            while used(self) > held && self.now() < deadline {
                 self.run_for(Duration::from_millis(60));
             }
+            lesser!(used(self) <= held, "{side} has leaked {} blocks", used(self) - held);
         }
         // A release must take nothing from the volume.
         self.read_back();

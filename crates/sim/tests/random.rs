@@ -1,7 +1,8 @@
 //! A short form of `make sim`.
 
+use twinvol_sim::runner;
+use twinvol_sim::schedule::Kind;
 use twinvol_sim::search::Search;
-use twinvol_sim::{runner, schedule};
 
 /// In every fourth, a full disk refuses even reserved space. That leaves 3,000 in which it does not.
 const SEEDS: std::ops::Range<u64> = 0..4000;
@@ -12,14 +13,14 @@ fn threads() -> usize {
 
 #[test]
 fn random_schedules_keep_every_promise() {
-    let report = runner::run(SEEDS, threads(), |seed| schedule::run(seed, false));
+    let report = runner::run(SEEDS, threads(), |seed| Kind::Ordinary.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace"));
     assert!(failures.is_empty(), "{failures}");
 }
 
 #[test]
 fn so_do_schedules_full_of_restores() {
-    let report = runner::run(SEEDS, threads(), |seed| schedule::run_with_restores(seed, false));
+    let report = runner::run(SEEDS, threads(), |seed| Kind::Restores.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --restores"));
     assert!(failures.is_empty(), "{failures}");
 }
@@ -27,15 +28,22 @@ fn so_do_schedules_full_of_restores() {
 /// These are long, so there are fewer.
 #[test]
 fn so_do_schedules_full_of_switches() {
-    let report = runner::run(0..600, threads(), |seed| schedule::run_with_switches(seed, false));
+    let report = runner::run(0..600, threads(), |seed| Kind::Switches.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --switches"));
     assert!(failures.is_empty(), "{failures}");
 }
 
 #[test]
 fn so_do_schedules_on_an_exclusive_volume() {
-    let report = runner::run(0..2000, threads(), |seed| schedule::run_with_holds(seed, false));
+    let report = runner::run(0..2000, threads(), |seed| Kind::Holds.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --holds"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
+fn so_do_schedules_that_strike_into_each_recovery() {
+    let report = runner::run(0..500, threads(), |seed| Kind::Swarm.run(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --swarm"));
     assert!(failures.is_empty(), "{failures}");
 }
 
@@ -50,6 +58,9 @@ fn no_fault_at_any_step_of_a_meeting_breaks_a_promise() {
 #[test]
 fn a_seed_always_gives_the_same_run() {
     for seed in 0..20 {
-        assert_eq!(schedule::run(seed, false).to_string(), schedule::run(seed, false).to_string());
+        assert_eq!(
+            Kind::Ordinary.run(seed, false).to_string(),
+            Kind::Ordinary.run(seed, false).to_string()
+        );
     }
 }

@@ -257,14 +257,14 @@ impl Oracle {
         }
         for copy in new {
             if !self.copies.contains_key(&copy.id) {
-                assert!(self.may_copy_unasked(), "{side} makes a copy for no reason: {copy:?}");
+                lesser!(self.may_copy_unasked(), "{side} makes a copy for no reason: {copy:?}");
                 self.copies.insert(copy.id, self.unknown());
             }
         }
         for copy in node.doubt_copies() {
             let id = copy.id.parse().expect("a copy's name");
             if !self.copies.contains_key(&id) {
-                assert!(self.had_writes_in_flight(), "{side} makes a doubt copy with no doubt");
+                lesser!(self.had_writes_in_flight(), "{side} makes a doubt copy with no doubt");
                 self.copies.insert(id, Image { is_doubt: true, ..self.unknown() });
             }
             self.nodes[side].listed.insert(id, Listed::Doubt);

@@ -216,6 +216,6 @@ impl Schedule {
 
     /// Gives up after a while.
     pub(super) fn wait_until(&mut self, done: impl Fn(&World) -> bool) {
-        self.world.run_until(Duration::from_millis(1500), |world| done(world));
+        self.world.run_until(Duration::from_millis(1500), done);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinvol_mirror::State;
 
-use super::{Act, Schedule, pick};
+use super::{Act, Kind, Schedule, pick, swarm};
 use crate::Side;
 
 /// The end of a fault.
@@ -104,22 +104,17 @@ impl Schedule {
                 shelf.push(world.back_up(side));
                 match chosen {
                     None => return,
-                    Some(n) if rng.u8(..4) == 0 => world.restore_by_copying(&shelf[n]),
-                    Some(n) => world.restore(&shelf[n]),
+                    Some(n) => world.restore(shelf[n], rng.u8(..4) == 0),
                 }
                 &[Mend::Restart(side)]
             }
             Act::EmptyDisk if spare_disk => {
-                let mut identity = world.identity(side);
-                match rng.u8(..24) {
-                    0 => identity.volume = "cameras".into(),
-                    1 => identity.node = side.peer().name().into(),
-                    2 => identity.size_bytes += 4096,
-                    _ => {}
-                }
                 world.kill(side);
                 self.shelf[side].push(world.back_up(side));
-                world.replace_disk(side, &identity);
+                match rng.u8(..24) {
+                    mistake @ 0..3 => world.misname_disk(side, mistake),
+                    _ => world.empty_disk(side),
+                }
                 &[Mend::Restart(side)]
             }
             Act::Clients => {
@@ -177,7 +172,10 @@ impl Schedule {
 
     /// Faults last from a blip to longer than any timeout.
     pub(super) fn later(&mut self, mends: &[Mend]) {
-        let most_millis = pick(&mut self.rng, &[2, 100, 600, 1500, 1500, 1500, 4000, 12_000]);
+        let mut most_millis = pick(&mut self.rng, &[2, 100, 600, 1500, 1500, 1500, 4000, 12_000]);
+        if self.kind == Kind::Swarm {
+            most_millis = swarm::shorten(&mut self.rng, most_millis);
+        }
         let at = self.world.now() + Duration::from_micros(self.rng.u64(..most_millis * 1000));
         self.mends.extend(mends.iter().map(|&mend| (at, mend)));
     }

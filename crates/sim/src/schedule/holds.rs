@@ -8,7 +8,7 @@ use twinvol_mirror::{Access, Command, Whose};
 use super::{Act, Schedule, pick};
 use crate::{Setup, Side};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum HoldAct {
     Leave,
     EndProcess,
@@ -56,9 +56,9 @@ impl Schedule {
         match act {
             HoldAct::Leave => self.world.leave(side),
             HoldAct::EndProcess => self.world.end_process(side),
-            HoldAct::Take => _ = self.world.start_command(side, Command::Evict(Whose::Peers)),
-            HoldAct::Release => _ = self.world.start_command(side, Command::Evict(Whose::Own)),
-            HoldAct::Unfence => _ = self.world.start_command(side, Command::Unfence),
+            HoldAct::Take => self.world.start_command(side, Command::Evict(Whose::Peers)),
+            HoldAct::Release => self.world.start_command(side, Command::Evict(Whose::Own)),
+            HoldAct::Unfence => self.world.start_command(side, Command::Unfence),
             HoldAct::Format => _ = self.world.start_format(side),
             HoldAct::Idle => self.wait_for(Duration::from_secs(4)),
             HoldAct::Move => {

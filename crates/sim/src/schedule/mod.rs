@@ -4,6 +4,7 @@
 mod episodes;
 mod faults;
 mod holds;
+mod swarm;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -13,7 +14,9 @@ use twinvol_mirror::{Command, CopyId, Export, LosersClients, Resolution, State};
 
 use self::faults::Mend;
 use crate::content::CELLS;
-use crate::{Backup, CLIENTS, Coverage, Layout, Setup, Side, World};
+use crate::failure::{self, Failure};
+use crate::story::{Recorder, Story};
+use crate::{CLIENTS, Coverage, Layout, Setup, Side};
 
 /// As a driver would, bounds the requests that one node has.
 const MOST_OUTSTANDING: usize = 12;
@@ -21,7 +24,22 @@ const MOST_OUTSTANDING: usize = 12;
 /// A volume of at least this many blocks gets a few large requests instead of many small ones.
 const LARGE_BLOCKS: u32 = 1000;
 
-#[derive(Clone, Copy, Debug)]
+/// The kinds of schedule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Ordinary,
+    /// Many restores. The ordinary ones seldom bring a backup and a cut close enough together to
+    /// need a copy.
+    Restores,
+    /// Many [`episodes`], in which a volume is about to switch when something goes wrong.
+    Switches,
+    /// A volume that is exclusive, or becomes so; see [`holds`].
+    Holds,
+    /// A few kinds of fault, very often; see [`swarm`].
+    Swarm,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Act {
     Write,
     PartialWrite,
@@ -75,6 +93,12 @@ enum Act {
     CrashInBurst,
 
     Hold(holds::HoldAct),
+
+    /// Only a [`swarm`] has these.
+    ReadAll,
+    ReleaseListed,
+    PromoteListed,
+    PromoteAndCompare,
 }
 
 /// Each act, the percentage of seeds that have it, and its greatest weight.
@@ -124,7 +148,8 @@ const ACTS: [(Act, u8, u32); 42] = [
 ];
 
 struct Schedule {
-    world: World,
+    kind: Kind,
+    world: Recorder,
     rng: Rng,
     acts: Vec<(Act, u32)>,
     /// The percentage of writes, and of reads, that go to A.
@@ -139,7 +164,7 @@ struct Schedule {
     mends: Vec<(Duration, Mend)>,
     clients: usize,
     /// Backups, and disks that were taken out.
-    shelf: [Vec<Backup>; 2],
+    shelf: [Vec<usize>; 2],
     /// A disk may be replaced before the pair has recovered from the last replacement.
     reckless: bool,
     /// In some seeds, other nodes on the machines take the budget now and then. They have dice of
@@ -193,55 +218,62 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
     setup
 }
 
-/// Runs one seed, and panics if a promise is broken.
-pub fn run(seed: u64, trace: bool) -> Coverage {
-    run_with(seed, trace, &[])
+impl Kind {
+    pub const ALL: [Kind; 5] =
+        [Kind::Ordinary, Kind::Restores, Kind::Switches, Kind::Holds, Kind::Swarm];
+
+    /// What selects it on the command line, after a space.
+    pub fn flag(self) -> String {
+        match self {
+            Kind::Ordinary => String::new(),
+            _ => format!(" --{self:?}").to_lowercase(),
+        }
+    }
+
+    /// Runs one seed, and reports each broken promise as a [`failure`].
+    pub fn run(self, seed: u64, trace: bool) -> Coverage {
+        plan(self, seed, trace, false).play()
+    }
+
+    /// Runs one seed. Returns all that it did as a story, and its failures.
+    pub fn record(self, seed: u64) -> (Story, Vec<Failure>) {
+        let mut schedule = plan(self, seed, false, true);
+        let setup = schedule.world.setup.clone();
+        let (_, failures) = failure::judge(|| schedule.play());
+        (Story::new(&setup, schedule.world.into_steps()), failures)
+    }
 }
 
-/// The same with many restores. The usual schedules seldom bring a backup and a cut close enough
-/// together to need a copy.
-pub fn run_with_restores(seed: u64, trace: bool) -> Coverage {
-    run_with(seed, trace, &[(Act::Write, 40), (Act::BackUpOrRestore, 25), (Act::RollBack, 15)])
-}
-
-/// The same with many [`episodes`], in which a volume is about to switch when something goes wrong.
-pub fn run_with_switches(seed: u64, trace: bool) -> Coverage {
+fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk, NoRoomToFetch};
-    run_with(
-        seed,
-        trace,
-        &[(FlapInResync, 8), (CutDecision, 6), (LoseDisk, 3), (LateWrite, 3), (NoRoomToFetch, 1)],
-    )
-}
-
-/// The same on a volume that is exclusive, or becomes so; see [`holds`].
-pub fn run_with_holds(seed: u64, trace: bool) -> Coverage {
-    run_choosing(seed, trace, holds::choose)
-}
-
-fn run_with(seed: u64, trace: bool, always: &[(Act, u32)]) -> Coverage {
-    run_choosing(seed, trace, |_, _| always.to_vec())
-}
-
-fn run_choosing(
-    seed: u64,
-    trace: bool,
-    choose: impl FnOnce(&mut Setup, &mut Rng) -> Vec<(Act, u32)>,
-) -> Coverage {
     let mut rng = Rng::with_seed(seed).fork();
     let mut setup = setup(seed, &mut rng);
-    let always = choose(&mut setup, &mut rng);
+    let always = match kind {
+        Kind::Ordinary => Vec::new(),
+        Kind::Restores => vec![(Act::Write, 40), (Act::BackUpOrRestore, 25), (Act::RollBack, 15)],
+        Kind::Switches => vec![
+            (FlapInResync, 8),
+            (CutDecision, 6),
+            (LoseDisk, 3),
+            (LateWrite, 3),
+            (NoRoomToFetch, 1),
+        ],
+        Kind::Holds => holds::choose(&mut setup, &mut rng),
+        Kind::Swarm => swarm::choose(&mut setup, &mut rng),
+    };
     setup.trace |= trace;
     let blocks = setup.layout.blocks.len();
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))
     };
-    let acts = ACTS.iter().filter_map(chosen).chain([(Act::Write, 1)]);
+    let usual = if kind == Kind::Swarm { &[][..] } else { &ACTS };
+    let acts = usual.iter().filter_map(chosen).chain([(Act::Write, 1)]);
     let acts = acts.chain(always).collect();
     let writes_on_a = pick(&mut rng, &[0, 100, 5, 95, 50, 50, 50]);
     let auto_merge = setup.config.auto_merge;
-    let mut schedule = Schedule {
-        world: World::new(setup),
+    Schedule {
+        kind,
+        world: Recorder::new(setup, records),
         acts,
         writes_on_a,
         reads_on_a: pick(&mut rng, &[50, writes_on_a]),
@@ -259,14 +291,12 @@ fn run_choosing(
         reckless: rng.u8(..4) == 0,
         neighbours: seed.is_multiple_of(5).then(|| Rng::with_seed(!seed).fork()),
         rng,
-    };
-    schedule.world.trace(format_args!("{:?}", schedule.acts));
-    schedule.play();
-    schedule.world.coverage
+    }
 }
 
 impl Schedule {
-    fn play(&mut self) {
+    fn play(&mut self) -> Coverage {
+        self.world.trace(format_args!("{:?}", self.acts));
         // Most runs start from a pair that has met.
         if self.rng.u8(..8) > 0 {
             self.world.run_until(Duration::from_secs(5), |world| world.both_are(State::Connected));
@@ -278,7 +308,14 @@ impl Schedule {
                 self.world.start_command(side, Command::LimitResync { bytes_per_second });
             }
         }
-        let total = self.acts.iter().map(|(_, weight)| weight).sum::<u32>();
+        match self.kind {
+            Kind::Swarm => self.play_swarm(),
+            _ => self.play_at_random_times(),
+        }
+        self.world.finish()
+    }
+
+    fn play_at_random_times(&mut self) {
         let lengths: &[usize] = match self.world.layout().blocks.len() {
             ..64 => &[20, 50, 100, 100, 250],
             _ => &[10, 20, 40],
@@ -286,23 +323,29 @@ impl Schedule {
         // An episode is many requests, and counts as such.
         let (length, mut acts) = (pick(&mut self.rng, lengths), 0);
         while acts < length {
-            let mut roll = self.rng.u32(..total);
-            let rolled =
-                |(_, weight): &&(Act, u32)| roll.checked_sub(*weight).map(|r| roll = r).is_none();
-            let (act, _) = *self.acts.iter().find(rolled).expect("the weights add up");
+            let act = self.roll();
             acts += if episodes::is_one(act) { 15 } else { 1 };
             self.act(act);
             self.share_machines();
-            if self.world.both_are(State::Diverged) && self.rng.u8(..100) < self.operator_percent {
-                self.act(Act::Resolve);
-            }
+            self.play_operator();
             self.wait();
         }
         if self.rng.u8(..8) == 0 {
             self.world.check_answers_alone();
         }
-        self.world.settle();
-        self.world.check_no_leaks();
+    }
+
+    fn roll(&mut self) -> Act {
+        let mut roll = self.rng.u32(..self.acts.iter().map(|(_, weight)| weight).sum::<u32>());
+        let rolled =
+            |(_, weight): &&(Act, u32)| roll.checked_sub(*weight).map(|r| roll = r).is_none();
+        self.acts.iter().find(rolled).expect("the weights add up").0
+    }
+
+    fn play_operator(&mut self) {
+        if self.world.both_are(State::Diverged) && self.rng.u8(..100) < self.operator_percent {
+            self.act(Act::Resolve);
+        }
     }
 
     /// Lets time pass. A notice may end the wait, so that what comes next lands in a meeting, a
@@ -365,6 +408,10 @@ impl Schedule {
         match act {
             Act::Write | Act::PartialWrite | Act::Zero => self.write(act),
             Act::Read | Act::ReadImage | Act::Extents => self.read(act),
+            Act::ReadAll => self.read_all(),
+            Act::ReleaseListed | Act::PromoteListed | Act::PromoteAndCompare => {
+                self.act_on_listed_copy(act)
+            }
             Act::Split => self.split(),
             Act::FlapInResync => self.flap_in_resync(),
             Act::CutDecision => self.cut_decision(),
@@ -377,7 +424,7 @@ impl Schedule {
             _ => {
                 let side = Side::any(&mut self.rng);
                 match self.operators_command(act, side) {
-                    Some(command) => _ = self.world.start_command(side, command),
+                    Some(command) => self.world.start_command(side, command),
                     None => self.inflict(act, side),
                 }
             }

@@ -4,6 +4,7 @@ mod clients;
 mod connections;
 mod faults;
 mod link;
+mod promotion;
 mod trace;
 
 use std::collections::BTreeMap;
@@ -470,7 +471,7 @@ impl World {
             Notice::Damaged { block, .. } => self.oracle.was_ever_damaged(block),
             _ => true,
         };
-        assert!(is_founded, "{side} complains of a fault that nobody injected: {notice:?}");
+        lesser!(is_founded, "{side} complains of a fault that nobody injected: {notice:?}");
     }
 
     /// Looks at what a power loss would leave now: only what is synced, or some of the rest too.

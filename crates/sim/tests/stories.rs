@@ -1,0 +1,50 @@
+//! Replays the shrunk failures in `stories/`, and checks that recording and shrinking can be trusted.
+
+use std::path::Path;
+
+use twinvol_sim::failure::{Grade, judge};
+use twinvol_sim::schedule::Kind;
+use twinvol_sim::story::Story;
+
+#[test]
+fn no_story_fails_unless_it_is_listed_with_that_lesser_failure() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("stories");
+    let mut paths = Vec::from_iter(folder.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+    paths.retain(|path| !path.ends_with("README.md"));
+    paths.sort();
+    assert!(!paths.is_empty());
+    let mut complaints = String::new();
+    for path in paths {
+        let story: Story = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        let (mut report, path) = (story.run(2), path.display());
+        for kind in &story.known {
+            let before = report.failures.len();
+            report.failures.retain(|(_, it)| it.grade == Grade::Grave || it.kind != *kind);
+            match before - report.failures.len() {
+                0 => complaints += &format!("{path} no longer shows the known `{kind}`\n"),
+                seeds => println!("{path} still fails, with {seeds} seeds: {kind}"),
+            }
+        }
+        complaints +=
+            &report.describe_failures(|seed| format!("replay {path} --seed {seed} --trace"));
+    }
+    assert!(complaints.is_empty(), "{complaints}");
+}
+
+#[test]
+fn the_text_of_a_recorded_schedule_plays_the_same_run() {
+    for (kind, seed) in Kind::ALL.into_iter().flat_map(|kind| (0..60).map(move |it| (kind, it))) {
+        let story: Story = kind.record(seed).0.to_string().parse().unwrap();
+        let told = judge(|| story.play(seed, false).to_string());
+        assert_eq!(told, judge(|| kind.run(seed, false).to_string()), "{kind:?} {seed}");
+    }
+}
+
+/// The failure is a step that nobody knows, since the core's own come and go.
+#[test]
+fn shrinking_leaves_only_what_a_failure_needs() {
+    let (mut story, _) = Kind::Swarm.record(1);
+    story.steps.insert(story.steps.len() / 2, "catch fire".into());
+    let (_, failures) = judge(|| story.play(story.seed, false));
+    assert_eq!(story.shrink(&failures[0]).steps, ["catch fire"]);
+}
