@@ -34,6 +34,8 @@ pub(super) struct Image {
     pub(super) is_doubt: bool,
     /// A disk was replaced before that, or it was made of what had arrived of a replica.
     pub(super) may_be_orphaned: bool,
+    /// How many pieces had been written when a node last listed it. It cannot hold a later one.
+    pub(super) listed_until: usize,
 }
 
 /// How a node lists a copy.
@@ -199,7 +201,8 @@ impl Oracle {
                 );
             }
             (Command::Verify, Some(Ok(Answer::Verified(found)))) => {
-                let damaged = BTreeSet::from_iter(self.damage.iter().map(|damage| damage.block));
+                let damage = self.damage.iter().filter(|damage| !damage.is_gone);
+                let damaged = BTreeSet::from_iter(damage.map(|damage| damage.block));
                 assert!(
                     found.differing_blocks <= damaged.len() as u64,
                     "a level pair differs: {found:?}"
@@ -260,6 +263,10 @@ impl Oracle {
                 lesser!(self.may_copy_unasked(), "{side} makes a copy for no reason: {copy:?}");
                 self.copies.insert(copy.id, self.unknown());
             }
+        }
+        for copy in &copies {
+            let until = self.writes.every_piece().end;
+            self.copies.entry(copy.id).and_modify(|image| image.listed_until = until);
         }
         for copy in node.doubt_copies() {
             let id = copy.id.parse().expect("a copy's name");
@@ -405,7 +412,7 @@ impl Oracle {
             );
             let copy = self.copies.get_mut(id).expect("it was listed");
             if copy.is_ambiguous {
-                *copy = unknown.clone();
+                *copy = Image { listed_until: copy.listed_until, ..unknown.clone() };
             }
             copy.replicated = true;
             watched.disk.copies.insert(*id);
@@ -432,8 +439,7 @@ impl Oracle {
     pub(super) fn only_in_replica(&self, side: Side, read: &Pending, cell: usize) -> Vec<WriteId> {
         let (watched, writes) = (&self.nodes[side], &self.writes);
         let is_alone = watched.link.is_none() && watched.changed_at < read.began;
-        let has_had_copies = self.copies.values().any(|copy| !copy.is_doubt);
-        if !is_alone || has_had_copies || read.listed != Some(Listed::Replica) {
+        if !is_alone || read.listed != Some(Listed::Replica) {
             return Vec::new();
         }
         let may_be_in_volume = |old| {
@@ -441,7 +447,10 @@ impl Oracle {
                 writes.to(cell).filter(|(_, it)| watched.disk.volume.may_have.contains(*it));
             held.any(|(new, _)| writes.may_cover(new, old, cell))
         };
-        let owed = writes.to(cell).filter(|(_, piece)| watched.disk.somewhere.contains(*piece));
+        let may_be_in_copy = |piece| self.copies.values().any(|copy| piece < copy.listed_until);
+        let owed = writes
+            .to(cell)
+            .filter(|&(_, piece)| watched.disk.somewhere.contains(piece) && !may_be_in_copy(piece));
         owed.map(|(id, _)| id).filter(|&id| !may_be_in_volume(id)).collect()
     }
 

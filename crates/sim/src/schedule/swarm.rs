@@ -13,7 +13,7 @@ use twinvol_mirror::{Command, CopyId, Export, State};
 
 use super::Act::{self, *};
 use super::faults::Mend;
-use super::{MOST_OUTSTANDING, Schedule, holds, pick};
+use super::{MOST_OUTSTANDING, Schedule, episodes, holds, pick};
 use crate::{Layout, Setup, Side};
 
 const SPLITS: &[Act] = &[Split, Split, Cut, FlapInResync, CutDecision];
@@ -94,8 +94,10 @@ pub(super) fn shorten(rng: &mut Rng, usual_millis: u64) -> u64 {
 impl Schedule {
     pub(super) fn play_swarm(&mut self) {
         let chases = self.rng.u8(..4) > 0;
-        for _ in 0..pick(&mut self.rng, &[40, 80, 150]) {
+        let (length, mut acts) = (pick(&mut self.rng, &[40, 80, 150]), 0);
+        while acts < length {
             let act = self.roll();
+            acts += if episodes::is_one(act) { 8 } else { 1 };
             self.act(act);
             self.play_operator();
             if !chases {

@@ -468,7 +468,7 @@ impl World {
     fn check_complaint(&self, side: Side, notice: &Notice) {
         let is_founded = match *notice {
             Notice::LinkLost { cause: LinkLoss::BadMessage, .. } => false,
-            Notice::Damaged { block, .. } => self.oracle.was_ever_damaged(block),
+            Notice::Damaged { block, .. } => self.oracle.may_be_damaged(block),
             _ => true,
         };
         lesser!(is_founded, "{side} complains of a fault that nobody injected: {notice:?}");
