@@ -194,8 +194,11 @@ impl Recorder {
         // If the event panics, the story must wait until its time.
         let events = self.stretch.events.take().unwrap_or(0);
         if !self.world.step(limit) {
-            self.stretch.notices.clear();
-            self.end_stretch();
+            // A limit in the past leaves events that are due, which a wait would not.
+            self.stretch.events = (limit < self.now()).then_some(events);
+            if self.stretch.events.is_none() {
+                self.end_stretch();
+            }
             return false;
         }
         let notices = self.world.take_notices();
