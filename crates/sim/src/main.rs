@@ -145,7 +145,7 @@ fn shrink(kind: Kind, seed: u64, text: &str, threads: usize) -> ExitCode {
         return ExitCode::FAILURE;
     };
     let steps = story.steps.len();
-    let story = story.shrink(wanted);
+    let story = story.shrink(wanted, threads);
     let seeds = story.run(threads).failures.iter().filter(|(_, it)| it.kind == wanted.kind).count();
     println!("# {}: {}", wanted.grade, wanted.kind);
     println!(

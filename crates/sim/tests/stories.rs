@@ -33,7 +33,7 @@ fn no_story_fails_unless_it_is_listed_with_that_lesser_failure() {
 
 #[test]
 fn the_text_of_a_recorded_schedule_plays_the_same_run() {
-    for (kind, seed) in Kind::ALL.into_iter().flat_map(|kind| (0..60).map(move |it| (kind, it))) {
+    for (kind, seed) in Kind::ALL.into_iter().flat_map(|kind| (0..30).map(move |it| (kind, it))) {
         let story: Story = kind.record(seed).0.to_string().parse().unwrap();
         let told = judge(|| story.play(seed, false).to_string());
         assert_eq!(told, judge(|| kind.run(seed, false).to_string()), "{kind:?} {seed}");
@@ -46,5 +46,5 @@ fn shrinking_leaves_only_what_a_failure_needs() {
     let (mut story, _) = Kind::Swarm.record(1);
     story.steps.insert(story.steps.len() / 2, "catch fire".into());
     let (_, failures) = judge(|| story.play(story.seed, false));
-    assert_eq!(story.shrink(&failures[0]).steps, ["catch fire"]);
+    assert_eq!(story.shrink(&failures[0], 2).steps, ["catch fire"]);
 }

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::{SEEDS, Story};
-use crate::failure::{self, Failure};
+use crate::failure::Failure;
+use crate::runner;
 
 /// What a wait is replaced by, if that will do: these depend least on the dice and on the core.
 const ROUND_WAITS: [&str; 5] = ["wait 1s", "wait 100ms", "wait 3s", "wait 10ms", "wait 1ms"];
@@ -13,6 +14,9 @@ struct Shrinker<'a> {
     wanted: &'a Failure,
     /// How many seeds a candidate is tried with. Leaving out a step changes every later latency.
     tries: u64,
+    /// How many of those the story fails with.
+    failing: usize,
+    threads: usize,
 }
 
 fn is_wait(step: &str) -> bool {
@@ -21,14 +25,15 @@ fn is_wait(step: &str) -> bool {
 
 impl Story {
     /// A short story with the same kind of failure, which this one must have with its own seed.
-    pub fn shrink(self, wanted: &Failure) -> Story {
-        let mut shrinker = Shrinker { story: self, wanted, tries: 1 };
-        assert!(shrinker.take(shrinker.story.clone()), "the story does not fail as its run did");
+    pub fn shrink(self, wanted: &Failure, threads: usize) -> Story {
+        let mut shrinker = Shrinker { story: self, wanted, threads, tries: 1, failing: 0 };
         // Long stories are slow to play, so they get few tries.
         for tries in [1, 4, 16, SEEDS] {
             shrinker.tries = tries;
+            let fails = shrinker.take_if(shrinker.story.clone(), 1);
+            assert!(fails, "the story does not fail as its run did");
             while shrinker.leave_out_steps() | shrinker.leave_out_settings() {}
-            if tries > 1 {
+            if tries >= 16 {
                 shrinker.steady();
             }
         }
@@ -37,25 +42,27 @@ impl Story {
 }
 
 impl Shrinker<'_> {
-    fn fails(&self, story: &Story, seed: u64) -> bool {
-        let (_, failures) = failure::judge(|| story.play(seed, false));
-        failures.iter().any(|it| (it.grade, &it.kind) == (self.wanted.grade, &self.wanted.kind))
+    fn failing_seeds(&self, story: &Story) -> Vec<u64> {
+        let (seeds, threads) = (story.seed..story.seed + self.tries, self.threads);
+        let threads = seeds.clone().take(threads).count();
+        let failures = runner::run(seeds, threads, |seed| story.play(seed, false)).failures;
+        let is_wanted =
+            |it: &Failure| (it.grade, &it.kind) == (self.wanted.grade, &self.wanted.kind);
+        failures.into_iter().filter(|(_, it)| is_wanted(it)).map(|(seed, _)| seed).collect()
     }
 
-    fn failing_seeds(&self, story: &Story) -> impl Iterator<Item = u64> {
-        (story.seed..story.seed + self.tries).filter(move |&seed| self.fails(story, seed))
+    /// Keeps the candidate if at least so many of its seeds fail.
+    fn take_if(&mut self, candidate: Story, least: usize) -> bool {
+        let seeds = self.failing_seeds(&candidate);
+        let Some(&seed) = seeds.first().filter(|_| seeds.len() >= least) else { return false };
+        (self.story, self.failing) = (Story { seed, ..candidate }, seeds.len());
+        true
     }
 
-    /// Keeps the candidate if it fails. Once there are tries enough to tell, it must not do so much
-    /// more seldom than the story: the shortest story is often one that needs the most luck.
+    /// Once there are tries enough to tell, a shorter story must not fail much more seldom: the
+    /// shortest is often one that needs the most luck.
     fn take(&mut self, candidate: Story) -> bool {
-        let Some(seed) = self.failing_seeds(&candidate).next() else { return false };
-        let count = |story| self.failing_seeds(story).count();
-        let is_taken = self.tries < 16 || count(&candidate) * 4 >= count(&self.story) * 3;
-        if is_taken {
-            self.story = Story { seed, ..candidate };
-        }
-        is_taken
+        self.take_if(candidate, if self.tries < 16 { 1 } else { self.failing * 7 / 8 })
     }
 
     fn with(&self, steps: Range<usize>, instead: Option<&str>) -> Story {
@@ -94,22 +101,18 @@ impl Shrinker<'_> {
 
     /// Rounds the waits, and adds others, where the story then fails with more of its seeds.
     fn steady(&mut self) {
-        let mut best = self.failing_seeds(&self.story).count();
         for index in (0..self.story.steps.len()).rev() {
             let step = self.story.steps[index].clone();
-            let mut is_odd = step.starts_with("events")
-                || step.starts_with("wait") && !ROUND_WAITS.contains(&&step[..]);
+            let mut is_odd =
+                is_wait(&step) && !step.starts_with("await") && !ROUND_WAITS.contains(&&step[..]);
             let mut place = if is_wait(&step) { index..index + 1 } else { index..index };
             for wait in ROUND_WAITS {
-                if best as u64 == self.tries && !is_odd {
-                    break;
-                }
-                let candidate = self.with(place.clone(), Some(wait));
-                let seeds = Vec::from_iter(self.failing_seeds(&candidate));
-                // A gain that small may be luck.
-                if seeds.len() >= if is_odd { best } else { best + 2 + best / 4 }.max(1) {
-                    self.story = Story { seed: seeds[0], ..candidate };
-                    (best, is_odd, place) = (seeds.len(), false, index..index + 1);
+                // A small gain may be luck.
+                let least = self.failing + if is_odd { 0 } else { 2 + self.failing / 8 };
+                if least as u64 <= self.tries
+                    && self.take_if(self.with(place.clone(), Some(wait)), least)
+                {
+                    (is_odd, place) = (false, index..index + 1);
                 }
             }
         }
