@@ -8,8 +8,10 @@ use twinvol_mirror::{Command, CopyId, Export, Notice};
 
 use super::words::Word;
 use crate::coverage::variant;
-use crate::settle::PATIENCE;
 use crate::{Backup, Coverage, Setup, Side, World};
+
+/// No schedule waits longer for something to happen. In a story that is being shrunk, it often never does.
+const LONGEST_AWAIT: Duration = Duration::from_secs(5);
 
 /// A [`World`] that can be changed only by steps, so that a schedule does nothing that its story lacks.
 pub(crate) struct Recorder {
@@ -117,7 +119,7 @@ impl Recorder {
     /// Takes one step of a story. `None` if it cannot be understood.
     pub(super) fn play(&mut self, step: &str) -> Option<()> {
         self.trace(format_args!("--- {step}"));
-        let limit = self.now() + PATIENCE;
+        let limit = self.now() + LONGEST_AWAIT;
         match Vec::from_iter(step.split_whitespace())[..] {
             ["wait", time] => self.run_for(Word::hear(time, "", self)?),
             ["events", count] => _ = (0..count.parse().ok()?).all(|_: u32| self.step(limit)),

@@ -27,12 +27,13 @@ impl Story {
     /// A short story with the same kind of failure, which this one must have with its own seed.
     pub fn shrink(self, wanted: &Failure, threads: usize) -> Story {
         let mut shrinker = Shrinker { story: self, wanted, threads, tries: 1, failing: 0 };
-        // Long stories are slow to play, so they get few tries.
-        for tries in [1, 4, 16, SEEDS] {
+        // A long story is slow to play, so it first gets few tries, and is cut into few parts.
+        let all = usize::MAX;
+        for (tries, parts) in [(1, 32), (4, 32), (4, 128), (4, all), (16, all), (SEEDS, all)] {
             shrinker.tries = tries;
             let fails = shrinker.take_if(shrinker.story.clone(), 1);
             assert!(fails, "the story does not fail as its run did");
-            while shrinker.leave_out_steps() | shrinker.leave_out_settings() {}
+            while shrinker.leave_out_steps(parts) | shrinker.leave_out_settings() {}
             if tries >= 16 {
                 shrinker.steady();
             }
@@ -71,10 +72,11 @@ impl Shrinker<'_> {
         story
     }
 
-    fn leave_out_steps(&mut self) -> bool {
+    fn leave_out_steps(&mut self, most_parts: usize) -> bool {
         let before = self.story.steps.len();
         let halves = std::iter::successors(Some(before), |size| Some(size / 2));
-        for size in halves.take_while(|&size| size > 3).chain([3, 2, 1]) {
+        let sizes = halves.take_while(|&size| size > 3).chain([3, 2, 1]);
+        for size in sizes.filter(|&size| size >= before / most_parts) {
             let mut end = self.story.steps.len();
             while end > 0 {
                 let steps = end.saturating_sub(size)..end;
