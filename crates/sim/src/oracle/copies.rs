@@ -36,6 +36,8 @@ pub(super) struct Image {
     pub(super) may_be_orphaned: bool,
     /// How many pieces had been written when a node last listed it. It cannot hold a later one.
     pub(super) listed_until: usize,
+    /// It may have lost blocks with a disk, and a node has listed its holes while it reported a loss.
+    pub(super) is_reported_lost: bool,
 }
 
 /// How a node lists a copy.
@@ -75,6 +77,10 @@ impl Oracle {
                 };
                 // Where the copy has nothing, the volume keeps what it has had.
                 if *force {
+                    let has_holes = self.nodes[side].listed.get(copy) == Some(&Listed::WithHoles);
+                    if has_holes && self.copies[copy].is_reported_lost {
+                        version.has = Pieces::default();
+                    }
                     version.may_have.extend(self.writes.every_piece());
                     version.ruled_out.keep(&version.has);
                 }
@@ -266,7 +272,11 @@ impl Oracle {
         }
         for copy in &copies {
             let until = self.writes.every_piece().end;
-            self.copies.entry(copy.id).and_modify(|image| image.listed_until = until);
+            let is_lost = copy.unreadable_blocks > 0 && self.nodes[side].reports_loss;
+            self.copies.entry(copy.id).and_modify(|image| {
+                image.listed_until = until;
+                image.is_reported_lost |= is_lost && image.may_be_orphaned;
+            });
         }
         for copy in node.doubt_copies() {
             let id = copy.id.parse().expect("a copy's name");
