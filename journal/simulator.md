@@ -98,6 +98,8 @@ Twenty new ones were aimed at the four rules and at the excuses, each against 4,
 
 ### What is still weak
 
+The first three were narrowed later; see [swarm](swarm.md).
+
 - The oracle does not know what a doubt copy must hold, or that one must be made. It knows a copy that no operator asked for only through what its disk owes, and releasing one
   excuses every earlier write from that audit, though not from the volume's. A replica's reads are checked only without a link, and before the run's first ordinary copy.
 - Damage excuses one version of a block on both disks until it is overwritten, even after a repair. For `verify` and for complaints of damage it excuses the block for the rest of the run, as in the first oracle.

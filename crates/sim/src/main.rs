@@ -1,7 +1,7 @@
 //! The simulator's command line. Build it with the `sim` profile, which survives a failed seed.
 
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
 use twinvol_sim::failure;
@@ -54,6 +54,9 @@ enum Command {
         /// Keeps the failure whose message has this text. The default is the gravest.
         #[arg(long, default_value = "")]
         failure: String,
+        /// After so long, prints the shortest story so far.
+        #[arg(long, default_value_t = 300)]
+        seconds: u64,
     },
     /// Runs one seed of `run`, one case of `search`, or a story's file.
     Replay {
@@ -103,7 +106,9 @@ fn main() -> ExitCode {
             print!("{}", report.coverage);
             conclude(report, search.cases(), &|case| format!("{case} --trace --faults {faults}"))
         }
-        Command::Shrink { seed, failure } => shrink(kind, seed, &failure, threads),
+        Command::Shrink { seed, failure, seconds } => {
+            shrink(kind, seed, &failure, threads, Duration::from_secs(seconds))
+        }
         Command::Replay { number_or_file: file, seed, faults, trace } => {
             if let Ok(number) = file.parse() {
                 return replay(|| match faults {
@@ -138,14 +143,14 @@ fn replay<T>(case: impl FnOnce() -> T) -> ExitCode {
     ExitCode::SUCCESS
 }
 
-fn shrink(kind: Kind, seed: u64, text: &str, threads: usize) -> ExitCode {
+fn shrink(kind: Kind, seed: u64, text: &str, threads: usize, patience: Duration) -> ExitCode {
     let (story, failures) = kind.record(seed);
     let Some(wanted) = failures.iter().find(|it| it.message.contains(text)) else {
         eprintln!("seed {seed}{} has no such failure", kind.flag());
         return ExitCode::FAILURE;
     };
     let steps = story.steps.len();
-    let story = story.shrink(wanted, threads);
+    let story = story.shrink(wanted, threads, patience);
     let seeds = story.run(threads).failures.iter().filter(|(_, it)| it.kind == wanted.kind).count();
     println!("# {}: {}", wanted.grade, wanted.kind);
     println!(

@@ -1,6 +1,7 @@
 //! Replays the shrunk failures in `stories/`, and checks that recording and shrinking can be trusted.
 
 use std::path::Path;
+use std::time::Duration;
 
 use twinvol_sim::failure::{Grade, judge};
 use twinvol_sim::schedule::Kind;
@@ -46,5 +47,5 @@ fn shrinking_leaves_only_what_a_failure_needs() {
     let (mut story, _) = Kind::Swarm.record(1);
     story.steps.insert(story.steps.len() / 2, "catch fire".into());
     let (_, failures) = judge(|| story.play(story.seed, false));
-    assert_eq!(story.shrink(&failures[0], 2).steps, ["catch fire"]);
+    assert_eq!(story.shrink(&failures[0], 2, Duration::from_secs(3600)).steps, ["catch fire"]);
 }

@@ -1,6 +1,7 @@
 //! Takes out of a failing story all that its failure does not need.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use super::{SEEDS, Story};
 use crate::failure::Failure;
@@ -17,6 +18,7 @@ struct Shrinker<'a> {
     /// How many of those the story fails with.
     failing: usize,
     threads: usize,
+    deadline: Instant,
 }
 
 fn is_wait(step: &str) -> bool {
@@ -25,14 +27,17 @@ fn is_wait(step: &str) -> bool {
 
 impl Story {
     /// A short story with the same kind of failure, which this one must have with its own seed.
-    pub fn shrink(self, wanted: &Failure, threads: usize) -> Story {
-        let mut shrinker = Shrinker { story: self, wanted, threads, tries: 1, failing: 0 };
+    /// After `patience`, it is the shortest so far.
+    pub fn shrink(self, wanted: &Failure, threads: usize, patience: Duration) -> Story {
+        let deadline = Instant::now() + patience;
+        let mut shrinker =
+            Shrinker { story: self, wanted, threads, deadline, tries: 1, failing: 0 };
         // A long story is slow to play, so it first gets few tries, and is cut into few parts.
         let all = usize::MAX;
         for (tries, parts) in [(1, 32), (4, 32), (4, 128), (4, all), (16, all), (SEEDS, all)] {
             shrinker.tries = tries;
             let fails = shrinker.take_if(shrinker.story.clone(), 1);
-            assert!(fails, "the story does not fail as its run did");
+            assert!(fails || Instant::now() > deadline, "the story does not fail as its run did");
             while shrinker.leave_out_steps(parts) | shrinker.leave_out_settings() {}
             if tries >= 16 {
                 shrinker.steady();
@@ -54,6 +59,9 @@ impl Shrinker<'_> {
 
     /// Keeps the candidate if at least so many of its seeds fail.
     fn take_if(&mut self, candidate: Story, least: usize) -> bool {
+        if Instant::now() > self.deadline {
+            return false;
+        }
         let seeds = self.failing_seeds(&candidate);
         let Some(&seed) = seeds.first().filter(|_| seeds.len() >= least) else { return false };
         (self.story, self.failing) = (Story { seed, ..candidate }, seeds.len());
