@@ -85,6 +85,10 @@ impl SimDisk {
         self.files.iter().map(|file| file.visible.len()).sum()
     }
 
+    pub(crate) fn room_pages(&self) -> Option<usize> {
+        self.capacity_pages.map(|it| it.saturating_sub(self.pages()))
+    }
+
     /// Leaves room for only so many more pages, or for any number.
     pub(crate) fn limit(&mut self, room_pages: Option<usize>) {
         self.capacity_pages = room_pages.map(|room| self.pages() + room);

@@ -19,6 +19,7 @@ impl World {
         for side in Side::BOTH {
             self.pause(side, false);
             self.hang_disk(side, false);
+            self.hang_memo(side, false);
             self.fail_disk(side, None);
             self.limit_disk(side, None);
             self.use_up_budget(side, false, false);
@@ -120,8 +121,7 @@ impl World {
         let status = self.node(side).expect("it was started").status();
         let is_refused =
             status.linked && !matches!(status.state, State::Connected | State::Resyncing);
-        let may_refuse = self.oracle.may_lack_a_source()
-            || (status.rule == Some(Rule::BothEmptied) && self.oracle.may_seem_emptied());
+        let may_refuse = self.oracle.may_lack_a_source();
         match status.rule.filter(|_| is_refused && may_refuse) {
             _ if status.state == State::Failed => self.mend_machines(),
             _ if status.switch_waits => _ = self.command(side, Command::Evict(Whose::Own)),

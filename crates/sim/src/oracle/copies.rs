@@ -30,7 +30,7 @@ pub(super) struct Image {
     pub(super) is_ambiguous: bool,
     /// The pair has been level since it was made.
     pub(super) replicated: bool,
-    /// It is a doubt copy, so no acknowledged write goes with it.
+    /// It is a doubt copy, so no acknowledged write is in it but those that gave way.
     pub(super) is_doubt: bool,
     /// A disk was replaced before that, or it was made of what had arrived of a replica.
     pub(super) may_be_orphaned: bool,
@@ -61,6 +61,7 @@ impl Oracle {
         self.tick();
         self.hold_command(side, id, command);
         match command {
+            Command::Accept => self.accepting(side),
             Command::Resolve(order) | Command::ResolveExactly(order, _) => {
                 if Side::BOTH.iter().any(|side| side.name() == order.winner) {
                     self.orders.push((id, order.clone(), None));
@@ -259,7 +260,7 @@ impl Oracle {
         };
         let left = new.iter().copied().rfind(|copy| copy.node == side.name());
         let left = left.or(known.into_iter().find(was_filled)).map(|copy| copy.id);
-        if sight.evicts && self.is_promoting(side) && !self.nodes[side].disk_went_back {
+        if sight.evicts && self.is_promoting(side) {
             self.promoted(side, left);
         } else if let Some(left) = left.filter(|_| self.nodes[side].claims.diverged) {
             self.lost(side, left);
@@ -288,9 +289,7 @@ impl Oracle {
         }
         for (id, listed) in before {
             let is_kept = self.nodes[side].listed.contains_key(&id) || listed == Listed::Replica;
-            if !is_kept && listed == Listed::Doubt && sight.now >= self.config.doubt_copy_lifetime {
-                *self.releases.entry(id).or_default() += 1;
-            }
+
             assert!(is_kept || self.is_released(id), "{side} drops copy {id} unasked");
         }
     }
@@ -361,6 +360,7 @@ impl Oracle {
     fn switched(&mut self, side: Side, mut next: Version, copy: Option<CopyId>) {
         self.widen_open_reads(side);
         self.forget_what_clients_saw();
+        self.relies_only_on(side, &next.has);
         let watched = &mut self.nodes[side];
         let open = watched.requests.values().filter_map(|pending| pending.write);
         next.may_have.extend(open.flat_map(|write| self.writes[write].pieces()));

@@ -1,42 +1,45 @@
 //! Who may write.
 //!
-//! A client that has had a write to an exclusive volume acknowledged has a *cache*, until it leaves
-//! cleanly or its process ends. Whatever else happens, it must never write on top of a write that the
-//! other node's clients have made since. The other checks hold `status` and each refusal to their causes.
+//! A client that has an exclusive volume open for writing has a *cache*, until it leaves cleanly or its
+//! process ends. Whatever else happens, it must never write on top of a write of the other node's
+//! clients that it has not seen. The other checks hold `status` and each refusal to their causes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use twinvol_mirror::{
-    Access, Client, ClientId, Command, CommandId, LinkId, RequestError, Status, Whose,
+    Access, Client, ClientId, Command, CommandId, Denial, LinkId, RequestError, Status, Whose,
 };
 
 use super::excuses::Spell;
 use super::requests::Pending;
-use super::writes::{Tick, Write};
+use super::writes::{Pieces, Tick};
 use super::{Oracle, Sight};
 use crate::Side;
 use crate::content::WriteId;
 
 /// Far longer than news takes over the slowest link, behind a full queue.
 pub(super) const NEWS_TIME: Duration = Duration::from_secs(3);
+const LONGEST_OPENING: Duration = Duration::from_secs(10);
 
 struct Cache {
-    /// When its first write was acknowledged.
     since: Tick,
-    is_process: bool,
+    /// All that the volume may have had then.
+    knows: Pieces,
     /// Its node has never stopped listing it as a holder.
     holds: bool,
-    /// Its node's disk has taken a write of it, and so knows of it.
-    is_recorded: bool,
-    /// That was since it last lost the hold.
-    holds_on_record: bool,
+    /// Its node has had the chance to note it. One that was open when the volume turned exclusive has
+    /// not, until it writes.
+    is_noted: bool,
     /// When an operator was told that it is evicted.
     evicted_at: Option<Tick>,
 }
 
 struct Connection {
     who: Client,
+    writable: bool,
+    asked: (Tick, Duration),
+    is_open: bool,
     has_written: bool,
 }
 
@@ -45,18 +48,16 @@ struct Connection {
 pub(super) struct Holds {
     connections: BTreeMap<ClientId, Connection>,
     caches: BTreeMap<String, Cache>,
-    /// All that have ever sent a write.
-    writers: BTreeSet<String>,
+    /// All that have ever asked to write. Each has surely seen these of the writes since this tick.
+    askers: BTreeMap<String, (Tick, Pieces)>,
     /// They have given up the hold since the node last ran.
     leaving: BTreeSet<String>,
-    /// Their grace period has run out at some time.
-    lapsed: BTreeSet<String>,
+    dead: BTreeSet<String>,
     /// Commands to evict: when each came, and on which link, if the nodes had met on it.
     evictions: BTreeMap<CommandId, (Tick, Option<LinkId>)>,
     /// A client has sent a file system's first block, and has had that acknowledged.
     format: Option<WriteId>,
     is_formatted: bool,
-
     /// As `status` last said: each holder, and since when it has had no connection.
     holders: BTreeMap<String, Option<Duration>>,
     fenced: BTreeSet<String>,
@@ -64,7 +65,7 @@ pub(super) struct Holds {
     shared: Spell,
     pinned: Spell,
     linked: Spell,
-    /// It lists a holder, or has a write open that may make one.
+    /// It lists a holder, or has a connection that may make one.
     claiming: Spell,
     /// The last time at which it was, or at which news of that may have been held up.
     claimed_until: Duration,
@@ -73,30 +74,103 @@ pub(super) struct Holds {
     may_be_fenced: BTreeSet<String>,
 }
 
+impl Holds {
+    fn is_connected(&self, key: &str) -> bool {
+        self.connections.values().any(|it| it.writable && it.is_open && it.who.key == key)
+    }
+}
+
 impl Oracle {
-    pub(crate) fn client_came(&mut self, side: Side, client: ClientId, who: &Client) {
-        let holds = &mut self.holds[side];
-        holds.leaving.remove(&who.key);
-        holds.connections.insert(client, Connection { who: who.clone(), has_written: false });
+    pub(crate) fn client_asks(
+        &mut self,
+        side: Side,
+        client: ClientId,
+        who: &Client,
+        writable: bool,
+        now: Duration,
+    ) {
+        let (asked, holds) = ((self.tick(), now), &mut self.holds[side]);
+        if writable {
+            holds.leaving.remove(&who.key);
+            holds.askers.entry(who.key.clone()).or_default();
+            holds.claiming.set(true, self.tick);
+        }
+        holds.connections.insert(
+            client,
+            Connection { who: who.clone(), writable, asked, is_open: false, has_written: false },
+        );
+    }
+
+    pub(crate) fn client_opened(
+        &mut self,
+        side: Side,
+        client: ClientId,
+        result: &Result<(), Denial>,
+        now: Duration,
+    ) {
+        let (watched, connection) = (&self.nodes[side], &self.holds[side].connections[&client]);
+        let ((asked, asked_at), key, writable) =
+            (connection.asked, connection.who.key.clone(), connection.writable);
+        let stood_still = watched.paused.since(asked) || watched.hung.since(asked);
+        lesser!(
+            now <= asked_at + LONGEST_OPENING || stood_still,
+            "{side} keeps an opening waiting"
+        );
+        if let Err(denial) = result {
+            let has_cause = match denial {
+                Denial::Held { .. } => self.peer_may_hold(side, asked),
+                Denial::Fenced => self.holds[side].may_be_fenced.contains(&key),
+                Denial::Behind { .. } => watched.claims.through_peer && !watched.outdated.holds(),
+                Denial::NoData => watched.outdated.holds() || watched.says_failed.holds(),
+                Denial::Undecided => {
+                    watched.on_its_own.since(asked)
+                        || self.nodes.iter().any(|it| it.is_troubled_since(asked))
+                }
+            };
+            let is_exclusive = self.holds[side].exclusive.holds();
+            return lesser!(
+                has_cause && writable && is_exclusive,
+                "{side} denies an opening for no reason: {denial:?}"
+            );
+        }
+        self.holds[side].connections.entry(client).and_modify(|it| it.is_open = true);
+        // It may have been evicted in the same turn.
+        if writable && self.holds[side].holders.contains_key(&key) {
+            self.begins_cache(side, key, true);
+        }
+    }
+
+    fn begins_cache(&mut self, side: Side, key: String, is_noted: bool) {
+        let (served, since) = (self.served(side), self.tick);
+        let (watched, holds) = (&self.nodes[side], &mut self.holds[side]);
+        if !holds.caches.contains_key(&key) && holds.askers[&key].0 == 0 {
+            holds.askers.insert(key.clone(), (watched.disk.confirmed, served.has));
+        }
+        let new = Cache { since, knows: served.may_have, holds: true, is_noted, evicted_at: None };
+        holds.caches.entry(key).or_insert(new).holds = true;
     }
 
     pub(crate) fn client_left(&mut self, side: Side, client: ClientId, cleanly: bool) {
         let holds = &mut self.holds[side];
-        let Some(Connection { who, has_written }) = holds.connections.remove(&client) else {
-            return;
-        };
+        let left = holds.connections.remove(&client).filter(|it| it.writable);
+        let Some(Connection { who, has_written, .. }) = left else { return };
         // Its grace period begins anew, even if the node sees it come and go in one turn.
         holds.holders.entry(who.key.clone()).and_modify(|away| *away = None);
-        if cleanly && holds.connections.values().all(|other| other.who.key != who.key) {
+        if cleanly && !holds.is_connected(&who.key) {
             holds.caches.remove(&who.key);
-            holds.leaving.extend((who.is_process || has_written).then_some(who.key));
+            let is_last =
+                holds.connections.values().all(|it| !it.writable || it.who.key != who.key);
+            holds.leaving.extend((is_last && (who.is_process || has_written)).then_some(who.key));
         }
     }
 
-    /// `is_told`: its node is there to hear of it.
-    pub(crate) fn client_ended(&mut self, side: Side, key: &str, is_told: bool) {
+    pub(crate) fn client_ended(&mut self, side: Side, key: &str) {
         self.holds[side].caches.remove(key);
-        self.holds[side].leaving.extend(is_told.then(|| key.to_owned()));
+        self.holds[side].dead.insert(key.to_owned());
+    }
+
+    pub(crate) fn client_is_seen_dead(&mut self, side: Side, key: &str) {
+        self.holds[side].leaving.insert(key.to_owned());
     }
 
     /// The next write is the first block of a file system.
@@ -108,35 +182,25 @@ impl Oracle {
         self.nodes[side].requests.values().any(|request| request.client == client)
     }
 
+    /// If it has the volume open for writing.
     fn key_of(&self, side: Side, client: ClientId) -> Option<&String> {
-        self.holds[side].connections.get(&client).map(|connection| &connection.who.key)
-    }
-
-    pub(super) fn write_sent(&mut self, side: Side, client: ClientId) {
-        let key = self.key_of(side, client).cloned();
-        self.holds[side].writers.extend(key);
-        self.holds[side].claiming.set(true, self.tick);
+        self.holds[side].connections.get(&client).filter(|it| it.writable).map(|it| &it.who.key)
     }
 
     /// The process has ended. Its clients' caches have not.
     pub(super) fn hold_stopped(&mut self, side: Side) {
         let holds = &mut self.holds[side];
-        holds
-            .caches
-            .retain(|_, cache| cache.is_recorded && (cache.is_process || cache.holds_on_record));
-        holds.caches.values_mut().for_each(|cache| cache.holds &= cache.holds_on_record);
+        holds.caches.retain(|_, cache| cache.is_noted);
         (holds.connections, holds.leaving, holds.evictions, holds.holders) = Default::default();
+        holds.caches.values_mut().for_each(|cache| cache.holds = false);
         for spell in [&mut holds.exclusive, &mut holds.pinned, &mut holds.linked] {
             spell.set(false, self.tick);
         }
     }
 
-    /// `side`'s record of its clients has gone with its disk, unless its process still has that.
-    pub(super) fn hold_replaced(&mut self, side: Side) {
-        let holds = &mut self.holds[side];
-        holds.is_formatted = false;
-        holds.caches.values_mut().for_each(|cache| cache.is_recorded = false);
-        holds.caches.retain(|_, _| holds.exclusive.holds());
+    /// `side`'s memo has gone with its machine, or could not be saved.
+    pub(super) fn hold_forgotten(&mut self, side: Side) {
+        (self.holds[side].is_formatted, self.holds[side].caches) = Default::default();
     }
 
     pub(super) fn hold_command(&mut self, side: Side, id: CommandId, command: &Command) {
@@ -148,15 +212,17 @@ impl Oracle {
                     .evictions
                     .insert(id, (self.tick, watched.link.filter(|_| has_met)));
                 if *whose == Whose::Peers {
-                    watched.disk.takes_hold = Some(Duration::MAX);
+                    watched.disk.known.takes_hold = Some(Duration::MAX);
                 }
             }
-            Command::Accept | Command::Empty => self.nodes[side].disk.known = Default::default(),
             // The operator vouches for their caches.
             Command::Unfence => {
-                // The node may evict a client, unfence it and let it hold again, all in one turn.
-                let is_evicting = self.holds.iter().any(|holds| !holds.evictions.is_empty());
-                self.holds[side].caches.retain(|_, cache| cache.holds && !is_evicting);
+                // The node may evict a client and unfence it, all in one turn.
+                let (is_evicting, holds) = (self.may_evict(side), &mut self.holds[side]);
+                let holders = &holds.holders;
+                holds
+                    .caches
+                    .retain(|key, _| holders.get(key).is_some_and(Option::is_none) && !is_evicting);
             }
             _ => {}
         }
@@ -171,11 +237,9 @@ impl Oracle {
             // The peer hears of it at the next meeting.
             _ => return,
         };
-        let is_on_disk = !self.nodes[whose].is_troubled_since(self.link.began);
         for (key, cache) in self.holds[whose].caches.iter_mut().filter(|it| it.1.since < asked_at) {
             assert!(!cache.holds, "{side} confirms an eviction, and yet {key} holds");
             cache.evicted_at.get_or_insert(self.tick);
-            cache.is_recorded &= is_on_disk;
         }
     }
 
@@ -185,70 +249,60 @@ impl Oracle {
 
     /// Called before the oracle takes in that `request`, a write, is acknowledged.
     pub(super) fn check_may_write(&mut self, side: Side, request: &Pending) {
-        let (watched, claims) = (&self.nodes[side], self.nodes[side].claims);
-        let is_recorded = !claims.guest && !watched.is_troubled_since(request.began);
-        self.holds[side].is_formatted |= self.holds[side].format == request.write && is_recorded;
-        let is_one_volume = claims.sharing && self.nodes.iter().any(|node| node.claims.connected);
-        if let Some((key, _)) = self.holds[side.peer()].caches.iter().find(|(_, cache)| {
-            cache.holds && cache.since < request.began && self.holds[side.peer()].linked.holds()
-        }) {
-            assert!(!is_one_volume, "{side} acknowledges a write, though its peer's {key} holds");
+        let claims = self.nodes[side].claims;
+        self.holds[side].is_formatted |= self.holds[side].format == request.write;
+
+        let (theirs, is_connected) =
+            (&self.holds[side.peer()], self.nodes.iter().any(|node| node.claims.connected));
+        let is_rival =
+            |cache: &Cache| cache.holds && cache.since < request.began && theirs.linked.holds();
+        if let Some((key, _)) = theirs.caches.iter().find(|(_, cache)| is_rival(cache)) {
+            assert!(
+                !(claims.sharing && is_connected),
+                "{side} acknowledges a write, though its peer's {key} holds"
+            );
         }
+
         let Some(key) = self.key_of(side, request.client).cloned() else { return };
-        if let Some(cache) = self.holds[side].caches.get(&key) {
-            let is_evicted = cache.evicted_at.is_some_and(|at| at < request.began);
-            assert!(!is_evicted, "{key} writes after it was evicted");
-            let mut beneath = self.served(side).has;
-            if claims.through_peer {
-                self.peers(side).inspect(|peers| beneath.add(&peers.volume.has));
-            }
-            let is_unknown_to_it = |write: &&Write| {
-                write.side != side
-                    && write.began > cache.since
-                    && write.awaited_until < request.began
-                    && write.pieces().any(|piece| beneath.contains(piece))
-            };
-            if let Some(write) = self.writes.since(cache.since).find(is_unknown_to_it) {
-                let unknown = self.writes.describe(&write.pieces().collect());
-                panic!("{key} writes with a stale cache: its volume has since taken {unknown}");
-            }
+        self.holds[side].connections.entry(request.client).and_modify(|it| it.has_written = true);
+        let Some(cache) = self.holds[side].caches.get(&key) else { return };
+        let is_evicted = cache.evicted_at.is_some_and(|at| at < request.began);
+        assert!(!is_evicted, "{key} writes after it was evicted");
+        let mut beneath = self.served(side).has;
+        if claims.through_peer {
+            self.peers(side).inspect(|peers| beneath.add(&peers.volume.has));
         }
-        let holds = &mut self.holds[side];
-        if holds.exclusive.holds() && !holds.shared.since(request.began) {
-            let connection = holds.connections.get_mut(&request.client).expect("it has a key");
-            connection.has_written = true;
-            let (since, is_process) = (self.tick, connection.who.is_process);
-            let is_fenced = holds.fenced.contains(&key);
-            let new = Cache {
-                since,
-                is_process,
-                holds: !is_fenced,
-                is_recorded,
-                holds_on_record: false,
-                evicted_at: None,
-            };
-            let cache = holds.caches.entry(key).or_insert(new);
-            cache.is_recorded |= is_recorded;
-            cache.holds_on_record |= is_recorded && cache.holds;
-        }
+        let is_theirs = |&piece: &usize| {
+            let write = &self.writes[self.writes.locate(piece).0];
+            write.side != side && write.began > 0 && write.awaited_until < request.began
+        };
+        let unknown = Pieces::from_iter(beneath.without(&cache.knows).iter().filter(is_theirs));
+        assert!(
+            unknown.is_empty(),
+            "{key} writes with a stale cache: its volume has since taken {}",
+            self.writes.describe(&unknown)
+        );
+        self.holds[side].caches.entry(key).and_modify(|it| it.is_noted |= it.since < request.began);
     }
 
     /// Whether `read` may have been served from the old volume, which its client holds.
     pub(super) fn is_pinned(&self, side: Side, read: &Pending) -> bool {
-        let holds = &self.holds[side];
-        holds.pinned.since(read.began)
-            && self
-                .key_of(side, read.client)
-                .is_some_and(|key| holds.holders.contains_key(key) || holds.lapsed.contains(key))
+        let has_left = !self.holds[side].connections.contains_key(&read.client);
+        self.holds[side].pinned.since(read.began)
+            && (has_left || self.key_of(side, read.client).is_some())
     }
 
     /// A volume changes under its holder only by its own node's writes.
     pub(super) fn check_holders_view(&self, side: Side, read: &Pending, value: WriteId) {
         let Some(key) = self.key_of(side, read.client) else { return };
-        let Some(cache) = self.holds[side].caches.get(key).filter(|it| it.holds) else { return };
+        let Some(cache) =
+            self.holds[side].caches.get(key).filter(|it| it.since < read.began || it.is_noted)
+        else {
+            return;
+        };
         let write = &self.writes[value];
         assert!(
-            write.side == side || write.began < cache.since,
+            value == 0 || write.side == side || write.pieces().any(|it| cache.knows.contains(it)),
             "the volume has changed under {key}, which holds it: it reads the peer's w{value}"
         );
     }
@@ -256,6 +310,7 @@ impl Oracle {
     /// Called after each turn of a node, once the rest of the oracle has seen that.
     pub(super) fn observe_holds(&mut self, side: Side, sight: &Sight, status: &Status) {
         let own = status.client_list.iter().filter(|it| it.holds && it.node == status.node);
+        let is_stalled = self.nodes[side].paused.holds();
         let away_since = |name| self.holds[side].holders.get(name).copied().flatten();
         let holders = BTreeMap::from_iter(own.map(|it| {
             let away = (it.connections == 0).then(|| away_since(&it.name).unwrap_or(sight.now));
@@ -263,20 +318,31 @@ impl Oracle {
         }));
         let fenced = BTreeSet::from_iter(status.fenced.iter().cloned());
         self.check_access(side, status.access);
+        self.holds[side].shared.set(status.access != Access::Exclusive, self.tick);
         self.check_holders(side, sight, &holders);
         self.check_fences(side, &fenced);
+        if status.access == Access::Exclusive && !self.holds[side].exclusive.holds() {
+            let open = holders.keys().filter(|key| self.holds[side].is_connected(key));
+            Vec::from_iter(open)
+                .into_iter()
+                .for_each(|key| self.begins_cache(side, key.clone(), false));
+        }
 
         let (watched, holds) = (&mut self.nodes[side], &mut self.holds[side]);
         let has_writes = watched.requests.values().any(|pending| pending.write.is_some());
-        holds.claiming.set(has_writes || !holders.is_empty(), self.tick);
+        let may_hold =
+            has_writes || !holders.is_empty() || holds.connections.values().any(|it| it.writable);
+        holds.claiming.set(may_hold, self.tick);
         holds.exclusive.set(status.access == Access::Exclusive, self.tick);
-        holds.shared.set(status.access != Access::Exclusive, self.tick);
         holds.pinned.set(status.switch_waits, self.tick);
         holds.linked.set(watched.link.is_some(), self.tick);
         (holds.holders, holds.fenced, holds.now) = (holders, fenced, sight.now);
-        holds.leaving.clear();
-        let is_quiet = sight.calm && watched.claims.connected;
-        watched.disk.takes_hold = match watched.disk.takes_hold {
+        // The node has yet to read what its clients did meanwhile.
+        if !is_stalled {
+            holds.leaving.clear();
+        }
+        let (is_quiet, known) = (sight.calm && watched.claims.connected, &mut watched.disk.known);
+        known.takes_hold = match known.takes_hold {
             Some(since) if is_quiet => {
                 Some(since.min(sight.now)).filter(|&it| sight.now < it + NEWS_TIME)
             }
@@ -285,6 +351,7 @@ impl Oracle {
         for holds in self.holds.iter_mut().filter(|it| it.claiming.holds() || !sight.calm) {
             holds.claimed_until = sight.now;
         }
+
         let is_sole = |side: Side| {
             let holds = &self.holds[side];
             self.nodes[side].claims.sharing && !holds.pinned.holds() && !holds.holders.is_empty()
@@ -311,78 +378,99 @@ impl Oracle {
         sight: &Sight,
         holders: &BTreeMap<String, Option<Duration>>,
     ) {
-        let (may_evict, is_unfencing) = (self.may_evict(side), self.is_unfencing(side));
-        let holds = &mut self.holds[side];
-        let has_run_out = |away: Option<Duration>| {
-            away.is_some_and(|at| sight.now >= at + self.config.hold_grace)
-        };
+        let (holds, grace, is_stalled) =
+            (&self.holds[side], self.config.hold_grace, self.nodes[side].paused.holds());
         for (key, &away) in holders {
-            assert!(holds.writers.contains(key), "{key} holds, and has never written");
-            assert!(!holds.leaving.contains(key), "{key} holds after it has left for good");
-            let is_overdue = away.is_some_and(|at| holds.now >= at + self.config.hold_grace);
-            assert!(!is_overdue, "{key} holds after its grace period");
+            lesser!(holds.askers.contains_key(key), "{key} holds, and has never asked to");
+            lesser!(
+                is_stalled || !holds.leaving.contains(key),
+                "{key} holds after it has left for good"
+            );
+            let is_overdue = away.is_some_and(|at| holds.now >= at + grace);
+            let has_stalled = self.nodes[side].paused.since(self.link.began);
+            lesser!(!is_overdue || has_stalled, "{key} holds after its grace period");
         }
-        let lapsed = holds.holders.iter().filter(|&(_, &away)| has_run_out(away));
-        let lapsed = BTreeSet::from_iter(lapsed.map(|(key, _)| key.clone()));
-        holds.caches.retain(|key, cache| {
-            // A restart brings back a holder whose eviction was not on record.
-            cache.holds |= holders.contains_key(key);
-            if !cache.holds || holders.contains_key(key) {
-                return true;
-            }
-            assert!(may_evict || lapsed.contains(key), "{key} loses the hold for no reason");
-            (cache.holds, cache.holds_on_record) = (false, false);
-            let is_away = holds.holders.get(key).is_some_and(Option::is_some)
-                || holds.connections.values().all(|connection| connection.who.key != *key);
-            (cache.is_process || !is_away) && !is_unfencing
+        let lost =
+            holds.caches.iter().filter(|(key, cache)| cache.holds && !holders.contains_key(*key));
+        for (key, _) in lost {
+            let has_run_out =
+                holds.holders.get(key).copied().flatten().is_some_and(|at| sight.now >= at + grace);
+            let has_cause =
+                has_run_out || self.may_evict(side) || self.may_be_superseded(side, key);
+            lesser!(
+                has_cause || (is_stalled && !holds.is_connected(key)),
+                "{key} loses the hold for no reason"
+            );
+        }
+        let is_unfencing = self.is_unfencing(side);
+        self.holds[side].caches.retain(|key, cache| {
+            cache.holds = holders.contains_key(key);
+            cache.holds || !is_unfencing
         });
-        holds.lapsed.extend(lapsed);
     }
 
     fn check_fences(&mut self, side: Side, fenced: &BTreeSet<String>) {
-        let (may_evict, is_unfencing) = (self.may_evict(side), self.is_unfencing(side));
-        let holds = &mut self.holds[side];
-        // A process that has just started shows what its disk has on record.
+        let (may_evict, is_unfencing, holds) =
+            (self.may_evict(side), self.is_unfencing(side), &self.holds[side]);
+        // A process that has just started shows what its memo has on record.
         let has_run = holds.exclusive.holds();
         for key in fenced.difference(&holds.fenced) {
-            let has_cause = may_evict || holds.lapsed.contains(key) || !has_run;
-            assert!(has_cause && holds.writers.contains(key), "{key} is fenced for no reason");
+            let has_cause = may_evict || !has_run || self.may_be_superseded(side, key);
+            lesser!(has_cause && holds.askers.contains_key(key), "{key} is fenced for no reason");
         }
-        let lifted = holds.fenced.difference(fenced).next().filter(|_| has_run && !is_unfencing);
-        lifted.inspect(|key| panic!("{key} is fenced no longer, though nobody asked for that"));
+        let mut lifted = holds.fenced.difference(fenced).filter(|_| has_run && !is_unfencing);
+        if let Some(key) =
+            lifted.find(|key| !holds.dead.contains(*key) && holds.caches.contains_key(*key))
+        {
+            panic!("{key} is fenced no longer, though nobody asked for that");
+        }
+        let may_lose = |key: &&String| may_evict || self.may_be_superseded(side, key);
+        let closed = Vec::from_iter(
+            holds.askers.keys().filter(|key| holds.is_connected(key)).filter(may_lose).cloned(),
+        );
+        let holds = &mut self.holds[side];
         holds.may_be_fenced = &holds.fenced | fenced;
-        if is_unfencing {
-            holds.may_be_fenced.extend(holds.writers.iter().filter(|_| may_evict).cloned());
-        }
+        holds.may_be_fenced.extend(closed);
     }
 
-    /// Whether the other node's clients may have written, or taken the hold, without `side`'s.
-    pub(super) fn peer_may_have_taken_over(&self, side: Side) -> bool {
-        let oldest =
-            self.holds[side].caches.values().filter(|it| it.holds).map(|it| it.since).min();
-        self.holds[side.peer()].claiming.since(oldest.unwrap_or(0))
+    /// Whether the other node's clients may have written what this one has not seen, or hold the volume.
+    fn may_be_superseded(&self, side: Side, key: &str) -> bool {
+        let Some((since, seen)) = self.holds[side].askers.get(key) else { return false };
+        let mut theirs =
+            self.writes.since(*since).filter(|write| write.side != side && write.began > 0);
+        let has_news = theirs.any(|write| !write.pieces().all(|piece| seen.contains(piece)));
+        let has_rival = self.holds[side.peer()].claiming.since(self.link.began);
+        // Without a link, nothing can have shown that.
+        let has_heard = self.nodes[side].link.is_some() || self.holds[side].linked.holds();
+        has_heard && (has_news || has_rival || self.marks_may_be_void())
     }
 
     pub(super) fn is_fenced(&self, side: Side, client: ClientId) -> bool {
         let holds = &self.holds[side];
-        match self.key_of(side, client) {
-            Some(key) => holds.may_be_fenced.contains(key),
-            // Its connection has been closed, and nobody is there to see the reply.
-            None => !holds.may_be_fenced.is_empty(),
+        match holds.connections.get(&client) {
+            Some(connection) => {
+                connection.writable && holds.may_be_fenced.contains(&connection.who.key)
+            }
+            // It has been closed, and nobody is there to see the reply.
+            None => holds.exclusive.holds(),
         }
     }
 
-    /// The cause of [`RequestError::Held`] or [`RequestError::Fenced`].
-    pub(super) fn may_refuse(&self, side: Side, request: &Pending, error: RequestError) -> bool {
-        if error == RequestError::Fenced {
-            return self.is_fenced(side, request.client);
-        }
+    fn peer_may_hold(&self, side: Side, since: Tick) -> bool {
         let (ours, theirs, watched) =
             (&self.holds[side], &self.holds[side.peer()], &self.nodes[side]);
-        request.write.is_some()
-            && ours.linked.since(request.began)
-            && !(watched.claims.diverged && watched.changed_at < request.began)
+        ours.linked.since(since)
+            && !(watched.claims.diverged && watched.changed_at < since)
             && theirs.claiming.since(self.link.began)
             && ours.now < theirs.claimed_until + NEWS_TIME
+    }
+
+    /// The cause of [`RequestError::Held`] or [`RequestError::Fenced`]. A holder's write is refused only
+    /// as it is closed, or if it was sent before the volume turned exclusive.
+    pub(super) fn may_refuse(&self, side: Side, request: &Pending, error: RequestError) -> bool {
+        self.is_fenced(side, request.client)
+            || (error == RequestError::Held
+                && self.holds[side].shared.since(request.began)
+                && self.peer_may_hold(side, request.began))
     }
 }

@@ -1,35 +1,135 @@
 //! What a node says that it knows: whether it is current, and what has been lost.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::{Freshness, Status};
+use twinvol_mirror::{Freshness, State, Status};
 
+use super::copies::Listed;
 use super::holds::NEWS_TIME;
 use super::links::is_mirroring;
-use super::writes::Pieces;
+use super::writes::{Pieces, Tick};
 use super::{Oracle, Sight};
 use crate::Side;
 
-/// What one disk has on record. An operator's `accept` clears it.
+/// The memo follows within a second, and then has to be saved.
+const NOTING_TIME: Duration = Duration::from_millis(1500);
+
+/// What a node's memo must know. It outlasts the data disk, unless the whole machine goes.
 #[derive(Clone, Default)]
 pub(super) struct Knowledge {
-    /// Acknowledged pieces that only the peer had when the two met.
+    /// Acknowledged pieces whose loss it must report: its own, and those that only the peer had when
+    /// the two met.
     seen: Pieces,
-    has_loss: bool,
+    /// Those of its own that it must not serve alone without.
+    pub(super) relied_on: Pieces,
+    /// When the link began on which it found a loss that nobody has accepted.
+    loss_found: Option<Tick>,
+    /// Its operator has taken the hold. Since this time, the peer has had every chance to confirm that.
+    pub(super) takes_hold: Option<Duration>,
+}
+
+impl Oracle {
+    /// `side` has acknowledged these. `is_urgent`: the memo had to have them first.
+    pub(super) fn must_note(&mut self, side: Side, pieces: Range<usize>, is_urgent: bool) {
+        let watched = &mut self.nodes[side];
+        if is_urgent {
+            watched.disk.known.seen.extend(pieces.clone());
+            watched.disk.known.relied_on.extend(pieces);
+        } else {
+            watched.unnoted.push_back((self.instant.0, self.tick, pieces));
+        }
+    }
+
+    /// With `is_all`, the process itself is what remembers.
+    pub(super) fn take_as_noted(&mut self, side: Side, is_all: bool) {
+        let (now, watched) = (self.instant.0, &self.nodes[side]);
+        let is_due = |&&(at, tick, _): &&(Duration, Tick, _)| {
+            is_all
+                || (now >= at + NOTING_TIME
+                    && !watched.is_troubled_since(tick)
+                    && !watched.paused.since(tick))
+        };
+        for _ in 0..watched.unnoted.iter().take_while(is_due).count() {
+            let (.., pieces) = self.nodes[side].unnoted.pop_front().expect("they were counted");
+            self.must_note(side, pieces, true);
+        }
+    }
+
+    /// `side` serves another version from now on, which may have these.
+    pub(super) fn relies_only_on(&mut self, side: Side, version: &Pieces) {
+        let watched = &mut self.nodes[side];
+        watched.unnoted.retain(|(.., pieces)| pieces.clone().all(|piece| version.contains(piece)));
+        watched.disk.known.relied_on.keep(version);
+        watched.as_guest.keep(version);
+    }
+
+    /// An operator is about to accept whatever `side` knows to be lost, on both nodes.
+    pub(super) fn accepting(&mut self, side: Side) {
+        let watched = &self.nodes[side];
+        let may_have_loss = watched.reports_loss || !watched.claims.connected;
+        for side in Side::BOTH.into_iter().filter(|&it| it == side || may_have_loss) {
+            (self.nodes[side].disk.known.seen, self.nodes[side].unnoted) = Default::default();
+        }
+        self.nodes[side].disk.known.loss_found = None;
+        self.accepted_at[side] = self.tick;
+    }
+
+    pub(crate) fn memo_hung(&mut self, side: Side, is_hung: bool) {
+        let tick = self.tick();
+        self.nodes[side].memo_hung.set(is_hung, tick);
+    }
+
+    /// `side` says that it has dropped its replica. What was only there is now the peer's to keep.
+    pub(crate) fn gave_up_replica(&mut self, side: Side) {
+        lesser!(
+            self.nodes[side].full.since(self.link.began),
+            "{side} gives up its replica with room to spare"
+        );
+        let peers = self
+            .peers(side)
+            .unwrap_or_else(|| panic!("{side} gives up its replica without its peer"));
+        let mut theirs = peers.volume.may_have.without(&self.nodes[side].disk.volume.has);
+        theirs.keep(&self.nodes[side].disk.somewhere);
+        self.nodes[side].disk.somewhere.remove(&theirs);
+        self.nodes[side].disk.known.seen.add(&theirs);
+    }
+
+    /// A diverged node that says it has nothing on one disk only must be right, copies included.
+    fn check_mirrored(&mut self, side: Side, status: &Status) {
+        let (watched, peer) = (&self.nodes[side], &self.nodes[side.peer()]);
+        let is_linked = watched.claims.diverged
+            && peer.claims.diverged
+            && !self.link.left_behind.contains(&true);
+        if status.state == State::Diverged
+            && is_linked
+            && status.unmirrored_blocks == 0
+            && !peer.is_troubled_since(self.link.began)
+        {
+            let mut mirrored = watched.disk.volume.has.clone();
+            let copies = watched.listed.iter().filter(|(_, listed)| **listed == Listed::Whole);
+            copies
+                .filter_map(|(id, _)| self.copies.get(id))
+                .for_each(|copy| mirrored.add(&copy.own));
+            mirrored.keep(&watched.disk.somewhere);
+            self.nodes[side.peer()].disk.somewhere.add(&mirrored);
+        }
+    }
 }
 
 impl Oracle {
     pub(super) fn observe_knowledge(&mut self, side: Side, sight: &Sight, status: &Status) {
         self.check_freshness(side, sight, status);
+        self.check_mirrored(side, status);
         let has_loss = !status.losses.is_empty();
-        assert!(
-            !has_loss || self.may_report_a_loss(side),
+        lesser!(
+            !has_loss || self.may_report_a_loss(),
             "{side} reports a loss, but nobody replaced a disk"
         );
         let (watched, link_began) = (&self.nodes[side], self.link.began);
         let mut known = watched.disk.known.clone();
         if sight.node.is_at_rest() && !watched.is_troubled_since(link_began) {
-            known.has_loss |= has_loss;
+            known.loss_found = known.loss_found.or(has_loss.then_some(link_began));
             let is_fed = watched.claims.through_peer && is_mirroring(status.state);
             if let Some(peers) = self.peers(side).filter(|_| is_fed || watched.claims.diverged) {
                 let news = peers.volume.has.without(&watched.disk.volume.may_have);
@@ -41,7 +141,11 @@ impl Oracle {
                     .extend(news.iter().filter(|&it| self.lone.contains(it)).filter(was_over));
             }
         }
-        assert!(has_loss || !known.has_loss, "{side} forgets a loss that nobody has accepted");
+        if let Some(found) = known.loss_found.take_if(|_| !has_loss) {
+            let accepted = self.accepted_at[side.peer()];
+            let may_be_accepted = accepted > found || (accepted > 0 && self.replaced_at > accepted);
+            assert!(may_be_accepted, "{side} forgets a loss that nobody has accepted");
+        }
         (self.nodes[side].disk.known, self.nodes[side].reports_loss) = (known, has_loss);
     }
 

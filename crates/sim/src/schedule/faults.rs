@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::State;
+use twinvol_mirror::{Command, State};
 
 use super::{Act, Kind, Schedule, pick, swarm};
 use crate::Side;
@@ -17,6 +17,7 @@ pub(super) enum Mend {
     /// A restart, or a disk for the running node.
     Repair(Side),
     Room(Side),
+    Memo(Side),
 }
 
 impl Schedule {
@@ -62,6 +63,14 @@ impl Schedule {
                     pick(&mut self.rng, &[Mend::Disk(side), Mend::Disk(side), Mend::Repair(side)]),
                     Mend::Disk(side),
                 ]
+            }
+            Act::HangMemo => {
+                world.hang_memo(side, true);
+                &[Mend::Memo(side)]
+            }
+            Act::Withdraw => {
+                world.start_command(side, Command::Withdraw);
+                &[]
             }
             Act::FailDisk => {
                 world.fail_disk(side, Some(rng.u32(..8)));
@@ -186,6 +195,7 @@ impl Schedule {
             Mend::Link(side) => world.block_towards(side, false),
             Mend::Resume(side) => world.pause(side, false),
             Mend::Disk(side) => world.hang_disk(side, false),
+            Mend::Memo(side) => world.hang_memo(side, false),
             Mend::Room(side) => world.limit_disk(side, None),
             Mend::Repair(side) if self.rng.u8(..3) > 0 => {
                 let spare_disk = self.reckless || !world.oracle.depends_on_one_disk();

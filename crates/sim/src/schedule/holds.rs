@@ -22,6 +22,8 @@ pub(super) enum HoldAct {
     Move,
     /// A mount is idle through a cut, while the other node's clients write.
     IdleMount,
+    /// A client opens the volume for writing, and does not write yet.
+    Mount,
 }
 
 /// Chooses the settings for such a run, and what it will have besides the usual acts.
@@ -66,6 +68,7 @@ impl Schedule {
                 self.steps(0..12);
                 self.ask(side.peer(), &[Act::Write, Act::Read], 1..4);
             }
+            HoldAct::Mount => _ = self.world.connect(side),
             HoldAct::IdleMount => self.idle_mount(),
         }
     }

@@ -99,6 +99,8 @@ enum Act {
     ReleaseListed,
     PromoteListed,
     PromoteAndCompare,
+    HangMemo,
+    Withdraw,
 }
 
 /// Each act, the percentage of seeds that have it, and its greatest weight.
@@ -196,9 +198,9 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
     setup.config.scrub_bytes_per_second = pick(rng, &[0, 0, 0, 32 << 10]);
     setup.config.store.overlap_blocks = pick(rng, &[usize::MAX, 1, 2, 0]);
     setup.config.store.growth_blocks = pick(rng, &[4, 16]);
-    if rng.u8(..16) == 0 {
-        setup.config.doubt_copy_lifetime = Duration::from_secs(3);
-    }
+    let directory = usize::from(rng.u8(..16));
+    setup.memo_goes_too = [[100, 0], [0, 0], [50, 50], [100, 100]][directory % 4];
+    setup.reserve_blocks = [None, None, Some(0), Some(6)][directory / 4];
     let usual_slice = setup.config.slice_blocks;
     setup.config.history_generations = pick(rng, &[8, 16, 4096, 4096, 4096, 4096]);
     // Zeroing marks all of a wide volume, and slices of a few blocks would take for ever.

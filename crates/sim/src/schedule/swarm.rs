@@ -18,13 +18,13 @@ use crate::{Layout, Setup, Side};
 
 const SPLITS: &[Act] = &[Split, Split, Cut, FlapInResync, CutDecision];
 const CRASHES: &[Act] = &[Kill, PowerLoss, Blackout, Stop, CrashInBurst];
-const INTERRUPTIONS: &[Act] = &[Cut, CutOneWay, Reset, Pause, LateWrite, GiveUp];
+const INTERRUPTIONS: &[Act] = &[Cut, CutOneWay, Reset, Pause, LateWrite, GiveUp, HangMemo];
 const DISKS_OUT: &[Act] = &[BreakDisk, BreakDisk, FailDisk, HangDisk, FillDisk, LoseDisk];
 const DISKS_REPLACED: &[Act] = &[BackUpOrRestore, RollBack, EmptyDisk];
 const DISKS_FULL: &[Act] = &[FillDisk, FillDisk, NoRoomToFetch];
 const DAMAGE: &[Act] = &[DamageBlock, BadSector];
 const PROMOTIONS: &[Act] = &[PromoteAndCompare, PromoteAndCompare, PromoteListed];
-const DECISIONS: &[Act] = &[Resolve, OppositeResolves, Accept, Empty, ReleaseListed];
+const DECISIONS: &[Act] = &[Resolve, OppositeResolves, Accept, Empty, ReleaseListed, Withdraw];
 const CHORES: &[Act] = &[LimitResync, Freeze, Verify, Compare, Clients];
 
 const ALL: &[&[Act]] = &[
@@ -82,6 +82,7 @@ pub(super) fn choose(setup: &mut Setup, rng: &mut Rng) -> Vec<(Act, u32)> {
     if rng.u8(..4) == 0 {
         // The clients of an exclusive volume come and go, but that adds no kinds of fault.
         acts.extend(holds::choose(setup, rng).into_iter().filter(|(it, _)| matches!(it, Hold(_))));
+        acts.push((Hold(holds::HoldAct::Mount), rng.u32(1..12)));
     }
     acts
 }

@@ -74,6 +74,7 @@ steps! {
     start_format(side: Side) -> u64;
     start_read(side: Side, export: Export, cells: Range<usize>) -> u64;
     start_extents(side: Side, export: Export, cells: Range<usize>) -> u64;
+    connect(side: Side) -> Option<u64>;
     close_connection(side: Side);
     leave(side: Side);
     end_process(side: Side);
@@ -91,6 +92,7 @@ steps! {
     pause(side: Side, paused: bool);
     use_up_budget(side: Side, resync: bool, scrub: bool);
     hang_disk(side: Side, hung: bool);
+    hang_memo(side: Side, hung: bool);
     fail_disk(side: Side, after: Option<u32>);
     break_disk(side: Side);
     limit_disk(side: Side, room_blocks: Option<usize>);

@@ -31,6 +31,15 @@ impl Setting for Duration {
     }
 }
 
+impl<T: Setting> Setting for Option<T> {
+    fn read(text: &str) -> Option<Self> {
+        match text.strip_prefix("Some(") {
+            Some(rest) => T::read(rest.strip_suffix(')')?).map(Some),
+            None => (text == "None").then_some(None),
+        }
+    }
+}
+
 impl Setting for Access {
     fn read(text: &str) -> Option<Access> {
         let all = [Access::Auto, Access::Exclusive, Access::Shared];
@@ -72,12 +81,14 @@ settings! {
     socket_delay,
     programs,
     known_by_address,
+memo_goes_too,
+reserve_blocks,
     config.access,
     config.hold_grace,
     config.auto_merge,
     config.resync_batch_blocks,
     config.scrub_bytes_per_second,
-    config.doubt_copy_lifetime,
+
     config.history_generations,
     config.slice_blocks,
     config.store.overlap_blocks,

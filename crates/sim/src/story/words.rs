@@ -128,9 +128,20 @@ impl Word for Export {
 
 /// The commands that are spelt as in Rust.
 fn plain_commands() -> impl Iterator<Item = Command> {
-    use Command::{Accept, Compare, Empty, Evict, Freeze, Stop, Unfence, Verify};
-    [Accept, Compare, Empty, Evict(Whose::Own), Evict(Whose::Peers), Freeze, Stop, Unfence, Verify]
-        .into_iter()
+    use Command::{Accept, Compare, Empty, Evict, Freeze, Stop, Unfence, Verify, Withdraw};
+    [
+        Accept,
+        Compare,
+        Empty,
+        Evict(Whose::Own),
+        Evict(Whose::Peers),
+        Freeze,
+        Stop,
+        Unfence,
+        Verify,
+        Withdraw,
+    ]
+    .into_iter()
 }
 
 impl Word for Command {

@@ -22,14 +22,15 @@ impl World {
 
     /// The connection of the client in use. One that was closed is replaced at its next request.
     pub fn connection(&self, side: Side) -> Option<ClientId> {
-        self.machines[side].connections[self.machines[side].client]
+        self.machines[side].connections.of[self.machines[side].client].into_iter().flatten().next()
     }
 
     /// The client in use gives up, and closes its connection.
     pub fn close_connection(&mut self, side: Side) {
-        let Some(client) = self.connection(side) else { return };
-        self.trace(format_args!("{side}'s client {client} goes"));
-        self.closed(side, client, false);
+        while let Some(client) = self.connection(side) {
+            self.trace(format_args!("{side}'s client {client} goes"));
+            self.closed(side, client, false);
+        }
     }
 
     /// The node closes one connection or all, and what is still in their sockets is lost.
@@ -50,9 +51,10 @@ impl World {
     }
 
     pub(super) fn closed(&mut self, side: Side, client: ClientId, cleanly: bool) {
-        let machine = &mut self.machines[side];
-        machine.idle.retain(|&idle| idle != client);
-        machine.connections.iter_mut().for_each(|slot| _ = slot.take_if(|its| *its == client));
+        self.withdraw_unsent(side, client, twinvol_mirror::RequestError::Abandoned);
+        let connections = &mut self.machines[side].connections;
+        connections.idle.retain(|&idle| idle != client);
+        connections.of.iter_mut().flatten().for_each(|slot| _ = slot.take_if(|its| *its == client));
         self.oracle.client_gone(side, client);
         self.oracle.client_left(side, client, cleanly);
         self.via_socket(side, Event::ClientLeft { client, cleanly });
@@ -114,10 +116,11 @@ impl World {
 
     fn submit(&mut self, side: Side, ask: Ask, cells: Range<usize>, request: Request) -> RequestId {
         let id = self.new_id();
-        if let Some(client) = self.connect(side).filter(|_| !self.is_stopping(side)) {
+        let writing = matches!(ask, Ask::Write | Ask::Zero);
+        if let Some(client) = self.connect_for(side, writing).filter(|_| !self.is_stopping(side)) {
             let sent_after = self.clock(side, self.machines[side].unread_since.unwrap_or(self.now));
             if self.setup.trace {
-                let write = matches!(ask, Ask::Write | Ask::Zero).then(|| self.oracle.next_write());
+                let write = writing.then(|| self.oracle.next_write());
                 let write = write.map_or(String::new(), |write| format!(" w{write}"));
                 let place = self.layout().describe(&cells);
                 self.trace(format_args!(
@@ -125,7 +128,11 @@ impl World {
                 ));
             }
             self.oracle.request(side, client, id, ask, cells, self.now);
-            self.via_socket(side, Event::Request { id, client, sent_after, request });
+            let event = Event::Request { id, client, sent_after, request };
+            match self.machines[side].connections.opening.get_mut(&client) {
+                Some(unsent) => unsent.push(event),
+                None => self.via_socket(side, event),
+            }
         }
         id
     }

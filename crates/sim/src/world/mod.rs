@@ -2,6 +2,7 @@
 
 mod clients;
 mod connections;
+mod directory;
 mod faults;
 mod link;
 mod promotion;
@@ -13,8 +14,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use twinvol_mirror::{
-    Anchor, Answer, ClientId, Command, CommandId, Config, Effect, Event, LinkLoss, Node, Notice,
-    Refusal, Reply, RequestError, RequestId, State,
+    Anchor, Answer, Command, CommandId, Config, Effect, Event, LinkLoss, Node, Notice, Refusal,
+    Reply, RequestError, RequestId, State,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
@@ -44,6 +45,11 @@ pub struct Setup {
     pub programs: [usize; CLIENTS],
     /// The driver cannot tell which process a client is.
     pub known_by_address: bool,
+    /// How often, in percent, the memo goes with the data: when a backup is restored, and when a disk is
+    /// replaced by an empty one. The whole machine is then restored, or new.
+    pub memo_goes_too: [u32; 2],
+    /// `None`: the driver does not measure the free space, so a fetch finds out by filling the disk.
+    pub reserve_blocks: Option<u32>,
     /// The audit log takes no deeds, so they stay in the store.
     pub audit_log_is_stuck: bool,
     /// Audit a disk after each of its writes, to find the moment at which something is lost.
@@ -74,6 +80,8 @@ impl Setup {
             socket_delay: Duration::ZERO,
             programs: [0, 1, 2],
             known_by_address: false,
+            memo_goes_too: [100, 0],
+            reserve_blocks: None,
             audit_log_is_stuck: false,
             audit_everything: std::env::var_os("TWINVOL_SIM_AUDIT").is_some(),
             trace: std::env::var_os("TWINVOL_SIM_TRACE").is_some(),
@@ -94,11 +102,10 @@ struct Machine {
     /// It has been told to stop, so the driver passes it nothing more from clients or operators.
     stopping: bool,
     inbox: Vec<Event>,
-    connections: [Option<ClientId>; CLIENTS],
-    /// The one of them that is in use.
+    connections: connections::Connections,
+    /// The client that is in use.
     client: usize,
-    /// Connections that never ask for anything.
-    idle: Vec<ClientId>,
+    boots: u32,
     programs: connections::Programs,
     /// What waits in clients' sockets, which were last read when a pause began.
     unread: Vec<Event>,
@@ -111,8 +118,7 @@ struct Machine {
     disk: SimDisk,
     /// Changes when the disk's files are replaced by copies.
     home: u64,
-    /// The driver's own record, which outlasts the store unless the node is initialised anew.
-    had_volume: bool,
+    directory: directory::Directory,
     outstanding: BTreeMap<u64, (OpId, Op, Moment)>,
     /// While the disk hangs, the operations that would have completed.
     hung: Option<Vec<u64>>,
@@ -134,7 +140,7 @@ struct Machine {
 
 impl Machine {
     fn config(&self, common: &Config) -> Config {
-        Config { home: Some(self.home), had_volume: self.had_volume, ..common.clone() }
+        Config { home: Some(self.home), boot: self.boots.to_string(), ..common.clone() }
     }
 
     fn disk_is_sound(&self) -> bool {
@@ -152,6 +158,7 @@ enum Due {
     Arrival(Side),
     Progress(Side),
     Sockets(Side),
+    Memo(Side),
     Dial { repeat: bool },
 }
 
@@ -260,6 +267,7 @@ impl World {
                     Due::Arrival(side) => self.arrive(side),
                     Due::Progress(side) => self.progress(side),
                     Due::Sockets(side) => self.read_sockets(side),
+                    Due::Memo(side) => self.memo_saved(side),
                     Due::Dial { repeat } => self.dial(repeat),
                 }
             }
@@ -384,10 +392,17 @@ impl World {
 
     fn poll(&mut self, side: Side) {
         let clock = self.clock(side, self.now);
+        if self.machines[side].paused || self.node(side).is_none() {
+            return;
+        }
+        let space = self.measure_space(side);
         let machine = &mut self.machines[side];
-        let Some(node) = machine.node.as_mut().filter(|_| !machine.paused) else { return };
+        let node = machine.node.as_mut().expect("it was just seen");
         let mut effects = std::mem::take(&mut self.effects);
-        machine.inbox.drain(..).for_each(|event| node.handle(clock, event));
+        space
+            .into_iter()
+            .chain(machine.inbox.drain(..))
+            .for_each(|event| node.handle(clock, event));
         machine.last_ran = self.now;
         if !self.setup.audit_log_is_stuck {
             let deeds = node.take_deeds();
@@ -399,8 +414,7 @@ impl World {
         let wait = node.next_deadline().saturating_sub(clock);
         machine.wake = Some(self.now.saturating_add(wait.max(Duration::from_micros(20))));
         let wants_link = node.wants_link();
-        machine.had_volume |= matches!(node.state(), State::Connected | State::Diverged)
-            || (node.state() == State::Separated && node.is_at_rest());
+
         let just_lost = !std::mem::replace(&mut machine.wanted_link, wants_link);
 
         let is_done = |it: &mut Effect| matches!(it, Effect::Reply { result: Ok(Reply::Done), .. });
@@ -418,6 +432,7 @@ impl World {
         }
         effects.drain(..).for_each(|effect| self.carry_out(side, effect));
         self.effects = effects;
+        self.watch_processes(side);
         if wants_link {
             self.dial_soon(just_lost);
         }
@@ -453,11 +468,16 @@ impl World {
             }
             Effect::Send { link, lane, parts } => self.send(side, link, lane, parts),
             Effect::DropLink(link) => self.hang_up(side, Some(link), true),
+            Effect::Opened { client, result } => self.opened(side, client, result),
+            Effect::SaveMemo { number, bytes } => self.save_memo(side, number, bytes),
             Effect::DisconnectClients => self.disconnect(side, None),
             Effect::Disconnect(client) => self.disconnect(side, Some(client)),
             Effect::Notice(notice) => {
                 self.trace(format_args!("{side} {notice:?}"));
                 self.check_complaint(side, &notice);
+                if let Notice::ReplicaGivenUp { .. } = notice {
+                    self.oracle.gave_up_replica(side);
+                }
                 self.coverage.notice(&notice);
                 self.notices.push((side, notice));
             }

@@ -1,0 +1,73 @@
+//! What the driver keeps and measures for a node besides its store: the memo, and the free space.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinvol_mirror::{BLOCK_BYTES, Event};
+
+use super::{Due, World};
+use crate::Side;
+
+const MEMO_LATENCY: Duration = Duration::from_micros(400);
+
+#[derive(Default)]
+pub(super) struct Directory {
+    pub(super) memo: Option<Bytes>,
+    /// The latest that the node has asked for, until it is saved.
+    unsaved: Option<(u64, Bytes)>,
+    is_hung: bool,
+    measured_at: Option<Duration>,
+}
+
+impl World {
+    pub(super) fn save_memo(&mut self, side: Side, number: u64, bytes: Bytes) {
+        if self.machines[side].directory.unsaved.replace((number, bytes)).is_none() {
+            let latency = self.delay(MEMO_LATENCY);
+            self.schedule(latency, Due::Memo(side));
+        }
+    }
+
+    pub(super) fn memo_saved(&mut self, side: Side) {
+        let directory = &mut self.machines[side].directory;
+        if let Some((number, bytes)) = directory.unsaved.take_if(|_| !directory.is_hung) {
+            directory.memo = Some(bytes);
+            self.deliver(side, Event::MemoSaved(number));
+        }
+    }
+
+    /// The disk of the node's directory stops answering, or is back.
+    pub fn hang_memo(&mut self, side: Side, hung: bool) {
+        if std::mem::replace(&mut self.machines[side].directory.is_hung, hung) != hung {
+            self.trace(format_args!("{side}'s memo hangs: {hung}"));
+            self.memo_saved(side);
+            self.oracle.memo_hung(side, hung);
+        }
+    }
+
+    /// The process has ended, and a save that was under way may or may not have.
+    pub(super) fn close_directory(&mut self, side: Side) {
+        let directory = &mut self.machines[side].directory;
+        if let Some((_, bytes)) =
+            directory.unsaved.take().filter(|_| !directory.is_hung && self.rng.bool())
+        {
+            directory.memo = Some(bytes);
+        }
+        self.measure_soon(side);
+    }
+
+    pub(super) fn measure_soon(&mut self, side: Side) {
+        self.machines[side].directory.measured_at = None;
+    }
+
+    /// Once a second.
+    pub(super) fn measure_space(&mut self, side: Side) -> Option<Event> {
+        let machine = &mut self.machines[side];
+        let reserve_bytes = u64::from(self.setup.reserve_blocks?) * BLOCK_BYTES as u64;
+        let measured_at = &mut machine.directory.measured_at;
+        measured_at.is_none_or(|at| self.now >= at + Duration::from_secs(1)).then_some(())?;
+        *measured_at = Some(self.now);
+        let available_bytes =
+            machine.disk.room_pages().map_or(1 << 60, |pages| (pages * BLOCK_BYTES) as u64);
+        Some(Event::Space { available_bytes, reserve_bytes })
+    }
+}
