@@ -19,12 +19,13 @@ fn opening(depth: u8) -> Vec<u8> {
     };
     let (flags, structured, go) = (vec![0, 0, 0, 3], option(8, &[]), option(7, &[0; 6]));
     let contexts = b"\0\0\0\0\0\0\0\x02\0\0\0\x0fbase:allocation\0\0\0\x11x-twinvol:changed";
-    match depth % 6 {
+    match depth % 7 {
         0 => Vec::new(),
         1 => [flags, b"IHAVEOPT\0\0\0".to_vec()].concat(),
         2 => [flags, structured, b"IHAVEOPT\0\0\0".to_vec()].concat(),
         3 => [flags, go].concat(),
         4 => [flags, option(1, b"copy")].concat(),
+        5 => [flags, option(7, b"\0\0\0\x04held\0\0")].concat(),
         _ => [flags, structured, option(10, contexts), go].concat(),
     }
 }
@@ -64,7 +65,7 @@ fn answer(connection: &mut Connection, Request { ticket, command }: Request) {
 }
 
 fn serve(tls: TlsPolicy, mut bytes: &[u8], piece: usize) -> Vec<u8> {
-    let exports = [("v", false), ("copy", true)].map(|(name, read_only)| Export {
+    let exports = [("v", false), ("copy", true), ("held", false)].map(|(name, read_only)| Export {
         name: name.into(),
         description: name.into(),
         size_bytes: SIZE,
@@ -75,7 +76,10 @@ fn serve(tls: TlsPolicy, mut bytes: &[u8], piece: usize) -> Vec<u8> {
     loop {
         match connection.poll(&mut input, &exports[..]) {
             Ok(Event::Request(request)) => answer(&mut connection, request),
-            Ok(Event::Opened(_)) => assert!(is_private, "an export opened before TLS"),
+            Ok(Event::Opening(export)) => {
+                assert!(is_private, "an export opened before TLS");
+                if export.name == "held" { connection.refuse("it is held") } else { connection.open() }
+            }
             Ok(Event::StartTls) => {
                 assert!(input.is_empty(), "plain text would pass for TLS");
                 is_private = true;

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 
-use crate::handshake::{Handshake, Session, Step};
+use crate::handshake::{Handshake, Opening, Session, Step};
 use crate::request::{HEADER_BYTES, Header};
 use crate::wire::command;
 use crate::{
@@ -11,6 +11,7 @@ use crate::{
 
 /// The most that is asked for at once of a payload that will be thrown away.
 const SKIP_STEP_BYTES: usize = 64 << 10;
+const NOT_OPENING: &str = "only an opening can be answered, and only once";
 
 #[derive(Debug)]
 pub enum Event {
@@ -20,8 +21,9 @@ pub enum Event {
     /// Send the output that is queued now as plain text. From then on, both directions go through
     /// TLS: nothing but decrypted bytes may reach the input, which is empty at this point.
     StartTls,
-    /// The handshake is over, and all requests are for this export.
-    Opened(Export),
+    /// The client asks to open this export, and waits for [`Connection::open`] or
+    /// [`Connection::refuse`]. Until then, further polls say the same.
+    Opening(Export),
     Request(Request),
     /// The client is done. Finish its requests, send the output and close the socket.
     /// Further polls say the same.
@@ -39,7 +41,8 @@ pub struct Connection {
 
 #[derive(Debug)]
 enum Expecting {
-    Handshake(Handshake),
+    /// With the opening that awaits the caller's answer, if there is one.
+    Handshake(Handshake, Option<Opening>),
     Header,
     /// Of a valid write.
     Payload(Header),
@@ -57,7 +60,7 @@ impl Connection {
     /// The greeting is already in the output.
     pub fn new(tls: TlsPolicy) -> Self {
         let mut output = Output::default();
-        let expecting = Expecting::Handshake(Handshake::greet(tls, &mut output));
+        let expecting = Expecting::Handshake(Handshake::greet(tls, &mut output), None);
         Connection { expecting, session: None, unanswered: 0, output }
     }
 
@@ -78,6 +81,26 @@ impl Connection {
                     return Err(error);
                 }
             }
+        }
+    }
+
+    /// Answers [`Event::Opening`]. The handshake is over, and all requests are for that export.
+    pub fn open(&mut self) {
+        let Expecting::Handshake(handshake, opening) = &mut self.expecting else {
+            panic!("{NOT_OPENING}");
+        };
+        self.session = Some(handshake.open(opening.take().expect(NOT_OPENING), &mut self.output));
+        self.expecting = Expecting::Header;
+    }
+
+    /// Answers [`Event::Opening`] with a message for people, and the handshake goes on. A client
+    /// that used `NBD_OPT_EXPORT_NAME` cannot be told, and is [closed](Event::Closed).
+    pub fn refuse(&mut self, reason: &str) {
+        let Expecting::Handshake(_, opening) = &mut self.expecting else {
+            panic!("{NOT_OPENING}");
+        };
+        if !opening.take().expect(NOT_OPENING).refuse(reason, &mut self.output) {
+            self.expecting = Expecting::Nothing;
         }
     }
 
@@ -114,8 +137,8 @@ impl Connection {
     /// asked to disconnect from one that has merely gone, before any of its requests is handed out.
     pub fn leads_to_disconnect(&self, input: &[u8]) -> bool {
         let mut next = match &self.expecting {
-            Expecting::Handshake(_) => return false,
-            Expecting::Header => 0,
+            Expecting::Handshake(_, None) => return false,
+            Expecting::Handshake(_, Some(_)) | Expecting::Header => 0,
             Expecting::Payload(header) => header.payload_bytes(),
             Expecting::RefusedPayload { bytes_left, .. } => *bytes_left,
             Expecting::Nothing => return true,
@@ -173,9 +196,16 @@ impl Connection {
         exports: &(impl Exports + ?Sized),
     ) -> Result<Option<Event>, ProtocolError> {
         Ok(match &mut self.expecting {
-            Expecting::Handshake(handshake) => {
-                let step = handshake.step(input, exports, &mut self.output)?;
-                self.follow_handshake(step)
+            Expecting::Handshake(_, Some(opening)) => Some(Event::Opening(opening.export.clone())),
+            Expecting::Handshake(handshake, asked @ None) => {
+                match handshake.step(input, exports, &mut self.output)? {
+                    Step::NeedInput(bytes) => return Ok(Some(Event::NeedInput(bytes))),
+                    Step::StartTls => return Ok(Some(Event::StartTls)),
+                    Step::Continue => {}
+                    Step::Open(opening) => *asked = Some(opening),
+                    Step::Abort => self.expecting = Expecting::Nothing,
+                }
+                None
             }
             Expecting::Header => self.take_header(input)?,
             &mut Expecting::Payload(header) => Some(self.take_payload(header, input)),
@@ -192,22 +222,6 @@ impl Connection {
             }
             Expecting::Nothing => Some(Event::Closed),
         })
-    }
-
-    fn follow_handshake(&mut self, step: Step) -> Option<Event> {
-        match step {
-            Step::NeedInput(bytes) => Some(Event::NeedInput(bytes)),
-            Step::Continue => None,
-            Step::StartTls => Some(Event::StartTls),
-            Step::Open(session) => {
-                self.expecting = Expecting::Header;
-                Some(Event::Opened(self.session.insert(session).export.clone()))
-            }
-            Step::Abort => {
-                self.expecting = Expecting::Nothing;
-                None
-            }
-        }
     }
 
     fn take_header(&mut self, input: &mut BytesMut) -> Result<Option<Event>, ProtocolError> {

@@ -36,8 +36,28 @@ pub(crate) enum Step {
     NeedInput(usize),
     Continue,
     StartTls,
-    Open(Session),
+    /// The option has had no reply yet.
+    Open(Opening),
     Abort,
+}
+
+/// A client's request to open an export.
+#[derive(Debug)]
+pub(crate) struct Opening {
+    pub(crate) export: Export,
+    /// The kinds of information that `NBD_OPT_GO` asked for. `None` for `NBD_OPT_EXPORT_NAME`.
+    wanted: Option<Vec<u16>>,
+}
+
+impl Opening {
+    /// Returns whether the handshake can go on. The old way to open has no error reply.
+    pub(crate) fn refuse(self, reason: &str, output: &mut Output) -> bool {
+        if self.wanted.is_some() {
+            Replies { option: option::GO, output }
+                .send(reply::ERR_POLICY, &[wire::clipped(reason)]);
+        }
+        self.wanted.is_some()
+    }
 }
 
 #[derive(Debug)]
@@ -104,12 +124,13 @@ impl Handshake {
         let message = input.split_to(total);
         let body = &message[OPTION_HEADER_BYTES..];
         if option == option::EXPORT_NAME {
-            return self.open_by_name(body, exports, output);
+            return self.open_by_name(body, exports);
         }
         let mut replies = Replies { option, output };
         match self.answer(Fields(body), exports, &mut replies) {
             // Whatever came before the encryption could have been planted by anyone on the path.
             Ok(Step::StartTls) if !input.is_empty() => Err(ProtocolError::PlaintextAfterStartTls),
+            Ok(Step::Open(opening)) => Ok(Step::Open(opening)),
             Ok(step) => {
                 replies.send(reply::ACK, &[]);
                 Ok(step)
@@ -138,10 +159,9 @@ impl Handshake {
 
     /// The old way to open an export. It has no error reply, so a failure disconnects.
     fn open_by_name(
-        &mut self,
+        &self,
         name: &[u8],
         exports: &(impl Exports + ?Sized),
-        output: &mut Output,
     ) -> Result<Step, ProtocolError> {
         if self.awaits_tls() {
             return Err(ProtocolError::TlsRequired);
@@ -151,21 +171,28 @@ impl Handshake {
             // The name ends up in a log.
             ProtocolError::UnknownExport(name.chars().take(100).collect())
         })?;
-        let out = output.tail();
-        out.put_u64(export.size_bytes);
-        out.put_u16(export.flags(self.structured_replies));
-        if self.client_flags.is_some_and(|flags| flags & handshake_flag::NO_ZEROES == 0) {
-            out.put_bytes(0, 124);
-        }
-        Ok(self.open(export))
+        Ok(Step::Open(Opening { export, wanted: None }))
     }
 
-    fn open(&mut self, export: Export) -> Step {
+    pub(crate) fn open(&mut self, opening: Opening, output: &mut Output) -> Session {
+        let Opening { export, wanted } = opening;
+        if let Some(wanted) = wanted {
+            let mut replies = Replies { option: option::GO, output };
+            self.describe(&export, &wanted, &mut replies);
+            replies.send(reply::ACK, &[]);
+        } else {
+            let out = output.tail();
+            out.put_u64(export.size_bytes);
+            out.put_u16(export.flags(self.structured_replies));
+            if self.client_flags.is_some_and(|flags| flags & handshake_flag::NO_ZEROES == 0) {
+                out.put_bytes(0, 124);
+            }
+        }
         let contexts = match self.selected.take() {
             Some((name, contexts)) if name == export.name => contexts,
             _ => Vec::new(),
         };
-        Step::Open(Session { export, structured_replies: self.structured_replies, contexts })
+        Session { export, structured_replies: self.structured_replies, contexts }
     }
 
     /// Sends all of an option's replies but the last, which is the acknowledgement or refusal.
@@ -179,8 +206,14 @@ impl Handshake {
             option::ABORT => return Ok(Step::Abort),
             option::STARTTLS => return self.start_tls(body),
             _ if self.awaits_tls() => return Err(Refusal(reply::ERR_TLS_REQD, "TLS is required")),
-            option::GO => return Ok(self.open(self.describe(body, exports, replies)?)),
-            option::INFO => drop(self.describe(body, exports, replies)?),
+            option::GO => {
+                let (export, wanted) = export_query(body, exports)?;
+                return Ok(Step::Open(Opening { export, wanted: Some(wanted) }));
+            }
+            option::INFO => {
+                let (export, wanted) = export_query(body, exports)?;
+                self.describe(&export, &wanted, replies);
+            }
             option::LIST => {
                 body.end()?;
                 for export in exports.list() {
@@ -235,17 +268,7 @@ impl Handshake {
         }
     }
 
-    fn describe(
-        &self,
-        mut body: Fields,
-        exports: &(impl Exports + ?Sized),
-        replies: &mut Replies,
-    ) -> Result<Export, Refusal> {
-        let name = body.string()?;
-        let wanted = (0..body.u16()?).map(|_| body.u16()).collect::<Result<Vec<_>, _>>()?;
-        body.end()?;
-        let export = exports.find(name).ok_or(NO_SUCH_EXPORT)?;
-
+    fn describe(&self, export: &Export, wanted: &[u16], replies: &mut Replies) {
         let (size, flags) = (export.size_bytes, export.flags(self.structured_replies));
         replies.send(
             reply::INFO,
@@ -260,7 +283,6 @@ impl Handshake {
                 replies.send(reply::INFO, &[&kind.to_be_bytes(), wire::clipped(text)]);
             }
         }
-        Ok(export)
     }
 
     fn context_queries<'a>(
@@ -280,6 +302,17 @@ impl Handshake {
         body.end()?;
         Ok((exports.find(name).ok_or(NO_SUCH_EXPORT)?, queries))
     }
+}
+
+/// The export that `NBD_OPT_GO` or `NBD_OPT_INFO` names, and the kinds of information it wants.
+fn export_query(
+    mut body: Fields,
+    exports: &(impl Exports + ?Sized),
+) -> Result<(Export, Vec<u16>), Refusal> {
+    let name = body.string()?;
+    let wanted = (0..body.u16()?).map(|_| body.u16()).collect::<Result<Vec<_>, _>>()?;
+    body.end()?;
+    Ok((exports.find(name).ok_or(NO_SUCH_EXPORT)?, wanted))
 }
 
 /// The unread rest of an option's body.

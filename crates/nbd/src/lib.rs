@@ -4,7 +4,8 @@
 //!
 //! 1. appends what the socket received to the buffer, and calls [`Connection::poll`] until it
 //!    returns [`Event::NeedInput`];
-//! 2. answers each [`Request`] with one of the `reply_*` methods, at any time and in any order;
+//! 2. answers [`Event::Opening`] when it has decided, and then each [`Request`] with one of the
+//!    `reply_*` methods, at any time and in any order;
 //! 3. writes [`Connection::output`] to the socket, starting with the greeting that is already
 //!    there when the connection is new.
 //!

@@ -67,8 +67,13 @@ impl Client {
         client
     }
 
+    /// The server opens whatever is asked for.
     pub(crate) fn poll(&mut self) -> Result<Event, ProtocolError> {
-        self.server.poll(&mut self.sent, &exports)
+        let event = self.server.poll(&mut self.sent, &exports)?;
+        if let Event::Opening(_) = event {
+            self.server.open();
+        }
+        Ok(event)
     }
 
     pub(crate) fn received(&mut self) -> Bytes {
@@ -87,6 +92,10 @@ impl Client {
     pub(crate) fn ask(&mut self, option: u32, body: &[u8]) -> Vec<(u32, Bytes)> {
         self.send_option(option, body);
         self.poll().unwrap();
+        self.replies(option)
+    }
+
+    pub(crate) fn replies(&mut self, option: u32) -> Vec<(u32, Bytes)> {
         let (mut bytes, mut replies) = (self.received(), Vec::new());
         while !bytes.is_empty() {
             assert_eq!((bytes.get_u64(), bytes.get_u32()), (0x3e889045565a9, option));

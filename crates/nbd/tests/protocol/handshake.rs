@@ -38,7 +38,7 @@ fn export_name_serves_old_clients_with_and_without_padding() {
     for (flags, padding) in [(1, 124), (3, 0)] {
         let mut client = Client::greeted(TlsPolicy::Off, flags);
         client.send_option(EXPORT_NAME, b"copy");
-        assert!(matches!(client.poll(), Ok(Event::Opened(export)) if export.name == "copy"));
+        assert!(matches!(client.poll(), Ok(Event::Opening(export)) if export.name == "copy"));
         let mut reply = client.received();
         assert_eq!((reply.get_u64(), reply.get_u16()), (SIZE, 0x10f));
         assert_eq!(reply, vec![0; padding]);
@@ -46,6 +46,36 @@ fn export_name_serves_old_clients_with_and_without_padding() {
     let mut client = Client::new();
     client.send_option(EXPORT_NAME, b"nope");
     assert_eq!(client.poll().unwrap_err(), ProtocolError::UnknownExport("nope".into()));
+}
+
+#[test]
+fn an_opening_has_no_reply_until_it_is_decided_and_a_refusal_gives_the_reason() {
+    let mut client = Client::new();
+    client.send_option(GO, &go("sales"));
+    client.send_option(GO, &go("copy"));
+    for _ in 0..2 {
+        let event = client.server.poll(&mut client.sent, &exports);
+        assert!(matches!(event, Ok(Event::Opening(export)) if export.name == "sales"));
+        assert!(client.received().is_empty());
+    }
+    client.server.refuse("node b holds it");
+    assert_eq!(client.replies(GO), [(ERR | 2, Bytes::from("node b holds it"))]);
+    assert_eq!(client.server.export(), None);
+
+    client.poll().unwrap();
+    assert_eq!(client.replies(GO).last().unwrap().0, ACK);
+    assert_eq!(client.server.export().unwrap().name, "copy");
+}
+
+#[test]
+fn an_old_client_that_is_refused_is_closed_with_its_requests_unread() {
+    let mut client = Client::new();
+    client.send_option(EXPORT_NAME, b"sales");
+    client.send(0, 0, 1, 0, 4096);
+    assert!(matches!(client.server.poll(&mut client.sent, &exports), Ok(Event::Opening(_))));
+    client.server.refuse("node b holds it");
+    assert!(matches!(client.poll(), Ok(Event::Closed)));
+    assert!(client.received().is_empty());
 }
 
 #[test]

@@ -25,7 +25,7 @@ fn serve(mut bytes: &[u8], mut piece_length: impl FnMut() -> usize) -> bytes::By
     loop {
         let request = match client.poll() {
             Ok(Event::Request(request)) => request,
-            Ok(Event::Opened(_)) => continue,
+            Ok(Event::Opening(_)) => continue,
             Ok(Event::NeedInput(needed)) if !bytes.is_empty() => {
                 assert!((1..=MAX_PAYLOAD_BYTES as usize).contains(&needed));
                 client.sent.put_slice(bytes.split_off(..piece_length().min(bytes.len())).unwrap());
