@@ -101,6 +101,7 @@ pub enum Action {
         own: bool,
     },
     Unfence(bool),
+    Withdraw(bool),
 }
 
 /// Sixteen at each end of the volume.
@@ -181,7 +182,7 @@ impl Pair {
             }
             Action::ClientComes { on, cleanly, first, is_process } => {
                 let key = if first { "first" } else { "second" };
-                let who = Client { key: key.into(), is_process, name: key.into() };
+                let who = Client { key: key.into(), is_process, is_local: is_process, name: key.into() };
                 self.introduce_client(on.into(), cleanly, who);
             }
             Action::Evict { on, own } => {
@@ -191,6 +192,7 @@ impl Pair {
                 );
             }
             Action::Unfence(on) => self.command(on.into(), Command::Unfence),
+            Action::Withdraw(on) => self.command(on.into(), Command::Withdraw),
             Action::Freeze(on) => self.command(on.into(), Command::Freeze),
             Action::PauseResync(paused) => {
                 self.command(0, Command::LimitResync { bytes_per_second: paused.then_some(0) });

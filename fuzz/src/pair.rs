@@ -1,12 +1,13 @@
 //! Two nodes, with disks that answer at once and a link that delivers when it is told to.
 
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use bytes::Bytes;
 use twinvol::report::Report;
 use twinvol_mirror::{
-    Answer, Client, Command, Config, Effect, Event, Identity, LosersClients, Node, OpenError,
+    Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node, OpenError,
     Opened, Request, Resolution,
 };
 use twinvol_store::disk::Disk;
@@ -47,6 +48,19 @@ pub struct Pair {
     numbers: u64,
     /// Each node has one at a time.
     clients: [u64; 2],
+    /// As each node last saved it.
+    memos: [Option<Bytes>; 2],
+}
+
+/// The same numbers for the same seed, so that a failure can be replayed.
+fn entropy(seed: u64) -> Entropy {
+    let mut draws = 0_u64;
+    Box::new(move || {
+        draws += 1;
+        let mut hasher = DefaultHasher::new();
+        (seed, draws).hash(&mut hasher);
+        hasher.finish()
+    })
 }
 
 fn config() -> Config {
@@ -67,11 +81,11 @@ impl Pair {
     pub fn open(mut disks: [MemoryDisk; 2], seed: u32, merge: bool) -> Result<Pair, OpenError> {
         let numbers = u64::from(seed) << 32;
         let config = || Config { auto_merge: merge, ..config() };
-        let first = Node::open(&mut disks[0], config(), numbers + 1)?;
-        let nodes = [first, Node::open(&mut disks[1], config(), numbers + 2)?];
-        let (traps, heard, in_flight) = Default::default();
+        let first = Node::open(&mut disks[0], config(), None, entropy(numbers + 1))?;
+        let nodes = [first, Node::open(&mut disks[1], config(), None, entropy(numbers + 2))?];
+        let (traps, heard, in_flight, memos) = Default::default();
         let (now, numbers, clients) = (Duration::ZERO, numbers + 2, [0; 2]);
-        Ok(Pair { disks, nodes, traps, heard, now, link: None, in_flight, numbers, clients })
+        Ok(Pair { disks, nodes, traps, heard, now, link: None, in_flight, numbers, clients, memos })
     }
 
     pub(crate) fn number(&mut self) -> u64 {
@@ -83,8 +97,8 @@ impl Pair {
     pub fn restart(&mut self, side: usize) {
         self.cut();
         self.disks[side].error = None;
-        let seed = self.number();
-        self.nodes[side] = Node::open(&mut self.disks[side], config(), seed).expect("it reopens");
+        let (entropy, memo) = (entropy(self.number()), self.memos[side].as_deref());
+        self.nodes[side] = Node::open(&mut self.disks[side], config(), memo, entropy).expect("it reopens");
     }
 
     pub(crate) fn attach(&mut self, side: usize, empty: bool) {
@@ -136,7 +150,7 @@ impl Pair {
             Event::ClientLeft { client: self.clients[side], cleanly: last_left_cleanly },
         );
         self.clients[side] = self.number();
-        self.tell(side, Event::ClientCame { client: self.clients[side], who: Box::new(who) });
+        self.tell(side, Event::Opening { client: self.clients[side], who: Box::new(who), writable: true });
     }
 
     pub(crate) fn command(&mut self, side: usize, command: Command) {
@@ -198,6 +212,11 @@ impl Pair {
                     self.tell(side, Event::Disk { id, outcome });
                     has_news = true;
                 }
+                Effect::SaveMemo { number, bytes } => {
+                    self.memos[side] = Some(bytes);
+                    self.tell(side, Event::MemoSaved(number));
+                    has_news = true;
+                }
                 Effect::Send { link, parts, .. } if Some(link) == self.link => {
                     self.in_flight.push_back((1 - side, parts.concat().into()));
                 }
@@ -233,6 +252,7 @@ impl Pair {
                 key: key.parse().unwrap(),
                 trusted_keys: Default::default(),
                 uri: String::new(),
+                read_only_uri: String::new(),
                 dial_error: None,
                 resync_bytes_per_second: Some(1),
                 copies: Vec::new(),
@@ -241,6 +261,7 @@ impl Pair {
                 state_since_unix_seconds: None,
                 space: None,
                 had_volume: true,
+                damage: Default::default(),
                 audit: Default::default(),
                 requests: Default::default(),
                 syncs: Default::default(),

@@ -61,14 +61,23 @@ tests:
         exp_alerts:
           - exp_labels: {volume: v, node: a, id: WRITES_LOST, level: err, severity: critical}
             exp_annotations:
-              summary: "v on a lacks writes that went with the other node's disk"
+              summary: "v on a lacks writes that went with a disk"
               description: "Bring that disk back, or run `twinvol accept`."
 
   - name: a new refusal, but not old ones
     interval: 1m
     input_series:
       - {series: 'twinvol_refused_writes_total{volume="v",node="a"}', values: 7x5 8 8}
+      - {series: 'twinvol_refused_openings_total{volume="v",node="a"}', values: 3x5 4 4}
     alert_rule_test:
+      - {alertname: TwinvolOpeningsRefused, eval_time: 5m, exp_alerts: []}
+      - alertname: TwinvolOpeningsRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {volume: v, node: a, severity: warning}
+            exp_annotations:
+              summary: "v on a has refused to open for a client"
+              description: "The log names the client and the reason. Point probes and backups at the read-only export."
       - {alertname: TwinvolWritesRefused, eval_time: 5m, exp_alerts: []}
       - alertname: TwinvolWritesRefused
         eval_time: 6m

@@ -32,7 +32,7 @@ groups:
         expr: twinvol_problem{id="WRITES_LOST"} == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.volume }} on {{ $labels.node }} lacks writes that went with the other node's disk"
+          summary: "{{ $labels.volume }} on {{ $labels.node }} lacks writes that went with a disk"
           description: "Bring that disk back, or run `twinvol accept`."
 
       - alert: TwinvolWritesRefused
@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: "{{ $labels.volume }} on {{ $labels.node }} has a client that tries to write without the hold"
           description: "`twinvol hold` shows the holder, and the log names the client."
+
+      - alert: TwinvolOpeningsRefused
+        expr: increase(twinvol_refused_openings_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.volume }} on {{ $labels.node }} has refused to open for a client"
+          description: "The log names the client and the reason. Point probes and backups at the read-only export."
 
       - alert: TwinvolNotMirroring
         expr: twinvol_state{state="separated"} == 1
@@ -91,7 +98,7 @@ groups:
           description: "Recover what is needed from it, then `twinvol release`."
 
       - alert: TwinvolNeedsAttention
-        expr: twinvol_problem{id=~"SPACE_LOW|DAMAGE_SEEN|COPY_UNREADABLE|SERVING_OLD_IMAGE|AUDIT_LOG_.+"} == 1
+        expr: twinvol_problem{id=~"SPACE_LOW|DAMAGE_SEEN|COPY_UNREADABLE|SERVING_OLD_IMAGE|CLIENT_FENCED|MEMO_LATE|AUDIT_LOG_.+"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -115,7 +115,7 @@ fn describe(act: &Act) -> String {
             blocks(*copy_blocks)
         ),
         Act::DoubtCopy { copy, copy_blocks } => {
-            format!("doubt copy {copy} keeps {} that were in flight", blocks(*copy_blocks))
+            format!("copy {copy} keeps {} that were in flight", blocks(*copy_blocks))
         }
         Act::Expired { copy, copy_blocks } => {
             format!("doubt copy {copy} expired, with {}", blocks(*copy_blocks))
@@ -123,6 +123,10 @@ fn describe(act: &Act) -> String {
         Act::GivenUp { copy } => {
             format!("for lack of space, copy {copy} now keeps only its writer's own blocks here")
         }
+        Act::ReplicaGivenUp { blocks: held } => format!(
+            "for lack of space, gave up the replica, with {} that the other node's disk has",
+            blocks(*held)
+        ),
         Act::Lost { blocks: lost } => format!("neither disk could read {}", blocks(*lost)),
         Act::Missed { entries } => {
             format!("{entries} entries were dropped while the log could not be written")

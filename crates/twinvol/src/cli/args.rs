@@ -66,9 +66,10 @@ pub(super) enum Command {
     Audit(Audit),
     /// Show who holds an exclusive volume, or take the hold from a client that is gone or hung
     ///
-    /// A planned move needs none of this: unmount and disconnect on one node, and mount on the other.
-    /// A client that loses the hold by this command is disconnected and fenced, so that it can never
-    /// write there again, even if it reconnects by itself.
+    /// A client takes the hold when it opens the volume. The read-only export, NAME.ro, always opens
+    /// and takes nothing. A planned move needs no command: unmount and disconnect on one node, and
+    /// mount on the other. A client that loses the hold by this command is disconnected and fenced,
+    /// so that it can never write there again, even if it reconnects by itself.
     Hold(Hold),
     /// Show when and where each side wrote, what overlaps, and the ways to decide
     ///
@@ -87,8 +88,12 @@ pub(super) enum Command {
     /// Choose the winner of a divergence; the loser's writes are kept as a divergence copy
     ///
     /// It first waits, for as long as that takes, until both versions are whole on both nodes.
+    /// Until then, interrupting it withdraws the decision, and so does --withdraw on either node.
     Resolve(Resolve),
-    /// List the divergence copies, oldest first, and the other node's replica while it is away
+    /// List the copies, oldest first, and the other node's replica while it is away
+    ///
+    /// A divergence copy is a whole volume, and is on both nodes. A copy of writes in flight holds
+    /// only their blocks, is on one node, and raises no alarm. Each stays until it is released.
     Copies {
         #[command(flatten)]
         node: Node,
@@ -96,7 +101,7 @@ pub(super) enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Destroy a divergence copy on both nodes, or a doubt copy on this one
+    /// Destroy a divergence copy on both nodes, or a copy of writes in flight on this one
     Release {
         #[command(flatten)]
         node: Node,
@@ -139,7 +144,8 @@ pub(super) enum Command {
     ///
     /// It shows what is being accepted, and then asks. Use it when the other node's disk is gone for
     /// good: to end the alarm about a loss, or about a node that was down; to let an outdated node or
-    /// a restored backup serve what it has; or to start again when both disks are empty.
+    /// a restored backup serve what it has; or to start again when both disks are empty. On a node
+    /// whose disk is out, it lets clients be served through a peer that lacks this node's writes.
     Accept {
         #[command(flatten)]
         node: Node,
@@ -264,13 +270,13 @@ pub(super) struct Init {
 pub(super) struct Hold {
     #[command(flatten)]
     pub(super) node: Node,
-    /// Take the hold from the other node's client, so that a client here can write
+    /// Take the hold from the other node's client, so that a client here can open the volume
     #[arg(long, group = "action")]
     pub(super) take: bool,
     /// Take the hold from this node's client
     #[arg(long, group = "action")]
     pub(super) release: bool,
-    /// Let this node's fenced clients write again; stop or unmount them first
+    /// Let this node's fenced clients open the volume again; stop or unmount them first
     #[arg(long, group = "action")]
     pub(super) unfence: bool,
     #[command(flatten)]
@@ -282,8 +288,11 @@ pub(super) struct Resolve {
     #[command(flatten)]
     pub(super) node: Node,
     /// The node whose version becomes the volume
-    #[arg(long, value_name = "NODE")]
-    pub(super) winner: String,
+    #[arg(long, value_name = "NODE", required_unless_present = "withdraw")]
+    pub(super) winner: Option<String>,
+    /// Take back a resolve that is still waiting, on either node
+    #[arg(long, conflicts_with_all = ["winner", "Terms", "dry_run"])]
+    pub(super) withdraw: bool,
     #[command(flatten)]
     pub(super) terms: Terms,
     /// Only say what would happen
@@ -353,7 +362,7 @@ pub(super) struct Export {
     pub(super) node: Node,
     /// The image to create
     pub(super) file: PathBuf,
-    /// Export this divergence copy instead of the volume
+    /// Export this copy instead of the volume
     #[arg(long, value_name = "ID", value_parser = copy_id)]
     pub(super) copy: Option<CopyId>,
     /// Replace FILE even if it holds something

@@ -13,7 +13,8 @@ use crate::units::blocks;
 
 pub(super) fn resolve(args: &Resolve) -> Result<()> {
     let directory = args.node.directory();
-    let resolution = args.terms.resolution(args.winner.clone());
+    let Some(winner) = &args.winner else { return withdraw(&directory) };
+    let resolution = args.terms.resolution(winner.clone());
     let Response::Plan(plan) = client::ask(&directory, &Query::Preview(resolution.clone()))? else {
         return Err(unexpected());
     };
@@ -25,7 +26,7 @@ pub(super) fn resolve(args: &Resolve) -> Result<()> {
     if plan.to_loser_blocks > 0 || plan.to_winner_blocks > 0 {
         eprintln!(
             "Waiting until both versions are whole on both nodes; `twinvol status --watch` shows how \
-             far that is. Interrupting this command does not withdraw the decision."
+             far that is. Interrupting this command withdraws the decision."
         );
     }
     let Response::Decided { copy } = client::ask(&directory, &Query::Resolve(resolution))? else {
@@ -35,6 +36,12 @@ pub(super) fn resolve(args: &Resolve) -> Result<()> {
     if let Some(id) = copy {
         say!("Divergence copy {id} is at {}", directory.settings()?.nbd_uri(copy));
     }
+    Ok(())
+}
+
+fn withdraw(directory: &Directory) -> Result<()> {
+    client::ask(directory, &Query::Withdraw)?;
+    say!("Withdrawn: no resolve is waiting, and the pair stays diverged.");
     Ok(())
 }
 
@@ -84,14 +91,14 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
             let settings = directory.settings()?;
             let lock = directory.lock()?;
             let store = Offline::open(&mut directory.open_store(&lock, false)?)?;
-            store.copies().into_iter().map(|copy| CopyReport::new(copy, &settings)).collect()
+            CopyReport::list(store.copies(), store.doubt_copies(), &settings)
         }
     };
     if json {
         return print_json(&copies);
     }
     if copies.is_empty() {
-        eprintln!("There are no divergence copies.");
+        eprintln!("There are no copies.");
     }
     for copy in copies {
         say!("{}  {}\n          {}", copy.id, copy.describe(), copy.uri);
@@ -104,14 +111,16 @@ pub(super) fn copies(directory: &Directory, json: bool) -> Result<()> {
 
 pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()> {
     let Report { status, copies, .. } = Connection::require(directory)?.report()?;
-    if let Some(copy) = status.doubt_copies.iter().find(|copy| copy.id == id.to_string()) {
-        let amount = blocks(copy.blocks);
-        confirm(&format!("Doubt copy {id}, of {amount}, will be destroyed for good."), yes)?;
+    let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+    if copy.in_flight {
+        confirm(
+            &format!("Copy {id} will be destroyed for good.\n  It holds {}.", copy.describe()),
+            yes,
+        )?;
         client::ask(directory, &Query::Release(id))?;
-        say!("Released doubt copy {id}.");
+        say!("Released copy {id}.");
         return Ok(());
     }
-    let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
     ensure!(
         !copy.replica,
         "{id} is this node's replica of the other, and may be the only place with its writes; bring \

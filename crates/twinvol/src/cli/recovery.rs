@@ -22,6 +22,11 @@ pub(super) fn promote(
 ) -> Result<()> {
     let Report { status, copies, .. } = Connection::require(directory)?.report()?;
     let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+    ensure!(
+        !copy.in_flight,
+        "{id} holds only the blocks of writes in flight, so it cannot become the volume; read them at {}",
+        copy.uri
+    );
     ensure!(force || !copy.partial, Refusal::CopyIsPartial);
     let mut lines = vec![
         format!("The volume on {} becomes copy {id}.", status.node),

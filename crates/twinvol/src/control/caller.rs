@@ -1,6 +1,7 @@
 //! Who is at the other end of the control socket.
 
 use anyhow::{Result, ensure};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::Socket;
 use twinvol_mirror::Asker;
 
@@ -15,6 +16,13 @@ pub(super) fn admit(socket: &Socket) -> Result<u32> {
         "only the daemon's own user may control it; run this as that user or as root"
     );
     Ok(caller.as_raw())
+}
+
+/// It has closed the socket. One that has only finished sending may still be waiting for its answer.
+pub(super) fn has_gone(socket: &Socket) -> bool {
+    let mut sockets = [PollFd::new(socket, PollFlags::empty())];
+    poll(&mut sockets, Some(&Timespec::default())).is_ok()
+        && sockets[0].revents().contains(PollFlags::HUP)
 }
 
 pub(super) fn asker(uid: u32, sudo_user: Option<&str>) -> Asker {

@@ -54,6 +54,7 @@ impl Connection {
         let decides = matches!(
             query,
             Query::Resolve(_)
+                | Query::Withdraw
                 | Query::Release(_)
                 | Query::Promote { .. }
                 | Query::Accept

@@ -31,9 +31,12 @@ pub enum Query {
     },
     /// What `Resolve` would do.
     Preview(Resolution),
+    /// On the control socket, it is withdrawn if the caller goes while it waits.
     Resolve(Resolution),
     /// Only if the pair is still in the divergence that a `Preview` named.
     ResolveExactly(Resolution, DivergenceId),
+    /// Takes back a resolve that is still waiting, whoever asked for it.
+    Withdraw,
     Release(CopyId),
     Verify,
     Promote {

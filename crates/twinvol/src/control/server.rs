@@ -50,7 +50,12 @@ fn respond(
         query => (query, None),
     };
 
+    let asker = || caller::asker(uid, sudo_user.as_deref());
     match query {
+        Query::Resolve(resolution) => {
+            let command = Command::Resolve(resolution);
+            handle.resolve(command, &asker(), || caller::has_gone(socket)).map(response)
+        }
         Query::Export { copy } => export::send(handle, copy, socket).map(|()| Response::Done),
         Query::Events { only_now } => {
             events::send(handle, only_now, socket).map(|()| Response::Done)
@@ -61,7 +66,7 @@ fn respond(
             handle.set_credentials(Credentials::new(&key, &settings.trusted_keys)?)?;
             Ok(Response::Done)
         }
-        query => answer(query, &caller::asker(uid, sudo_user.as_deref()), handle),
+        query => answer(query, &asker(), handle),
     }
 }
 
@@ -78,6 +83,7 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         Query::Witness => return handle.witness().map(Response::Witness),
         Query::ResolveExactly(resolution, shown) => Command::ResolveExactly(resolution, shown),
         Query::Resolve(resolution) => Command::Resolve(resolution),
+        Query::Withdraw => Command::Withdraw,
         Query::Release(copy) => Command::Release(copy),
         Query::Verify => Command::Verify,
         Query::Promote { copy, force } => Command::Promote { copy, force },
@@ -91,12 +97,16 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         Query::Sudo { .. } => bail!("a query may name one sudo user only"),
         _ => bail!("this needs the control socket; run the command on the node itself"),
     };
-    Ok(match handle.order(command, asker)? {
+    handle.order(command, asker).map(response)
+}
+
+fn response(answer: Answer) -> Response {
+    match answer {
         Answer::Done => Response::Done,
         Answer::Resolved { copy } | Answer::Promoted { copy } => Response::Decided { copy },
         Answer::Verified(verification) => Response::Verified(verification),
         other => unreachable!("{other:?} was not asked for"),
-    })
+    }
 }
 
 fn compare(handle: &Handle) -> Result<Comparison> {

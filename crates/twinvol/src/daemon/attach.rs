@@ -6,8 +6,10 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, anyhow, ensure};
 use twinvol_mirror::{Asker, Config, Identity, Opened};
 
+use super::gauge::Gauge;
 use super::handle::{Call, Handle};
 use crate::directory::Lock;
+use crate::directory::settings::Reserve;
 use crate::disk::Files;
 
 pub(super) const NOT_NEEDED: &str = "this node's disk is still in service, so there is \
@@ -19,17 +21,22 @@ pub(super) struct Opener {
     pub(super) lock: Mutex<Lock>,
     pub(super) identity: Identity,
     pub(super) config: Config,
+    pub(super) reserve: Reserve,
 }
 
 pub(super) struct NewDisk {
     pub(super) store: Opened,
     pub(super) files: Files,
+    pub(super) gauge: Gauge,
+    /// Tells these files from any others, and from copies of them.
+    pub(super) home: Option<u64>,
 }
 
 impl Handle {
     /// Returns whether the directory was empty, so that the node is now filled from its peer.
     pub fn attach(&self, asker: &Asker) -> Result<bool> {
-        let (directory, Opener { lock, identity, config }) = (&self.directory, &*self.opener);
+        let (directory, Opener { lock, identity, config, reserve }) =
+            (&self.directory, &*self.opener);
         let data = directory.data();
         log!("{asker} asks to attach {}", data.display());
         let lock = lock.try_lock().map_err(|_| {
@@ -49,7 +56,8 @@ impl Handle {
         let config = Config { home: files.home(), ..config.clone() };
         let store = Opened::open(&mut files, &config)
             .with_context(|| format!("cannot open the store in {}", data.display()))?;
-        let disk = Box::new(NewDisk { store, files });
+        let gauge = Gauge::start(data, *reserve, self.waker.clone())?;
+        let disk = Box::new(NewDisk { store, files, gauge, home: config.home });
         self.call(|answer| Call::Attach(disk, answer)).wait()??;
         Ok(empty)
     }

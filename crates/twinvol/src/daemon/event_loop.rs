@@ -17,26 +17,29 @@ use signal_hook_mio::v1_0::Signals;
 use socket2::Socket;
 use twinvol_mirror::{
     Answer, ClientId, Command, CommandId, Config, Effect, Event, Node, Notice, Problem, Refusal,
-    Reply, RequestError, RequestId, State,
+    Reply, RequestError, RequestId,
 };
 use twinvol_store::disk::{Op, OpId};
 
 use super::attach::{NOT_NEEDED, NewDisk, Opener};
 use super::clients::Clients;
 use super::drive::Drive;
+use super::gauge::Gauge;
 use super::handle::{Call, Handle};
 use super::link::{Credentials, Link};
 use super::machine::Machine;
+use super::memo::MemoWriter;
 use super::observers::Observers;
 use super::resync_rate::ResyncRate;
 use super::waiter::Waiter;
 use super::{notices, token};
 use crate::audit::writer::Log;
 use crate::directory::Directory;
+use crate::directory::memo::MemoFile;
 use crate::directory::settings::Settings;
 use crate::disk::Files;
 use crate::report::latency::Syncs;
-use crate::report::{CopyReport, Progress, Report, health, summary};
+use crate::report::{CopyReport, Damage, Progress, Report, health, summary};
 use crate::system::memory;
 use crate::system::service::Supervisor;
 use crate::units;
@@ -65,6 +68,7 @@ pub(super) struct Parts {
     pub(super) directory: Directory,
     pub(super) opener: Opener,
     pub(super) files: Files,
+    pub(super) memo_file: MemoFile,
     pub(super) credentials: Credentials,
     pub(super) link_listener: Socket,
     pub(super) nbd_listener: Socket,
@@ -80,7 +84,7 @@ enum Phase {
     Stopping {
         until: Duration,
     },
-    /// It has. Clients take their last replies, and the audit log its last entries.
+    /// It has. Clients take their last replies, and the audit log and the memo their last news.
     Stopped {
         until: Duration,
     },
@@ -91,11 +95,11 @@ pub(super) struct EventLoop {
     link: Link,
     clients: Clients,
     disk: Drive,
+    gauge: Gauge,
+    memo: MemoWriter,
     machine: Option<Machine>,
     supervisor: Supervisor,
     observers: Observers,
-    /// Until it has been marked as that of a node that has had a volume.
-    unmarked: Option<Directory>,
     settings: Settings,
 
     poll: Poll,
@@ -110,6 +114,9 @@ pub(super) struct EventLoop {
     work_at_tidy: u64,
     resync_rate: ResyncRate,
     syncs: Syncs,
+    /// Which files the store is in, and the damage that had been seen before it was in those.
+    home: Option<u64>,
+    earlier_damage: Damage,
 
     // What other threads have asked, and where each answer goes.
     calls: Receiver<Call>,
@@ -141,7 +148,6 @@ impl EventLoop {
         let audit_log = Log { path: parts.directory.audit_log(), identity, anchor };
         let event_loop = EventLoop {
             observers: Observers::new(&parts.node, audit_log, waker.clone())?,
-            unmarked: (!config.had_volume).then(|| parts.directory.clone()),
             node: parts.node,
             link: Link::new(
                 parts.link_listener,
@@ -159,6 +165,8 @@ impl EventLoop {
                 waker.clone(),
             )?,
             disk: Drive::new(engine, parts.files, registry, waker.clone())?,
+            gauge: Gauge::start(parts.directory.data(), parts.opener.reserve, waker.clone())?,
+            memo: MemoWriter::start(parts.memo_file, waker.clone())?,
             supervisor,
             machine: Machine::join(settings, config.scrub_bytes_per_second),
             settings: settings.clone(),
@@ -174,6 +182,8 @@ impl EventLoop {
             work_at_tidy: 0,
             resync_rate: ResyncRate::default(),
             syncs: Syncs::default(),
+            home: config.home,
+            earlier_damage: Damage::default(),
             calls,
             next_call: FIRST_CALL,
             commands: HashMap::new(),
@@ -202,10 +212,7 @@ impl EventLoop {
                         "gave up on a clean stop; the next start recovers every acknowledged write"
                     )
                 }
-                Phase::Stopped { until }
-                    if now >= until
-                        || (self.clients.is_empty() && self.observers.log_is_idle()) =>
-                {
+                Phase::Stopped { until } if now >= until || self.has_said_farewell() => {
                     log!("stopped");
                     return Ok(());
                 }
@@ -214,6 +221,10 @@ impl EventLoop {
                 }
             }
         }
+    }
+
+    fn has_said_farewell(&self) -> bool {
+        self.clients.is_empty() && self.observers.log_is_idle() && self.memo.is_idle()
     }
 
     fn now(&self) -> Duration {
@@ -249,7 +260,7 @@ impl EventLoop {
         }
         // Clients come first. Anything else may make the node disconnect them, and no request may
         // slip in between that decision and its effect.
-        self.clients.submit(now, &mut self.node, &mut self.scratch);
+        self.clients.submit(now, &mut self.node, self.poll.registry(), &mut self.scratch);
         if self.is_signalled {
             self.stop(now);
         }
@@ -257,6 +268,12 @@ impl EventLoop {
         self.observers.hear_from_log(now, &mut self.node, matches!(self.phase, Phase::Running));
         while let Ok(call) = self.calls.try_recv() {
             self.take_call(now, call);
+        }
+        while let Some(number) = self.memo.next_saved() {
+            self.node.handle(now, Event::MemoSaved(number));
+        }
+        if let Some(space) = self.gauge.reading() {
+            self.node.handle(now, space);
         }
         self.link.receive(now, &mut self.scratch, |event| self.node.handle(now, event));
         self.tend_disk(now);
@@ -301,7 +318,6 @@ impl EventLoop {
     /// What no client is waiting for: observers, tidying, the machine's budget and finding a link.
     /// Returns when the next turn is due.
     fn do_chores(&mut self, now: Duration) -> Duration {
-        self.mark_directory();
         let is_news = self.observers.follow(now, &mut self.node);
         if is_news || (now >= self.next_tidy && self.observers.has_readers()) {
             self.observers.post_report(self.report(now));
@@ -320,24 +336,6 @@ impl EventLoop {
             .into_iter()
             .chain(budget.map(|wait| now + wait))
             .fold(self.next_tidy, Duration::min)
-    }
-
-    /// Once, and on a thread of its own, since that directory's disk may be slow.
-    fn mark_directory(&mut self) {
-        let has_volume = |_: &mut _| match self.node.state() {
-            State::Connected | State::Diverged => true,
-            // A crash may yet take back the commit that founds the volume.
-            State::Separated => self.node.is_at_rest(),
-            _ => false,
-        };
-        let Some(directory) = self.unmarked.take_if(has_volume) else { return };
-        std::thread::spawn(move || {
-            if let Err(error) = directory.mark_had_volume() {
-                log!(
-                    "WARNING: {error:#}; until a restart does, an empty disk here passes for a new one"
-                );
-            }
-        });
     }
 
     fn route_effects(&mut self, now: Duration) {
@@ -367,6 +365,8 @@ impl EventLoop {
             }
             Effect::Send { link, lane, parts } => self.link.queue(link, lane, parts),
             Effect::DropLink(link) => self.link.reset(now, link),
+            Effect::SaveMemo { number, bytes } => self.memo.save(number, bytes),
+            Effect::Opened { client, result } => self.clients.answer_opening(now, client, result),
             Effect::DisconnectClients => self.clients.disconnect_from_volume(now),
             Effect::Disconnect(client) => self.clients.disconnect(now, client),
             Effect::Notice(notice) => {
@@ -414,11 +414,17 @@ impl EventLoop {
         matches!(self.phase, Phase::Running) && self.node.may_attach()
     }
 
-    fn attach(&mut self, now: Duration, NewDisk { store, files }: NewDisk) -> Result<()> {
+    fn attach(&mut self, now: Duration, disk: NewDisk) -> Result<()> {
+        let NewDisk { store, files, gauge, home } = disk;
         // A disk that hung may have come back while the other was being opened.
         ensure!(self.may_attach(), NOT_NEEDED);
         let successor = self.disk.successor(files, self.poll.registry())?;
+        let damage = Damage::seen_by(&self.node.status());
         self.node.attach(now, store)?;
+        self.gauge = gauge;
+        if std::mem::replace(&mut self.home, home) != home || home.is_none() {
+            self.earlier_damage = damage;
+        }
         std::mem::replace(&mut self.disk, successor).close();
         self.syncs.forget_running();
         self.observers.follow_new_store(&self.node);
@@ -461,21 +467,23 @@ impl EventLoop {
         findings.extend(self.link.problem(now).map(|it| health::LINK_REFUSED.finding(it)));
         findings.extend(self.observers.findings(now));
         status.problems = findings.iter().map(|finding| finding.message.clone()).collect();
-        let copies = self.node.copies().into_iter();
+        let copies = CopyReport::list(self.node.copies(), self.node.doubt_copies(), &self.settings);
         Report {
+            damage: Damage::seen_by(&status).since(self.earlier_damage),
             status,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             key: self.link.own_key(),
             trusted_keys: self.link.trusted_keys().to_vec(),
             uri: self.settings.nbd_uri(None),
+            read_only_uri: self.settings.read_only_uri(),
             dial_error: self.link.dial_error(),
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
-            copies: copies.map(|copy| CopyReport::new(copy, &self.settings)).collect(),
+            copies,
             health: health::Health::default(),
             findings,
             state_since_unix_seconds: Some(self.observers.state_since_unix_seconds()),
             space: None,
-            had_volume: self.unmarked.is_none(),
+            had_volume: self.node.had_volume(),
             audit: self.observers.audit_report(&self.node),
             requests: self.clients.requests.clone(),
             syncs: self.syncs.took.clone(),

@@ -1,7 +1,8 @@
 //! How other threads reach the node.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use mio::Waker;
@@ -13,6 +14,9 @@ use super::observers::{MAX_UNREAD, News};
 use crate::daemon::link::Credentials;
 use crate::directory::Directory;
 use crate::report::{Report, health};
+
+/// How often a waiting resolve looks whether its caller is still there.
+const CALLER_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) enum Call {
     Report(Sender<Report>),
@@ -70,8 +74,35 @@ impl Handle {
 
     /// Logs what an operator has asked for, and has the node do it in that name.
     pub fn order(&self, command: Command, asker: &Asker) -> Result<Answer> {
+        Ok(self.place(command, asker).wait()??)
+    }
+
+    /// Orders a resolve, which may wait for hours, and withdraws it if its caller goes meanwhile.
+    pub fn resolve(
+        &self,
+        command: Command,
+        asker: &Asker,
+        has_gone: impl Fn() -> bool,
+    ) -> Result<Answer> {
+        let pending = self.place(command, asker);
+        loop {
+            match pending.0.recv_timeout(CALLER_INTERVAL) {
+                Ok(outcome) => return Ok(outcome?),
+                Err(RecvTimeoutError::Disconnected) => break,
+                Err(RecvTimeoutError::Timeout) if has_gone() => {
+                    log!("{asker} no longer waits for the resolve");
+                    let _it_may_be_too_late = self.order(Command::Withdraw, asker);
+                    break;
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+        }
+        Ok(pending.wait()??)
+    }
+
+    fn place(&self, command: Command, asker: &Asker) -> Pending<Result<Answer, Refusal>> {
         log!("{asker} asks to {}", notices::wish(&command));
-        Ok(self.call(|answer| Call::Command(command, Some(asker.clone()), answer)).wait()??)
+        self.call(|answer| Call::Command(command, Some(asker.clone()), answer))
     }
 
     /// For commands that only look. A decision needs an asker for the audit log: see [`Self::order`].

@@ -10,15 +10,18 @@
 //!
 //! Beside that path, `machine` shares a resync budget with the other nodes on this machine, other
 //! threads reach the node through a [`Handle`], and `observers` posts what happened to the audit
-//! log and to `twinvol events`.
+//! log and to `twinvol events`. `memo` and `gauge` have a thread each, to save the node's memo and to
+//! measure the free space.
 
 mod attach;
 pub(crate) mod clients;
 mod drive;
 mod event_loop;
+mod gauge;
 mod handle;
 pub mod link;
 mod machine;
+mod memo;
 mod notices;
 mod observers;
 mod resync_rate;
@@ -41,10 +44,11 @@ pub use self::handle::{Handle, Pending};
 use self::link::Credentials;
 pub use self::observers::News;
 use crate::control::{self, admin};
+use crate::directory::memo::MemoFile;
 use crate::directory::settings::{HostPort, NbdAddress, Settings};
 use crate::directory::{Directory, keys};
 use crate::system::service::{Supervisor, owner};
-use crate::system::{self, memory, net};
+use crate::system::{self, memory, net, process};
 use crate::{http, units};
 
 pub fn serve(directory: &Directory) -> Result<()> {
@@ -79,22 +83,30 @@ pub fn serve(directory: &Directory) -> Result<()> {
 
     supervisor.recovering();
     let origin = Instant::now();
-    let (home, had_volume) = (files.home(), directory.had_volume()?);
-    let config = Config { home, had_volume, ..settings.node_config(units::unix_time()) };
-    let node = Node::open(&mut files, config.clone(), keys::random_seed()?)
-        .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
+    let (memo_file, memo) = MemoFile::open(directory.memo())?;
+    let (home, boot) = (files.home(), process::boot_id());
+    let config = Config { home, boot, ..settings.node_config(units::unix_time()) };
+    let node =
+        Node::open(&mut files, config.clone(), memo.as_deref(), Box::new(keys::random_number))
+            .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
     directory.check_identity(&settings, node.identity())?;
 
     let parts = Parts {
         node,
         files,
+        memo_file,
         credentials,
         link_listener,
         nbd_listener,
         nbd_tls,
         origin,
         directory: directory.clone(),
-        opener: Opener { lock: lock.into(), identity: settings.identity(), config: config.clone() },
+        opener: Opener {
+            lock: lock.into(),
+            identity: settings.identity(),
+            config: config.clone(),
+            reserve: settings.reserve.unwrap_or_default(),
+        },
     };
     let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
     if let Some(listener) = http_listener {

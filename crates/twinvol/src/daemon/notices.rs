@@ -12,7 +12,8 @@ pub(super) fn wish(command: &Command) -> String {
         Command::Resolve(resolution) | Command::ResolveExactly(resolution, _) => {
             format!("resolve with {}", serde_json::to_string(resolution).unwrap_or_default())
         }
-        Command::Release(copy) => format!("release divergence copy {copy}"),
+        Command::Release(copy) => format!("release copy {copy}"),
+        Command::Withdraw => "withdraw the resolve that is waiting".to_owned(),
         Command::Verify => "verify the pair".to_owned(),
         Command::Promote { copy, force: false } => format!("make copy {copy} the volume"),
         Command::Promote { copy, force: true } => format!("make copy {copy} the volume, by force"),
@@ -80,15 +81,18 @@ pub(super) fn describe(notice: &Notice) -> String {
             format!("divergence copy {id} keeps {} that {node} wrote", blocks(*changed_blocks))
         }
         Notice::DoubtCopyMade { id, blocks: kept } => format!(
-            "doubt copy {id} keeps {} that were in flight, never acknowledged, and are now replaced",
+            "copy {id} keeps {} that were in flight, and are now replaced",
             blocks(*kept)
         ),
-        Notice::CopyReleased { id } => format!("released divergence copy {id}"),
+        Notice::CopyReleased { id } => format!("released copy {id}"),
         Notice::SurroundingsGivenUp { id } => format!(
             "WARNING: for lack of space, divergence copy {id} now keeps only the blocks that its \
              node wrote"
         ),
-        Notice::DoubtCopyExpired { id } => format!("doubt copy {id} has expired"),
+        Notice::ReplicaGivenUp => "WARNING: gave up the replica of the other node, to make room for this \
+             node's own writes; the other node's disk has all that it held".into(),
+        Notice::MemoLate => "WARNING: the memo was not saved in time, so a loss of this disk might go \
+             unreported; check the disk that holds this node's directory".into(),
         Notice::Damaged { block, repaired: true } => {
             format!("WARNING: block {block} was damaged, and is repaired; check this disk")
         }

@@ -110,9 +110,15 @@ impl SecretKey {
     }
 }
 
-/// A seed for the node's generation identifiers, which must differ from run to run.
-pub fn random_seed() -> Result<u64> {
-    random().map(u64::from_le_bytes)
+/// For generation identifiers. Each comes from the kernel, since a generator in this process would
+/// repeat itself in a virtual machine that is restored with its memory.
+pub fn random_number() -> u64 {
+    let mut bytes = [0; 8];
+    let flags = rustix::rand::GetRandomFlags::empty();
+    // So short a read is never partial.
+    rustix::io::retry_on_intr(|| rustix::rand::getrandom(&mut bytes, flags))
+        .expect("the kernel has getrandom");
+    u64::from_le_bytes(bytes)
 }
 
 fn random<const N: usize>() -> Result<[u8; N]> {

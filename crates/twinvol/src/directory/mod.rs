@@ -5,12 +5,13 @@
 //! key            the secret key; `key.next` is its successor during a rotation
 //! data/          the store's files; appears whole or not at all
 //! audit.log      what happened and who asked for it, hash-chained
-//! had-volume     says that an empty `data/` is a lost disk or a missing mount, and no new pair
+//! memo           what the node must still know if `data/` is lost, missing or rolled back
 //! lock           held by whoever has the store open
 //! control        the running daemon's socket
 //! ```
 
 pub mod keys;
+pub(crate) mod memo;
 mod names;
 pub mod operators;
 pub mod settings;
@@ -37,7 +38,7 @@ const KEY: &str = "key";
 const NEXT_KEY: &str = "key.next";
 const DATA: &str = "data";
 const AUDIT_LOG: &str = "audit.log";
-const HAD_VOLUME: &str = "had-volume";
+const MEMO: &str = "memo";
 const LOCK: &str = "lock";
 const CONTROL: &str = "control";
 /// Lies in `data/` while the store is being formatted, when there is nothing in it to lose.
@@ -93,12 +94,16 @@ impl Directory {
         self.path.join(AUDIT_LOG)
     }
 
+    pub fn memo(&self) -> PathBuf {
+        self.path.join(MEMO)
+    }
+
     /// Whether a file put at `path` would replace one of this node's, or lie among its data.
     /// Directories are compared by inode, since links and mounts give them many names.
     pub(crate) fn owns(&self, path: &Path) -> bool {
         let inode = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
         let Some(holder) = inode(&path.with_file_name(".")) else { return false };
-        let own = [SETTINGS, KEY, NEXT_KEY, DATA, AUDIT_LOG, HAD_VOLUME, LOCK, CONTROL];
+        let own = [SETTINGS, KEY, NEXT_KEY, DATA, AUDIT_LOG, MEMO, LOCK, CONTROL];
         inode(&self.data()) == Some(holder)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))
     }
@@ -135,8 +140,8 @@ impl Directory {
         let lock = self.lock()?;
         ensure_unused()?;
 
-        if self.had_volume()? {
-            fs::remove_file(self.path.join(HAD_VOLUME))?;
+        if self.memo().exists() {
+            fs::remove_file(self.memo())?;
         }
         let key = SecretKey::generate()?;
         self.replace(KEY, &key.to_text(), 0o600)?;
@@ -240,18 +245,6 @@ impl Directory {
         Ok(Lock { _file: file })
     }
 
-    pub fn had_volume(&self) -> Result<bool> {
-        let path = self.path.join(HAD_VOLUME);
-        path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
-    }
-
-    /// The file is empty, so that it takes effect at once, and fits on a full disk.
-    pub fn mark_had_volume(&self) -> Result<()> {
-        let path = self.path.join(HAD_VOLUME);
-        File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
-        sync_directory(&self.path)
-    }
-
     /// False for a new or emptied node. Part of a store is an error, never an empty node.
     pub fn has_store(&self) -> Result<bool> {
         let data = self.data();
@@ -289,7 +282,7 @@ impl Directory {
             File::create(self.path.join(UNFINISHED))?;
             sync_directory(&data)?;
             let mut files = Files::create(&data)?;
-            Node::create(&mut files, identity, &Tuning::default(), keys::random_seed()?)?;
+            Node::create(&mut files, identity, &Tuning::default(), keys::random_number())?;
             sync_directory(&data)?;
             fs::remove_file(self.path.join(UNFINISHED))?;
             sync_directory(&data)

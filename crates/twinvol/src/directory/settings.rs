@@ -19,6 +19,8 @@ use crate::units;
 
 /// A divergence copy is exported as this, followed by its id.
 pub const COPY_EXPORT_PREFIX: &str = "copy-";
+/// The volume is exported read-only under its name, followed by this.
+pub const READ_ONLY_SUFFIX: &str = ".ro";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,6 +53,7 @@ pub struct Settings {
     pub disk_timeout: Option<Duration>,
     #[serde(default, with = "humantime_serde")]
     pub peer_search: Option<Duration>,
+    pub reserve: Option<Reserve>,
     pub scrub_per_second: Option<Size>,
     pub machine_budget: Option<PathBuf>,
     pub machine_resync_per_second: Option<Size>,
@@ -64,9 +67,9 @@ pub(crate) const OPTIONAL_KEYS: &str = r#"
 # Optional, shown with their defaults. Restart the daemon after a change.
 
 # Who may write while the nodes are linked. With "shared", clients of both may. With "exclusive",
-# the node with a writing client holds the volume, and the other refuses writes. "auto" is shared
-# until the volume is seen to hold a file system, a partition table, LVM or LUKS; with auto_merge it
-# stays shared. Use the same value on both nodes: if they differ, the stricter holds.
+# the node whose client opens the volume holds it, and the other opens only the read-only export.
+# "auto" is shared until the volume is seen to hold a file system, a partition table, LVM or LUKS;
+# with auto_merge it stays shared. Use the same value on both nodes, or the stricter holds.
 # access = "auto"
 
 # How long a client that has gone without a clean disconnect keeps the hold, so that it can
@@ -83,8 +86,13 @@ pub(crate) const OPTIONAL_KEYS: &str = r#"
 # A disk that completes nothing for this long takes its node out of the pair.
 # disk_timeout = "5s"
 
-# How long a node that starts looks for its peer before it serves alone.
+# How long a node that starts looks for its peer before it serves alone. An exclusive volume does
+# not open for writing until the peer has been out of reach for as long.
 # peer_search = "2s"
+
+# Space that is kept for this node's own writes: a size, or a share of the file system that holds
+# the data. The replica of a diverged peer is fetched only if it fits beside this.
+# reserve = "2%"
 
 # How fast the background scrub reads; "0" turns it off.
 # scrub_per_second = "1MiB"
@@ -192,10 +200,18 @@ impl Settings {
 
     /// Where a client on this machine finds the volume, or one of its copies.
     pub fn nbd_uri(&self, copy: Option<CopyId>) -> String {
+        self.uri_of(&copy.map_or(self.volume.clone(), |id| format!("{COPY_EXPORT_PREFIX}{id}")))
+    }
+
+    /// The volume, for a client that only reads. Opening it never takes the hold.
+    pub fn read_only_uri(&self) -> String {
+        self.uri_of(&format!("{}{READ_ONLY_SUFFIX}", self.volume))
+    }
+
+    fn uri_of(&self, export: &str) -> String {
         const ESCAPED: &AsciiSet =
             &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
         let scheme = if self.nbd_tls.is_some() { "nbds" } else { "nbd" };
-        let export = copy.map_or(self.volume.clone(), |id| format!("{COPY_EXPORT_PREFIX}{id}"));
         match &self.nbd {
             NbdAddress::Unix(path) => {
                 let path = percent_encode(path.as_os_str().as_encoded_bytes(), ESCAPED);
@@ -235,6 +251,52 @@ impl FromStr for Size {
 impl fmt::Display for Size {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&units::exact_size(self.0))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Reserve {
+    Size(Size),
+    /// Of the file system, and at most 100.
+    Percent(u8),
+}
+
+impl Reserve {
+    pub fn bytes_of(self, disk_bytes: u64) -> u64 {
+        match self {
+            Reserve::Size(size) => size.0,
+            Reserve::Percent(percent) => disk_bytes / 100 * u64::from(percent),
+        }
+    }
+}
+
+impl Default for Reserve {
+    fn default() -> Reserve {
+        Reserve::Percent(2)
+    }
+}
+
+impl FromStr for Reserve {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.strip_suffix('%').map(str::parse) {
+            None => text.parse().map(Reserve::Size),
+            Some(Ok(percent @ ..=100)) => Ok(Reserve::Percent(percent)),
+            Some(_) => {
+                Err(format!("{text:?} is not a share; write a whole number from 0% to 100%"))
+            }
+        }
+    }
+}
+
+impl fmt::Display for Reserve {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Reserve::Size(size) => size.fmt(f),
+            Reserve::Percent(percent) => write!(f, "{percent}%"),
+        }
     }
 }
 
@@ -324,7 +386,7 @@ macro_rules! stored_as_text {
     )*};
 }
 
-stored_as_text!(Size, HostPort, NbdAddress);
+stored_as_text!(Size, Reserve, HostPort, NbdAddress);
 
 #[cfg(test)]
 mod tests {
@@ -338,9 +400,19 @@ mod tests {
         let uncommented = OPTIONAL_KEYS.lines().filter(|line| line.contains(" = "));
         let spelt_out: String = uncommented.map(|line| format!("{}\n", &line[2..])).collect();
         let config = |text: &str| {
-            format!("{:?}", Settings::from_toml(text).unwrap().node_config(Duration::ZERO))
+            let settings = Settings::from_toml(text).unwrap();
+            let reserve = settings.reserve.unwrap_or_default();
+            format!("{:?} {reserve}", settings.node_config(Duration::ZERO))
         };
         assert_eq!(config(&format!("{MINIMAL}{spelt_out}")), config(MINIMAL));
+    }
+
+    #[test]
+    fn a_reserve_is_a_size_or_a_share_of_the_disk() {
+        let of_a_terabyte = |text: &str| text.parse().map(|it: Reserve| it.bytes_of(10u64.pow(12)));
+        assert_eq!(of_a_terabyte("2%"), Ok(20_000_000_000));
+        assert_eq!(of_a_terabyte("1GiB"), Ok(1 << 30));
+        assert!(["101%", "0.5%", "%", "much"].iter().all(|bad| of_a_terabyte(bad).is_err()));
     }
 
     #[test]

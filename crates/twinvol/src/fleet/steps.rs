@@ -198,7 +198,8 @@ pub(crate) fn unknown_copies(pairs: &[Pair], ids: &[CopyId]) -> Vec<Step> {
 fn release(pair: &Pair, copy: &CopyReport) -> Step {
     let action = format!("destroy copy {}", copy.id);
     let able = pair.answering().find(|(_, report)| {
-        report.status.linked && report.copies.iter().any(|held| held.id == copy.id)
+        (report.status.linked || copy.in_flight)
+            && report.copies.iter().any(|held| held.id == copy.id)
     });
     let obstacle = match (able, copy.id.parse::<CopyId>()) {
         (Some((node, _)), Ok(id)) => {

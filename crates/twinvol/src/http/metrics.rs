@@ -45,13 +45,13 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
         ("holds", holds(&status.node).into(), "Whether a client of this node holds the volume"),
         ("peer_holds", status.peer.as_ref().is_some_and(holds).into(), "The same for the other node, while it is linked"),
         ("fenced_clients", status.fenced.len() as u64, "Clients that have lost the hold, and may not write here"),
-        ("unaccepted_loss_bytes", block_bytes(lost), "Writes that went with the other node's disk, until an operator accepts that"),
+        ("unaccepted_loss_bytes", block_bytes(lost), "Writes that went with a disk, until an operator accepts that"),
         ("size_bytes", status.size_bytes, "The size of the volume"),
         ("used_bytes", status.used_bytes, "Data held for the volume, the replica and the copies"),
         ("changed_bytes", block_bytes(status.changed_blocks), "Written here, and not in the other node's volume"),
         ("changed_age_seconds", age(status.first_change_unix_seconds), "Since the first of those writes"),
         ("missing_bytes", block_bytes(status.missing_blocks), "Yet to be fetched from the other node"),
-        ("unmirrored_bytes", block_bytes(status.unmirrored_blocks), "Of this node's volume, on this disk only"),
+        ("unmirrored_bytes", block_bytes(status.unmirrored_blocks), "Of this node's volume and its divergence copies, on this disk only"),
         ("peer_unmirrored_bytes", block_bytes(status.peer_unmirrored_blocks), "Of the other node's volume, on its disk only, as far as this node knows"),
         ("lost_bytes", block_bytes(status.lost_blocks), "Of the volume, and readable on neither disk"),
         ("resync_size_bytes", block_bytes(status.resync_total_blocks), "All that the present resync moves, in both directions"),
@@ -59,7 +59,7 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
         ("generations", status.history.len() as u64, "Entries in the generation history"),
         ("copies", report.held_copies().count() as u64, "Divergence copies that await release"),
         ("partial_copies", report.copies.iter().filter(|copy| copy.partial).count() as u64, "Listed copies that never arrived whole"),
-        ("doubt_copies", status.doubt_copies.len() as u64, "Copies of writes that were never acknowledged"),
+        ("doubt_copies", status.doubt_copies.len() as u64, "Copies of writes that were in flight"),
         ("replica_changed_bytes", block_bytes(report.replica().map_or(0, |replica| replica.changed_blocks)), "Writes of the absent other node that the replica has, and the volume lacks"),
         ("copy_changed_bytes", block_bytes(report.blocks_in_copies()), "Writes that only divergence copies hold"),
         ("oldest_copy_age_seconds", age(oldest_copy), "Since the oldest divergence copy was made"),
@@ -139,6 +139,8 @@ pub(super) fn render(report: &Report) -> String {
         "Writes refused since the client is fenced, or the other node holds the volume",
     );
     page.sample("_total", &[], report.requests.refused);
+    page.family("refused_openings", "counter", "Times that a client was not let open the volume");
+    page.sample("_total", &[], report.requests.refused_openings);
     page.family("request_errors", "counter", "Clients' requests that failed");
     for (name, failed) in Operation::NAMES.into_iter().zip(report.requests.failed) {
         page.sample("_total", &[("operation", name)], failed);

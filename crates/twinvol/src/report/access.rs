@@ -23,7 +23,9 @@ pub(crate) fn holders_on(status: &Status, node: &str) -> Option<String> {
 pub(crate) fn describe_holder(status: &Status) -> Option<String> {
     let known = match &status.holders[..] {
         _ if status.access != Access::Exclusive => return None,
-        [] if status.linked => "nobody; the next client to write takes the hold".to_owned(),
+        [] if status.linked => {
+            "nobody; the next client to open the volume takes the hold".to_owned()
+        }
         [] => "nobody here".to_owned(),
         [node] => format!("{node}, for {}", holders_on(status, node).unwrap_or_default()),
         both => format!("{}, each of its own version", both.join(" and ")),

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{Freshness, Problem, Rule, State, Status};
 
-use super::Report;
+use super::{Damage, Report};
 use crate::units::{blocks, size};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,8 +85,10 @@ checks! {
     RESYNC_PAUSED: Warn,
     COPIES_HELD: Warn,
     COPY_UNREADABLE: Warn,
+    CLIENT_FENCED: Warn,
     DAMAGE_SEEN: Warn,
     SPACE_LOW: Warn,
+    MEMO_LATE: Warn,
     AUDIT_LOG_BEHIND: Warn,
     AUDIT_LOG_BROKEN: Warn,
 }
@@ -111,6 +113,8 @@ pub(crate) fn of_problem((problem, sentence): (Problem, String)) -> Finding {
         Problem::WritesOutOfReach => WRITES_OUT_OF_REACH,
         Problem::WasDown => WAS_DOWN,
         Problem::SwitchWaits => SWITCH_WAITS,
+        Problem::ClientFenced => CLIENT_FENCED,
+        Problem::MemoLate => MEMO_LATE,
     };
     check.finding(sentence)
 }
@@ -128,10 +132,10 @@ fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
         // A failed node has a finding that says why.
         State::Connected | State::Failed => return None,
         State::Joining if are_both_emptied(status) => JOINING.finding(
-            "both nodes are empty, and clients wait; check that DIR/data is mounted on each",
+            "both nodes are empty, and serve nobody; check that DIR/data is mounted on each",
         ),
         State::Joining => JOINING.finding(
-            "this node is empty, and clients wait; start the other node, and check the keys",
+            "this node is empty, and serves nobody; start the other node, and check the keys",
         ),
         State::Diverged => DIVERGED.finding(
             "both nodes wrote while apart; see `twinvol diff`, and choose with `twinvol resolve`",
@@ -192,13 +196,12 @@ fn copies_held(report: &Report) -> Option<Finding> {
     })
 }
 
-fn damage_seen(Report { status, .. }: &Report) -> Option<Finding> {
-    let (damaged, repaired) =
-        (status.counters.damaged_blocks_total, status.counters.repaired_blocks_total);
+fn damage_seen(report: &Report) -> Option<Finding> {
+    let Damage { damaged_blocks: damaged, repaired_blocks: repaired } = report.damage;
     (damaged > 0).then(|| {
         DAMAGE_SEEN.finding(format!(
-            "{damaged} block(s) failed their checksum since this node started, and {repaired} were \
-             repaired; run `twinvol verify`, and check the disk"
+            "{damaged} block(s) of this disk failed their checksum since this node started, and \
+             {repaired} were repaired; run `twinvol verify`, and check the disk"
         ))
     })
 }

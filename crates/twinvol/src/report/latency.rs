@@ -58,6 +58,7 @@ pub struct Requests {
     pub(crate) took: [Histogram; 4],
     /// Writes of clients that may not write. They are in neither of the other two.
     pub(crate) refused: u64,
+    pub(crate) refused_openings: u64,
     pub(crate) failed: [u64; 4],
 }
 

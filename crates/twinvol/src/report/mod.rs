@@ -12,7 +12,7 @@ pub mod partitions;
 pub mod summary;
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyInfo, State, Status};
+use twinvol_mirror::{CopyInfo, DoubtCopyInfo, State, Status};
 
 use self::health::{COPIES_HELD, Check, Finding, Health, OF_STATES};
 use self::latency::{Histogram, Requests};
@@ -29,6 +29,9 @@ pub struct Report {
     pub key: PublicKey,
     pub trusted_keys: Vec<PublicKey>,
     pub uri: String,
+    /// For probes and backups: it always opens, and never takes the hold.
+    #[serde(default)]
+    pub read_only_uri: String,
     /// Why the last attempt to reach the other node failed.
     pub dial_error: Option<String>,
     pub resync_bytes_per_second: Option<u64>,
@@ -42,6 +45,9 @@ pub struct Report {
     /// The node's directory shows that it has had a volume, whatever its disk holds now.
     #[serde(default)]
     pub had_volume: bool,
+    /// On the disk that the node has now, since the daemon started.
+    #[serde(default)]
+    pub damage: Damage,
     pub audit: AuditReport,
     #[serde(skip)]
     pub requests: Requests,
@@ -56,9 +62,10 @@ impl Report {
         self.findings.iter().filter(move |finding| !is_shown(&finding.id))
     }
 
-    /// Those that await release. A listed replica goes by itself once the other node is back.
+    /// The divergence copies, which await release. A listed replica goes by itself once the other
+    /// node is back, and writes in flight are no cause for alarm.
     pub(crate) fn held_copies(&self) -> impl Iterator<Item = &CopyReport> {
-        self.copies.iter().filter(|copy| !copy.replica)
+        self.copies.iter().filter(|copy| !copy.replica && !copy.in_flight)
     }
 
     /// The other node's volume, if that node is away and had writes that this volume lacks.
@@ -73,6 +80,30 @@ impl Report {
 
     pub(crate) fn has(&self, check: Check) -> bool {
         self.findings.iter().any(|finding| finding.id == check.id)
+    }
+}
+
+/// Blocks that failed their checksum.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Damage {
+    pub damaged_blocks: u64,
+    pub repaired_blocks: u64,
+}
+
+impl Damage {
+    /// On all the disks that the node has had since it started.
+    pub(crate) fn seen_by(Status { counters, .. }: &Status) -> Damage {
+        Damage {
+            damaged_blocks: counters.damaged_blocks_total,
+            repaired_blocks: counters.repaired_blocks_total,
+        }
+    }
+
+    pub(crate) fn since(self, earlier: Damage) -> Damage {
+        Damage {
+            damaged_blocks: self.damaged_blocks.saturating_sub(earlier.damaged_blocks),
+            repaired_blocks: self.repaired_blocks.saturating_sub(earlier.repaired_blocks),
+        }
     }
 }
 
@@ -100,10 +131,52 @@ pub struct CopyReport {
     /// It is this node's replica of the other's volume, and is listed only while nothing feeds it.
     #[serde(default)]
     pub replica: bool,
+    /// It holds only the blocks of writes that were in flight, and is on this node only.
+    #[serde(default)]
+    pub in_flight: bool,
+    /// The other node is not known to have all of it.
+    #[serde(default)]
+    pub on_one_disk: bool,
 }
 
 impl CopyReport {
-    pub fn new(copy: CopyInfo, settings: &Settings) -> CopyReport {
+    /// Both kinds, oldest first.
+    pub fn list(
+        copies: Vec<CopyInfo>,
+        in_flight: Vec<DoubtCopyInfo>,
+        settings: &Settings,
+    ) -> Vec<CopyReport> {
+        let mut all =
+            Vec::from_iter(copies.into_iter().map(|copy| CopyReport::new(copy, settings)));
+        // The others keep their order, which is the same on both nodes whatever their clocks say.
+        for copy in
+            in_flight.into_iter().map(|copy| CopyReport::of_writes_in_flight(copy, settings))
+        {
+            let is_no_newer = |other: &CopyReport| {
+                !other.replica && other.created_unix_seconds <= copy.created_unix_seconds
+            };
+            all.insert(all.iter().rposition(is_no_newer).map_or(0, |at| at + 1), copy);
+        }
+        all
+    }
+
+    fn of_writes_in_flight(copy: DoubtCopyInfo, settings: &Settings) -> CopyReport {
+        CopyReport {
+            uri: settings.nbd_uri(Some(copy.id.parse().expect("the node spelt it"))),
+            id: copy.id,
+            node: copy.node,
+            changed_blocks: copy.blocks,
+            created_unix_seconds: copy.created_unix_seconds,
+            complete: true,
+            unreadable_blocks: 0,
+            partial: false,
+            replica: false,
+            in_flight: true,
+            on_one_disk: true,
+        }
+    }
+
+    fn new(copy: CopyInfo, settings: &Settings) -> CopyReport {
         CopyReport {
             id: copy.id.to_string(),
             node: copy.node,
@@ -114,6 +187,8 @@ impl CopyReport {
             unreadable_blocks: copy.unreadable_blocks,
             partial: copy.partial,
             replica: copy.replica,
+            in_flight: false,
+            on_one_disk: copy.on_one_disk,
         }
     }
 
@@ -122,6 +197,9 @@ impl CopyReport {
         let (amount, date) = (blocks(self.changed_blocks), date(self.created_unix_seconds));
         match self.replica {
             true => format!("{amount} that {} wrote, in this node's replica of it", self.node),
+            false if self.in_flight => {
+                format!("{amount} that were in flight on {}, set aside at {date}", self.node)
+            }
             false => format!("{amount} that {} wrote, set aside at {date}", self.node),
         }
     }
@@ -134,6 +212,9 @@ impl CopyReport {
                 "partial: it never arrived whole, and mixes older and newer blocks".into()
             }),
             (!self.complete && !self.replica).then(|| "still being copied to this node".into()),
+            self.in_flight.then(|| "it holds those blocks alone, and only on this node".into()),
+            (self.on_one_disk && self.complete && !self.in_flight && !self.replica)
+                .then(|| "not yet whole on the other node".into()),
             (self.unreadable_blocks > 0).then(unreadable),
         ]
         .into_iter()

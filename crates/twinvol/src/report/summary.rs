@@ -141,6 +141,9 @@ pub fn render(report: &Report) -> String {
     }
     access_rows(status).for_each(|(label, value)| row(label, &value));
     let own = format!("{} at {}", status.clients, report.uri);
+    if !report.read_only_uri.is_empty() {
+        row("readers", &report.read_only_uri);
+    }
     row("clients", &[vec![own], client_lines(status)].concat().join("\n"));
     if let Some(oldest) = report.held_copies().map(|copy| copy.created_unix_seconds).min() {
         let partial = match report.held_copies().filter(|copy| copy.partial).count() {
@@ -156,8 +159,11 @@ pub fn render(report: &Report) -> String {
     }
     if let Some(newest) = status.doubt_copies.last() {
         let (count, id) = (status.doubt_copies.len(), &newest.id);
-        let meaning = "They hold writes that were never acknowledged, and expire by themselves.";
-        row("doubt", &wrap(&format!("{count} small copies, the newest {id}. {meaning}")));
+        let meaning = "They need no action, and stay until `twinvol release`.";
+        row(
+            "doubt",
+            &wrap(&format!("copies of writes in flight: {count}, the newest {id}. {meaning}")),
+        );
     }
     text
 }
@@ -196,14 +202,14 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
     let status = &report.status;
     match status.state {
         State::Joining if are_both_emptied(status) => (
-            "Both nodes' data directories are empty, but this pair has had a volume. Clients wait.",
+            "Both nodes' data directories are empty, but this pair has had a volume. Nobody is served.",
             Some(
                 "Stop the daemon, mount its data directory, and start it again. Only if both disks are \
                  gone for good, `twinvol accept` starts a blank volume.",
             ),
         ),
         State::Joining => (
-            "This node is new or was emptied. Clients wait until it has met the other node.",
+            "This node is new or was emptied. It serves nobody until it has met the other node.",
             Some("Start the other node, and check that each trusts the other's key."),
         ),
         State::Connected => {

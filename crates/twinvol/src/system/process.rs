@@ -8,6 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use bytes::BufMut;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink};
+use rustix::process::Pid;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Process {
@@ -26,14 +27,6 @@ impl Process {
         Process::read(pid).ok()
     }
 
-    /// False if that cannot be told.
-    pub(crate) fn has_ended(&self) -> bool {
-        match Process::read(self.pid) {
-            Ok(found) => found.is_zombie || found.started != self.started,
-            Err(error) => matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)),
-        }
-    }
-
     fn read(pid: u32) -> io::Result<Process> {
         let stat = fs::read(format!("/proc/{pid}/stat"))?;
         Process::parse(pid, &String::from_utf8_lossy(&stat))
@@ -47,6 +40,15 @@ impl Process {
         let (parent, started) = (field(4)?.parse().ok()?, field(22)?.parse().ok()?);
         let is_zombie = matches!((field(3)?, field(20)?), ("Z" | "X", "0" | "1"));
         Some(Process { pid, command: command.to_owned(), started, parent, is_zombie })
+    }
+}
+
+/// Of the process that had this pid and, if that is known, this start. False if it cannot be told.
+pub(crate) fn has_ended(pid: Pid, started: Option<u64>) -> bool {
+    match Process::with(pid.as_raw_pid().cast_unsigned()) {
+        Some(found) => found.is_zombie || started.is_some_and(|started| started != found.started),
+        // `/proc` may only be hiding it.
+        None => rustix::process::test_kill_process(pid) == Err(Errno::SRCH),
     }
 }
 

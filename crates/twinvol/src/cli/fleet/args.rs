@@ -38,7 +38,7 @@ pub(in crate::cli) enum FleetCommand {
     },
     /// Choose the winner in many diverged pairs; each loser's writes are kept as a copy
     Resolve(Resolve),
-    /// Destroy divergence copies in many pairs
+    /// Destroy copies in many pairs
     Release {
         #[command(flatten)]
         action: Action,

@@ -40,7 +40,7 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
                 latest.is_none_or(|latest| copy.created_unix_seconds <= latest)
                     && (ids.is_empty() || ids.iter().any(|id| id.to_string() == copy.id))
             };
-            let warning = "Each planned copy will be destroyed on both nodes, for good.";
+            let warning = "Each planned copy will be destroyed on each node that has it, for good.";
             act(&action, warning, |pairs, _| {
                 let mut steps = steps::plan_releases(pairs, is_wanted);
                 steps.extend(steps::unknown_copies(pairs, &ids));

@@ -105,6 +105,7 @@ mod tests {
             (Query::Export { copy: None }, [false, false]),
             (Query::Sudo { user: "root".into(), query: Query::Accept.into() }, [false, false]),
             (Query::Promote { copy: CopyId(1), force: false }, [false, false]),
+            (Query::Withdraw, [false, false]),
             (Query::Accept, [false, false]),
             (Query::TakeHold, [false, false]),
             (Query::ReleaseHold, [false, false]),

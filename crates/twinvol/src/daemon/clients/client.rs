@@ -19,9 +19,7 @@ use twinvol_mirror::{ClientId, Export, Node};
 use twinvol_nbd::{Command, Connection, Event, Request, TlsPolicy};
 
 use super::arrivals::Arrivals;
-use super::departures::Owner;
 use super::exports;
-use super::names::Named;
 use super::quota::{Load, MODEST, Quota};
 use crate::system::net::Stream;
 
@@ -38,8 +36,10 @@ enum Phase {
     Waiting,
     /// The last plain text has yet to be sent.
     StartingTls,
-    /// It has asked for the volume. It gets the answer once it has a name.
+    /// It has asked for the volume, and the node cannot be asked until it has a name.
     Unnamed,
+    /// It waits for the node to open the volume, or to refuse.
+    Opening,
     /// Nothing more is read. It ends when its requests have been answered.
     Closing,
 }
@@ -56,10 +56,11 @@ pub(super) struct Client {
     pub(super) serial: ClientId,
     pub(super) stream: Stream,
     pub(super) nbd: Connection,
+    /// What it has open, or is waiting to open.
     pub(super) export: Option<Export>,
+    pub(super) is_writable: bool,
     /// Of a client of the volume.
     pub(super) who: Option<twinvol_mirror::Client>,
-    pub(super) owner: Option<Owner>,
     /// The log has said why it may not write.
     pub(super) was_refused: bool,
     /// Its requests that the node has.
@@ -107,8 +108,8 @@ impl Client {
             stream,
             nbd: Connection::new(if tls.is_some() { TlsPolicy::Required } else { TlsPolicy::Off }),
             export: None,
+            is_writable: false,
             who: None,
-            owner: None,
             was_refused: false,
             submitted: Load::NONE,
             unanswered_writes: 0,
@@ -190,10 +191,12 @@ impl Client {
                         self.read(now, scratch)?;
                     }
                 }
-                Event::Opened(export) => {
+                Event::Opening(export) => {
                     self.export = Some(exports::identify(&export));
-                    if self.export == Some(Export::Volume) {
-                        self.phase = Phase::Unnamed;
+                    self.is_writable = !export.read_only;
+                    match self.export {
+                        Some(Export::Volume) => self.phase = Phase::Unnamed,
+                        _ => self.nbd.open(),
                     }
                 }
                 Event::StartTls => self.phase = Phase::StartingTls,
@@ -303,9 +306,6 @@ impl Client {
 
     pub(super) fn send(&mut self, now: Duration, quota: &mut Quota) -> io::Result<()> {
         self.charge(quota);
-        if self.is_unnamed() {
-            return Ok(());
-        }
         if self.has_unsent() {
             self.last_sent = now;
             if self.submitted == Load::NONE && !self.stream.is_readable() {
@@ -345,10 +345,29 @@ impl Client {
         self.phase == Phase::Unnamed
     }
 
-    pub(super) fn set_name(&mut self, (who, process): Named) {
-        self.owner = process.map(|process| Owner::new(who.key.clone(), process));
-        (self.phase, self.who) = (Phase::Reading, Some(who));
-        // Requests may have been read along with the handshake.
+    pub(super) fn set_name(&mut self, who: twinvol_mirror::Client) {
+        (self.phase, self.who) = (Phase::Opening, Some(who));
+    }
+
+    pub(super) fn is_opening(&self) -> bool {
+        self.phase == Phase::Opening
+    }
+
+    pub(super) fn open(&mut self) {
+        self.nbd.open();
+        self.read_on();
+    }
+
+    /// It may ask again, and is then a new client to the node.
+    pub(super) fn refuse(&mut self, now: Duration, reason: &str, new_serial: ClientId) {
+        self.nbd.refuse(reason);
+        (self.serial, self.export, self.who, self.progressed) = (new_serial, None, None, now);
+        self.read_on();
+    }
+
+    fn read_on(&mut self) {
+        self.phase = Phase::Reading;
+        // More may have been read along with the option.
         self.stream.assume_readable();
     }
 
@@ -362,12 +381,12 @@ impl Client {
 
     pub(super) fn has_work(&self) -> bool {
         (self.phase == Phase::Reading && (self.stream.is_readable() || self.input_ended))
-            || (self.has_unsent() && self.stream.is_writable() && !self.is_unnamed())
+            || (self.has_unsent() && self.stream.is_writable())
     }
 
     pub(super) fn is_finished(&self) -> bool {
         match self.phase {
-            Phase::Reading | Phase::StartingTls | Phase::Unnamed => false,
+            Phase::Reading | Phase::StartingTls | Phase::Unnamed | Phase::Opening => false,
             Phase::Waiting => self.stream.is_hung_up(),
             Phase::Closing => {
                 self.stream.is_hung_up() || (self.submitted == Load::NONE && !self.has_unsent())

@@ -1,113 +1,118 @@
-//! A client that has gone without `NBD_CMD_DISC` keeps the hold, since it may reconnect with its
-//! cache. One whose process has ended cannot, so the node is told of that. `nbdfuse` never sends
-//! that command, and a move would otherwise wait out the grace period.
+//! A client that has gone without `NBD_CMD_DISC` keeps its hold or its fence, since it may reconnect
+//! with its cache. One whose process has ended cannot, so the node is told of that at once.
 //!
-//! The kernel's client outlives the `nbd-client` that connected it. So a process counts as the
-//! client only if it is there while the connection writes.
+//! Only processes that have no connection are watched: the kernel's client outlives the
+//! `nbd-client` that connected it. A process that is ending closes its sockets first, so the end
+//! of its connection is too early to tell, and the kernel is asked to say when it is gone.
 
+use std::collections::HashMap;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
-use twinvol_mirror::Event;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
-use crate::system::process::Process;
+use super::names::parse_process_key;
+use crate::daemon::token;
+use crate::system::process;
 
-/// How often a connection that writes has its process looked for.
-const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
-/// A process that is ending closes its sockets first. One that runs on for longer may come back.
-const WATCH_LIMIT: Duration = Duration::from_secs(10);
-const FIRST_LOOKS: Duration = Duration::from_millis(2);
-const MAX_WATCHED: usize = 64;
+/// For a kernel that will not say, and for a process that the node has learnt of from its disk.
+const INTERVAL: Duration = Duration::from_secs(1);
 
-/// The process that made a connection.
-pub(super) struct Owner {
-    key: String,
-    process: Process,
-    last_confirmed: Option<Duration>,
-}
-
-impl Owner {
-    pub(super) fn new(key: String, process: Process) -> Owner {
-        Owner { key, process, last_confirmed: None }
-    }
-
-    /// Called for each write. False once the connection has outlived this process.
-    pub(super) fn confirm(&mut self, now: Duration) -> bool {
-        if self.last_confirmed.is_some_and(|last| now < last + CONFIRM_INTERVAL) {
-            return true;
-        }
-        self.last_confirmed = Some(now);
-        !self.process.has_ended()
-    }
-}
-
-struct Watched {
-    owner: Owner,
-    since: Duration,
+pub(super) struct Departures {
+    boot_id: String,
+    /// By key. Each descriptor wakes the event loop when its process ends.
+    watched: HashMap<String, OwnedFd>,
     next_look: Duration,
 }
 
-#[derive(Default)]
-pub(super) struct Departures(Vec<Watched>);
+impl Default for Departures {
+    fn default() -> Departures {
+        Departures {
+            boot_id: process::boot_id(),
+            watched: HashMap::new(),
+            next_look: Duration::ZERO,
+        }
+    }
+}
 
 impl Departures {
-    /// Its connection has closed, but not cleanly.
-    pub(super) fn watch(&mut self, now: Duration, owner: Owner) {
-        if owner.last_confirmed.is_some() {
-            self.0.retain(|watched| watched.owner.key != owner.key);
-            if self.0.len() < MAX_WATCHED {
-                self.0.push(Watched { owner, since: now, next_look: now });
-            }
-        }
+    pub(super) fn look_soon(&mut self) {
+        self.next_look = Duration::ZERO;
     }
 
     pub(super) fn deadline(&self) -> Duration {
-        self.0.iter().map(|watched| watched.next_look).min().unwrap_or(Duration::MAX)
+        self.next_look
     }
 
-    /// `is_connected`: whether the client with that key has a connection that the node knows of.
+    /// Returns those of the `absent` keys whose processes have ended, and watches the rest.
     pub(super) fn look(
         &mut self,
         now: Duration,
-        is_connected: impl Fn(&str) -> bool,
-    ) -> Vec<Event> {
-        let mut ended = Vec::new();
-        self.0.retain_mut(|Watched { owner, since, next_look }| {
-            if now >= *next_look {
-                if owner.process.has_ended() && !is_connected(&owner.key) {
-                    ended.push(Event::ClientEnded { key: owner.key.clone() });
-                    return false;
-                }
-                *next_look = now + FIRST_LOOKS.max((now - *since) / 10);
+        mut absent: Vec<String>,
+        registry: &Registry,
+    ) -> Vec<String> {
+        self.next_look = now + INTERVAL;
+        self.watched.retain(|key, _| absent.contains(key));
+        absent.retain(|key| {
+            let Some((boot_id, pid, started)) = parse_process_key(key) else { return false };
+            if boot_id != self.boot_id {
+                return true;
             }
-            now < *since + WATCH_LIMIT
+            // Watching comes first, so that no end can fall between the two.
+            if !self.watched.contains_key(key) {
+                self.watched.extend(watch(pid, registry).map(|watch| (key.clone(), watch)));
+            }
+            process::has_ended(pid, started)
         });
-        ended
+        self.watched.retain(|key, _| !absent.contains(key));
+        absent
     }
+}
+
+fn watch(pid: Pid, registry: &Registry) -> Option<OwnedFd> {
+    let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+    let mut source = SourceFd(&process.as_raw_fd());
+    registry.register(&mut source, token::DEPARTURES, Interest::READABLE).ok()?;
+    Some(process)
 }
 
 #[cfg(test)]
 mod tests {
     use std::process::{Command, Stdio};
 
+    use mio::{Events, Poll};
+
+    use super::super::names::process_key;
     use super::*;
+    use crate::system::process::Process;
 
     #[test]
-    fn only_a_process_that_was_there_for_the_writes_ends_its_hold_by_ending() {
+    fn the_end_of_a_process_wakes_the_loop_and_no_other_process_passes_for_it() {
         let mut child = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
-        let process = Process::with(child.id()).unwrap();
-        let [mut writer, mut kernel, reader] =
-            ["writer", "kernel", "reader"].map(|key| Owner::new(key.into(), process.clone()));
-        let (mut departures, at) = (Departures::default(), Duration::from_secs);
-        assert!(writer.confirm(at(0)) && kernel.confirm(at(0)));
-        departures.watch(at(0), writer);
-        departures.watch(at(0), reader);
-        assert!(departures.look(at(1), |_| false).is_empty());
+        let (pid, boot) = (child.id(), process::boot_id());
+        let started = Process::with(pid).unwrap().started;
+        let [same, start_unknown, same_pid, earlier_boot] = [
+            (&*boot, Some(started)),
+            (&boot, None),
+            (&boot, Some(started - 1)),
+            ("0", Some(started)),
+        ]
+        .map(|(boot, started)| process_key(boot, pid, started));
+        let (mut departures, mut poll) = (Departures::default(), Poll::new().unwrap());
+        let (alive, dead) = ([same, start_unknown], [same_pid, earlier_boot]);
+        let all = [&alive[..], &dead, &["address 10.0.0.1".into()]].concat();
+        assert_eq!(departures.look(Duration::ZERO, all, poll.registry()), dead);
 
+        child.kill().unwrap();
+        let mut events = Events::with_capacity(2);
+        poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
+        assert_eq!(events.iter().next().map(|event| event.token()), Some(token::DEPARTURES));
+        // Its parent has yet to notice.
+        assert_eq!(departures.look(Duration::ZERO, alive.to_vec(), poll.registry()), alive);
         child.wait().unwrap();
-        assert!(!kernel.confirm(at(2)));
-        assert!(departures.look(at(2), |_| true).is_empty());
-        let ended = departures.look(at(3), |_| false);
-        assert!(matches!(&ended[..], [Event::ClientEnded { key }] if key == "writer"));
-        assert_eq!(departures.deadline(), Duration::MAX);
+        assert_eq!(departures.look(Duration::ZERO, alive.to_vec(), poll.registry()), alive);
+        assert!(departures.watched.is_empty());
     }
 }

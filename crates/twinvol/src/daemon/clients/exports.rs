@@ -3,7 +3,7 @@
 use twinvol_mirror::{Export, Node, Reply, Request, RequestError};
 use twinvol_nbd::{self as nbd, Command, Connection, Errno, Ticket};
 
-use crate::directory::settings::COPY_EXPORT_PREFIX;
+use crate::directory::settings::{COPY_EXPORT_PREFIX, READ_ONLY_SUFFIX};
 
 pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
     let identity = node.identity();
@@ -12,6 +12,12 @@ pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
         description: format!("the mirrored volume, on node {}", identity.node),
         size_bytes: identity.size_bytes,
         read_only: false,
+    };
+    let read_only = nbd::Export {
+        name: format!("{}{READ_ONLY_SUFFIX}", identity.volume),
+        description: format!("{}, read-only", volume.description),
+        size_bytes: identity.size_bytes,
+        read_only: true,
     };
     let copies = node.copies().into_iter().map(|copy| nbd::Export {
         name: format!("{COPY_EXPORT_PREFIX}{}", copy.id),
@@ -24,11 +30,11 @@ pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
     });
     let doubt_copies = node.doubt_copies().into_iter().map(|copy| nbd::Export {
         name: format!("{COPY_EXPORT_PREFIX}{}", copy.id),
-        description: "doubt copy: blocks that were in flight, and zeros elsewhere".into(),
+        description: "copy of writes in flight: their blocks, and zeros elsewhere".into(),
         size_bytes: identity.size_bytes,
         read_only: true,
     });
-    std::iter::once(volume).chain(copies).chain(doubt_copies).collect()
+    [volume, read_only].into_iter().chain(copies).chain(doubt_copies).collect()
 }
 
 /// Takes one that [`list`] gave.

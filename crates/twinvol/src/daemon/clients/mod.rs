@@ -22,12 +22,12 @@ use mio::{Registry, Token, Waker};
 use rustls::ServerConfig;
 use slab::Slab;
 use socket2::Socket;
-use twinvol_mirror::{ClientId, Event, Export, Node, Reply, RequestError, RequestId};
+use twinvol_mirror::{ClientId, Denial, Event, Export, Node, Reply, RequestError, RequestId};
 use twinvol_nbd::{Request, Ticket};
 
 use self::client::{Client, Parsed};
 use self::departures::Departures;
-use self::names::{Named, Names};
+use self::names::Names;
 use self::quota::{Load, Quota};
 use self::refusals::Refusals;
 use crate::daemon::token;
@@ -54,8 +54,9 @@ pub(crate) struct Clients {
     submitted: Slab<Submitted>,
     /// Each with its client's key.
     parsed: Vec<(usize, Parsed)>,
-    /// Who has come and gone since the node was last told.
+    /// Who has gone since the node was last told, and the keys of those that ask for the volume.
     news: Vec<Event>,
+    openings: Vec<usize>,
     names: Names,
     departures: Departures,
     refusals: Refusals,
@@ -91,6 +92,7 @@ impl Clients {
             submitted: Slab::new(),
             parsed: Vec::new(),
             news: Vec::new(),
+            openings: Vec::new(),
             names: Names::new(waker)?,
             departures: Departures::default(),
             refusals: Refusals::default(),
@@ -105,6 +107,8 @@ impl Clients {
     pub(crate) fn note_readiness(&mut self, event: &mio::event::Event, quiet: Duration) {
         if event.token() == token::NBD_LISTENER {
             self.listener.iter_mut().for_each(Listener::note_readiness);
+        } else if event.token() == token::DEPARTURES {
+            self.departures.look_soon();
         } else if let Some(client) = self.activate(event.token().0 - token::CLIENTS.0) {
             client.note_readiness(event, quiet);
         }
@@ -116,10 +120,8 @@ impl Clients {
         if !self.news.is_empty() || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
             return Duration::ZERO;
         }
-        self.listener
-            .as_ref()
-            .map_or(Duration::MAX, Listener::deadline)
-            .min(self.departures.deadline())
+        let deadline = |listener: &Listener| listener.deadline().min(self.departures.deadline());
+        self.listener.as_ref().map_or(Duration::MAX, deadline)
     }
 
     /// Reads new requests. [`Self::submit`] must follow.
@@ -161,14 +163,37 @@ impl Clients {
         }
     }
 
-    fn introduce(&mut self, key: usize, named: Named) {
-        let client = &mut self.clients[key];
-        self.news.push(Event::ClientCame { client: client.serial, who: named.0.clone().into() });
-        client.set_name(named);
+    fn introduce(&mut self, key: usize, who: twinvol_mirror::Client) {
+        self.clients[key].set_name(who);
+        self.openings.push(key);
+    }
+
+    pub(crate) fn answer_opening(
+        &mut self,
+        now: Duration,
+        id: ClientId,
+        result: Result<(), Denial>,
+    ) {
+        for key in self.keys_where(|client| client.serial == id && client.is_opening()) {
+            self.activate(key);
+            let client = &mut self.clients[key];
+            let Err(denial) = &result else { return client.open() };
+            let (who, reason) = (client.who.as_ref().expect("it was named"), denial.to_string());
+            self.refusals.log(now, &format!("to open the volume for {}", who.name), &reason);
+            self.requests.refused_openings += 1;
+            self.last_serial += 1;
+            client.refuse(now, &reason, self.last_serial);
+        }
     }
 
     /// Tells the node who has come and gone, and gives it the requests of the others.
-    pub(crate) fn submit(&mut self, now: Duration, node: &mut Node, scratch: &mut [u8]) {
+    pub(crate) fn submit(
+        &mut self,
+        now: Duration,
+        node: &mut Node,
+        registry: &Registry,
+        scratch: &mut [u8],
+    ) {
         let mut ended = Vec::new();
         for &key in &self.active {
             let client = &mut self.clients[key];
@@ -183,9 +208,23 @@ impl Clients {
         for (key, failure) in ended {
             self.close(now, key, failure);
         }
-        let keys = || self.clients.iter().filter_map(|(_, client)| Some(&client.who.as_ref()?.key));
-        self.news.extend(self.departures.look(now, |key| keys().any(|it| it == key)));
+        if !self.news.is_empty() || !self.openings.is_empty() {
+            self.departures.look_soon();
+        }
         self.news.drain(..).for_each(|event| node.handle(now, event));
+        // A node that has stopped must start no commit.
+        if self.listener.is_some() && now >= self.departures.deadline() {
+            for key in self.departures.look(now, node.absent_processes(), registry) {
+                node.handle(now, Event::ClientEnded { key });
+            }
+        }
+        // These come after, so that none is refused for the sake of a client that is dead. One that
+        // has itself gone in this turn takes no hold.
+        for client in self.openings.drain(..).filter_map(|key| self.clients.get(key)) {
+            let who = client.who.clone().expect("it was named").into();
+            let (client, writable) = (client.serial, client.is_writable);
+            node.handle(now, Event::Opening { client, who, writable });
+        }
         let mut parsed = std::mem::take(&mut self.parsed);
         parsed.drain(..).for_each(|(key, one)| self.submit_one(now, node, key, one));
         self.parsed = parsed;
@@ -200,9 +239,6 @@ impl Clients {
         let export = client.export.expect("requests follow the handshake");
         if let Some(request) = exports::request(export, command) {
             let (serial, operation) = (client.serial, Operation::of(&request));
-            if operation.is_change() {
-                client.owner.take_if(|owner| !owner.confirm(now));
-            }
             let submitted = Submitted { key, serial, ticket, load, operation, since: now };
             let id = self.submitted.insert(submitted) as RequestId;
             node.handle(now, Event::Request { id, client: serial, sent_after, request });
@@ -242,7 +278,7 @@ impl Clients {
                 if let Some(who) = &client.who
                     && !std::mem::replace(&mut client.was_refused, true)
                 {
-                    self.refusals.log(&who.name, &explanation);
+                    self.refusals.log(now, &format!("the writes of {}", who.name), &explanation);
                 }
             }
             result => exports::reply(&mut client.nbd, ticket, result),
@@ -266,8 +302,11 @@ impl Clients {
         }
     }
 
+    /// One that is still waiting to open has seen nothing of the volume, so it may go on waiting.
     pub(crate) fn disconnect_from_volume(&mut self, now: Duration) {
-        self.disconnect_where(now, |client| client.export == Some(Export::Volume));
+        self.disconnect_where(now, |client| {
+            client.export == Some(Export::Volume) && client.nbd.export().is_some()
+        });
     }
 
     pub(crate) fn disconnect(&mut self, now: Duration, id: ClientId) {
@@ -285,8 +324,7 @@ impl Clients {
 
     /// Each client is closed once it has the replies to what it has submitted.
     pub(crate) fn stop(&mut self) {
-        // A node that has stopped must start no commit.
-        (self.listener, self.departures) = (None, Departures::default());
+        self.listener = None;
         for key in self.keys_where(|_| true) {
             self.activate(key).into_iter().for_each(Client::stop_reading);
         }
@@ -360,7 +398,7 @@ impl Clients {
     }
 
     fn close(&mut self, now: Duration, key: usize, failure: Option<io::Error>) {
-        let mut client = self.clients.remove(key);
+        let client = self.clients.remove(key);
         self.active.retain(|&other| other != key);
         self.news.extend(client.export.map(|export| match export {
             Export::Volume => {
@@ -368,12 +406,6 @@ impl Clients {
             }
             _ => Event::ClientGone(client.serial),
         }));
-        if let Some(owner) = client.owner.take()
-            && !client.has_finished_cleanly()
-            && self.listener.is_some()
-        {
-            self.departures.watch(now, owner);
-        }
         client.close(&mut self.quota);
         if let Some(error) = failure
             && !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)

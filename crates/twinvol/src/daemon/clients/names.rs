@@ -11,6 +11,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use mio::Waker;
+use rustix::process::Pid;
 use twinvol_mirror::{Client, ClientId};
 
 use super::MAX_CLIENTS;
@@ -20,14 +21,11 @@ use crate::system::process::{self, Process, TcpEnd};
 pub(super) struct Names {
     machine: Arc<Machine>,
     searches: SyncSender<Search>,
-    found: Receiver<(Connection, Named)>,
+    found: Receiver<(Connection, Client)>,
 }
 
 /// Its place in the table, and its serial number.
 pub(super) type Connection = (usize, ClientId);
-
-/// With its process, if that can be seen.
-pub(super) type Named = (Client, Option<Process>);
 
 /// For a TCP client on this machine.
 struct Search {
@@ -66,7 +64,7 @@ impl Names {
         &self,
         connection: Connection,
         stream: &Stream,
-    ) -> io::Result<Option<Named>> {
+    ) -> io::Result<Option<Client>> {
         let socket = stream.socket();
         let Some(ours) = socket.local_addr()?.as_socket() else {
             let peer =
@@ -74,22 +72,23 @@ impl Names {
             return Ok(Some(self.machine.unix_peer(peer.pid().cast_unsigned(), peer.uid())));
         };
         let theirs = socket.peer_addr()?.as_socket().expect("it is a TCP socket");
-        let (ip, address) = (theirs.ip().to_canonical(), by_address(theirs, stream));
-        if !ip.is_loopback() && theirs.ip() != ours.ip() {
-            return Ok(Some((address, None)));
+        let is_local = theirs.ip().to_canonical().is_loopback() || theirs.ip() == ours.ip();
+        let address = by_address(theirs, is_local, stream);
+        if !is_local {
+            return Ok(Some(address));
         }
         // Calling it by its address instead would let a fenced process write.
         let queued = self.searches.try_send(Search { connection, theirs, ours, address });
         queued.map(|()| None).map_err(|_| io::Error::other("too many are connecting at once"))
     }
 
-    pub(super) fn next_found(&self) -> Option<(Connection, Named)> {
+    pub(super) fn next_found(&self) -> Option<(Connection, Client)> {
         self.found.try_recv().ok()
     }
 }
 
 /// A certificate stays the same when its host's address changes.
-fn by_address(address: SocketAddr, stream: &Stream) -> Client {
+fn by_address(address: SocketAddr, is_local: bool, stream: &Stream) -> Client {
     let ip = address.ip().to_canonical();
     let (key, name) = match stream.tls().and_then(|tls| tls.peer_certificates()?.first()) {
         Some(certificate) => {
@@ -98,7 +97,19 @@ fn by_address(address: SocketAddr, stream: &Stream) -> Client {
         }
         None => (format!("address {ip}"), ip.to_string()),
     };
-    Client { key, is_process: false, name }
+    Client { key, is_process: false, is_local, name }
+}
+
+/// It says all that is needed to find the process again, after a restart of the daemon too.
+pub(super) fn process_key(boot_id: &str, pid: u32, started: Option<u64>) -> String {
+    format!("process {boot_id} {pid} {}", started.unwrap_or(0))
+}
+
+pub(super) fn parse_process_key(key: &str) -> Option<(&str, Pid, Option<u64>)> {
+    let (boot_id, rest) = key.strip_prefix("process ")?.split_once(' ')?;
+    let (pid, started) = rest.split_once(' ')?;
+    let pid = Pid::from_raw(pid.parse().ok().filter(|&pid| pid > 0)?)?;
+    Some((boot_id, pid, Some(started.parse().ok()?).filter(|&ticks| ticks != 0)))
 }
 
 impl Machine {
@@ -106,34 +117,33 @@ impl Machine {
         self.users.get(&uid).map_or_else(|| format!("uid {uid}"), |name| format!("user {name}"))
     }
 
-    fn process(&self, pid: u32, process: Option<Process>, uid: u32) -> Named {
-        let (command, started) =
-            process.as_ref().map_or(("a process", 0), |it| (&it.command, it.started));
-        let client = Client {
-            key: format!("process {} {pid} {started}", self.boot_id),
+    fn process(&self, pid: u32, process: Option<Process>, uid: u32) -> Client {
+        let command = process.as_ref().map_or("a process", |it| &it.command);
+        Client {
+            key: process_key(&self.boot_id, pid, process.as_ref().map(|it| it.started)),
             is_process: true,
+            is_local: true,
             name: format!("{command} (pid {pid}, {})", self.user(uid)),
-        };
-        (client, process)
+        }
     }
 
     /// The kernel gives no pid for a process outside this one's namespace.
-    fn unix_peer(&self, pid: u32, uid: u32) -> Named {
+    fn unix_peer(&self, pid: u32, uid: u32) -> Client {
         if pid != 0 {
             return self.process(pid, Process::with(pid), uid);
         }
         let name = format!("a process in another namespace ({})", self.user(uid));
-        (Client { key: format!("uid {uid}"), is_process: false, name }, None)
+        Client { key: format!("uid {uid}"), is_process: false, is_local: true, name }
     }
 
-    fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Named) {
+    fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Client) {
         let Search { connection, theirs, ours, address } = search;
-        let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, (address, None)) };
+        let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, address) };
         if let Some(owner) = end.owner(*last_pid) {
             return (connection, self.process(*last_pid.insert(owner.pid), Some(owner), end.uid));
         }
         let key = format!("{} uid {}", address.key, end.uid);
         let name = format!("{} ({})", address.name, self.user(end.uid));
-        (connection, (Client { key, name, ..address }, None))
+        (connection, Client { key, name, ..address })
     }
 }

@@ -1,4 +1,4 @@
-//! Why a client may not write. Most clients show only the errno, so the log says it too.
+//! Why a client may not open the volume, or write. Few clients show that, so the log says it too.
 
 use std::time::Duration;
 
@@ -6,12 +6,15 @@ use twinvol_mirror::{Node, RequestError};
 
 use crate::report::access;
 
+const REPEAT: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
 pub(super) struct Refusals {
     /// A status is too dear to make for each of a turn's writes.
     cached: Option<(Duration, RequestError, String)>,
-    /// A client that reconnects in a loop gets one line.
+    /// A client that reconnects in a loop gets one line a minute.
     last_logged: String,
+    quiet_until: Duration,
 }
 
 impl Refusals {
@@ -22,12 +25,11 @@ impl Refusals {
         &self.cached.get_or_insert_with(make).2
     }
 
-    pub(super) fn log(&mut self, client: &str, explanation: &str) {
-        let client = client.replace(char::is_control, "?");
-        let line = format!("WARNING: refused the writes of {client}: {explanation}");
-        if line != self.last_logged {
+    pub(super) fn log(&mut self, now: Duration, what: &str, explanation: &str) {
+        let line = format!("WARNING: refused {what}: {explanation}").replace(char::is_control, "?");
+        if line != self.last_logged || now >= self.quiet_until {
             log!("{line}");
-            self.last_logged = line;
+            (self.last_logged, self.quiet_until) = (line, now + REPEAT);
         }
     }
 }

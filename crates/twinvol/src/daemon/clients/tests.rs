@@ -42,7 +42,8 @@ impl Scene {
         let mut files = Files::create(directory.path()).unwrap();
         let identity = Identity { volume: "v".into(), node: "a".into(), size_bytes: 1 << 20 };
         Node::create(&mut files, &identity, &Tuning::default(), 1).unwrap();
-        let node = Node::open(&mut files, Config::default(), 2).unwrap();
+        let node = Node::open(&mut files, Config::default(), None, Box::new(|| fastrand::u64(..)))
+            .unwrap();
         let ((ours, mut theirs), poll) = (UnixStream::pair().unwrap(), Poll::new().unwrap());
         let stream = Stream::new(ours.into(), poll.registry(), Token(0)).unwrap();
         let client = Client::new(1, stream, false, None, Duration::ZERO);
@@ -52,8 +53,14 @@ impl Scene {
         theirs.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
         scene.turn();
         assert!(scene.client.is_unnamed());
-        let who = twinvol_mirror::Client { key: "k".into(), is_process: false, name: "k".into() };
-        scene.client.set_name((who, None));
+        let who = twinvol_mirror::Client {
+            key: "k".into(),
+            is_process: false,
+            is_local: true,
+            name: "k".into(),
+        };
+        scene.client.set_name(who);
+        scene.client.open();
         scene.turn();
         (scene, theirs)
     }

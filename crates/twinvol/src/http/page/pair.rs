@@ -289,7 +289,7 @@ fn list_copies(copies: &[&CopyReport]) -> Markup {
     html! {
         section #copies .panel {
             h2 {
-                "Divergence copies"
+                "Copies"
                 span.quiet { @if copies.is_empty() { "none" } @else { "kept until released" } }
             }
             @if !copies.is_empty() {
