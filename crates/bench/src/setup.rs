@@ -194,7 +194,8 @@ impl Depot {
 /// The newest divergence copy, as this node exports it.
 pub(crate) fn copy_on(node: &Node) -> Result<Endpoint> {
     let copies = node.copies();
-    let uri = copies.last().and_then(|copy| copy["uri"].as_str());
+    let newest = copies.iter().rfind(|copy| copy["in_flight"] != true);
+    let uri = newest.and_then(|copy| copy["uri"].as_str());
     let uri = uri.ok_or_else(|| anyhow::anyhow!("{} lists no copy", node.settings.name))?;
     Ok(Endpoint { uri: uri.parse()?, ..Endpoint::volume_of(node) })
 }

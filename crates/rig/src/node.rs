@@ -298,6 +298,16 @@ impl Node {
         self.connect(&self.uri(), PATIENCE).expect("the node accepts an NBD client")
     }
 
+    /// The volume's read-only export, which always opens and never takes the hold.
+    pub fn read_only_uri(&self) -> Uri {
+        self.settings.nbd.export(&format!("{}.ro", self.settings.volume))
+    }
+
+    #[track_caller]
+    pub fn reader(&self) -> Client {
+        self.connect(&self.read_only_uri(), PATIENCE).expect("the read-only export opens")
+    }
+
     pub fn connect(&self, uri: &Uri, timeout: Duration) -> nbd::Result<Client> {
         Client::over(self.dial(&uri.address, timeout)?, &uri.export)
     }

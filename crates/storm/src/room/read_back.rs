@@ -86,7 +86,8 @@ impl Room {
                 outcome.breaches.add(Breach::ResolveMovedData, what);
             }
         }
-        let newest = status["copies"].as_array().and_then(|copies| copies.last());
+        let mut copies = status["copies"].as_array().into_iter().flatten();
+        let newest = copies.rfind(|copy| copy["in_flight"] != true);
         match newest.and_then(|copy| copy["uri"].as_str()) {
             Some(uri) => {
                 let copy = self.read_back(&uri.parse()?, outcome)?;

@@ -46,6 +46,7 @@ pub(super) fn init(args: Init) -> Result<()> {
         link_timeout: None,
         disk_timeout: None,
         peer_search: None,
+        reserve: None,
         scrub_per_second: None,
         busy_poll: None,
         machine_budget: None,

@@ -5,6 +5,7 @@ use std::fs;
 use twinvol_rig::nbd::errno;
 use twinvol_rig::{Node, PATIENCE, Pair, Side};
 
+use crate::failed_disk::{put_data_in, with_data_in};
 use crate::support::*;
 
 const NO_SCRUB: &str = "scrub_per_second = '0'";
@@ -28,6 +29,33 @@ fn a_flipped_bit_is_repaired_from_the_peer_when_it_is_read() {
     }
     pair.separate();
     pair.nodes().iter().for_each(|node| record.assert_on(node));
+}
+
+#[test]
+fn the_warning_about_damage_goes_with_the_disk_and_not_before() {
+    wait_for_turn();
+    let disk = FaultyDisk::new();
+    let pair = with_data_in(depot().config(NO_SCRUB), Side::A, &disk.join("data"));
+    let mut record = Record::written(&pair.a, 0..100);
+    let damage_is_seen = |record: &Record, repairs| {
+        rot(&pair.a, record, 10 + repairs);
+        record.assert_on(&pair.a);
+        wait_for_repairs(&pair.a, repairs);
+        assert_mentions(&pair.a.run("health", &[]).stdout, "damage_seen");
+    };
+    let fail_and_attach = |record: &mut Record, mend: &dyn Fn()| {
+        disk.fail();
+        record.write(&pair.b, [0]);
+        pair.a.wait_for("failed");
+        mend();
+        pair.a.run("attach", &[]).ok();
+        pair.assert_level(record);
+        pair.a.run("health", &[])
+    };
+    damage_is_seen(&record, 1);
+    assert_mentions(&fail_and_attach(&mut record, &|| disk.repair()).stdout, "damage_seen");
+    fail_and_attach(&mut record, &|| put_data_in(&pair.a, &pair.scratch().join("new-disk"))).ok();
+    damage_is_seen(&record, 2);
 }
 
 #[test]

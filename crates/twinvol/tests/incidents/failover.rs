@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use twinvol_rig::nbd::{Request, errno};
-use twinvol_rig::{Node, PATIENCE, Pair, Side};
+use twinvol_rig::{Node, PATIENCE, Pair, Side, run};
 
 use crate::audit::{assert_one, root_for, settled, sudo};
 use crate::support::*;
@@ -58,13 +58,13 @@ fn an_idle_mount_that_wakes_after_a_resync_does_not_destroy_what_the_other_side_
     idle.sell(100..101);
     pair.wait_for("diverged");
     drop(idle);
-    assert_sales(&pair, &pair.a.uri(), &[0..100, 100..101]);
+    assert_sales(&pair, &pair.a.read_only_uri(), &[0..100, 100..101]);
 
     wait_for_holders(&pair.a, &[]);
     resolve(&pair.a, "b", &[]).ok();
     pair.wait_for("connected");
     for node in pair.nodes() {
-        assert_sales(&pair, &node.uri(), &[0..100, 1000..1100]);
+        assert_sales(&pair, &node.read_only_uri(), &[0..100, 1000..1100]);
         assert_sales(&pair, &copy_uri(&copy_of(node, "a")), &[0..100, 100..101]);
     }
 }
@@ -80,7 +80,7 @@ fn an_idle_mount_that_is_sent_away_cannot_write_into_what_the_other_side_sold() 
 
     Office::open(&pair.a.uri()).sell(1100..1110);
     for node in pair.nodes() {
-        assert_sales(&pair, &node.uri(), &[0..100, 1000..1110]);
+        assert_sales(&pair, &node.read_only_uri(), &[0..100, 1000..1110]);
         assert!(node.copies().is_empty());
         node.run("health", &[]).ok();
     }
@@ -89,8 +89,11 @@ fn an_idle_mount_that_is_sent_away_cannot_write_into_what_the_other_side_sold() 
 #[test]
 fn a_second_mount_on_a_connected_pair_is_refused_and_both_nodes_show_the_first() {
     let (pair, office) = office_on_a();
-    let second = FuseFile::new(&[&pair.b.uri().to_string()]);
-    assert!(Mount::try_with(&second.path(), "loop").is_err(), "it is mounted twice");
+    let file = pair.scratch().join("second/disk");
+    fs::create_dir(file.parent().unwrap()).unwrap();
+    run(pair.b.command("nbdfuse").arg(file).arg(pair.b.uri().to_string())).refused();
+    let second = FuseFile::new(&[&pair.b.read_only_uri().to_string()]);
+    assert!(Mount::try_with(&second.path(), "loop,rw").is_err(), "it is mounted twice");
     office.sell(100..200);
 
     let (first, second_name) = (office.volume.name(), second.name());
@@ -101,7 +104,7 @@ fn a_second_mount_on_a_connected_pair_is_refused_and_both_nodes_show_the_first()
     }
     drop((office, second));
     for node in pair.nodes() {
-        assert_sales(&pair, &node.uri(), &[0..100, 100..200]);
+        assert_sales(&pair, &node.read_only_uri(), &[0..100, 100..200]);
     }
 }
 
@@ -226,7 +229,7 @@ fn a_source_that_burns_down_in_mid_resync_leaves_a_whole_file_system_and_a_count
     assert_critical(&pair.b, "WRITES_LOST");
     assert_one(&settled(&pair.b), "loss", json!({ "writer": "a", "blocks": missing }));
     pair.b.kill();
-    assert_sales(&pair, &pair.a.uri(), &[0..100, 1000..1050]);
+    assert_sales(&pair, &pair.a.read_only_uri(), &[0..100, 1000..1050]);
 }
 
 #[test]
@@ -364,7 +367,7 @@ fn two_versions_of_one_file_system_are_merged_only_by_force_and_on_the_record() 
         }
         assert_eq!(node.state(), "diverged");
     }
-    assert_sales(&pair, &pair.a.uri(), &[0..100, 100..150]);
+    assert_sales(&pair, &pair.a.read_only_uri(), &[0..100, 100..150]);
 
     wait_for_holders(&pair.a, &[]);
     sudo(&pair.b, "alice", "resolve", &["--winner", "a", "--merge", "--force"]);

@@ -5,8 +5,8 @@ use std::sync::Barrier;
 use std::time::Duration;
 
 use serde_json::json;
-use twinvol_rig::nbd::{Address, Request, errno};
-use twinvol_rig::{Builder, Link, Node, PATIENCE, Pair, Side, run};
+use twinvol_rig::nbd::{self, Address};
+use twinvol_rig::{Builder, Link, Node, PATIENCE, Pair, Side, run, within};
 
 use crate::audit::{assert_one, root_for, settled, sudo};
 use crate::support::*;
@@ -27,16 +27,14 @@ fn on_each_side(builder: Builder, incident: impl Fn(&Pair, &Node, &Node)) {
 #[track_caller]
 fn assert_everywhere(pair: &Pair, block: u64, byte: u8) {
     for node in pair.nodes() {
-        let data = node.client().read(block * BLOCK, 4096).unwrap();
+        let data = node.reader().read(block * BLOCK, 4096).unwrap();
         assert!(data == [byte; 4096], "{} has {} in block {block}", node.settings.name, data[0]);
     }
 }
 
-/// The message that comes with the error, which libnbd shows only when it is asked to.
-fn message_for_a_writer(node: &Node) -> String {
-    let connect = ["-m", "nbd", "--verbose", "-u", &node.uri().to_string()];
-    let mut nbdsh = node.command("/usr/bin/python3");
-    run(nbdsh.args(connect).args(["-c", "h.pwrite(b'sale', 0)"])).refused()
+/// The message that comes with the refusal, as a real client shows it. `qemu_io` runs on some host.
+fn message_for_a_writer(mut qemu_io: std::process::Command, uri: &nbd::Uri) -> String {
+    run(qemu_io.args(["-f", "raw", "-c", "write -P 9 400K 4K", &uri.to_string()])).refused()
 }
 
 #[test]
@@ -49,7 +47,7 @@ fn the_other_node_serves_reads_and_tells_a_writer_who_holds_and_what_to_do() {
 
         let (own, other) = (&here.settings.name, &there.settings.name);
         wait_for_holders(there, &[own]);
-        for text in [message_for_a_writer(there), there.log()] {
+        for text in [message_for_a_writer(there.command("qemu-io"), &there.uri()), there.log()] {
             assert_mentions(&text, &format!("node {own} holds it for {}", holder.name()));
             assert_mentions(&text, &format!("`twinvol hold dir --take` on node {other}"));
         }
@@ -58,30 +56,26 @@ fn the_other_node_serves_reads_and_tells_a_writer_who_holds_and_what_to_do() {
 }
 
 #[test]
-fn of_two_first_writes_at_the_same_moment_exactly_one_is_taken() {
+fn of_two_openings_at_the_same_moment_exactly_one_is_taken() {
     let pair = exclusive().start();
     for round in 0..40 {
         let ready = Barrier::new(2);
         let race = |node: &Node, byte| {
-            let mut client = node.client();
             ready.wait();
-            let outcome = client.write(round * BLOCK, &[byte; 4096]).map_err(|error| error.errno());
-            (outcome, client)
+            let mut client = node.connect(&node.uri(), PATIENCE)?;
+            client.write(round * BLOCK, &[byte; 4096]).expect("a holder may write");
+            Ok(client)
         };
-        let ((a, on_a), (b, on_b)) = std::thread::scope(|scope| {
+        let (winner, client) = match std::thread::scope(|scope| {
             let b = scope.spawn(|| race(&pair.b, 2));
             (race(&pair.a, 1), b.join().unwrap())
-        });
-        let winner = match (a, b) {
-            (Ok(()), Err(Some(errno::EPERM))) => 1,
-            (Err(Some(errno::EPERM)), Ok(())) => 2,
-            outcomes => panic!("round {round}: {outcomes:?}"),
+        }) {
+            (Ok(client), Err(nbd::Error::Refused { .. })) => (1, client),
+            (Err(nbd::Error::Refused { .. }), Ok(client)) => (2, client),
+            (a, b) => panic!("round {round}: {:?}", (a.map(drop), b.map(drop))),
         };
-        // Another connection of this process would be the holder's too, and would not end cleanly.
-        for mut client in [on_a, on_b] {
-            assert!(client.read(round * BLOCK, 4096).unwrap() == [winner; 4096]);
-            client.disconnect().unwrap();
-        }
+        assert_everywhere(&pair, round, winner);
+        client.disconnect().unwrap();
         pair.nodes().iter().for_each(|node| wait_for_holders(node, &[]));
     }
 }
@@ -98,7 +92,7 @@ fn a_planned_move_is_to_unmount_here_and_mount_there() {
             wait_for_holders(&pair.a, &[&node.settings.name]);
         }
         for node in pair.nodes() {
-            let sales = sales_on(&node.uri(), &pair.scratch().join("audit.img"));
+            let sales = sales_on(&node.read_only_uri(), &pair.scratch().join("audit.img"));
             assert_eq!(sales, BTreeSet::from_iter(0..40));
             assert_eq!(node.status()["fenced"], json!([]));
         }
@@ -108,11 +102,12 @@ fn a_planned_move_is_to_unmount_here_and_mount_there() {
 #[test]
 fn a_standby_that_was_refused_gets_the_hold_when_the_holder_disconnects() {
     on_each_side(exclusive(), |pair, here, there| {
-        let (holder, mut standby) = (Qemu::holding(here), Qemu::attach(there));
-        assert!(!standby.write(100, 2));
+        let holder = Qemu::holding(here);
+        assert_held(there);
         holder.quit();
         wait_for_holders(there, &[]);
-        assert!(standby.write(100, 3));
+        let mut standby = there.client();
+        standby.write(100 * BLOCK, &[3; 4096]).unwrap();
         assert_held(here);
         assert_everywhere(pair, 100, 3);
     });
@@ -121,9 +116,10 @@ fn a_standby_that_was_refused_gets_the_hold_when_the_holder_disconnects() {
 #[test]
 fn separated_both_nodes_take_writes_and_diverged_each_holds_its_own_version() {
     let pair = exclusive().cuttable().start();
-    let mut clients = [Qemu::holding(&pair.a), Qemu::attach(&pair.b)];
-    assert!(!clients[1].write(100, 2));
+    let first = Qemu::holding(&pair.a);
+    assert_held(&pair.b);
     pair.separate();
+    let mut clients = [first, Qemu::attach(&pair.b)];
     assert!(clients[0].write(101, 3) && clients[1].write(101, 4));
     pair.rejoin("diverged");
     assert!(clients[0].write(102, 5) && clients[1].write(102, 6));
@@ -135,11 +131,11 @@ fn separated_both_nodes_take_writes_and_diverged_each_holds_its_own_version() {
     }
     resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
     pair.wait_for("connected");
-    let [mut winner, mut loser] = clients;
+    let [mut winner, loser] = clients;
     assert!(winner.write(103, 7));
     winner.quit();
     wait_for_holders(&pair.b, &[]);
-    assert!(!loser.write(103, 8));
+    loser.assert_fenced(&pair.b, 103);
     for (block, byte) in [(101, 3), (102, 5), (103, 7)] {
         assert_everywhere(&pair, block, byte);
     }
@@ -170,7 +166,7 @@ fn the_hold_outlasts_a_crash_of_either_node_or_both_and_its_client_reconnects() 
 fn a_client_that_stays_away_loses_the_hold_after_the_grace_period_and_cannot_come_back() {
     let pair = exclusive().config("hold_grace = '1s'").start();
     let mut holder = Qemu::holding(&pair.a);
-    let mut stay_away = |meanwhile: &dyn Fn()| {
+    let stay_away = |holder: &mut Qemu, meanwhile: &dyn Fn()| {
         assert!(holder.process.pause());
         pair.a.stop();
         pair.a.start();
@@ -178,13 +174,15 @@ fn a_client_that_stays_away_loses_the_hold_after_the_grace_period_and_cannot_com
         pair.nodes().iter().for_each(|node| wait_for_holders(node, &[]));
         meanwhile();
         holder.process.resume();
-        holder.write(101, 2)
     };
-    assert!(stay_away(&|| ()), "nobody has written, so its cache is still right");
-    assert!(!stay_away(&|| {
+    stay_away(&mut holder, &|| ());
+    assert!(holder.write(101, 2), "nobody has written, so its cache is still right");
+    stay_away(&mut holder, &|| {
         Qemu::holding(&pair.b).quit();
         wait_for_holders(&pair.a, &[]);
-    }));
+    });
+    holder.assert_fenced(&pair.a, 101);
+    assert_everywhere(&pair, 101, 2);
 }
 
 #[test]
@@ -223,6 +221,10 @@ fn a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write() {
         let pair = builder.cuttable().start();
         let (here, there) = (pair.node(side), pair.node(side.other()));
         let mut hung = Qemu::holding(here);
+        // QEMU waits ever longer between its attempts. This process loses the hold along with it,
+        // and can make an attempt at each stage.
+        let mut twin = here.client();
+        twin.write(102 * BLOCK, &[1; 4096]).unwrap();
         assert!(hung.process.pause());
         hung.begin_write(100, 9);
         there.run("hold", &["--take", "--yes"]).ok();
@@ -230,25 +232,30 @@ fn a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write() {
         assert!(successor.write(100, 2));
 
         hung.process.resume();
-        assert!(!hung.finish_write());
-        hung.assert_reads(100, 2);
-        assert_eq!(here.status()["fenced"], json!([hung.name()]));
+        Qemu::wait_until_fenced_out(here, &hung.name());
+        assert_everywhere(&pair, 100, 2);
+        assert_eq!(here.status()["fenced"][0], json!(hung.name()));
         assert_mentions(&here.log(), "mount afresh from a new process");
 
+        let assert_still_fenced = || {
+            assert_mentions(&assert_held(here), "fenced");
+            assert!(here.status()["fenced"].as_array().unwrap().contains(&json!(hung.name())));
+        };
         // Not when nobody holds, nor after a crash, nor when every other client may write.
         successor.quit();
         wait_for_holders(here, &[]);
-        assert!(!hung.write(100, 9));
+        assert_still_fenced();
         here.kill();
         here.start();
         pair.wait_for("connected");
-        assert!(!hung.write(100, 9));
+        assert_still_fenced();
         pair.separate();
-        assert!(!hung.write(100, 9));
+        assert_still_fenced();
         let mut fresh = Qemu::attach(here);
         assert!(fresh.write(101, 3));
-        assert!(!hung.write(100, 9));
+        assert_still_fenced();
         pair.rejoin("connected");
+        hung.assert_write_never_finished();
         assert_everywhere(&pair, 100, 2);
     }
 }
@@ -283,9 +290,13 @@ fn a_qemu_on_another_host_is_known_by_its_address_and_fenced_by_it() {
     let mut evicted = attach();
     assert!(evicted.write(100, 3));
     pair.b.run("hold", &["--take", "--yes"]).ok();
-    assert!(!evicted.write(100, 9) && !attach().write(100, 9));
-    evicted.assert_reads(100, 3);
-    evicted.quit();
+    evicted.begin_write(100, 9);
+    Qemu::wait_until_fenced_out(&pair.a, host);
+    let newcomer = message_for_a_writer(pair.b.command("qemu-io"), &address.export(""));
+    assert_mentions(&newcomer, "--unfence");
+    evicted.assert_write_never_finished();
+    let mut reader = pair.b.connect(&address.export("depot.ro"), PATIENCE).unwrap();
+    assert!(reader.read(100 * BLOCK, 4096).unwrap() == [3; 4096]);
     pair.a.run("hold", &["--unfence", "--yes"]).ok();
     assert!(attach().write(100, 4));
 }
@@ -308,7 +319,7 @@ fn a_client_is_shown_with_its_own_user_on_either_kind_of_socket() {
 #[test]
 fn a_hold_that_is_taken_during_a_cut_fences_its_client_at_the_next_meeting() {
     on_each_side(exclusive().cuttable(), |pair, here, there| {
-        let mut idle = Qemu::holding(here);
+        let idle = Qemu::holding(here);
         pair.separate();
         there.run("hold", &["--take", "--yes"]).ok();
         there.kill();
@@ -318,7 +329,7 @@ fn a_hold_that_is_taken_during_a_cut_fences_its_client_at_the_next_meeting() {
         pair.rejoin("connected");
         successor.quit();
         wait_for_holders(here, &[]);
-        assert!(!idle.write(100, 9));
+        idle.assert_fenced(here, 100);
         assert_everywhere(pair, 100, 2);
     });
 }
@@ -339,7 +350,7 @@ fn taking_the_hold_back_and_forth_under_load_loses_no_acknowledged_write() {
         after.try_write(&mut successor, 0..100).unwrap();
         load.finish_interrupted(&mut record);
         record.add(after);
-        record.assert_on(here);
+        record.assert_in(&mut here.reader(), side.name());
         here.run("hold", &["--unfence", "--yes"]).ok();
     }
     pair.assert_level(&record);
@@ -379,13 +390,14 @@ fn a_node_that_is_behind_gets_the_hold_only_once_it_is_level() {
     assert_eq!(pair.b.status()["freshness"], "behind");
     assert_everywhere(&pair, 100, 1);
 
-    let (mut sender, mut receiver) = pair.b.client().split();
-    sender.send(0, Request::Write { offset: 101 * BLOCK, data: &[2; 4096], fua: false }).unwrap();
-    receiver.stream().set_timeout(Duration::from_millis(500)).unwrap();
-    assert!(receiver.try_receive().unwrap().is_none(), "b answered while it was behind");
-    pair.limit_resync(RESUME);
-    receiver.stream().set_timeout(PATIENCE).unwrap();
-    receiver.receive().unwrap().result.unwrap();
+    let mut client = std::thread::scope(|scope| {
+        let opening = scope.spawn(|| pair.b.client());
+        let has_opened = within(Duration::from_millis(500), || opening.is_finished());
+        assert!(!has_opened, "b answered while it was behind");
+        pair.limit_resync(RESUME);
+        opening.join().unwrap()
+    });
+    client.write(101 * BLOCK, &[2; 4096]).unwrap();
     assert_held(&pair.a);
     assert_everywhere(&pair, 101, 2);
 }
@@ -408,7 +420,7 @@ fn a_holder_reads_its_own_version_until_it_leaves_and_only_then_does_its_node_sw
         idle.quit();
         pair.wait_for("connected");
         there.kill();
-        assert!(here.client().read(100 * BLOCK, 8192).unwrap() == [[2; 4096], [3; 4096]].concat());
+        assert!(here.reader().read(100 * BLOCK, 8192).unwrap() == [[2; 4096], [3; 4096]].concat());
     });
 }
 
@@ -416,7 +428,8 @@ fn a_holder_reads_its_own_version_until_it_leaves_and_only_then_does_its_node_sw
 fn status_the_page_and_the_fleet_show_the_holder_the_clients_and_how_fresh_each_node_is() {
     let fleet = Fleet::new();
     let pair = fleet.enlist("york", exclusive().http());
-    let (mut holder, reader) = (Qemu::holding(&pair.b), Qemu::attach(&pair.a));
+    let (mut holder, reader) =
+        (Qemu::holding(&pair.b), FuseFile::new(&[&pair.a.read_only_uri().to_string()]));
     let (holders_name, readers_name) = (holder.name(), reader.name());
     let row = || {
         let table = fleet.run(&["status", "--timeout", "30s"]).stdout;

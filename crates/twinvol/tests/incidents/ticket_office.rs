@@ -37,7 +37,7 @@ fn every_ticket_sold_on_either_side_of_a_cut_is_in_the_volume_or_the_copy() {
     let image = pair.scratch().join("audit.img");
     for node in pair.nodes() {
         let copy = copy_uri(&node.copies()[0]);
-        assert_eq!(sales_on(&node.uri(), &image), in_volume);
+        assert_eq!(sales_on(&node.read_only_uri(), &image), in_volume);
         assert_eq!(sales_on(&copy, &image), in_copy);
 
         // The copy can also be mounted where it is, read-only.

@@ -3,15 +3,19 @@
 use std::collections::BTreeSet;
 
 use serde_json::Value;
-use twinvol_rig::nbd::{Request, errno};
+use twinvol_rig::nbd::{self, Request, errno};
 use twinvol_rig::{Node, PATIENCE};
 
 use super::BLOCK;
 
-/// This process may not change the volume through `node` in any way.
+/// This process may not change the volume through `node` in any way. Returns the reason.
 #[track_caller]
-pub(crate) fn assert_held(node: &Node) {
-    let (mut client, offset) = (node.client(), 100 * BLOCK);
+pub(crate) fn assert_held(node: &Node) -> String {
+    let reason = match node.connect(&node.uri(), PATIENCE).map(drop) {
+        Err(nbd::Error::Refused { message, .. }) => message,
+        other => panic!("{} did not refuse the opening: {other:?}", node.settings.name),
+    };
+    let (mut client, offset) = (node.reader(), 100 * BLOCK);
     let changes = [
         Request::Write { offset, data: &[0xee; 4096], fua: false },
         Request::Write { offset, data: b"part of a block", fua: true },
@@ -23,6 +27,7 @@ pub(crate) fn assert_held(node: &Node) {
         assert_eq!(errno, Some(errno::EPERM), "change {index} on {}", node.settings.name);
     }
     client.read(offset, 4096).expect("a refused writer may still read");
+    reason
 }
 
 /// The names of the nodes that hold the volume, `node`'s own first.

@@ -1,10 +1,10 @@
 //! QEMU's NBD client, as a virtual machine has it: it stays connected, and reconnects by itself.
 
-use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
+use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Read, Write};
 use std::process::Command;
 
 use twinvol_rig::nbd::Address;
-use twinvol_rig::{Node, PATIENCE, Process};
+use twinvol_rig::{Node, PATIENCE, Process, wait_until};
 
 use super::{BLOCK, text};
 
@@ -17,7 +17,7 @@ pub(crate) struct Qemu {
 }
 
 impl Qemu {
-    /// Returns once it is connected. It has not written yet.
+    /// Returns once it is connected. It holds an exclusive volume, but has not written yet.
     pub(crate) fn attach(node: &Node) -> Qemu {
         Qemu::attach_with(node.command("qemu-io"), &node.settings.nbd)
     }
@@ -40,7 +40,7 @@ impl Qemu {
         qemu
     }
 
-    /// One that has written `1` to block 100, and so holds an exclusive volume.
+    /// One that has written `1` to block 100.
     #[track_caller]
     pub(crate) fn holding(node: &Node) -> Qemu {
         let mut qemu = Qemu::attach(node);
@@ -72,6 +72,32 @@ impl Qemu {
         let wrote = result.contains("wrote 4096/4096");
         assert!(wrote || result.contains("Operation not permitted"), "{result}");
         wrote
+    }
+
+    /// It has lost its connection, and has come back by itself. `name` is what `node` calls it.
+    #[track_caller]
+    pub(crate) fn wait_until_fenced_out(node: &Node, name: &str) {
+        let refusal = format!("refused to open the volume for {name}: ");
+        wait_until("it is refused", || {
+            node.log().lines().any(|line| line.contains(&refusal) && line.contains("fenced"))
+        });
+    }
+
+    /// Ends it. The write that was begun, which waits for a connection, must not have succeeded.
+    #[track_caller]
+    pub(crate) fn assert_write_never_finished(mut self) {
+        drop(self.process);
+        let mut rest = String::new();
+        self.output.read_to_string(&mut rest).unwrap();
+        assert!(!rest.contains("wrote"), "{rest}");
+    }
+
+    /// It tries to write `9` to this block, and cannot, since it may not reconnect.
+    #[track_caller]
+    pub(crate) fn assert_fenced(mut self, node: &Node, block: u64) {
+        self.begin_write(block, 9);
+        Qemu::wait_until_fenced_out(node, &self.name());
+        self.assert_write_never_finished();
     }
 
     #[track_caller]

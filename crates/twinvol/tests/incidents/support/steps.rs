@@ -50,7 +50,11 @@ impl Incident for Pair {
         self.wait_for("connected");
         for node in self.nodes() {
             assert_eq!((node.count("changed_blocks"), node.count("missing_blocks")), (0, 0));
-            record.assert_on(node);
+            if node.status()["access"] == "exclusive" {
+                record.assert_in(&mut node.reader(), &node.settings.name);
+            } else {
+                record.assert_on(node);
+            }
         }
         self.a.run("verify", &[]).ok();
     }
