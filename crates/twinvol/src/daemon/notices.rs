@@ -89,8 +89,11 @@ pub(super) fn describe(notice: &Notice) -> String {
             "WARNING: for lack of space, divergence copy {id} now keeps only the blocks that its \
              node wrote"
         ),
-        Notice::ReplicaGivenUp => "WARNING: gave up the replica of the other node, to make room for this \
-             node's own writes; the other node's disk has all that it held".into(),
+        Notice::ReplicaGivenUp { blocks: held } => format!(
+            "WARNING: gave up the replica to make room for this node's own writes; {} of the other \
+             node's are on its disk only again",
+            blocks(*held)
+        ),
         Notice::MemoLate => "WARNING: the memo was not saved in time, so a loss of this disk might go \
              unreported; check the disk that holds this node's directory".into(),
         Notice::Damaged { block, repaired: true } => {

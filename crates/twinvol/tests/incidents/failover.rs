@@ -97,7 +97,7 @@ fn a_second_mount_on_a_connected_pair_is_refused_and_both_nodes_show_the_first()
     office.sell(100..200);
 
     let (first, second_name) = (office.volume.name(), second.name());
-    assert_mentions(&pair.b.log(), &format!("node a holds it for {first}"));
+    assert_mentions(&pair.b.log(), &format!("{first} on node a holds"));
     for node in pair.nodes() {
         let both = [("a", first.as_str(), true), ("b", second_name.as_str(), false)];
         wait_for_clients(node, &both);

@@ -45,11 +45,11 @@ fn the_other_node_serves_reads_and_tells_a_writer_who_holds_and_what_to_do() {
         assert!(holder.write(100, 2));
         assert_everywhere(pair, 100, 2);
 
-        let (own, other) = (&here.settings.name, &there.settings.name);
+        let own = &here.settings.name;
         wait_for_holders(there, &[own]);
         for text in [message_for_a_writer(there.command("qemu-io"), &there.uri()), there.log()] {
-            assert_mentions(&text, &format!("node {own} holds it for {}", holder.name()));
-            assert_mentions(&text, &format!("`twinvol hold dir --take` on node {other}"));
+            assert_mentions(&text, &format!("{} on node {own} holds", holder.name()));
+            assert_mentions(&text, "`twinvol hold --take` here");
         }
         there.run("health", &[]).ok();
     });
@@ -235,10 +235,10 @@ fn a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write() {
         Qemu::wait_until_fenced_out(here, &hung.name());
         assert_everywhere(&pair, 100, 2);
         assert_eq!(here.status()["fenced"][0], json!(hung.name()));
-        assert_mentions(&here.log(), "mount afresh from a new process");
+        assert_mentions(&here.log(), "its cache may be stale");
 
         let assert_still_fenced = || {
-            assert_mentions(&assert_held(here), "fenced");
+            assert_mentions(&assert_held(here), "has lost the hold");
             assert!(here.status()["fenced"].as_array().unwrap().contains(&json!(hung.name())));
         };
         // Not when nobody holds, nor after a crash, nor when every other client may write.

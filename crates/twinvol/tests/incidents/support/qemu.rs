@@ -77,10 +77,9 @@ impl Qemu {
     /// It has lost its connection, and has come back by itself. `name` is what `node` calls it.
     #[track_caller]
     pub(crate) fn wait_until_fenced_out(node: &Node, name: &str) {
-        let refusal = format!("refused to open the volume for {name}: ");
-        wait_until("it is refused", || {
-            node.log().lines().any(|line| line.contains(&refusal) && line.contains("fenced"))
-        });
+        let refusal =
+            format!("refused to open the volume for {name}: this client has lost the hold");
+        wait_until("it is refused", || node.log().contains(&refusal));
     }
 
     /// Ends it. The write that was begun, which waits for a connection, must not have succeeded.
