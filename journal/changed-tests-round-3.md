@@ -1,0 +1,19 @@
+# Tests that changed with the five rules for the edges
+
+## Real processes
+
+These are in `crates/twinvol/tests/incidents` unless another place is named. Names are cut short. No seed, limit or amount of load was changed.
+
+| Test | Change | Why |
+|---|---|---|
+| The helper `assert_held`, and its users | It demanded EPERM for four kinds of change on the writable export, and that a read works. It now demands that the opening is refused, and the same five things of `NAME.ro` | Rule 2 moves the refusal to the opening |
+| The helper `assert_level`; `assert_everywhere`; the audits of `a_planned_move`, `failover.rs` and `ticket_office.rs`; the last reads of `taking_the_hold_back_and_forth` and `a_holder_reads_its_own_version` | On an exclusive volume they read the same blocks through `NAME.ro` | Rule 2: opening the writable export to read would take the hold, or be refused |
+| `the_other_node_serves_reads` | The message is that of QEMU's refused opening, not libnbd's refused write. It must still name the holder, its node and `hold --take` | Rule 2 |
+| `of_two_first_writes_at_the_same_moment`, now `of_two_openings` | In each of the 40 rounds exactly one opening succeeds. Its write must be taken, and both nodes must have it | Rule 2: the race is between openings |
+| `a_standby_that_was_refused`; `separated_both_nodes_take_writes` | The second client connects again after the holder has left, or after the cut, where it used to stay connected | Rule 2: a standby cannot keep the writable export open |
+| `separated_both_nodes_take_writes`; `a_client_that_stays_away`; `a_qemu_on_another_host`; `a_hold_that_is_taken_during_a_cut` | A fenced QEMU's write failed with EPERM. Now its reconnection must be refused as fenced, its write must never succeed, and the block must keep its data | Rule 2 |
+| `a_hung_qemu` | The same. QEMU waits ever longer between attempts, so at each later stage the attempt is made by a second process that lost the hold with it. QEMU must stay on the list of the fenced throughout | Rule 2 |
+| `a_node_that_is_behind_gets_the_hold_only_once_it_is_level` | The opening waits, where the first write did | Rule 2 |
+| `status_the_page_and_the_fleet_show`; `a_second_mount_on_a_connected_pair` | The client on the node that does not hold uses `NAME.ro`. The second also demands that `nbdfuse` is refused the writable export | Rule 2 |
+| The unit test of `departures.rs` | It demanded that only a process which was alive during a write ends its hold by dying. Its successor demands that an end wakes the loop, and that no other process, pid or boot passes for it | Rule 2: a hold ends if its process is dead and it has no connection |
+| The tests of `crates/nbd` | Their server answers each opening. What the client is sent is unchanged | An opening can now wait, or be refused |
