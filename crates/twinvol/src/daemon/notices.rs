@@ -94,6 +94,10 @@ pub(super) fn describe(notice: &Notice) -> String {
              node's are on its disk only again",
             blocks(*held)
         ),
+        Notice::ClientsClosed { connections } => format!(
+            "WARNING: closed {connections} connection(s) that had seen writes which this volume \
+             lacks; unmount there, and see `twinvol status` before you mount again"
+        ),
         Notice::MemoLate => "WARNING: the memo was not saved in time, so a loss of this disk might go \
              unreported; check the disk that holds this node's directory".into(),
         Notice::Damaged { block, repaired: true } => {
