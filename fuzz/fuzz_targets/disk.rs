@@ -38,6 +38,8 @@ enum Damage {
     Truncate {
         block: u8,
     },
+    /// The copy of the memo in the node's directory, edited or from another time.
+    ForgeMemo { from: Scene, edit: Edit },
 }
 
 type Place = (File, u64);
@@ -83,8 +85,13 @@ fn forge(disk: &mut MemoryDisk, place: Place, edit: &dyn Fn(&mut Vec<u8>)) -> Op
     Some(())
 }
 
-fn inflict(disk: &mut MemoryDisk, damage: Damage) -> Option<()> {
+fn inflict(disk: &mut MemoryDisk, side: usize, damage: Damage) -> Option<()> {
     match damage {
+        Damage::ForgeMemo { from, edit } => {
+            let mut memo = from.disks()[side].memo.take()?.to_vec();
+            edit.apply(&mut memo);
+            disk.memo = Some(memo.into());
+        }
         Damage::Forge { frame, edit } => {
             let place = pick(disk, MAGIC, frame)?;
             forge(disk, place, &|bytes| edit.apply(bytes));
@@ -117,7 +124,7 @@ libfuzzer_sys::fuzz_target!(|input: (Scene, bool, Damage, Vec<Damage>, Vec<Actio
     let (scene, second, damage, more, actions) = input;
     let mut disks = scene.disks();
     let disk = &mut disks[usize::from(second)];
-    [damage].into_iter().chain(more).take(MAX_DAMAGE).for_each(|damage| _ = inflict(disk, damage));
+    [damage].into_iter().chain(more).take(MAX_DAMAGE).for_each(|damage| _ = inflict(disk, second.into(), damage));
 
     let Ok(offline) = Offline::open(disk) else { return };
     let copies = offline.copies().into_iter().map(|copy| Export::Copy(copy.id));

@@ -11,6 +11,8 @@ pub struct MemoryDisk {
     /// By file and offset. Blocks of zeros are left out.
     pub blocks: BTreeMap<(File, u64), Bytes>,
     pub lengths: [u64; 3],
+    /// As the node last saved it. It lies in the node's directory, so it outlasts these files.
+    pub memo: Option<Bytes>,
     /// What everything but a read ends in.
     pub(crate) error: Option<DiskError>,
 }

@@ -48,8 +48,6 @@ pub struct Pair {
     numbers: u64,
     /// Each node has one at a time.
     clients: [u64; 2],
-    /// As each node last saved it.
-    memos: [Option<Bytes>; 2],
 }
 
 /// The same numbers for the same seed, so that a failure can be replayed.
@@ -81,11 +79,12 @@ impl Pair {
     pub fn open(mut disks: [MemoryDisk; 2], seed: u32, merge: bool) -> Result<Pair, OpenError> {
         let numbers = u64::from(seed) << 32;
         let config = || Config { auto_merge: merge, ..config() };
-        let first = Node::open(&mut disks[0], config(), None, entropy(numbers + 1))?;
-        let nodes = [first, Node::open(&mut disks[1], config(), None, entropy(numbers + 2))?];
-        let (traps, heard, in_flight, memos) = Default::default();
+        let memos = disks.each_ref().map(|disk| disk.memo.clone());
+        let first = Node::open(&mut disks[0], config(), memos[0].as_deref(), entropy(numbers + 1))?;
+        let nodes = [first, Node::open(&mut disks[1], config(), memos[1].as_deref(), entropy(numbers + 2))?];
+        let (traps, heard, in_flight) = Default::default();
         let (now, numbers, clients) = (Duration::ZERO, numbers + 2, [0; 2]);
-        Ok(Pair { disks, nodes, traps, heard, now, link: None, in_flight, numbers, clients, memos })
+        Ok(Pair { disks, nodes, traps, heard, now, link: None, in_flight, numbers, clients })
     }
 
     pub(crate) fn number(&mut self) -> u64 {
@@ -97,8 +96,8 @@ impl Pair {
     pub fn restart(&mut self, side: usize) {
         self.cut();
         self.disks[side].error = None;
-        let (entropy, memo) = (entropy(self.number()), self.memos[side].as_deref());
-        self.nodes[side] = Node::open(&mut self.disks[side], config(), memo, entropy).expect("it reopens");
+        let (entropy, memo) = (entropy(self.number()), self.disks[side].memo.clone());
+        self.nodes[side] = Node::open(&mut self.disks[side], config(), memo.as_deref(), entropy).expect("it reopens");
     }
 
     pub(crate) fn attach(&mut self, side: usize, empty: bool) {
@@ -110,7 +109,7 @@ impl Pair {
         // Only a store that was damaged on purpose may be refused; `restart` checks that.
         let Ok(opened) = Opened::open(&mut disk, &config()) else { return };
         if self.nodes[side].attach(self.now, opened).is_ok() {
-            self.disks[side] = disk;
+            self.disks[side] = MemoryDisk { memo: self.disks[side].memo.take(), ..disk };
         }
     }
 
@@ -213,7 +212,7 @@ impl Pair {
                     has_news = true;
                 }
                 Effect::SaveMemo { number, bytes } => {
-                    self.memos[side] = Some(bytes);
+                    self.disks[side].memo = Some(bytes);
                     self.tell(side, Event::MemoSaved(number));
                     has_news = true;
                 }

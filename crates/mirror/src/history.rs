@@ -229,7 +229,10 @@ mod tests {
                 if rng.u8(..4) == 0 { (a.union(&b), &a_writes | &b_writes) } else { (a, a_writes) };
             let id = GenerationId { depth: tip.next_depth(), random };
             let parents = tip.clone();
-            history.insert(Generation { id, parents, node: None, began_unix_seconds: 0 }, most);
+            history.insert(
+                Generation { id, parents, node: None, writer: None, began_unix_seconds: 0 },
+                most,
+            );
             for count in 1..=rng.u64(1..4) {
                 tip.add(Stamp { generation: id, count });
                 writes.insert((random, count));

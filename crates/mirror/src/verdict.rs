@@ -159,42 +159,49 @@ mod tests {
     use super::*;
     use crate::wire::FirstWrite;
 
-    fn every_standing() -> impl Iterator<Item = Standing> + Clone {
-        let disks = [DiskState::Out, DiskState::Full, DiskState::Working];
-        disks.into_iter().flat_map(|disk| {
-            (0..=u8::MAX).map(move |bits: u8| {
-                let bit = |place: u8| bits >> place & 1 == 1;
-                Standing {
-                    disk,
-                    is_new: bit(0),
-                    outdated: bit(1),
-                    wrote: bit(2).then_some(FirstWrite { generation: 0, unix_seconds: None }),
-                    has_more: bit(3),
-                    saw_more: !bit(4),
-                    changed_covers_volume: bit(4),
-                    has_clients: bit(5),
-                    is_emptied: bit(6),
-                    has_moved: bit(7),
-                    holds: false,
-                    wrote_last: false,
-                    handed_over: false,
-                    hold_is_recovered: false,
-                    evicts: false,
-                    changed_covers_replica: false,
-                    unsent_covers_replica: false,
-                    has_replica: false,
-                    auto_merge: false,
-                    changed_blocks: 0,
-                    resync_limit: None,
+    const CLAIMS: [Claim; 5] =
+        [Claim::None, Claim::Away, Claim::Open, Claim::WroteAndAway, Claim::Writing];
+
+    /// Every value of what [`judge`] reads.
+    fn every_standing() -> Vec<Standing> {
+        use Fitness::*;
+        let mut all = Vec::new();
+        for disk in [DiskState::Out, DiskState::Full, DiskState::Working] {
+            for fitness in [New, Emptied, Filling, Outdated, Current] {
+                for (claim, bits) in
+                    CLAIMS.into_iter().flat_map(|it| (0..32_u8).map(move |bits| (it, bits)))
+                {
+                    let bit = |place: u8| bits >> place & 1 == 1;
+                    all.push(Standing {
+                        disk,
+                        fitness,
+                        claim,
+                        wrote: bit(0).then_some(FirstWrite { generation: 0, unix_seconds: None }),
+                        has_more: bit(1),
+                        saw_more: !bit(2),
+                        changed_covers_volume: bit(2),
+                        has_clients: bit(3),
+                        has_moved: bit(4),
+                        is_superseded: false,
+                        evicts: false,
+                        changed_covers_replica: false,
+                        unsent_covers_replica: false,
+                        has_replica: false,
+                        auto_merge: false,
+                        changed_blocks: 0,
+                        resync_limit: None,
+                    });
                 }
-            })
-        })
+            }
+        }
+        all
     }
 
     #[test]
     fn swapping_the_nodes_mirrors_the_verdict_and_no_writer_follows() {
-        for a in every_standing() {
-            for b in every_standing() {
+        let all = every_standing();
+        for &a in &all {
+            for &b in &all {
                 let (verdict, peers) = (judge(&a, &b, true), judge(&b, &a, false));
                 let (leader, follower) = match (verdict, peers) {
                     (Verdict::Lead(_), Verdict::Follow(_)) => (a, b),
@@ -208,9 +215,36 @@ mod tests {
                     }
                 };
                 assert_eq!(verdict.rule(), peers.rule());
-                assert!(
-                    follower.wrote.is_none() && !leader.outdated && leader.disk != DiskState::Out
-                );
+                assert!(follower.wrote.is_none() && leader.disk != DiskState::Out);
+                assert!(matches!(leader.fitness, Fitness::New | Fitness::Current));
+            }
+        }
+    }
+
+    #[test]
+    fn a_followers_holder_stays_only_if_its_cache_is_of_the_volume_that_it_is_served() {
+        let with_hold = |standing: Standing| {
+            [(false, false), (false, true), (true, false), (true, true)]
+                .map(|(is_superseded, evicts)| Standing { is_superseded, evicts, ..standing })
+        };
+        let read_here = |it: &Standing| it.wrote.is_none() && !it.has_clients;
+        let all =
+            Vec::from_iter(every_standing().into_iter().filter(read_here).flat_map(with_hold));
+        for leader in &all {
+            for follower in &all {
+                let holds = follower.claim != Claim::None && !leader.evicts;
+                let has_best_claim = follower.evicts || follower.claim > leader.claim;
+                let is_current = follower.fitness == Fitness::Current
+                    && follower.disk != DiskState::Out
+                    && !is_old(follower, leader);
+                let may_pin = follower.claim == Claim::Writing && is_current;
+                assert!(match followers_hold(leader, follower) {
+                    FollowersHold::None => !holds,
+                    FollowersHold::Kept => holds && !follower.is_superseded && has_best_claim,
+                    FollowersHold::Pinned => holds && follower.is_superseded && may_pin,
+                    FollowersHold::Lost if follower.is_superseded => holds && !may_pin,
+                    FollowersHold::Lost => holds && !has_best_claim,
+                });
             }
         }
     }

@@ -1,15 +1,16 @@
-//! The notes of the store's format 2, byte for byte.
+//! The notes of the store's format 3, byte for byte.
 
-use twinvol_store::VersionId;
+use twinvol_store::{Ticket, VersionId};
 
 use super::catalogue::{Copy, Listing};
-use super::notes::{Expected, Ledger, Resolved, encode};
+use super::memo::{Memo, NotedCopy};
+use super::notes::{Ledger, Resolved, encode};
 use super::progress::{Doubt, Finding, Mirrored, Progress, Replica, Step};
 use crate::api::{Act, Asker, CopyId, Deed, Identity, LinkLoss, Loss, Means, Outcome, Rule};
 use crate::golden::{assert_unchanged, generation, stamp, tip};
 
 #[test]
-fn the_golden_notes_of_format_2_are_unchanged() {
+fn the_golden_notes_of_format_3_are_unchanged() {
     let loss =
         |blocks| Loss { node: "b".into(), blocks: Some(blocks), seen_unix_seconds: blocks + 1 };
     let ledger = Ledger {
@@ -18,13 +19,9 @@ fn the_golden_notes_of_format_2_are_unchanged() {
         lineage: Some(1),
         peer: Some("b".into()),
         empty: true,
-        outdated: false,
         home: Some(2),
-        was_restored: true,
-        peers_empty_disk: Some(7),
+        was_restored: false,
         last_own_write_unix_seconds: Some(3),
-        expected: Some(Expected { tip: tip(4), is_durable: true, what: loss(10) }),
-        losses: vec![loss(12)],
         decision: Some(Resolved {
             id: 4,
             we_won: true,
@@ -38,7 +35,8 @@ fn the_golden_notes_of_format_2_are_unchanged() {
     let replica = Replica {
         version: VersionId(40),
         tip: tip(41),
-        doubt: vec![doubt(Finding::Suspect)],
+        base: tip(70),
+        doubt: vec![doubt(Finding::InFlight)],
         by_hash: true,
         id: CopyId(47),
         created_unix_seconds: 48,
@@ -49,7 +47,7 @@ fn the_golden_notes_of_format_2_are_unchanged() {
         base_before_promotion: Some(tip(60)),
         told: tip(13),
         tail: [Mirrored { stamp: stamp(20), blocks: 23..24, common: false }].into(),
-        doubt: vec![doubt(Finding::None), doubt(Finding::Unacknowledged)],
+        doubt: vec![doubt(Finding::None), doubt(Finding::Kept)],
         replica: Some(replica),
         open: vec![stamp(50)],
     };
@@ -62,9 +60,37 @@ fn the_golden_notes_of_format_2_are_unchanged() {
     ];
     let progress = [encode(&progress), encode(&steps)].concat();
     assert_eq!(Progress::from_bytes(&progress).unwrap().tail.len(), 1);
-    let (id, node, tip) = (CopyId(2), "b".to_owned(), Some(tip(5)));
-    let listing =
-        Listing { ordinal: 1, id, node, changed_blocks: 3, created_unix_seconds: 4, tip, salt: 9 };
+    let noted = NotedCopy {
+        id: CopyId(16),
+        node: "a".into(),
+        blocks: 17,
+        tip: Some(tip(18)),
+        is_on_peer: true,
+        listed: Ticket::default(),
+    };
+    let memo = Memo {
+        number: 1,
+        stamp: tip(2),
+        one_disk_blocks: 8,
+        peers_stamp: tip(9),
+        peers_blocks: 15,
+        copies: vec![noted],
+        released: vec![CopyId(24)],
+        losses: vec![(vec![25], loss(26))],
+        written_off: vec![28],
+        hold: vec![29, 30],
+    };
+    let (id, node, base, tip) = (CopyId(2), "b".to_owned(), tip(20), Some(tip(5)));
+    let listing = Listing {
+        ordinal: 1,
+        id,
+        node,
+        changed_blocks: 3,
+        created_unix_seconds: 4,
+        tip,
+        base,
+        salt: 9,
+    };
     let copy = Copy { listing, version: Some(VersionId(11)), lost: true, doubt: false };
     let (was_mirroring, generation_name) = (true, "g".to_owned());
     let acts = [
@@ -83,9 +109,11 @@ fn the_golden_notes_of_format_2_are_unchanged() {
         },
         Act::Switch { generation: generation_name, by: Means::Promote, copy: None },
         Act::Accept { asker: Some(Asker::new("n", "p", Some("c"))) },
+        Act::ReplicaGivenUp { blocks: 5 },
         Act::Missed { entries: 4 },
     ];
     let deeds = acts.map(|act| Deed { unix_millis: 9, act });
-    let others = [encode(&ledger), encode(&generation(1)), encode(&copy), encode(&deeds)];
-    assert_unchanged("notes-2.hex", others.map(Vec::from).into_iter().chain([progress]));
+    let others =
+        [encode(&ledger), encode(&generation(1)), encode(&copy), encode(&deeds), encode(&memo)];
+    assert_unchanged("notes-3.hex", others.map(Vec::from).into_iter().chain([progress]));
 }

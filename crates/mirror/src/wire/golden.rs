@@ -1,4 +1,4 @@
-//! Every message of protocol 11, byte for byte. A later release speaks this one by keeping them.
+//! Every message of protocol 12, byte for byte. A later release speaks this one by keeping them.
 
 use bytes::Bytes;
 use twinvol_store::BlockSet;
@@ -14,8 +14,17 @@ fn blocks(from: u32) -> BlockSet {
 }
 
 fn listing() -> twins::Listing {
-    let (id, node, tip) = (CopyId(2), "b".into(), Some(tip(5)));
-    (&Listing { ordinal: 1, id, node, changed_blocks: 3, created_unix_seconds: 4, tip, salt: 9 })
+    let (id, node, base, tip) = (CopyId(2), "b".into(), tip(20), Some(tip(5)));
+    (&Listing {
+        ordinal: 1,
+        id,
+        node,
+        changed_blocks: 3,
+        created_unix_seconds: 4,
+        tip,
+        base,
+        salt: 9,
+    })
         .into()
 }
 
@@ -30,7 +39,6 @@ fn of_a_meeting() -> Vec<Message> {
         size_bytes: 4 << 40,
         disk_id: u64::MAX,
         lineage: Some(1),
-        incarnation: 26,
         has_moved: true,
         disk: DiskState::Working,
         access: api::Access::Auto.into(),
@@ -38,33 +46,33 @@ fn of_a_meeting() -> Vec<Message> {
         generations: vec![(&generation(2)).into()],
         tip: (&tip(11)).into(),
         replica: Some((&tip(17)).into()),
-        witnessed: vec![stamp(23).generation.into()],
-        copies: vec![(listing(), true)],
+        replica_is_whole: false,
+        stamp: (&tip(26)).into(),
+        one_disk_blocks: 32,
+        written_off: vec![33],
+        copies: [Portion::Nothing, Portion::Part, Portion::Whole].map(|it| (listing(), it)).into(),
         releases: vec![(CopyId(25).into(), asker())],
+        released: vec![CopyId(34).into()],
     };
     // Between them, these tell any two of the flags apart.
-    let standing = |(pattern, disk): (u16, _)| {
+    let standing = |(pattern, disk, fitness, claim): (u16, _, _, _)| {
         let bit = |place: u8| pattern >> place & 1 == 1;
         Message::Standing(Standing {
             disk,
-            is_new: bit(0),
-            outdated: bit(1),
+            fitness,
             wrote: Some(FirstWrite { generation: 1, unix_seconds: Some(2) }),
             has_more: bit(2),
-            saw_more: bit(0) != bit(1),
+            saw_more: bit(1),
             changed_covers_volume: bit(3),
             changed_covers_replica: bit(4),
             unsent_covers_replica: bit(5),
             has_replica: bit(6),
             has_clients: bit(7),
             auto_merge: bit(8),
-            is_emptied: bit(9),
             has_moved: bit(10),
-            holds: bit(11),
-            wrote_last: bit(12),
-            handed_over: bit(14),
-            hold_is_recovered: bit(15),
-            evicts: bit(13),
+            claim,
+            is_superseded: bit(9),
+            evicts: bit(11),
             changed_blocks: 3,
             resync_limit: Some(4),
         })
@@ -78,13 +86,18 @@ fn of_a_meeting() -> Vec<Message> {
         last_own_write_unix_seconds: Some(5),
     };
     let patterns = [
-        (0xaaaa, DiskState::Out),
-        (0xcccc, DiskState::Full),
-        (0xf0f0, DiskState::Working),
-        (0xff00, DiskState::Working),
+        (0xaaaa, DiskState::Out, Fitness::New, Claim::Away),
+        (0xcccc, DiskState::Full, Fitness::Emptied, Claim::Open),
+        (0xf0f0, DiskState::Working, Fitness::Filling, Claim::WroteAndAway),
+        (0xff00, DiskState::Working, Fitness::Outdated, Claim::Writing),
+        (0xffff, DiskState::Working, Fitness::Current, Claim::None),
     ];
-    let mut messages =
-        vec![Message::Heartbeat, Message::Hello(Box::new(hello)), Message::LimitResync(Some(1))];
+    let mut messages = vec![
+        Message::Heartbeat,
+        Message::Hello(Box::new(hello)),
+        Message::LimitResync(Some(1)),
+        Message::WrittenOff(vec![2, 3]),
+    ];
     messages.extend(patterns.map(standing));
     messages.extend([false, true].map(|has_started| Message::Pulse(pulse(has_started))));
     messages
@@ -92,10 +105,12 @@ fn of_a_meeting() -> Vec<Message> {
 
 fn of_a_feed() -> Vec<Message> {
     let doubt =
-        Doubt { stamp: stamp(17), blocks: 20..21, common: true, finding: Finding::Unacknowledged };
+        Doubt { stamp: stamp(17), blocks: 20..21, common: true, finding: Finding::InFlight };
     let start = Start {
         lineage: 1,
         tip: (&tip(2)).into(),
+        base: (&tip(40)).into(),
+        data_blocks: 46,
         generations: vec![(&generation(8)).into()],
         doubt: vec![(&doubt).into()],
         leaders: (&generation(22)).into(),
@@ -142,6 +157,7 @@ fn of_a_decision() -> Vec<Message> {
         Refusal::ResyncPaused,
         Refusal::CannotMerge,
         Refusal::Held { node: "b".into() },
+        Refusal::Withdrawn,
     ];
     let (copy, generation) = (Some(Box::new(listing())), Some(Box::new((&generation(20)).into())));
     let steps = [
@@ -151,6 +167,7 @@ fn of_a_decision() -> Vec<Message> {
         DecisionMessage::Prepared(1),
         DecisionMessage::Hold,
         DecisionMessage::Held(2),
+        DecisionMessage::Withdraw,
         DecisionMessage::Abandoned(None),
         DecisionMessage::Switched { copy, generation },
         DecisionMessage::Done,
@@ -184,10 +201,11 @@ fn of_the_rest() -> Vec<Message> {
         ClientMessage::Write {
             token: 1,
             span: Span { offset: 2, body: Body::Data(data()) },
-            forwarded: Forwarded { is_lapsed: false, is_late: true, seen: Some(3) },
+            forwarded: Forwarded { is_late: true, seen: Some(3) },
         }
         .into(),
-        ClientMessage::Saved((&tip(1)).into()).into(),
+        ClientMessage::Saved { writes: (&tip(1)).into(), changed_blocks: 7, by_own_clients: true }
+            .into(),
         ClientMessage::Ask { token: 1 }.into(),
         ClientMessage::Awaited { token: 1, is_awaited: true }.into(),
         Message::Decided(Box::new(Decided {
@@ -197,7 +215,7 @@ fn of_the_rest() -> Vec<Message> {
             force: false,
             copy: Some((copy, 2)),
         })),
-        ClientMessage::Written { token: 1, result: Ok(()) }.into(),
+        ClientMessage::Written { token: 1, result: Ok((&tip(2)).into()) }.into(),
         ClientMessage::Read {
             token: 1,
             export: twins::Export(Some(copy)),
@@ -229,7 +247,11 @@ fn of_the_rest() -> Vec<Message> {
         CopiesMessage::Surveyed.into(),
         RepairMessage::Ask { token: 1, blocks: vec![(2, 3)] }.into(),
         RepairMessage::Found { token: 1, data: vec![(2, data())] }.into(),
-        HoldMessage::Clients { claims: true, clients: vec![client.into()], layout: None }.into(),
+        HoldMessage::Clients { clients: vec![client.into()], layout: None }.into(),
+        HoldMessage::Claim.into(),
+        HoldMessage::Granted { stamp: (&tip(1)).into(), layout: Some("l".into()) }.into(),
+        HoldMessage::Declined.into(),
+        HoldMessage::Released.into(),
         HoldMessage::Evict(asker()).into(),
         HoldMessage::Evicted.into(),
         VerifyMessage::Start.into(),
@@ -243,7 +265,7 @@ fn of_the_rest() -> Vec<Message> {
 }
 
 #[test]
-fn the_golden_messages_of_protocol_11_are_unchanged_and_decode_to_themselves() {
+fn the_golden_messages_of_protocol_12_are_unchanged_and_decode_to_themselves() {
     let messages =
         [of_a_meeting(), of_a_feed(), of_a_decision(), of_the_rest()].into_iter().flatten();
     let encode = |message: Message| {
@@ -251,5 +273,5 @@ fn the_golden_messages_of_protocol_11_are_unchanged_and_decode_to_themselves() {
         assert_eq!(format!("{:?}", Message::decode(&bytes.clone().into()).unwrap()), text);
         bytes
     };
-    assert_unchanged("protocol-11.hex", messages.map(encode));
+    assert_unchanged("protocol-12.hex", messages.map(encode));
 }
