@@ -90,7 +90,7 @@ fn to_accept(report: &Report) -> Vec<String> {
             "The loss of the whole volume: this node starts a blank one, to which no old disk can be \
              joined. Check first that its data directory is mounted, and that {peer} has no data."
         ));
-    } else if status.state == State::Failed && !status.serving_through_peer {
+    } else if status.state == State::Failed && status.linked && !status.serving_through_peer {
         lines.push(format!(
             "The loss of any writes that only this node's disk has. Its clients are then served from \
              the volume on {peer}. Try first to repair that disk."
