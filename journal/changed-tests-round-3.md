@@ -17,3 +17,8 @@ These are in `crates/twinvol/tests/incidents` unless another place is named. Nam
 | `status_the_page_and_the_fleet_show`; `a_second_mount_on_a_connected_pair` | The client on the node that does not hold uses `NAME.ro`. The second also demands that `nbdfuse` is refused the writable export | Rule 2 |
 | The unit test of `departures.rs` | It demanded that only a process which was alive during a write ends its hold by dying. Its successor demands that an end wakes the loop, and that no other process, pid or boot passes for it | Rule 2: a hold ends if its process is dead and it has no connection |
 | The tests of `crates/nbd` | Their server answers each opening. What the client is sent is unchanged | An opening can now wait, or be refused |
+| `half_done_at_a_pause` and the others of `late_writes.rs`; `both_sell_through_forty_flaps` | They demanded that `copies` lists nothing. They now demand that it lists no divergence copy | Rule 3: copies of writes in flight, which these tests always allowed, are now in that list |
+| `a_write_in_flight_at_an_ordinary_crash` | It demanded that `copies` lists nothing. It now demands exactly that one copy, marked `in_flight`, with the daemon running and stopped | Rule 3 |
+| `a_rollback_that_passes_for_a_crash` | The last sale had to be in a divergence copy on both nodes. It must now be in a copy on the node that had it, and in that node's audit log. The other blocks are checked in the volume, as before | Rule 3: nobody asks whether the peer restarted |
+| `a_sale_just_before_both_nodes_stop` | If the pair diverges, nothing changes. If not, the sale must be in a copy of writes in flight, with no warning, which nine more crashes must not evict | Rule 3 |
+| Those two | The memo is rolled back together with the data | Rule 1: a memo that stays finds the rollback out if it was saved after the sale, and these tests are about one that passes for a crash |

@@ -66,7 +66,7 @@ impl Stale {
         let mut client = self.clients.pop().unwrap_or_else(|| victim.client());
         record.try_write(&mut client, ALL).unwrap();
         pair.assert_level(&record);
-        assert!(victim.copies().is_empty());
+        assert!(divergence_copies(victim).is_empty());
     }
 }
 

@@ -1,6 +1,6 @@
 //! A crash and a rollback can leave the same bytes, so a write that looks unacknowledged is kept.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 use twinvol_rig::{Node, Pair, Side, wait_until};
@@ -37,6 +37,12 @@ fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
     LastSale { pair, snapshot, before, after }
 }
 
+/// Into the same files, as when a machine is rolled back. A memo that stayed might give it away.
+fn roll_back(node: &Node, snapshot: &Path) {
+    copy_dir(&snapshot.join("data"), &data_dir(node));
+    std::fs::copy(snapshot.join("memo"), node.settings.dir.join("memo")).unwrap();
+}
+
 #[test]
 fn copied_files_that_lack_only_the_last_sale_are_recognised() {
     wait_for_turn();
@@ -56,15 +62,14 @@ fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy() {
     wait_for_turn();
     let mut disk = FaultyDisk::new();
     let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
-    // Into the same files, as when a disk is rolled back.
-    copy_dir(&snapshot.join("data"), &data_dir(&pair.a));
+    roll_back(&pair.a, &snapshot);
     pair.a.start();
     before.write(&pair.a, [8]);
     pair.link().heal();
     pair.assert_level(&before);
-    for node in pair.nodes() {
-        after.assert_in(&mut open_copy(node, &copy_of(node, "b")), "the copy");
-    }
+    let copy = copy_of(&pair.b, "b");
+    after.part(7..8).assert_in(&mut open_copy(&pair.b, &copy), "the copy");
+    assert_mentions(&pair.b.run("audit", &[]).ok(), copy_id(&copy));
 }
 
 /// `a` dies with a write to `block` on its disk that `b` never gets, and `b` writes alone.
@@ -103,26 +108,31 @@ fn a_sale_just_before_both_nodes_stop_outlasts_a_rollback_and_any_number_of_cras
     pair.pause();
     pair.nodes().iter().for_each(|node| node.kill());
 
-    copy_dir(&snapshot.join("data"), &data_dir(&pair.b));
+    roll_back(&pair.b, &snapshot);
     pair.b.start();
     level.write(&pair.b, [8]);
     pair.a.start();
     // If `a` had time to record that `b` had the sale, it knows that `b` was rolled back.
-    if pair.settle() == "diverged" {
+    let is_found_out = pair.settle() == "diverged";
+    if is_found_out {
         resolve(&pair.a, "b", &[]).ok();
     }
     pair.assert_level(&level);
+    // Otherwise the sale passes for a write in flight, and its copy is on `a` only.
+    let id = copy_of(&pair.a, "a")["id"].take();
     let assert_kept = || {
-        for node in pair.nodes() {
-            sale.assert_in(&mut open_copy(node, &copy_of(node, "a")), "the copy");
-            assert_mentions(&node.run("health", &[]).stdout, "copies_held");
+        for node in &pair.nodes()[..if is_found_out { 2 } else { 1 }] {
+            let copy =
+                node.copies().into_iter().find(|copy| copy["id"] == id).expect("it is listed");
+            sale.assert_in(&mut open_copy(node, &copy), "the copy");
+            assert_eq!(node.run("health", &[]).stdout.contains("COPIES_HELD"), is_found_out);
         }
     };
     assert_kept();
 
     (20..29).for_each(|block| drop(crash_in_mid_write(&pair, &mut level, block)));
     assert_kept();
-    assert_eq!(doubt_copies(&pair.a).len(), 9, "none is evicted");
+    assert_eq!(doubt_copies(&pair.a).len(), 9 + usize::from(!is_found_out), "none is evicted");
 }
 
 #[test]
@@ -131,12 +141,12 @@ fn a_write_in_flight_at_an_ordinary_crash_goes_into_a_doubt_copy_and_raises_no_a
     let mut level = Record::written(&pair.a, 0..100);
     let in_flight = crash_in_mid_write(&pair, &mut level, 7);
     pair.a.run("health", &[]).ok();
-    assert!(pair.a.copies().is_empty());
-
     let id = copy_id(&doubt_copies(&pair.a)[0]).to_owned();
     assert_mentions(&pair.a.run("status", &[]).ok(), &id);
     assert_mentions(&pair.a.run("audit", &[]).ok(), &id);
     let export = |name: &str| {
+        let [listed] = &pair.a.copies()[..] else { panic!("there is one copy") };
+        assert_eq!((copy_id(listed), &listed["in_flight"]), (&*id, &true.into()));
         let image = pair.scratch().join(name);
         pair.a.run("export", &["--copy", &id, text(&image)]).ok();
         in_flight.landed().assert_in_image(&image);

@@ -169,7 +169,11 @@ fn both_sell_through_forty_flaps_and_end_level_with_every_sale_and_no_operator()
     pair.a.run("verify", &[]).ok();
     let image = pair.scratch().join("partition.img");
     for node in pair.nodes() {
-        assert_eq!(node.copies(), [] as [Value; 0], "somebody would have to release these");
+        assert_eq!(
+            divergence_copies(node),
+            [] as [Value; 0],
+            "somebody would have to release these"
+        );
         let volume = FuseFile::new(&[&node.uri().to_string()]);
         for (partition, sold) in PARTITIONS.iter().zip(sold) {
             copy_part(&volume.path(), partition, &image);

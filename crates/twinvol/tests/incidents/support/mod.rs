@@ -106,6 +106,12 @@ pub(crate) fn copy_id(copy: &Value) -> &str {
     copy["id"].as_str().expect("a copy has an id")
 }
 
+/// The copies that call for an operator: all but those of writes in flight.
+#[track_caller]
+pub(crate) fn divergence_copies(node: &Node) -> Vec<Value> {
+    Vec::from_iter(node.copies().into_iter().filter(|copy| copy["in_flight"] == false))
+}
+
 /// The newest copy on `node` that holds `writer`'s writes.
 #[track_caller]
 pub(crate) fn copy_of(node: &Node, writer: &str) -> Value {
