@@ -224,7 +224,7 @@ impl Node {
                     "the disk is too full to record anything; make room on it, and the node rejoins"
                 }
                 DiskHealth::TooFullToMirror => {
-                    "the disk has no room for the other node's writes, so it takes none; make room on it, \
+                    "the disk is too full for the other node's writes, so it takes none; make room on it, \
                      release a divergence copy, or see `twinvol empty`"
                 }
                 _ => "the disk is full; make room on it, or release a divergence copy",
