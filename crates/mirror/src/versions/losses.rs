@@ -107,6 +107,11 @@ impl Versions {
 
     /// At a meeting of two disks, once the peer's copies are listed here, and its stamp has been heard.
     pub(crate) fn find_losses(&mut self, peer: &PeerView, name: &str) {
+        // Two empty directories are as a rule two missing mounts. The pair refuses to start, and
+        // the loss is recorded if an operator accepts a blank volume.
+        if self.ledger.lineage.is_none() && peer.tip.is_empty() {
+            return;
+        }
         let whole_replica = peer.replica.filter(|_| peer.replica_is_whole);
         let theirs = Vec::from_iter(whole_replica.into_iter().chain([peer.tip]));
         let stamps = self.stamp().union(&self.memo.peers_stamp);
@@ -203,7 +208,8 @@ impl Versions {
 
     /// Before a stamp is set anew on this volume, without the peer: what it lacks may be lost.
     pub(super) fn give_up_on_stamp(&mut self) {
-        let blocks = Some(self.one_disk_blocks()).filter(|&blocks| blocks > 0);
+        // With no volume at all, what was on both disks has gone too, and nobody counted that.
+        let blocks = Some(self.one_disk_blocks()).filter(|&it| it > 0 && !self.tip().is_empty());
         let stamp = self.stamp();
         self.record(self.nowhere(&stamp, &[]), self.loss(&self.ledger.identity.node, blocks));
     }
