@@ -10,7 +10,7 @@ use crate::api::{
 use crate::parts::Parts;
 use crate::requests::{Origin, Read, Source, Wants};
 use crate::session::Session;
-use crate::wire::Message;
+use crate::wire::{Fitness, Message};
 
 impl Node {
     pub(super) fn command(&mut self, id: CommandId, command: Command, asker: Option<Asker>) {
@@ -209,8 +209,12 @@ impl Node {
             (&self.parts.versions, self.phase.session(), self.disk.is_out());
         let follows = session.is_some_and(Session::follows);
         let is_suspect = (versions.is_suspect() || versions.is_emptied()) && !follows && !is_out;
-        let stand_in =
-            session.filter(|it| is_out && it.peer_has_disk() && it.met().ours.wrote.is_some());
+        let stand_in = session.filter(|it| {
+            is_out
+                && it.peer_has_disk()
+                && it.met().theirs.fitness == Fitness::Current
+                && it.met().ours.wrote.is_some()
+        });
         let stand_in = stand_in.map(|session| session.met().peers_tip.clone());
         let (is_gone, was_down) =
             (!is_out && self.writes_out_of_reach().is_some(), !is_out && self.was_down());

@@ -192,12 +192,15 @@ impl Holding {
         } else if parts.hold.holds() {
             self.grant = Grant::None;
             return Some(HoldMessage::Declined);
-        } else if parts.writes.has_own_under_way() {
+        } else if parts.writes.has_own_under_way()
+            || parts.versions.stamp() != parts.versions.durable_stamp()
+        {
             return None;
         }
         self.grant = Grant::Granted;
         parts.hold.grant_to_peer(true);
-        let (stamp, layout) = ((&parts.versions.stamp()).into(), parts.hold.saved().layout.clone());
+        let (stamp, layout) =
+            ((&parts.versions.durable_stamp()).into(), parts.hold.saved().layout.clone());
         Some(HoldMessage::Granted { stamp, layout })
     }
 

@@ -114,10 +114,13 @@ impl Versions {
         !self.memo.stamp.is_empty()
     }
 
-    /// As far as that is true whatever becomes of the disk.
+    /// While the disk is out, it leaves out what rests on commits that are not durable.
     pub(crate) fn stamp(&self) -> Tip {
+        if self.saving.disk_is_out { self.durable_stamp() } else { self.bounded(&self.memo.stamp) }
+    }
+
+    pub(crate) fn durable_stamp(&self) -> Tip {
         let former = self.saving.former.iter().find(|(ticket, _)| !self.is_durable(*ticket));
-        let former = former.filter(|_| self.saving.disk_is_out);
         self.bounded(former.map_or(&self.memo.stamp, |(_, stamp)| stamp))
     }
 

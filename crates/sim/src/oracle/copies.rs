@@ -331,6 +331,8 @@ impl Oracle {
         if !merges.contains(&true) {
             next.may_have.clone_from(&winners.may_have);
         }
+        let kept = self.nodes[side.peer()].disk.volume.has.clone();
+        self.relies_only_on(side.peer(), &kept);
         self.link.has_followed[side] = true;
         self.switched(side, next, Some(copy));
     }

@@ -31,6 +31,8 @@ struct Cache {
     /// Its node has had the chance to note it. One that was open when the volume turned exclusive has
     /// not, until it writes.
     is_noted: bool,
+    /// Since when it has had no connection that was open.
+    away_since: Option<Duration>,
     /// When an operator was told that it is evicted.
     evicted_at: Option<Tick>,
 }
@@ -66,7 +68,7 @@ pub(super) struct Holds {
     pinned: Spell,
     linked: Spell,
     /// It lists a holder, or has a connection that may make one.
-    claiming: Spell,
+    pub(super) claiming: Spell,
     /// The last time at which it was, or at which news of that may have been held up.
     claimed_until: Duration,
     now: Duration,
@@ -141,12 +143,23 @@ impl Oracle {
     }
 
     fn begins_cache(&mut self, side: Side, key: String, is_noted: bool) {
-        let (served, since) = (self.served(side), self.tick);
+        let (mut served, since) = (self.served(side), self.tick);
+        // It got the hold for the peer's volume, though the link may have gone since.
+        if self.nodes[side].outdated.holds() && self.nodes[side].link.is_none() {
+            served.may_have.add(&self.nodes[side.peer()].disk.volume.may_have);
+        }
         let (watched, holds) = (&self.nodes[side], &mut self.holds[side]);
         if !holds.caches.contains_key(&key) && holds.askers[&key].0 == 0 {
             holds.askers.insert(key.clone(), (watched.disk.confirmed, served.has));
         }
-        let new = Cache { since, knows: served.may_have, holds: true, is_noted, evicted_at: None };
+        let new = Cache {
+            since,
+            knows: served.may_have,
+            holds: true,
+            is_noted,
+            away_since: None,
+            evicted_at: None,
+        };
         holds.caches.entry(key).or_insert(new).holds = true;
     }
 
@@ -392,9 +405,8 @@ impl Oracle {
         }
         let lost =
             holds.caches.iter().filter(|(key, cache)| cache.holds && !holders.contains_key(*key));
-        for (key, _) in lost {
-            let has_run_out =
-                holds.holders.get(key).copied().flatten().is_some_and(|at| sight.now >= at + grace);
+        for (key, cache) in lost {
+            let has_run_out = cache.away_since.is_some_and(|at| sight.now >= at + grace);
             let has_cause =
                 has_run_out || self.may_evict(side) || self.may_be_superseded(side, key);
             lesser!(
@@ -403,8 +415,12 @@ impl Oracle {
             );
         }
         let is_unfencing = self.is_unfencing(side);
+        let connected =
+            Vec::from_iter(holders.keys().filter(|key| self.holds[side].is_connected(key)));
         self.holds[side].caches.retain(|key, cache| {
             cache.holds = holders.contains_key(key);
+            cache.away_since =
+                (!connected.contains(&key)).then(|| cache.away_since.unwrap_or(sight.now));
             cache.holds || !is_unfencing
         });
     }

@@ -17,6 +17,8 @@ pub(super) struct Directory {
     unsaved: Option<(u64, Bytes)>,
     is_hung: bool,
     measured_at: Option<Duration>,
+    /// The last measurement showed a limit, so the node may find its disk full without filling it.
+    pub(super) showed_limit: bool,
 }
 
 impl World {
@@ -66,6 +68,7 @@ impl World {
         let measured_at = &mut machine.directory.measured_at;
         measured_at.is_none_or(|at| self.now >= at + Duration::from_secs(1)).then_some(())?;
         *measured_at = Some(self.now);
+        machine.directory.showed_limit = machine.disk.room_pages().is_some();
         let available_bytes =
             machine.disk.room_pages().map_or(1 << 60, |pages| (pages * BLOCK_BYTES) as u64);
         Some(Event::Space { available_bytes, reserve_bytes })

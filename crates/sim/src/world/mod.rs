@@ -478,6 +478,10 @@ impl World {
                 if let Notice::ReplicaGivenUp { .. } = notice {
                     self.oracle.gave_up_replica(side);
                 }
+                if notice == Notice::DiskFull && self.machines[side].directory.showed_limit {
+                    self.machines[side].full_at = Some(self.now);
+                    self.oracle.disk_filled(side);
+                }
                 self.coverage.notice(&notice);
                 self.notices.push((side, notice));
             }
