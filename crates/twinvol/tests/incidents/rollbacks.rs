@@ -83,6 +83,8 @@ fn crash_in_mid_write(pair: &Pair, level: &mut Record, block: u64) -> Record {
     let mut in_flight = Record::default();
     in_flight.send(&mut client, [block]).unwrap();
     wait_until("a has the write", || pair.a.count("disk_syncs_total") > syncs);
+    // That sync may have been the memo's, which follows a second after other work.
+    wait_for_rest(&pair.a);
     pair.a.kill();
     assert!(in_flight.receive(&mut client, 1).is_err(), "the write was acknowledged alone");
 
