@@ -63,6 +63,9 @@ pub fn judge<T>(case: impl FnOnce() -> T) -> (Option<T>, Vec<Failure>) {
 /// Outside [`judge`], as in a scripted test, nobody would look at a record, so this panics.
 #[track_caller]
 pub(crate) fn note_lesser(message: String) {
+    if std::env::var_os("TWINVOL_SIM_TRACE").is_some() {
+        println!("lesser: {message}");
+    }
     assert!(note(Grade::Lesser, &message, Some(Location::caller())), "{message}");
 }
 

@@ -157,6 +157,12 @@ pub enum Act {
     ReplicaGivenUp {
         blocks: u64,
     },
+    /// A disk has come back with the writes of that loss.
+    Found {
+        #[serde(rename = "writer")]
+        node: String,
+        blocks: Option<u64>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -212,6 +218,7 @@ impl Act {
             | Act::Release { .. }
             | Act::Expired { .. }
             | Act::GivenUp { .. }
+            | Act::Found { .. }
             | Act::ReplicaGivenUp { .. }
             | Act::Exclusive { .. }
             | Act::Evict { .. }

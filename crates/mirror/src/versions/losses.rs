@@ -1,8 +1,8 @@
 //! There is a *loss* if both disks are in, and no whole version on either has a node's stamp, or a
 //! copy that was listed. Both nodes find that from the same facts, and remember it until an operator
-//! accepts it on either.
+//! accepts it on either, or a disk comes back with those writes.
 
-use super::memo::LossId;
+use super::memo::{LossId, NotedLoss};
 use super::settling::PeerView;
 use super::state::Versions;
 use crate::api::{Act, Asker, CopyId, Loss, Notice};
@@ -25,9 +25,15 @@ fn remember(list: &mut Vec<LossId>, ids: impl IntoIterator<Item = LossId>) {
     list.drain(..list.len().saturating_sub(MAX_LOSS_IDS));
 }
 
+impl NotedLoss {
+    fn ids(&self) -> impl Iterator<Item = LossId> {
+        self.writes.stamps().map(id_of).chain(self.other)
+    }
+}
+
 impl Versions {
     pub(crate) fn losses(&self) -> impl Iterator<Item = &Loss> {
-        self.memo.losses.iter().map(|(_, loss)| loss)
+        self.memo.losses.iter().map(|it| &it.loss)
     }
 
     pub(crate) fn written_off(&self) -> &[LossId] {
@@ -60,18 +66,18 @@ impl Versions {
     }
 
     /// The writes of `stamp` that are neither here nor in `others`.
-    fn nowhere(&self, stamp: &Tip, others: &[&Tip]) -> Vec<LossId> {
+    fn nowhere(&self, stamp: &Tip, others: &[&Tip]) -> Tip {
         let is_had = |write| {
             self.whole_versions()
                 .chain(others.iter().copied())
                 .any(|it| self.history.has(it, write))
         };
-        stamp.stamps().filter(|&write| !is_had(write)).map(id_of).collect()
+        stamp.stamps().filter(|&write| !is_had(write)).collect()
     }
 
-    fn is_accounted_for(&self, id: &LossId) -> bool {
-        let recorded = self.memo.losses.iter().flat_map(|(ids, _)| ids);
-        recorded.chain(&self.memo.written_off).any(|it| it == id)
+    fn is_accounted_for(&self, id: LossId) -> bool {
+        self.memo.written_off.contains(&id)
+            || self.memo.losses.iter().flat_map(NotedLoss::ids).any(|it| it == id)
     }
 
     /// Whether `tip` lacks a write of `part` that no operator has given up.
@@ -100,8 +106,10 @@ impl Versions {
     /// What would be lost if the peer never came back.
     pub(crate) fn expected(&self) -> Option<Loss> {
         let peer = self.ledger.peer.as_deref().unwrap_or("the other node");
-        let is_missed =
-            !self.nowhere(&self.memo.peers_stamp, &[]).iter().all(|id| self.is_accounted_for(id));
+        let is_missed = !self
+            .nowhere(&self.memo.peers_stamp, &[])
+            .stamps()
+            .all(|it| self.is_accounted_for(id_of(it)));
         is_missed.then(|| self.loss(peer, Some(self.peers_blocks())))
     }
 
@@ -117,28 +125,36 @@ impl Versions {
         let stamps = self.stamp().union(&self.memo.peers_stamp);
         let gone = self.nowhere(&stamps, &theirs);
         // Writes that were given up, and have come back, can be lost anew.
-        let is_back =
-            |id: &LossId| stamps.stamps().any(|it| id_of(it) == *id) && !gone.contains(id);
+        let is_back = |id: &LossId| {
+            stamps.stamps().any(|it| id_of(it) == *id && gone.count_of(it.generation) == 0)
+        };
         self.memo.written_off.retain(|id| !is_back(id));
+        let found = self
+            .memo
+            .losses
+            .iter()
+            .filter(|it| it.other.is_none() && self.nowhere(&it.writes, &theirs).is_empty());
+        let found = Vec::from_iter(found.map(|it| it.writes.clone()));
+        self.withdraw_losses(|it| it.other.is_none() && found.contains(&it.writes));
 
         let own_blocks =
             self.one_disk_blocks() * u64::from(!self.nowhere(&self.stamp(), &theirs).is_empty());
         let is_peers_gone = !self.nowhere(&self.memo.peers_stamp, &theirs).is_empty();
         let loss = match (own_blocks, is_peers_gone) {
-            (0, true) => self.loss(name, Some(self.peers_blocks())),
+            (0, true) => self.loss(name, (self.memo.peers_blocks > 0).then(|| self.peers_blocks())),
             (0, false) => self.loss(&self.ledger.identity.node, None),
             (blocks, _) => {
                 let peers = if is_peers_gone { self.memo.peers_blocks } else { 0 };
                 self.loss(&self.ledger.identity.node, Some(blocks.saturating_add(peers)))
             }
         };
-        self.record(gone, loss);
+        self.record(gone, None, loss);
 
         let unlisted = self.memo.copies.extract_if(.., |it| self.catalogue.get(it.id).is_none());
         for copy in Vec::from_iter(unlisted) {
-            if copy.tip.is_none_or(|tip| !self.nowhere(&tip, &theirs).is_empty()) {
-                self.record(vec![copy.id.0.into()], self.loss(&copy.node, Some(copy.blocks)));
-            }
+            let other = copy.tip.is_none().then_some(copy.id.0.into());
+            let gone = self.nowhere(&copy.tip.unwrap_or_default(), &theirs);
+            self.record(gone, other, self.loss(&copy.node, Some(copy.blocks)));
         }
         (self.memo.peers_stamp, self.memo.peers_blocks) =
             (peer.stamp.clone(), peer.one_disk_blocks);
@@ -149,8 +165,8 @@ impl Versions {
     /// The peer's whole machine is new. If this node `was_down`, it cannot know what went with the old one.
     pub(crate) fn meet_new_machine(&mut self, node: &str, disk_id: u64, was_down: bool) {
         if was_down && self.memo.losses.is_empty() {
-            self.record(vec![disk_id], self.loss(node, None));
-        } else if !self.is_accounted_for(&disk_id) {
+            self.record(Tip::default(), Some(disk_id), self.loss(node, None));
+        } else if !self.is_accounted_for(disk_id) {
             remember(&mut self.memo.written_off, [disk_id]);
             self.save_memo();
         }
@@ -159,25 +175,43 @@ impl Versions {
     /// No disk has all of this copy any more.
     pub(super) fn record_lost_copy(&mut self, id: CopyId) {
         if let Some(listing) = self.catalogue.get(id).map(|copy| &copy.listing) {
-            self.record(vec![id.0.into()], self.loss(&listing.node, Some(listing.changed_blocks)));
+            self.record(
+                Tip::default(),
+                Some(id.0.into()),
+                self.loss(&listing.node, Some(listing.changed_blocks)),
+            );
         }
     }
 
-    fn record(&mut self, ids: Vec<LossId>, loss: Loss) {
-        if ids.iter().all(|id| self.is_accounted_for(id)) {
+    /// A disk has come back with all of this copy.
+    pub(super) fn record_found_copy(&mut self, id: CopyId) {
+        self.withdraw_losses(|it| it.other == Some(id.0.into()) && it.writes.is_empty());
+    }
+
+    fn record(&mut self, writes: Tip, other: Option<LossId>, loss: Loss) {
+        let new = NotedLoss { writes: self.bounded(&writes), other, loss };
+        if new.ids().all(|id| self.is_accounted_for(id)) {
             return;
         }
-        self.audit(Act::Loss { node: loss.node.clone(), blocks: loss.blocks });
-        self.notices.push(Notice::WritesLost { node: loss.node.clone(), blocks: loss.blocks });
-        let losses = &mut self.memo.losses;
-        match losses.get_mut(MAX_LOSSES - 1) {
-            Some((last_ids, last)) => {
-                remember(last_ids, ids);
-                last.blocks = last.blocks.zip(loss.blocks).map(|(a, b)| a.saturating_add(b));
+        let Loss { node, blocks, .. } = new.loss.clone();
+        self.audit(Act::Loss { node: node.clone(), blocks });
+        self.notices.push(Notice::WritesLost { node, blocks });
+        match self.memo.losses.get_mut(MAX_LOSSES - 1) {
+            // It stands for several from now on, so only an operator ends it.
+            Some(last) => {
+                (last.writes, last.other) = (new.writes, new.other.or(Some(0)));
+                last.loss.blocks = last.loss.blocks.zip(blocks).map(|(a, b)| a.saturating_add(b));
             }
-            None => losses.push((ids, loss)),
+            None => self.memo.losses.push(new),
         }
         self.save_memo();
+    }
+
+    fn withdraw_losses(&mut self, is_found: impl Fn(&NotedLoss) -> bool) {
+        for found in Vec::from_iter(self.memo.losses.extract_if(.., |it| is_found(it))) {
+            self.audit(Act::Found { node: found.loss.node, blocks: found.loss.blocks });
+            self.save_memo();
+        }
     }
 
     /// The writes of this version will not be missed.
@@ -191,7 +225,7 @@ impl Versions {
     /// The peer is taken never to come back.
     pub(crate) fn give_up_on_peer(&mut self) {
         if let Some(loss) = self.expected() {
-            self.record(self.nowhere(&self.memo.peers_stamp, &[]), loss);
+            self.record(self.nowhere(&self.memo.peers_stamp, &[]), None, loss);
         }
     }
 
@@ -199,10 +233,7 @@ impl Versions {
     pub(crate) fn give_up_on_disk(&mut self, peers_tip: &Tip) {
         let gone = self.history.lacking(peers_tip, &self.stamp().union(self.tip()));
         let blocks = Some(self.one_disk_blocks()).filter(|&blocks| blocks > 0);
-        self.record(
-            gone.stamps().map(id_of).collect(),
-            self.loss(&self.ledger.identity.node, blocks),
-        );
+        self.record(gone, None, self.loss(&self.ledger.identity.node, blocks));
         self.restamp(peers_tip.clone());
     }
 
@@ -211,7 +242,7 @@ impl Versions {
         // With no volume at all, what was on both disks has gone too, and nobody counted that.
         let blocks = Some(self.one_disk_blocks()).filter(|&it| it > 0 && !self.tip().is_empty());
         let stamp = self.stamp();
-        self.record(self.nowhere(&stamp, &[]), self.loss(&self.ledger.identity.node, blocks));
+        self.record(self.nowhere(&stamp, &[]), None, self.loss(&self.ledger.identity.node, blocks));
     }
 
     /// An operator accepts every loss so far.
@@ -226,13 +257,13 @@ impl Versions {
             self.save_memo();
         }
         let written_off = self.memo.written_off.clone();
-        self.accept_where(None, |about| about.iter().all(|id| written_off.contains(id)));
+        self.accept_where(None, |about| about.ids().all(|id| written_off.contains(&id)));
     }
 
-    fn accept_where(&mut self, asker: Option<Asker>, is_meant: impl Fn(&[LossId]) -> bool) {
-        let accepted = Vec::from_iter(self.memo.losses.extract_if(.., |(ids, _)| is_meant(ids)));
-        for (ids, Loss { node, blocks, .. }) in accepted {
-            remember(&mut self.memo.written_off, ids);
+    fn accept_where(&mut self, asker: Option<Asker>, is_meant: impl Fn(&NotedLoss) -> bool) {
+        for accepted in Vec::from_iter(self.memo.losses.extract_if(.., |it| is_meant(it))) {
+            remember(&mut self.memo.written_off, accepted.ids());
+            let Loss { node, blocks, .. } = accepted.loss;
             self.audit(Act::AcceptLoss { asker: asker.clone(), node, blocks });
             self.save_memo();
         }

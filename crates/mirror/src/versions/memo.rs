@@ -33,6 +33,8 @@ const MAX_HEADROOM_BLOCKS: u64 = 1 << 15;
 pub(super) struct Memo {
     pub(super) number: u64,
     pub(super) stamp: Tip,
+    /// While the disk is out: the stamp instead, if its last commits turn out to be there.
+    unsure_stamp: Option<Tip>,
     /// At most so many blocks of the volume are on this disk only.
     pub(super) one_disk_blocks: u64,
     /// What the volume lacks of the peer's stamp. It serves only to find losses.
@@ -41,8 +43,8 @@ pub(super) struct Memo {
     pub(super) copies: Vec<NotedCopy>,
     /// The latest, so that no backup brings them back.
     pub(super) released: Vec<CopyId>,
-    /// Those that no operator has accepted yet, each with what it is about.
-    pub(super) losses: Vec<(Vec<LossId>, Loss)>,
+    /// Those that no operator has accepted yet.
+    pub(super) losses: Vec<NotedLoss>,
     /// What an operator has lately given up, by `accept` or `release`.
     pub(super) written_off: Vec<LossId>,
     /// The hold keeps what it likes here.
@@ -62,6 +64,14 @@ pub(super) struct NotedCopy {
     /// The commit that lists it.
     #[serde(skip)]
     pub(super) listed: Ticket,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct NotedLoss {
+    pub(super) writes: Tip,
+    /// A copy or a disk whose writes no tip can name.
+    pub(super) other: Option<LossId>,
+    pub(super) loss: Loss,
 }
 
 /// The memo's way to both disks.
@@ -99,7 +109,12 @@ impl Memo {
     }
 
     fn is_sound(&self) -> bool {
-        let copies = self.copies.iter().flat_map(|copy| &copy.tip);
+        let copies = self
+            .copies
+            .iter()
+            .flat_map(|copy| &copy.tip)
+            .chain(&self.unsure_stamp)
+            .chain(self.losses.iter().map(|it| &it.writes));
         self.number < 1 << 62 && copies.chain([&self.stamp, &self.peers_stamp]).all(Tip::is_sound)
     }
 }
@@ -167,6 +182,10 @@ impl Versions {
 
     /// A store has been opened. It may show writes that the memo had yet to hear of.
     pub(super) fn recover_stamp(&mut self) {
+        let unsure = self.memo.unsure_stamp.take();
+        if let Some(stamp) = unsure.filter(|it| self.history.contains(self.tip(), it)) {
+            self.memo.stamp = stamp;
+        }
         self.check_stamp();
         if !self.lacks_stamp {
             let is_lone =
@@ -183,10 +202,7 @@ impl Versions {
         let number = self.memo.number.max(old.memo.number);
         self.memo = Memo { number, ..old.memo_without_disk() };
         self.memo.copies.iter_mut().for_each(|copy| copy.listed = Ticket::default());
-        // The commit that had not been seen to end may be on this very disk.
-        if self.history.contains(self.tip(), &old.memo.stamp) {
-            self.memo.stamp = old.memo.stamp.clone();
-        }
+
         let Saving { handed, saved, counted, .. } = std::mem::take(&mut old.saving);
         self.saving = Saving { handed, saved, counted, ..Saving::default() };
         self.notices.retain(|notice| *notice != Notice::Outdated);
@@ -196,7 +212,8 @@ impl Versions {
     }
 
     fn memo_without_disk(&self) -> Memo {
-        let mut memo = Memo { stamp: self.stamp(), ..self.memo.clone() };
+        let (stamp, unsure_stamp) = (self.durable_stamp(), Some(self.bounded(&self.memo.stamp)));
+        let mut memo = Memo { stamp, unsure_stamp, ..self.memo.clone() };
         memo.copies.retain(|copy| self.is_durable(copy.listed));
         memo
     }
@@ -328,7 +345,9 @@ impl Versions {
     }
 
     fn number_memo(&mut self) {
-        self.memo.number += 1;
+        // Counting alone would let an old disk outrank the memo of a machine that was set up after it.
+        let now = u64::try_from(self.unix_time().as_millis()).unwrap_or(0);
+        self.memo.number = now.max(self.memo.number + 1);
         self.memo.stamp = self.bounded(&self.memo.stamp);
         self.memo.peers_stamp = self.bounded(&self.memo.peers_stamp);
         self.saving.is_stale = false;

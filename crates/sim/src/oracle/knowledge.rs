@@ -144,7 +144,14 @@ impl Oracle {
         if let Some(found) = known.loss_found.take_if(|_| !has_loss) {
             let accepted = self.accepted_at[side.peer()];
             let may_be_accepted = accepted > found || (accepted > 0 && self.replaced_at > accepted);
-            assert!(may_be_accepted, "{side} forgets a loss that nobody has accepted");
+            // The audit then finds out whether that disk really has what was lost.
+            let may_be_back = self.replaced_at > found
+                || self.may_have_forgotten()
+                || self.nodes.iter().any(|it| it.is_troubled_since(found));
+            assert!(
+                may_be_accepted || may_be_back,
+                "{side} forgets a loss that nobody has accepted"
+            );
         }
         (self.nodes[side].disk.known, self.nodes[side].reports_loss) = (known, has_loss);
     }

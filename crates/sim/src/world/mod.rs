@@ -140,7 +140,12 @@ struct Machine {
 
 impl Machine {
     fn config(&self, common: &Config) -> Config {
-        Config { home: Some(self.home), boot: self.boots.to_string(), ..common.clone() }
+        Config {
+            home: Some(self.home),
+            boot: self.boots.to_string(),
+            unix_time_at_zero: common.unix_time_at_zero + self.started,
+            ..common.clone()
+        }
     }
 
     fn disk_is_sound(&self) -> bool {
