@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Act, Command, Export, Notice, RequestError, State};
+use twinvol_mirror::{Act, Command, Export, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{
-    acts, audited, copies, doubt_copies, filled_pair, filled_with, is_kept, millis, noticed,
+    acts, audited, copies, doubt_copies, filled_pair, filled_with, is_kept, millis,
     only_copy,
 };
 
@@ -206,36 +206,20 @@ fn no_number_of_crashes_evicts_a_doubt_copy() {
 }
 
 #[test]
-fn a_doubt_copy_expires_at_its_age_and_on_the_record() {
-    let mut setup = audited(10);
-    setup.config.doubt_copy_lifetime = millis(200_000);
-    let mut pair = filled_with(setup);
-    let write = make_a_doubt_copy(&mut pair, 1);
-    let [copy] = doubt_copies(&pair, A)[..] else { panic!("no doubt copy") };
-    pair.run_for(millis(195_000));
-    assert_eq!(pair.read_copy(A, copy, 1), write);
-
-    pair.run_for(millis(10_000));
-    assert!(noticed(&mut pair, |n| *n == Notice::DoubtCopyExpired { id: copy.to_string() }));
-    pair.power_cycle(A);
-    assert_eq!(pair.try_read(A, Export::Copy(copy), 1), Err(RequestError::NoSuchExport));
-    let expiries = acts(&pair, A).into_iter().filter(|act| matches!(act, Act::Expired { .. }));
-    assert_eq!(Vec::from_iter(expiries), [Act::Expired { copy: copy.to_string(), copy_blocks: 1 }]);
-    pair.heal_and_settle();
-    pair.check_no_leaks();
-}
-
-#[test]
-fn an_ordinary_copy_never_expires() {
-    let mut setup = Setup::new(11, Layout::dense(32));
-    setup.config.doubt_copy_lifetime = millis(10_000);
-    let mut pair = filled_with(setup);
-    let write = crash_with_a_write_only_on_the_peer(&mut pair, A, 1);
+fn a_doubt_copy_never_expires_whichever_node_crashed() {
+    let mut pair = filled_pair(10);
+    let here = make_a_doubt_copy(&mut pair, 1);
+    let there = crash_with_a_write_only_on_the_peer(&mut pair, A, 3);
     pair.write(A, 2);
     pair.heal_and_settle();
-    pair.run_for(millis(200_000));
-    let copy = only_copy(&pair, B).id;
-    assert_eq!(pair.read_copy(B, copy, 1), write);
+    pair.run_for(millis(205_000));
+    Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+    pair.heal_and_settle();
+    for (side, block, write) in [(A, 1, here), (B, 3, there)] {
+        let [copy] = doubt_copies(&pair, side)[..] else { panic!("no doubt copy") };
+        assert_eq!(pair.read_copy(side, copy, block), write);
+    }
+    pair.check_no_leaks();
 }
 
 #[test]

@@ -68,8 +68,10 @@ impl Depot {
     /// Both nodes start, and give up looking for each other.
     fn start(mut disks: [MemoryDisk; 2], seed: u64) -> Depot {
         let config = Config { store: Tuning::tiny(), ..Config::default() };
-        let open =
-            |side: Side| Node::open(&mut disks[side], config.clone(), 2 * seed + side as u64);
+        let open = |side: Side| {
+            let mut rng = fastrand::Rng::with_seed(2 * seed + side as u64);
+            Node::open(&mut disks[side], config.clone(), None, Box::new(move || rng.u64(..)))
+        };
         let nodes = Side::BOTH.map(open).map(Result::unwrap);
         let (now, link, reply, verdicts) = Default::default();
         let mut depot = Depot { disks, nodes, now, link, reply, verdicts };
@@ -108,6 +110,7 @@ impl Depot {
                         Some(bytes) => (side.peer(), Event::Message { link: id, bytes }),
                         None => continue,
                     },
+                    Effect::SaveMemo { number, .. } => (side, Event::MemoSaved(number)),
                     Effect::Reply { result, .. } => {
                         self.reply = Some(result.unwrap());
                         continue;
