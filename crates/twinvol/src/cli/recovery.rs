@@ -22,6 +22,11 @@ pub(super) fn promote(
 ) -> Result<()> {
     let Report { status, copies, .. } = Connection::require(directory)?.report()?;
     let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+    ensure!(
+        !copy.in_flight,
+        "{id} holds only the blocks of writes in flight, so it cannot become the volume; read them at {}",
+        copy.uri
+    );
     ensure!(force || !copy.partial, Refusal::CopyIsPartial);
     let mut lines = vec![
         format!("The volume on {} becomes copy {id}.", status.node),
@@ -84,6 +89,11 @@ fn to_accept(report: &Report) -> Vec<String> {
         lines.push(format!(
             "The loss of the whole volume: this node starts a blank one, to which no old disk can be \
              joined. Check first that its data directory is mounted, and that {peer} has no data."
+        ));
+    } else if status.state == State::Failed && status.linked && !status.serving_through_peer {
+        lines.push(format!(
+            "The loss of any writes that only this node's disk has. Its clients are then served from \
+             the volume on {peer}. Try first to repair that disk."
         ));
     } else if status.outdated || has_just_started || report.has(WAS_DOWN) {
         lines.push(format!("The volume is used as it is, although {}.", status.freshness_reason));
