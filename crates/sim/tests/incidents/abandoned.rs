@@ -184,3 +184,28 @@ fn a_write_from_a_dead_node_does_not_land_after_a_meeting_that_a_short_cut_held_
         assert_eq!(pair.read(side, 2), sale, "after {steps} steps");
     }
 }
+
+/// "A write never lands on top of a newer one." Both write part of one block, so each must read the
+/// rest first. If the two reads end in one turn, the later to end goes first.
+#[test]
+fn an_abandoned_write_of_part_of_a_block_does_not_land_on_a_newer_one() {
+    for seed in 0..20 {
+        let mut pair =
+            filled_with(Setup { burst: millis(2), ..Setup::new(seed, Layout::dense(4)) });
+        let cell = pair.layout().block(1).start;
+        pair.cut_link();
+        pair.start_write(B, cell..cell + 1);
+        pair.run_for(millis(20));
+        pair.close_connection(B);
+        pair.run_for(millis(20));
+
+        pair.hang_disk(A, true);
+        let request = pair.start_write(A, cell..cell + 1);
+        pair.heal_link();
+        pair.run_for(millis(300));
+        pair.hang_disk(A, false);
+        let sale = pair.wait_for(request).unwrap()[0];
+        pair.run_for(millis(100));
+        assert_eq!(pair.read(A, 1), sale);
+    }
+}

@@ -5,7 +5,10 @@ use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Backup, Pair, WriteId};
 
 use crate::in_flight::crash_with_a_write_only_on_the_peer;
-use crate::{copies, filled_pair, is_kept, millis, missing_blocks, only_copy, trim, until_notice};
+use crate::{
+    copies, diverged_pair, filled_pair, is_kept, is_set_aside, millis, missing_blocks, only_copy,
+    trim, until_notice,
+};
 
 /// A backup of `side`, and then a sale of block 1 through it, which the peer never hears confirmed.
 fn last_sale_before_a_cut(seed: u64, side: Side) -> (Pair, Backup, WriteId) {
@@ -105,7 +108,7 @@ fn a_crash_after_a_restore_is_only_a_crash_however_soon_it_comes() {
 }
 
 /// `side` has been rolled back, and now writes alone. The pair must need no operator, and each sale
-/// must be where an auditor looks, on both nodes, and stay there.
+/// must be where an auditor looks, and stay there.
 #[track_caller]
 fn write_alone_and_find(mut pair: Pair, side: Side, sales: &[(u32, WriteId)]) {
     pair.limit_resync(None);
@@ -113,12 +116,15 @@ fn write_alone_and_find(mut pair: Pair, side: Side, sales: &[(u32, WriteId)]) {
     pair.heal_and_settle();
     assert_eq!(pair.read(side.peer(), 2), lone);
     (0..200).for_each(|round| _ = pair.write(side, round % 4));
-    for side in Side::BOTH {
-        pair.power_cycle(side);
-        for &(block, sale) in sales {
-            assert!(is_kept(&mut pair, side, block, sale), "{side} has lost block {block}");
-        }
-    }
+    Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+    sales.iter().for_each(|&(block, sale)| assert_survives(&mut pair, side.peer(), block, sale));
+}
+
+/// A sale that passed for a write in flight stays on the node that had it. Any other is on both.
+#[track_caller]
+pub(crate) fn assert_survives(pair: &mut Pair, holder: Side, block: u32, sale: WriteId) {
+    let is_on_both = Side::BOTH.into_iter().all(|side| is_kept(pair, side, block, sale));
+    assert!(is_on_both || is_set_aside(pair, holder, block, sale), "block {block} is lost");
 }
 
 #[test]
@@ -156,7 +162,7 @@ fn a_partial_write_before_the_switch_does_not_take_that_sale_from_its_copy() {
         pair.wait_for(middle).unwrap();
         pair.limit_resync(None);
         pair.settle();
-        assert!(Side::BOTH.into_iter().all(|side| is_kept(&mut pair, side, 1, sale)));
+        assert_survives(&mut pair, side.peer(), 1, sale);
     }
 }
 
@@ -382,4 +388,55 @@ fn unless_an_operator_accepts_it_and_then_its_writes_are_a_divergence() {
     pair.heal_until(State::Diverged);
     assert_eq!((pair.read(A, 1), pair.read(B, 2)), (newer, lone));
     pair.settle();
+}
+
+/// It goes on in the generation that it was in, and so uses the numbers of its first life again.
+#[test]
+fn a_machine_that_is_restored_with_its_memory_keeps_the_sales_that_it_then_makes() {
+    for (side, count) in Side::BOTH.into_iter().flat_map(|side| [1, 3, 5].map(|n| (side, n))) {
+        let mut pair = filled_pair(5);
+        pair.separate();
+        pair.kill(side);
+        let snapshot = pair.back_up(side);
+        let live = |pair: &mut Pair, blocks: std::ops::Range<u32>| {
+            pair.start_in_generation(side, 7);
+            let sales = Vec::from_iter(blocks.map(|block| (block, pair.write(side, block))));
+            (pair.status(side).history.pop().unwrap().id, sales)
+        };
+        let (generation, first) = live(&mut pair, 1..4);
+        pair.heal_until(State::Connected);
+        pair.separate();
+        pair.restore(&snapshot);
+        let (reused, second) = live(&mut pair, 9..9 + count);
+        assert_eq!(reused, generation);
+
+        pair.heal_until(State::Diverged);
+        pair.resolve(side.peer(), false).unwrap();
+        pair.heal_and_settle();
+        for (block, sale) in first.into_iter().chain(second) {
+            assert!(Side::BOTH.into_iter().all(|side| is_kept(&mut pair, side, block, sale)));
+        }
+    }
+}
+
+#[test]
+fn a_backup_does_not_bring_back_a_released_copy() {
+    for (side, memo_goes_too) in [(A, false), (A, true), (B, false), (B, true)] {
+        let mut pair = diverged_pair(17);
+        let copy = pair.resolve(A, false).unwrap().unwrap();
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(1500));
+        let backup = pair.back_up(side);
+        pair.command(A, Command::Release(copy)).unwrap();
+        let sale = pair.write(A, 9);
+        pair.run_for(millis(1500));
+        pair.power_cycle(side.peer());
+        pair.set_memo_goes_too(memo_goes_too);
+        pair.restore(&backup);
+        pair.heal_and_settle();
+        for side in Side::BOTH {
+            assert_eq!((copies(&pair, side), pair.status(side).problems), (vec![], vec![]));
+            assert_eq!(pair.read(side, 9), sale);
+        }
+    }
 }

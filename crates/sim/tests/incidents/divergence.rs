@@ -407,3 +407,74 @@ fn a_merge_after_a_crash_in_a_resync_keeps_every_sale() {
         );
     }
 }
+
+/// The loser has switched to the merge, and the winner has yet to.
+#[test]
+fn a_damaged_block_is_not_read_from_a_winner_that_has_yet_to_merge() {
+    for seed in 0..20 {
+        let mut pair = filled_pair(seed);
+        pair.split_writing(A, &[1], &[2]);
+        pair.run_for(millis(500));
+        assert!(pair.damage_block(A, 1, true));
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.set_disk_latency(A, millis(5));
+        for step in 0..600 {
+            if step == 200 {
+                pair.start_command(A, Command::Resolve(wins(B, true)));
+            }
+            let cells = pair.layout().block(1);
+            pair.start_read(A, Export::Volume, cells);
+            pair.run_for(std::time::Duration::from_micros(100));
+        }
+    }
+}
+
+#[test]
+fn a_resolve_that_waits_can_be_withdrawn_on_either_node() {
+    for case in 0..8 {
+        let [asked, winner, withdrawer] = [0, 1, 2].map(|bit| Side::BOTH[case >> bit & 1]);
+        let mut pair = filled_pair(21);
+        pair.split_writing(A, &[1, 2], &[2, 3]);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Diverged);
+        let before = Side::BOTH.map(|side| volume(&mut pair, side));
+        let resolve = pair.start_command(asked, Command::Resolve(wins(winner, false)));
+        pair.run_for(millis(500));
+        assert!(pair.take_answer(resolve).is_none());
+        pair.command(withdrawer, Command::Withdraw).unwrap();
+
+        pair.limit_resync(None);
+        pair.run_for(millis(3000));
+        assert_eq!(pair.take_answer(resolve).unwrap().unwrap_err(), Refusal::Withdrawn);
+        assert!(pair.both_are(State::Diverged));
+        assert_eq!(Side::BOTH.map(|side| volume(&mut pair, side)), before);
+        pair.resolve(winner.peer(), false).unwrap();
+        pair.heal_and_settle();
+        assert_eq!(volume(&mut pair, winner), before[winner.peer()]);
+    }
+}
+
+#[test]
+fn a_withdrawal_at_any_step_says_truly_whether_it_came_in_time() {
+    for case in 0..8 {
+        let [asked, winner, withdrawer] = [0, 1, 2].map(|bit| Side::BOTH[case >> bit & 1]);
+        let mut outcomes = std::collections::BTreeSet::new();
+        for steps in 0..60 {
+            let mut pair = diverged_pair(22);
+            let resolve = pair.start_command(asked, Command::Resolve(wins(winner, false)));
+            (0..steps).for_each(|_| _ = pair.step(millis(60_000)));
+            let withdrawal = pair.command(withdrawer, Command::Withdraw).map(|_| ());
+            pair.run_for(millis(500));
+            let answer = pair.take_answer(resolve).unwrap().map(|_| ());
+            assert_eq!(pair.both_are(State::Diverged), answer.is_err());
+            match (&withdrawal, &answer) {
+                (Ok(()), Err(Refusal::Withdrawn)) | (Err(Refusal::NotDiverged), Ok(())) => {}
+                // The other node had yet to hear of the `resolve`.
+                (Ok(()), Ok(())) if withdrawer != asked && outcomes.is_empty() => continue,
+                _ => panic!("case {case}, step {steps}: {withdrawal:?}, but {answer:?}"),
+            }
+            outcomes.insert(answer.is_ok());
+        }
+        assert_eq!(outcomes.len(), 2, "case {case}: {outcomes:?}");
+    }
+}

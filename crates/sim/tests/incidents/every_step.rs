@@ -12,8 +12,8 @@ use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{
-    Image, copies, filled_with, heal_until_both_versions_are_whole, heals_into_divergence, image,
-    millis, only_copy, volume, wins,
+    Image, copies, doubt_copies, filled_with, heal_until_both_versions_are_whole,
+    heals_into_divergence, image, millis, only_copy, volume, wins,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -253,9 +253,8 @@ fn the_filling_of_a_new_disk_with_the_volume_and_a_copy() {
     }
 }
 
-/// The switch sets aside a write that seemed to be in flight, so the copy must cross the link.
 #[test]
-fn the_replication_of_a_copy_that_a_switch_made() {
+fn a_switch_that_sets_a_write_in_flight_aside() {
     for side in Side::BOTH {
         let scene = || {
             let mut pair = filled_with(Setup::new(5, Layout::dense(6)));
@@ -265,19 +264,19 @@ fn the_replication_of_a_copy_that_a_switch_made() {
             pair.heal_until_dialled();
             (pair, before)
         };
-        let holders = at_every_step(scene, is_level, |pair, before| {
-            let holders = [side.peer(), side].map(|side| !set_aside(pair, side).is_empty());
-            let switched = volume(pair, side.peer()) == before[side];
-            assert_eq!(switched, holders[0]);
+        let switched = at_every_step(scene, is_level, |pair, before| {
+            let switched = !doubt_copies(pair, side.peer()).is_empty();
+            assert_eq!(
+                volume(pair, side.peer()),
+                before[if switched { side } else { side.peer() }]
+            );
             pair.heal_and_settle();
             pair.separate();
-            for holder in Side::BOTH {
-                let copy = Export::Copy(only_copy(pair, holder).id);
-                assert_eq!(volume(pair, holder), before[side]);
-                assert_eq!(image(pair, holder, copy), before[side.peer()]);
-            }
-            holders
+            assert!(Side::BOTH.into_iter().all(|holder| volume(pair, holder) == before[side]));
+            let [copy] = doubt_copies(pair, side.peer())[..] else { panic!("no doubt copy") };
+            assert_eq!(pair.read_copy(side.peer(), copy, 1), before[side.peer()][1]);
+            switched
         });
-        assert_eq!(holders, [[false, false], [true, false], [true, true]]);
+        assert_eq!(switched, [false, true]);
     }
 }

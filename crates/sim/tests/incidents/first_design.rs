@@ -4,6 +4,7 @@ use twinvol_mirror::{Export, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Backup, Layout, Pair, Setup, World};
 
+use crate::backups::assert_survives;
 use crate::in_flight::{crash_with_a_write_only_here, crash_with_a_write_only_on_the_peer};
 use crate::{
     Image, copies, diverged_pair, filled_pair, filled_with, heals_into_divergence, image, is_kept,
@@ -102,7 +103,7 @@ fn f3_a_sale_that_a_rollback_hides_is_never_dropped_quietly_however_many_crashes
             pair.resolve(B, false).unwrap();
         }
         pair.heal_and_settle();
-        let copy = only_copy(&pair, A).id;
+        assert_survives(&mut pair, A, 1, sale);
 
         for block in 8..24 {
             let crash = [crash_with_a_write_only_here, crash_with_a_write_only_on_the_peer];
@@ -111,7 +112,7 @@ fn f3_a_sale_that_a_rollback_hides_is_never_dropped_quietly_however_many_crashes
             pair.heal_and_settle();
         }
         pair.separate();
-        assert_eq!(Side::BOTH.map(|side| pair.read_copy(side, copy, 1)), [sale; 2]);
+        assert_survives(&mut pair, A, 1, sale);
     }
 }
 

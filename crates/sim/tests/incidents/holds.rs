@@ -3,21 +3,22 @@
 use std::time::Duration;
 
 use twinvol_mirror::RequestError::{Fenced, Held};
-use twinvol_mirror::{Access, Command, LosersClients, Notice, Refusal, Resolution, State, Whose};
+use twinvol_mirror::{Command, LosersClients, Notice, Problem, Refusal, Resolution, State, Whose};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, World};
 
-use crate::{heal_until_both_versions_are_whole, is_switch, millis, until_notice, wins};
-
-fn exclusive(seed: u64) -> Setup {
-    let mut setup = Setup::new(seed, Layout::dense(32));
-    setup.config.access = Access::Exclusive;
-    setup
-}
+use crate::{
+    exclusive, exclusive_and_remote, has_problem, heal_until_both_versions_are_whole, is_switch,
+    millis, until_notice, wins,
+};
 
 /// A client of `side` has written block 1, and is still there.
 fn held_by(seed: u64, side: Side) -> Pair {
-    let mut pair = Pair::level_with(exclusive(seed));
+    held_with(exclusive(seed), side)
+}
+
+fn held_with(setup: Setup, side: Side) -> Pair {
+    let mut pair = Pair::level_with(setup);
     pair.write(side, 1);
     pair.run_for(millis(500));
     pair
@@ -42,9 +43,9 @@ fn the_hold_passes_as_soon_as_the_news_of_a_clean_leave_arrives() {
 }
 
 #[test]
-fn a_hold_outlasts_a_power_loss_and_then_its_client_by_the_grace_period() {
+fn a_remote_hold_outlasts_a_power_loss_and_then_its_client_by_the_grace_period() {
     for side in Side::BOTH {
-        let mut pair = held_by(2, side);
+        let mut pair = held_with(exclusive_and_remote(2), side);
         pair.power_cycle(side);
         pair.run_for(Duration::from_secs(29));
         assert_eq!(pair.try_write(side.peer(), 2), Err(Held));
@@ -57,9 +58,36 @@ fn a_hold_outlasts_a_power_loss_and_then_its_client_by_the_grace_period() {
 }
 
 #[test]
+fn a_local_hold_or_fence_outlasts_its_node_but_not_its_process_or_the_boot() {
+    let ends: [fn(&mut Pair, Side); 2] = [|pair, side| pair.end_process(side), Pair::power_cycle];
+    for (side, end) in Side::BOTH.into_iter().flat_map(|side| ends.map(|end| (side, end))) {
+        let mut pair = held_by(2, side);
+        let restart = |pair: &mut Pair| {
+            pair.kill(side);
+            pair.start(side);
+            pair.heal_until(State::Connected);
+        };
+        restart(&mut pair);
+        assert_eq!(pair.try_write(side.peer(), 2), Err(Held));
+        end(&mut pair, side);
+        pair.heal_until(State::Connected);
+        pair.write(side.peer(), 2);
+        pair.leave(side.peer());
+
+        pair.write(side, 3);
+        pair.command(side.peer(), Command::Evict(Whose::Peers)).unwrap();
+        restart(&mut pair);
+        assert_eq!(pair.try_write(side, 4), Err(Fenced));
+        end(&mut pair, side);
+        pair.write(side, 4);
+        assert!(pair.status(side).fenced.is_empty());
+    }
+}
+
+#[test]
 fn an_evicted_client_may_reconnect_but_never_writes_until_it_is_unfenced() {
     for side in Side::BOTH {
-        let mut pair = held_by(3, side);
+        let mut pair = held_with(exclusive_and_remote(3), side);
         pair.command(side.peer(), Command::Evict(Whose::Peers)).unwrap();
         pair.power_cycle(side);
         pair.separate();
@@ -185,7 +213,7 @@ fn a_first_write_in_the_middle_of_a_meeting_does_not_make_a_second_holder() {
 /// The winner then follows the loser, whose last write used to pass for the winner's own.
 #[test]
 fn a_merge_that_is_cut_short_does_not_reach_the_winners_holder_either() {
-    for winner in Side::BOTH {
+    for (winner, is_killed) in [(A, false), (A, true), (B, false), (B, true)] {
         let mut pair = Pair::level_with(exclusive(8));
         pair.split_writing(A, &[1], &[2]);
         heal_until_both_versions_are_whole(&mut pair);
@@ -193,12 +221,21 @@ fn a_merge_that_is_cut_short_does_not_reach_the_winners_holder_either() {
             Resolution { force: true, clients: LosersClients::Disconnect, ..wins(winner, true) };
         pair.start_command(A, Command::Resolve(order));
         until_notice(&mut pair, winner.peer(), is_switch);
-        pair.kill(winner);
+        if is_killed {
+            pair.kill(winner)
+        } else {
+            pair.separate()
+        }
         pair.run_for(millis(500));
         pair.start(winner);
+        pair.heal_link();
         pair.run_for(millis(3000));
-        assert!(pair.status(winner).switch_waits);
-        assert_eq!(pair.read(winner, if winner == A { 2 } else { 1 }), 0);
+        // Only a holder that still has its connection keeps the old volume.
+        assert_eq!(pair.status(winner).switch_waits, !is_killed);
+        match is_killed {
+            true => assert_eq!(pair.try_write(winner, 3), Err(Fenced)),
+            false => assert_eq!(pair.read(winner, if winner == A { 2 } else { 1 }), 0),
+        }
         pair.settle();
     }
 }
@@ -206,10 +243,10 @@ fn a_merge_that_is_cut_short_does_not_reach_the_winners_holder_either() {
 /// The failed disk could not record the eviction, and the next client's write used to hide A's.
 #[test]
 fn a_restart_does_not_give_the_hold_back_to_a_client_that_lost_it_while_the_disk_was_out() {
-    let mut pair = held_by(13, B);
+    let mut pair = held_with(exclusive_and_remote(13), B);
     pair.break_disk(B);
     pair.split_writing(A, &[2], &[]);
-    pair.command(B, Command::Unfence).unwrap_err();
+    pair.command(B, Command::Unfence).unwrap();
     pair.leave(A);
     pair.heal_link();
     pair.run_for(millis(500));
@@ -233,6 +270,57 @@ fn a_client_whose_grace_period_has_ended_is_fenced_on_a_guest_too() {
     pair.leave(A);
     pair.run_for(millis(10));
     assert_eq!(pair.try_write(B, 4), Err(Fenced));
+}
+
+/// The daemon gives a client with a certificate `is_process: false`, as it does an address.
+#[test]
+fn a_client_with_a_certificate_is_fenced_once_the_other_node_has_written() {
+    let mut pair = Pair::level_with(exclusive_and_remote(8));
+    pair.write(A, 1);
+    pair.close_connection(A);
+    pair.run_for(Duration::from_secs(40));
+    pair.write(B, 1);
+    pair.leave(B);
+    pair.run_for(millis(100));
+    assert_eq!(pair.try_write(A, 1), Err(Fenced), "it overwrites a sale that it never saw");
+}
+
+/// A local client's fence has long ended. A remote one's cannot, and has been a warning all along.
+#[test]
+fn a_failover_to_the_loser_of_an_old_resolve_can_write() {
+    for is_remote in [false, true] {
+        let mut pair = Pair::level_with(Setup { known_by_address: is_remote, ..exclusive(3) });
+        pair.split_writing(A, &[1], &[2]);
+        heal_until_both_versions_are_whole(&mut pair);
+        let clients = LosersClients::Disconnect;
+        let copy = pair.resolve_with(Resolution { clients, ..wins(A, false) }).unwrap().unwrap();
+        pair.heal_until(State::Connected);
+        pair.command(A, Command::Release(copy)).unwrap();
+        pair.end_process(B);
+        pair.power_cycle(B);
+        pair.heal_until(State::Connected);
+        pair.run_for(Duration::from_secs(3600));
+        assert_eq!(has_problem(&pair, B, Problem::ClientFenced), is_remote);
+        pair.lose_power(A);
+        pair.run_for(millis(3000));
+        if is_remote {
+            assert_eq!(pair.try_write(B, 3), Err(Fenced));
+            pair.command(B, Command::Unfence).unwrap();
+        }
+        pair.write(B, 3);
+    }
+}
+
+#[test]
+fn a_fence_outlasts_its_nodes_disk() {
+    for side in Side::BOTH {
+        let mut pair = held_by(16, side);
+        pair.command(side.peer(), Command::Evict(Whose::Peers)).unwrap();
+        pair.empty_disk(side);
+        pair.start(side);
+        pair.heal_until(State::Connected);
+        assert_eq!(pair.try_write(side, 2), Err(Fenced));
+    }
 }
 
 /// A meeting that was cut before its verdict used to make A forget what it had yet to fetch.
@@ -275,9 +363,19 @@ fn a_restart_after_an_empty_disk_has_been_met_is_no_loss() {
 }
 
 #[test]
-fn but_another_empty_disk_is_until_it_is_accepted() {
+fn nor_is_another_empty_disk_whose_node_remembers_that_it_wrote_nothing() {
     let mut pair = filling(10);
     pair.kill(A);
+    pair.empty_disk(B);
+    pair.heal_and_settle();
+    assert!(!has_a_loss(&pair));
+}
+
+#[test]
+fn but_a_new_machine_is_until_it_is_accepted() {
+    let mut pair = filling(10);
+    pair.kill(A);
+    pair.set_memo_goes_too(true);
     pair.empty_disk(B);
     pair.heal_and_settle();
     pair.power_cycle(A);

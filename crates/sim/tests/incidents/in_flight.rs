@@ -6,10 +6,7 @@ use twinvol_mirror::{Act, Command, Export, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
-use crate::{
-    acts, audited, copies, doubt_copies, filled_pair, filled_with, is_kept, millis,
-    only_copy,
-};
+use crate::{acts, audited, copies, doubt_copies, filled_pair, filled_with, is_set_aside, millis};
 
 /// `side` crashes with a write that only its peer's disk has, and comes back without the link.
 /// Returns that write.
@@ -53,19 +50,22 @@ fn peek(pair: &mut Pair, side: Side, block: u32) -> WriteId {
 }
 
 #[test]
-fn a_connection_that_has_read_such_a_write_never_sees_it_go_back() {
+fn a_connection_may_see_such_a_write_go_back_but_only_to_the_last_acknowledged_one() {
     for (holder, only_here) in [(A, false), (B, false), (A, true), (B, true)] {
         let mut pair = filled_pair(1);
+        let acknowledged = peek(&mut pair, holder, 1);
         let write = match only_here {
             true => crash_with_a_write_only_here(&mut pair, holder, 1),
             false => crash_with_a_write_only_on_the_peer(&mut pair, holder.peer(), 1),
         };
         assert_eq!(pair.read(holder, 1), write);
         let connection = pair.connection(holder);
-        pair.write(holder.peer(), 2);
+        let sale = pair.write(holder.peer(), 2);
         pair.heal_link();
         pair.run_for(millis(1000));
-        assert!(pair.read(holder, 1) == write || pair.connection(holder) != connection);
+        assert_eq!([1, 2].map(|block| pair.read(holder, block)), [acknowledged, sale]);
+        assert_eq!(pair.connection(holder), connection);
+        assert!(is_set_aside(&mut pair, holder, 1, write));
     }
 }
 
@@ -141,11 +141,9 @@ fn a_writer_that_keeps_crashing_needs_no_operator_and_each_write_that_it_lost_is
         pair.heal_and_settle();
         write
     }));
-    for side in Side::BOTH {
-        let made = copies(&pair, side);
-        let kept = (0..).zip(made).map(|(block, copy)| pair.read_copy(side, copy.id, block));
-        assert_eq!(Vec::from_iter(kept), lost);
-    }
+    let made = (0..).zip(doubt_copies(&pair, B));
+    assert_eq!(Vec::from_iter(made.map(|(block, copy)| pair.read_copy(B, copy, block))), lost);
+    assert_eq!(Side::BOTH.map(|side| copies(&pair, side)), [[], []]);
     pair.check_no_leaks();
 }
 
@@ -158,7 +156,7 @@ fn so_does_one_that_meets_its_peer_and_is_cut_off_before_that_write_comes_back()
     pair.separate();
     pair.write(A, 2);
     pair.heal_and_settle();
-    assert!(Side::BOTH.into_iter().all(|side| is_kept(&mut pair, side, 1, write)));
+    assert!(is_set_aside(&mut pair, B, 1, write));
 }
 
 #[test]
@@ -170,7 +168,7 @@ fn such_a_copy_counts_only_the_blocks_that_were_in_flight() {
     let trim = pair.start_zero(A, all_but_the_first);
     pair.wait_for(trim).unwrap();
     pair.heal_and_settle();
-    assert_eq!(only_copy(&pair, B).changed_blocks, 1);
+    assert_eq!(Vec::from_iter(pair.status(B).doubt_copies.iter().map(|copy| copy.blocks)), [1]);
 }
 
 #[test]
@@ -234,4 +232,26 @@ fn an_operator_can_release_a_doubt_copy_without_the_link() {
     assert!(acts(&pair, A).iter().any(|act| matches!(act, Act::Release { .. })));
     pair.heal_and_settle();
     pair.check_no_leaks();
+}
+
+#[test]
+fn a_power_loss_under_load_and_a_cut_raise_no_alarm() {
+    let mut set_aside = 0;
+    for seed in 0..200 {
+        let mut pair = filled_pair(seed);
+        for sale in 0..20 + u32::try_from(seed).unwrap() % 7 {
+            pair.begin_write(A, sale % 16);
+            pair.run_for(Duration::from_micros(67));
+        }
+        pair.lose_power(A);
+        pair.separate();
+        pair.start(A);
+        pair.write(A, 20);
+        pair.heal_until(State::Connected);
+        for side in Side::BOTH {
+            assert_eq!((copies(&pair, side), pair.status(side).problems), (vec![], vec![]));
+        }
+        set_aside += doubt_copies(&pair, B).len();
+    }
+    assert!(set_aside > 0, "no write was in flight");
 }

@@ -1,4 +1,4 @@
-//! A peer that runs a plain resync, although this node has written alone.
+//! A peer that runs a plain resync, although this node has written alone, or that lies about the hold.
 //!
 //! The oracle would object to the liar, so these two nodes run without a world: their disks answer
 //! at once, and their link delivers whatever a test makes of each message.
@@ -6,7 +6,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinvol_mirror::{Config, Effect, Event, Export, Identity, Node, Notice, Reply, Request, Rule};
+use twinvol_mirror::{
+    Access, Client, Config, Effect, Event, Export, Identity, LinkLoss, Node, Notice, Reply,
+    Request, Rule,
+};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
 use twinvol_store::{BLOCK_BYTES, Tuning, offset_of};
@@ -17,6 +20,7 @@ use crate::millis;
 const HELLO: u8 = 1;
 const STANDING: u8 = 2;
 const ORDERED: u8 = 4;
+const HOLD: u8 = 13;
 
 const SALE: u8 = 0x5a;
 
@@ -59,6 +63,8 @@ struct Depot {
     link: u64,
     reply: Option<Reply>,
     verdicts: [Option<Rule>; 2],
+    /// It has dropped a link because of a message.
+    has_objected: [bool; 2],
 }
 
 /// Given the sender and its message, it returns what arrives.
@@ -66,15 +72,19 @@ type Link<'a> = &'a mut dyn FnMut(Side, Bytes) -> Option<Bytes>;
 
 impl Depot {
     /// Both nodes start, and give up looking for each other.
-    fn start(mut disks: [MemoryDisk; 2], seed: u64) -> Depot {
-        let config = Config { store: Tuning::tiny(), ..Config::default() };
+    fn start(disks: [MemoryDisk; 2], seed: u64) -> Depot {
+        Depot::start_with(disks, seed, Access::Auto)
+    }
+
+    fn start_with(mut disks: [MemoryDisk; 2], seed: u64, access: Access) -> Depot {
+        let config = Config { access, store: Tuning::tiny(), ..Config::default() };
         let open = |side: Side| {
             let mut rng = fastrand::Rng::with_seed(2 * seed + side as u64);
             Node::open(&mut disks[side], config.clone(), None, Box::new(move || rng.u64(..)))
         };
         let nodes = Side::BOTH.map(open).map(Result::unwrap);
-        let (now, link, reply, verdicts) = Default::default();
-        let mut depot = Depot { disks, nodes, now, link, reply, verdicts };
+        let (now, link, reply, verdicts, has_objected) = Default::default();
+        let mut depot = Depot { disks, nodes, now, link, reply, verdicts, has_objected };
         depot.run(&mut |_, _| None);
         depot
     }
@@ -117,6 +127,10 @@ impl Depot {
                     }
                     Effect::Notice(Notice::Judged { rule }) => {
                         self.verdicts[side] = Some(rule);
+                        continue;
+                    }
+                    Effect::Notice(Notice::LinkLost { cause: LinkLoss::BadMessage, .. }) => {
+                        self.has_objected[side] = true;
                         continue;
                     }
                     _ => continue,
@@ -184,10 +198,10 @@ fn f4_a_node_that_knows_that_both_wrote_obeys_no_plain_resync() {
     }
 }
 
-/// Makes `None` of `Standing::wrote`, which follows five one-byte fields. It holds a number, and
+/// Makes `None` of `Standing::wrote`, which follows three one-byte fields. It holds a number, and
 /// an optional number.
 fn without_its_first_write(standing: &[u8]) -> Bytes {
-    let (before, [1, wrote @ ..]) = standing.split_at(6) else { panic!("it did not write") };
+    let (before, [1, wrote @ ..]) = standing.split_at(4) else { panic!("it did not write") };
     let skip_number = |bytes: &[u8]| bytes.iter().position(|&byte| byte < 0x80).unwrap() + 1;
     let rest = match &wrote[skip_number(wrote)..] {
         [1, time @ ..] => &time[skip_number(time)..],
@@ -222,4 +236,59 @@ fn f4_nor_does_one_that_has_been_talked_into_following() {
         assert_eq!(depot.verdicts[seller], Some(Rule::OneWrote));
         depot.assert_keeps_its_sale(seller);
     }
+}
+
+// What follows `HOLD`.
+const CLAIM: &[u8] = &[1];
+const GRANTED: &[u8] = &[2, 0, 0];
+const DECLINED: &[u8] = &[3];
+const RELEASED: &[u8] = &[4];
+const EVICTED: &[u8] = &[6];
+
+/// A level pair with an exclusive volume, which A leads. A client of `holder` has it open, and `hearer`
+/// then gets these messages. Returns whether it objects to them. Nobody else may get the hold.
+#[track_caller]
+fn objects_to(holder: Side, hearer: Side, lies: &[&[u8]]) -> bool {
+    let honest: Link = &mut |_, message| Some(message);
+    let mut depot = Depot::start_with(Depot::after_a_sale(A), 2, Access::Exclusive);
+    depot.link += 1;
+    depot.nodes.iter_mut().for_each(|node| node.handle(depot.now, Event::LinkUp(depot.link)));
+    depot.run(honest);
+    let who = Client { key: "till".into(), name: "till".into(), is_process: true, is_local: true };
+    let opening = Event::Opening { client: depot.link, who: Box::new(who), writable: true };
+    depot.nodes[holder].handle(depot.now, opening);
+    depot.run(honest);
+    assert_eq!(depot.nodes[hearer].status().holders, [holder.name()]);
+
+    for lie in lies {
+        let bytes = [&[HOLD], *lie].concat().into();
+        depot.nodes[hearer].handle(depot.now, Event::Message { link: depot.link, bytes });
+    }
+    // The liar does not hear what its lies are answered with.
+    depot.run(&mut |from, message| Some(message).filter(|it| from != hearer || it[0] != HOLD));
+    assert_eq!(depot.nodes[holder].status().holders, [holder.name()]);
+    depot.write(holder, 2, 7);
+    let read = Request::Read { export: Export::Volume, offset: offset_of(1), length: 1 };
+    assert_eq!(depot.ask(holder, read), Reply::Data(vec![vec![SALE].into()]));
+    depot.has_objected[hearer]
+}
+
+#[test]
+fn a_message_about_the_hold_that_is_out_of_turn_costs_the_link_and_not_the_hold() {
+    for holder in Side::BOTH {
+        assert!(objects_to(holder, A, &[GRANTED]));
+        assert!(objects_to(holder, A, &[DECLINED]));
+        assert!(objects_to(holder, A, &[CLAIM, CLAIM]));
+        assert!(objects_to(holder, A, &[RELEASED, RELEASED]));
+        assert!(objects_to(holder, B, &[CLAIM]));
+        assert!(objects_to(holder, B, &[DECLINED]));
+        assert!(objects_to(holder, B, &[RELEASED]));
+    }
+}
+
+#[test]
+fn a_false_claim_or_confirmation_takes_nothing_from_a_holder() {
+    assert!(!objects_to(A, A, &[CLAIM]));
+    assert!(!objects_to(B, B, &[GRANTED]));
+    Side::BOTH.into_iter().for_each(|side| assert!(!objects_to(side, side, &[EVICTED])));
 }

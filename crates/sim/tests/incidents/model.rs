@@ -180,17 +180,18 @@ fn m5_an_ordinary_crash_drops_nothing() {
 }
 
 #[test]
-fn m5_a_write_that_a_restarted_node_lacks_goes_into_an_ordinary_copy() {
+fn m5_a_write_that_a_restarted_node_lacks_goes_into_a_doubt_copy_on_its_peer() {
     for side in Side::BOTH {
         let mut pair = filled_pair(7);
         let old = pair.read(side, 1);
         let write = crash_with_a_write_only_on_the_peer(&mut pair, side, 1);
         let sale = pair.write(side, 2);
         pair.heal_and_settle();
+        let [copy] = doubt_copies(&pair, side.peer())[..] else { panic!("no doubt copy") };
+        assert_eq!(pair.read_copy(side.peer(), copy, 1), write);
         for side in Side::BOTH {
-            let copy = only_copy(&pair, side).id;
             assert_eq!([1, 2].map(|block| pair.read(side, block)), [old, sale]);
-            assert_eq!((pair.read_copy(side, copy, 1), doubt_copies(&pair, side)), (write, vec![]));
+            assert_eq!((copies(&pair, side), pair.status(side).problems), (vec![], vec![]));
         }
     }
 }

@@ -4,8 +4,8 @@ use twinvol_mirror::{Command, CopyId, Export, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
 
 use crate::{
-    copies, diverged_pair, filled_pair, image, is_kept, millis, only_copy, paused_resync, promote,
-    volume,
+    copies, diverged_pair, doubt_copies, filled_pair, heals_into_divergence, image, is_kept,
+    millis, only_copy, paused_resync, promote, volume,
 };
 
 #[test]
@@ -100,14 +100,37 @@ fn a_promote_on_a_hung_disk_is_lost_whole() {
 
 #[test]
 fn a_copy_that_has_not_arrived_is_never_promoted() {
-    let mut pair = filled_pair(6);
-    crate::in_flight::crash_with_a_write_only_on_the_peer(&mut pair, A, 1);
-    pair.write(A, 2);
+    let mut pair = diverged_pair(6);
+    let losers = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    pair.split_writing(B, &[9], &[]);
+    let former = promote(&mut pair, B, losers, false).unwrap().unwrap();
     pair.heal_link();
-    pair.until(|world| world.node(A).unwrap().copies().iter().any(|copy| !copy.replica));
+    pair.until(|world| world.node(A).unwrap().copies().iter().any(|copy| copy.id == former));
     pair.separate();
-    let copy = only_copy(&pair, A);
-    assert!(!copy.complete);
-    assert_eq!(promote(&mut pair, A, copy.id, true), Err(Refusal::CopyNotHere));
-    pair.heal_and_settle();
+    assert!(copies(&pair, A).iter().any(|copy| copy.id == former && !copy.complete));
+    assert_eq!(promote(&mut pair, A, former, true), Err(Refusal::CopyNotHere));
+    pair.settle();
+}
+
+/// The peer lacks the sale only because `promote` has set it aside, in a copy.
+#[test]
+fn a_promotion_on_the_peer_does_not_make_an_acknowledged_sale_pass_for_one_in_flight() {
+    let mut pair = diverged_pair(6);
+    let losers = pair.resolve(A, false).unwrap().unwrap();
+    let former = promote(&mut pair, A, losers, false).unwrap().unwrap();
+    pair.heal_until(State::Diverged);
+    pair.resolve(B, false).unwrap();
+    pair.heal_until(State::Connected);
+
+    // B has not yet recorded that A has the sale.
+    let sale = pair.write(B, 20);
+    pair.lose_power_and_all_in_flight(B);
+    pair.separate();
+    promote(&mut pair, A, former, false).unwrap();
+    pair.start(B);
+    let is_diverged = heals_into_divergence(&mut pair);
+    let read = pair.read(B, 20);
+    assert!(is_diverged || doubt_copies(&pair, B).is_empty(), "it reads {read} for {sale}");
+    assert!(is_kept(&mut pair, B, 20, sale));
 }

@@ -1,0 +1,189 @@
+//! What a node knows outlasts its data disk.
+
+use twinvol_mirror::{Command, Export, Notice, Problem, RequestError, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Pair, WriteId};
+
+use crate::{copies, diverged_pair, filled_pair, has_problem, millis, noticed, only_copy};
+
+/// Both nodes report one loss, of at least so many blocks that `writer` wrote.
+#[track_caller]
+fn assert_both_report(pair: &Pair, writer: Side, blocks: u64) {
+    for side in Side::BOTH {
+        let [loss] = &pair.status(side).losses[..] else {
+            panic!("{:?}", pair.status(side).losses)
+        };
+        assert!(loss.node == writer.name() && loss.blocks >= Some(blocks), "{side}: {loss:?}");
+        assert!(has_problem(pair, side, Problem::WritesLost));
+    }
+}
+
+#[test]
+fn a_node_that_replaces_the_only_disk_with_its_lone_sales_reports_a_loss() {
+    let mut pair = filled_pair(4);
+    pair.split_writing(A, &[1, 2, 3], &[]);
+    pair.break_disk(A);
+    _ = pair.try_write(A, 4);
+    assert!(pair.attach(A, true));
+    pair.heal_until(State::Connected);
+    assert_both_report(&pair, A, 3);
+}
+
+#[test]
+fn a_loss_outlasts_the_next_disk_and_accepting_it_on_one_node_clears_it_on_both() {
+    for (accepter, is_linked) in [(A, true), (A, false), (B, true), (B, false)] {
+        let mut pair = filled_pair(5);
+        pair.split_writing(A, &[1, 2, 3], &[]);
+        pair.run_for(millis(1000));
+        for side in Side::BOTH {
+            pair.empty_disk(side);
+            pair.start(side);
+            pair.heal_until(State::Connected);
+            assert_both_report(&pair, A, 3);
+        }
+        if !is_linked {
+            pair.separate();
+        }
+        pair.command(accepter, Command::Accept).unwrap();
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(100));
+        assert_eq!(Side::BOTH.map(|side| pair.status(side).losses), [[], []]);
+        Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+        pair.heal_and_settle();
+        assert!(Side::BOTH.iter().all(|&side| pair.status(side).problems.is_empty()));
+    }
+}
+
+/// A copy that was never fetched counts as a loss. One that was fetched in part should too.
+#[test]
+fn a_copy_whose_source_dies_half_way_is_a_loss() {
+    let mut pair = diverged_pair(5);
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.limit_resync(Some(8 << 10));
+    pair.until(|world| {
+        let node = world.node(B).unwrap();
+        let status = node.status();
+        node.state() == State::Resyncing && !status.serving_through_peer
+    });
+    pair.limit_resync(Some(0));
+    pair.run_for(millis(200));
+    assert!(!only_copy(&pair, B).complete);
+    pair.empty_disk(A);
+    pair.start(A);
+    pair.limit_resync(None);
+    pair.heal_until(State::Connected);
+    let (holes, status) = (copies(&pair, B)[0].unreadable_blocks, pair.status(B));
+    assert!(holes == 0 || !status.losses.is_empty(), "{holes} are gone: {:?}", status.problems);
+}
+
+#[test]
+fn a_guest_that_restarts_with_its_disk_working_and_no_link_serves_no_old_data() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(6);
+        pair.break_disk(side);
+        let sale = pair.write(side, 1);
+        pair.cut_link();
+        pair.power_cycle(side);
+        assert!(pair.status(side).outdated);
+        assert_eq!(pair.try_read(side, Export::Volume, 1), Err(RequestError::Unavailable));
+        pair.heal_and_settle();
+        assert_eq!(pair.read(side, 1), sale);
+    }
+}
+
+#[test]
+fn a_guest_is_not_served_by_a_peer_that_has_been_rolled_back_to_before_its_sale() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(7);
+        pair.break_disk(side);
+        pair.write(side, 2);
+        pair.run_for(millis(1500));
+        let backup = pair.back_up(side.peer());
+        pair.write(side, 1);
+        pair.restore(&backup);
+        pair.start(side.peer());
+        pair.run_for(millis(3000));
+        assert!(pair.status(side).linked && !pair.status(side).serving_through_peer);
+        assert!(pair.try_read(side, Export::Volume, 1).is_err());
+        assert!(pair.try_write(side, 3).is_err());
+
+        assert!(pair.attach(side, false));
+        pair.heal_until(State::Connected);
+        assert!(Side::BOTH.iter().all(|&side| has_problem(&pair, side, Problem::WritesLost)));
+    }
+}
+
+/// `side` has made a sale alone, its disk has died, and its peer is back. Returns what block 1 held
+/// before, and the sale.
+fn only_disk_is_out(side: Side) -> (Pair, WriteId, WriteId) {
+    let mut pair = filled_pair(8);
+    let old = pair.read(side, 1);
+    pair.separate();
+    let sale = pair.write(side, 1);
+    pair.break_disk(side);
+    _ = pair.try_write(side, 2);
+    pair.heal_link();
+    pair.run_for(millis(3000));
+    assert_eq!(pair.try_read(side, Export::Volume, 1), Err(RequestError::DiskFailed));
+    (pair, old, sale)
+}
+
+#[test]
+fn accept_lets_a_node_whose_disk_is_out_serve_through_a_peer_that_lacks_its_writes() {
+    for side in Side::BOTH {
+        let (mut pair, old, _) = only_disk_is_out(side);
+        pair.command(side, Command::Accept).unwrap();
+        assert_eq!(pair.connection(side), None, "its clients know of the sale");
+        pair.until(|world| world.node(side).unwrap().status().serving_through_peer);
+        assert_eq!(pair.read(side, 1), old);
+        let later = pair.write(side, 3);
+        assert!(pair.attach(side, true));
+        pair.heal_and_settle();
+        assert_eq!(pair.read(side, 3), later);
+        assert_eq!(Side::BOTH.map(|side| pair.status(side).losses), [[], []]);
+    }
+}
+
+#[test]
+fn if_that_disk_comes_back_after_all_its_sale_is_not_overwritten() {
+    for side in Side::BOTH {
+        let (mut pair, _, sale) = only_disk_is_out(side);
+        pair.command(side, Command::Accept).unwrap();
+        pair.until(|world| world.node(side).unwrap().status().serving_through_peer);
+        let later = pair.write(side, 3);
+        assert!(pair.attach(side, false));
+        pair.heal_until(State::Diverged);
+        let copy = pair.resolve(side.peer(), false).unwrap().unwrap();
+        pair.heal_and_settle();
+        assert_eq!((pair.read(side, 3), pair.read_copy(side.peer(), copy, 1)), (later, sale));
+    }
+}
+
+#[test]
+fn a_late_memo_holds_up_one_sale_for_ten_milliseconds_and_raises_an_alarm() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(9);
+        pair.separate();
+        pair.run_for(millis(3000));
+        pair.hang_memo(side, true);
+        let [first, second] = [1, 2].map(|block| {
+            let began = pair.now();
+            pair.write(side, block);
+            pair.now() - began
+        });
+        assert!(millis(10) <= first && first < millis(20) && second < millis(10));
+        assert!(noticed(&mut pair, |notice| *notice == Notice::MemoLate));
+        assert!(has_problem(&pair, side, Problem::MemoLate));
+
+        pair.hang_memo(side, false);
+        pair.run_for(millis(100));
+        assert!(!has_problem(&pair, side, Problem::MemoLate));
+        pair.empty_disk(side);
+        pair.start(side);
+        pair.heal_until(State::Connected);
+        assert_both_report(&pair, side, 2);
+    }
+}

@@ -1,0 +1,153 @@
+//! Room goes to sales first, and nothing is dropped without proof.
+
+use twinvol_mirror::{Command, Notice, Problem, Refusal, RequestError, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup, WriteId};
+
+use crate::{
+    blocks_copied, copies, has_problem, heal_until_both_versions_are_whole, is_kept, millis,
+    noticed, only_copy, promote, volume,
+};
+
+/// A and B are apart, and `side`'s peer has written blocks 0 to 99.
+fn split(side: Side, reserve_blocks: Option<u32>) -> Pair {
+    let mut pair = Pair::level_with(Setup { reserve_blocks, ..Setup::new(1, Layout::dense(400)) });
+    pair.split_writing(side.peer(), &Vec::from_iter(0..100), &[]);
+    pair
+}
+
+/// `side` sells until its disk is full. Returns each block that it wrote, with its sale.
+fn sell_out(pair: &mut Pair, side: Side) -> Vec<(u32, WriteId)> {
+    let sales = (101..400).map_while(|block| Some((block, pair.try_write(side, block).ok()?)));
+    let sales = Vec::from_iter(sales);
+    assert_eq!(pair.try_write(side, 399), Err(RequestError::NoSpace));
+    sales
+}
+
+#[test]
+fn a_fetch_that_does_not_fit_beside_the_reserve_waits_and_leaves_the_room_to_sales() {
+    for side in Side::BOTH {
+        let mut pair = split(side, Some(150));
+        pair.write(side, 100);
+        pair.limit_disk(side, Some(150));
+        pair.run_for(millis(1500));
+        pair.heal_until(State::Diverged);
+        pair.run_for(millis(3000));
+        assert!(has_problem(&pair, side, Problem::DiskFull));
+        assert_eq!(pair.status(side).counters.resync_bytes_received_total, 0);
+        pair.separate();
+        (101..221).for_each(|block| _ = pair.write(side, block));
+
+        pair.limit_disk(side, None);
+        heal_until_both_versions_are_whole(&mut pair);
+        assert!(!has_problem(&pair, side, Problem::DiskFull));
+        pair.settle();
+    }
+}
+
+#[test]
+fn one_that_ends_in_a_switch_may_use_the_reserve() {
+    for side in Side::BOTH {
+        let mut pair = split(side, Some(150));
+        pair.limit_disk(side, Some(150));
+        pair.run_for(millis(1500));
+        pair.heal_until(State::Connected);
+        assert_eq!(blocks_copied(&pair), 100);
+    }
+}
+
+/// `side` has a whole replica of its peer's hundred blocks, and its disk grows no more.
+fn full_beside_a_replica(side: Side) -> Pair {
+    let mut pair = split(side, None);
+    pair.write(side, 100);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.limit_disk(side, Some(0));
+    pair
+}
+
+fn is_given_up(notice: &Notice) -> bool {
+    matches!(notice, Notice::ReplicaGivenUp { .. })
+}
+
+#[test]
+fn a_replica_is_given_up_before_a_sale_fails() {
+    for side in Side::BOTH {
+        let mut pair = full_beside_a_replica(side);
+        let theirs = volume(&mut pair, side.peer());
+        let sales = sell_out(&mut pair, side);
+        assert!(sales.len() >= 100 && noticed(&mut pair, is_given_up), "{} sales", sales.len());
+        assert!(pair.status(side.peer()).unmirrored_blocks >= 100);
+
+        pair.limit_disk(side, None);
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.resolve(side, true).unwrap();
+        pair.heal_and_settle();
+        assert_eq!(volume(&mut pair, side)[..100], theirs[..100]);
+        assert!(sales.into_iter().all(|(block, sale)| pair.read(side.peer(), block) == sale));
+    }
+}
+
+#[test]
+fn its_node_still_knows_what_is_lost_if_the_peers_disk_then_dies() {
+    for side in Side::BOTH {
+        let mut pair = full_beside_a_replica(side);
+        sell_out(&mut pair, side);
+        pair.set_memo_goes_too(true);
+        pair.empty_disk(side.peer());
+        pair.heal_and_settle();
+        assert!(pair.status(side).losses.iter().any(|loss| loss.blocks >= Some(100)));
+    }
+}
+
+#[test]
+fn without_the_link_the_replica_stays() {
+    for side in Side::BOTH {
+        let mut pair = full_beside_a_replica(side);
+        let theirs = volume(&mut pair, side.peer());
+        pair.separate();
+        sell_out(&mut pair, side);
+        assert!(!noticed(&mut pair, is_given_up) && copies(&pair, side)[0].replica);
+        pair.empty_disk(side.peer());
+        pair.heal_and_settle();
+        for (block, sale) in (0..100).zip(theirs) {
+            assert!(is_kept(&mut pair, side.peer(), block, sale));
+        }
+    }
+}
+
+/// The copy used to give up all but its marked blocks, though nothing proved that only those were
+/// its own.
+#[test]
+fn a_full_disk_keeps_a_sale_that_only_a_copy_has() {
+    let mut pair = Pair::level_with(Setup::new(4, Layout::dense(128)));
+    let fill = |pair: &mut Pair, side| {
+        pair.limit_disk(side, Some(0));
+        assert!((2..128).any(|block| pair.try_write(side, block).is_err()));
+    };
+    let backup = pair.back_up(B);
+    let sale = pair.write(A, 0);
+    (0..4).for_each(|_| _ = pair.write(A, 1));
+    pair.run_for(millis(500));
+
+    // B goes back to before the sale, and sells alone until its disk is so full that a sync fails.
+    pair.separate();
+    pair.restore(&backup);
+    pair.start(B);
+    fill(&mut pair, B);
+    pair.refuse_on_disk(B, 100);
+    pair.start_command(B, Command::Unfence);
+    pair.run_for(millis(100));
+    pair.refuse_on_disk(B, 0);
+    pair.run_for(millis(3000));
+    pair.heal_link();
+    pair.run_for(millis(3000));
+
+    // `resolve` is refused for lack of room, so the operator chooses B's version with `promote`.
+    assert_eq!(pair.resolve(B, false), Err(Refusal::NoSpace));
+    pair.separate();
+    let replica = only_copy(&pair, A).id;
+    promote(&mut pair, A, replica, false).unwrap();
+    assert!(is_kept(&mut pair, A, 0, sale));
+    fill(&mut pair, A);
+    assert!(Side::BOTH.iter().any(|&side| is_kept(&mut pair, side, 0, sale)), "it is on no disk");
+}
