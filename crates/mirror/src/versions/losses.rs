@@ -197,10 +197,11 @@ impl Versions {
 
     /// The disk that is out is taken never to come back, so the peer's volume is the best there is.
     pub(crate) fn give_up_on_disk(&mut self, peers_tip: &Tip) {
-        let gone = self.history.lacking(peers_tip, &self.stamp().union(self.tip()));
+        // The peer may have heard the stamp, which an unanswered write leaves short of the tip.
+        let gone = [&self.stamp(), self.tip()].map(|it| self.history.lacking(peers_tip, it));
         let blocks = Some(self.one_disk_blocks()).filter(|&blocks| blocks > 0);
         self.record(
-            gone.stamps().map(id_of).collect(),
+            gone.iter().flat_map(Tip::stamps).map(id_of).collect(),
             self.loss(&self.ledger.identity.node, blocks),
         );
         self.restamp(peers_tip.clone());
