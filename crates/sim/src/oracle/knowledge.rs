@@ -42,7 +42,7 @@ impl Oracle {
     }
 
     /// With `is_all`, the process itself is what remembers.
-    pub(super) fn take_as_noted(&mut self, side: Side, is_all: bool) {
+    pub(crate) fn take_as_noted(&mut self, side: Side, is_all: bool) {
         let (now, watched) = (self.instant.0, &self.nodes[side]);
         let is_due = |&&(at, tick, _): &&(Duration, Tick, _)| {
             is_all
