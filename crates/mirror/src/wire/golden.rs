@@ -49,6 +49,7 @@ fn of_a_meeting() -> Vec<Message> {
         replica_is_whole: false,
         stamp: (&tip(26)).into(),
         one_disk_blocks: 32,
+        has_stamp: true,
         written_off: vec![33],
         copies: [Portion::Nothing, Portion::Part, Portion::Whole].map(|it| (listing(), it)).into(),
         releases: vec![(CopyId(25).into(), asker())],
