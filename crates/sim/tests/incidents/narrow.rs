@@ -9,7 +9,7 @@ use crate::{exclusive, exclusive_and_remote, filled_pair, filled_with, millis, w
 
 #[test]
 fn a_full_node_that_has_led_a_resync_has_no_replica_to_give_up() {
-    let mut pair = filled_with(Setup::new(1, Layout::dense(100)));
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(100)));
     pair.separate();
     let backup = pair.back_up(B);
     pair.write(A, 1);
@@ -108,10 +108,8 @@ fn a_decision_closes_the_connections_whose_sales_it_gives_up() {
         setup.config.auto_merge = auto_merge;
         let mut pair = outdated_and_diverged(filled_with(setup), side);
         let connection = pair.connection(side);
-        if !auto_merge {
-            pair.heal_until(State::Diverged);
-            pair.resolve_with(wins(side, false)).unwrap();
-        }
+        pair.heal_until(State::Diverged);
+        pair.resolve_with(wins(side, auto_merge)).unwrap();
         pair.heal_until(State::Connected);
         assert!(connection.is_some() && pair.connection(side) != connection, "{side} {auto_merge}");
     }
