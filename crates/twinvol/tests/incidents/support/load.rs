@@ -28,7 +28,17 @@ impl Load {
     /// Nobody else may write these blocks until the load ends. Returns once it is under way.
     #[track_caller]
     pub(crate) fn start(node: &Node, record: &Record, blocks: Range<u64>) -> Load {
-        let mut client = node.client();
+        Load::over(node.client(), node, record, blocks)
+    }
+
+    /// The same, on a connection to `node` that is open already.
+    #[track_caller]
+    pub(crate) fn over(
+        mut client: nbd::Client,
+        node: &Node,
+        record: &Record,
+        blocks: Range<u64>,
+    ) -> Load {
         let mut record = record.part(blocks.clone());
         let name = node.settings.name.clone();
         let rounds = Arc::new(AtomicU64::new(0));

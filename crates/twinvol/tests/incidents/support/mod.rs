@@ -6,9 +6,11 @@ mod fleet;
 mod holds;
 mod load;
 mod office;
+mod openings;
 mod qemu;
 mod record;
 mod rot;
+mod servers;
 mod steps;
 mod terminal;
 mod turns;
@@ -26,9 +28,11 @@ pub(crate) use fleet::Fleet;
 pub(crate) use holds::{assert_critical, assert_held, wait_for_clients, wait_for_holders};
 pub(crate) use load::Load;
 pub(crate) use office::{Office, sales_in, sales_on, selling};
+pub(crate) use openings::{LocalProcess, try_open};
 pub(crate) use qemu::Qemu;
 pub(crate) use record::Record;
 pub(crate) use rot::{flip_bit, pages, rot};
+pub(crate) use servers::{Servers, assert_healthy};
 pub(crate) use steps::{
     Incident, NEVER_GIVE_UP, PAUSE, RESUME, assert_writes_wait_for, back_up, diverge_by_turns,
     diverge_without_replicas, let_lead, resolve, restore, snapshot, wait_for_rest,

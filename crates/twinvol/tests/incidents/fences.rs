@@ -1,0 +1,118 @@
+//! A client whose cache is stale never writes, whatever has befallen its node since.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+use twinvol_rig::Side::A;
+use twinvol_rig::{Node, Pair, run, tied_command};
+
+use crate::support::*;
+
+const SIZE: u64 = 64 * MIB;
+
+/// This process holds the volume on `a`, loses it to a sale on `b`, and tries again when `a` has a
+/// new disk. `before` comes before the hold is taken, and `replace` after the sale.
+fn a_fence_outlasts(before: impl Fn(&Servers), replace: impl Fn(&Servers)) {
+    let pair = Servers::start(depot().config("access = 'exclusive'\nhold_grace = '1h'"));
+    let mut evicted = pair.a.client();
+    evicted.write(100 * BLOCK, &[9; 4096]).unwrap();
+    before(&pair);
+    pair.b.run("hold", &["--take", "--yes"]).ok();
+    Qemu::holding(&pair.b).quit();
+    replace(&pair);
+    pair.wait_for("connected");
+    wait_for_holders(&pair.a, &[]);
+
+    match try_open(&pair.a) {
+        Ok(mut again) => {
+            let (outcome, health) =
+                (again.write(100 * BLOCK, &[9; 4096]), pair.a.run("health", &[]));
+            panic!("it opened, its write gave {outcome:?}, and health is {}", health.stdout);
+        }
+        Err(reason) => assert_mentions(&reason, "fenced"),
+    }
+    // The fence stops that process and no other.
+    let mut fresh = Qemu::attach(&pair.a);
+    fresh.assert_reads(100, 1);
+    assert!(fresh.write(101, 2));
+}
+
+fn restart_with_a_new_disk(pair: &Servers) {
+    pair.a.kill();
+    pair.fit_new_disk(A);
+    pair.a.start();
+}
+
+#[test]
+fn a_fence_outlasts_a_restart_with_a_new_disk() {
+    a_fence_outlasts(|_| (), restart_with_a_new_disk);
+}
+
+#[test]
+fn a_fence_outlasts_the_attaching_of_a_new_disk() {
+    let attach = |pair: &Servers| {
+        pair.data_disk(A).set_health(twinvol_drill::disk::Health::Failing);
+        Qemu::holding(&pair.b).quit();
+        pair.a.wait_for("failed");
+        pair.fit_new_disk(A);
+        pair.a.run("attach", &[]).ok();
+    };
+    a_fence_outlasts(|_| (), attach);
+}
+
+#[test]
+fn a_fence_that_is_made_while_the_disk_is_out_outlasts_the_daemon() {
+    a_fence_outlasts(|pair| pair.fail_disk(A), restart_with_a_new_disk);
+}
+
+/// ext4, mounted read-only on a device that could be written, with all of its sales in the cache.
+fn mount_read_only(node: &Node) -> Office {
+    let volume = FuseFile::new(&[&node.uri().to_string()]);
+    let device = tool("losetup", &["--find", "--show", text(&volume.path())]);
+    let mount = Mount::try_with(device.trim_end().as_ref(), "ro");
+    // While it is mounted, this only makes it go with the mount.
+    tool("losetup", &["--detach", device.trim_end()]);
+    let office = Office { mount: mount.unwrap(), volume };
+    tool("cksum", &[text(&office.database())]);
+    office
+}
+
+/// `b` has a read-only mount throughout `sell_on_a`, which sells tickets 100 to 199.
+fn a_remount_costs_no_sale(sell_on_a: impl Fn(&Pair)) {
+    let pair = Servers::start(depot().size_bytes(SIZE).config("peer_search = '100ms'"));
+    Office::found(&pair.a.uri(), &(0..SIZE)).sell(0..100);
+    wait_for_holders(&pair.b, &[]);
+    let stale = mount_read_only(&pair.b);
+    sell_on_a(&pair);
+    pair.wait_for("connected");
+
+    run(tied_command("mount").args(["-o", "remount,rw"]).arg(stale.mount.join("")));
+    let sold = stale.try_sell(1000..1010).succeeded();
+    drop(stale);
+    wait_for_holders(&pair.a, &[]);
+    let found = sales_on(&pair.a.uri(), &pair.scratch().join("audit.img"));
+    let missing = (0..200).filter(|ticket| !found.contains(ticket)).count();
+    assert_eq!((missing, sold), (0, false), "sales missing, and whether the stale mount sold");
+    assert_eq!(found, BTreeSet::from_iter(0..200));
+    assert_eq!(pair.a.status()["losses"], json!([]));
+}
+
+#[test]
+fn a_read_only_mount_holds_the_volume_and_cannot_be_remounted_once_that_is_taken() {
+    a_remount_costs_no_sale(|pair| {
+        match try_open(&pair.a) {
+            Ok(client) => client.disconnect().unwrap(),
+            Err(_) => drop(pair.a.run("hold", &["--take", "--yes"]).ok()),
+        }
+        Office::open(&pair.a.uri()).sell(100..200);
+    });
+}
+
+#[test]
+fn a_read_only_mount_cannot_be_remounted_once_the_other_node_has_sold_in_a_cut() {
+    a_remount_costs_no_sale(|pair| {
+        pair.separate();
+        Office::open(&pair.a.uri()).sell(100..200);
+        pair.link().heal();
+    });
+}

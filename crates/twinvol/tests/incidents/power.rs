@@ -1,0 +1,160 @@
+//! A power loss of either node or both, under load, needs no operator unless both sides wrote.
+//!
+//! Both of a server's disks forget what was not flushed, and its client dies with it.
+
+use twinvol_rig::Side;
+
+use crate::support::*;
+
+use Server::{First, Second};
+use Step::{BothOff, Off, On, Sell};
+
+/// The first is the one that is selling when a story begins.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Server {
+    First,
+    Second,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Off(Server),
+    BothOff,
+    On(Server),
+    /// A new local client opens the volume there, and sells until that server loses power.
+    Sell(Server),
+}
+
+const STORIES: &[&[Step]] = &[
+    &[Off(First), On(First), Sell(First)],
+    &[Off(First), Sell(Second), On(First)],
+    &[Off(Second), On(Second)],
+    &[BothOff, On(First), Sell(First), On(Second)],
+    &[BothOff, On(Second), On(First)],
+    &[Off(Second), Off(First), On(Second), On(First)],
+    &[Off(Second), Off(First), On(First), Sell(First), On(Second)],
+    &[Off(First), Sell(Second), Off(Second), On(First), On(Second)],
+    &[Off(First), Off(Second), On(Second), Sell(Second), On(First)],
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Cut {
+    Never,
+    /// The link goes with the power, while writes are in flight.
+    WithThePower,
+    /// The first server is selling alone by then.
+    Before,
+}
+
+struct Seller {
+    side: Side,
+    process: LocalProcess,
+    load: Load,
+}
+
+impl Seller {
+    #[track_caller]
+    fn start(pair: &Servers, side: Side, record: &Record) -> Seller {
+        let (process, client) = LocalProcess::open(pair.node(side));
+        Seller { side, process, load: Load::over(client, pair.node(side), record, 0..500) }
+    }
+}
+
+fn play(pair: &Servers, first: Side, story: &[Step], cut: Cut, record: &mut Record) {
+    let side = |server| if server == First { first } else { first.other() };
+    let mut seller = Some(Seller::start(pair, first, record));
+    if cut == Cut::Before {
+        pair.separate();
+        seller.iter().for_each(|seller| seller.load.assert_advancing());
+    }
+    for (index, &step) in story.iter().enumerate() {
+        let victims = match step {
+            Off(server) => vec![side(server)],
+            BothOff => Side::BOTH.to_vec(),
+            On(server) => {
+                pair.node(side(server)).start();
+                continue;
+            }
+            Sell(server) => {
+                seller = Some(Seller::start(pair, side(server), record));
+                continue;
+            }
+        };
+        pair.lose_power(&victims, || {
+            if index == 0 && cut == Cut::WithThePower {
+                pair.link().cut();
+            }
+        });
+        if let Some(Seller { process, load, .. }) = seller.take_if(|it| victims.contains(&it.side))
+        {
+            drop(process);
+            load.finish_interrupted(record);
+        }
+        seller.iter().for_each(|seller| seller.load.assert_advancing());
+    }
+
+    if cut != Cut::Never {
+        pair.link().heal();
+    }
+    for node in pair.nodes() {
+        node.wait_until("it is level", twinvol_rig::PATIENCE, |status| {
+            assert_eq!(status["switch_waits"], false, "it waits for a dead client: {status}");
+            assert_ne!(status["state"], "diverged", "only one side wrote: {status}");
+            status["state"] == "connected"
+        });
+    }
+    assert_healthy(pair);
+    if let Some(Seller { load, .. }) = seller {
+        load.finish(record);
+    }
+    for node in pair.nodes() {
+        pair.nodes().iter().for_each(|node| wait_for_holders(node, &[]));
+        let mut client = node.client();
+        record.assert_in(&mut client, &node.settings.name);
+        client.disconnect().unwrap();
+    }
+    pair.a.run("verify", &[]).ok();
+}
+
+/// One pair goes through all the stories, and its nodes take turns at being the first.
+fn no_power_loss_needs_an_operator(access: &str, cut: Cut) {
+    // No test can wait for this grace period, so a dead client's hold must end without it.
+    let config = format!("access = '{access}'\nhold_grace = '1h'\npeer_search = '100ms'");
+    let (pair, mut record) = (Servers::start(depot().config(&config)), Record::default());
+    let has_one_writer = |story: &&&[Step]| cut != Cut::Before || !story.contains(&Sell(Second));
+    for (story, first) in STORIES.iter().filter(has_one_writer).zip(Side::BOTH.into_iter().cycle())
+    {
+        eprintln!("{first:?} is the first in {story:?}");
+        play(&pair, first, story, cut, &mut record);
+    }
+}
+
+#[test]
+fn power_losses_need_no_operator_on_a_shared_volume() {
+    no_power_loss_needs_an_operator("shared", Cut::Never);
+}
+
+#[test]
+fn power_losses_need_no_operator_on_an_exclusive_volume() {
+    no_power_loss_needs_an_operator("exclusive", Cut::Never);
+}
+
+#[test]
+fn power_losses_that_take_the_link_too_need_no_operator_on_a_shared_volume() {
+    no_power_loss_needs_an_operator("shared", Cut::WithThePower);
+}
+
+#[test]
+fn power_losses_that_take_the_link_too_need_no_operator_on_an_exclusive_volume() {
+    no_power_loss_needs_an_operator("exclusive", Cut::WithThePower);
+}
+
+#[test]
+fn power_losses_in_a_cut_need_no_operator_on_a_shared_volume() {
+    no_power_loss_needs_an_operator("shared", Cut::Before);
+}
+
+#[test]
+fn power_losses_in_a_cut_need_no_operator_on_an_exclusive_volume() {
+    no_power_loss_needs_an_operator("exclusive", Cut::Before);
+}

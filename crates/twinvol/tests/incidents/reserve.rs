@@ -1,0 +1,91 @@
+//! Room goes to sales first: a link that heals costs none that a cut would have allowed.
+
+use std::fs;
+
+use twinvol_rig::{PATIENCE, Pair, Side};
+
+use crate::failed_disk::with_data_in;
+use crate::support::*;
+
+/// Enough for 4,096 sales, and far too little for what `a` wrote.
+const ROOM: u64 = 48 * MIB;
+const SALES: std::ops::Range<u64> = 100_000..104_096;
+
+/// In a cut, `a` writes 80 MiB. Returns the pair, still cut, and those writes.
+fn far_apart(disk: &Mount) -> (Pair, Record) {
+    let pair = with_data_in(depot().cuttable(), Side::B, &disk.join("data"));
+    pair.separate();
+    let on_a = Record::written(&pair.a, 0..20_480);
+    (pair, on_a)
+}
+
+fn fill_but_for(disk: &Mount, room: u64) {
+    let placeholder = disk.join("placeholder");
+    tool("fallocate", &["--length", &room.to_string(), text(&placeholder)]);
+    disk.fill();
+    fs::remove_file(placeholder).unwrap();
+    tool("sync", &["--file-system", text(&disk.join(""))]);
+}
+
+/// One at a time within a batch would take too long, so this counts the batches that fail.
+#[track_caller]
+fn assert_every_sale_is_made(pair: &Pair, record: &mut Record) {
+    let (mut client, sales) = (pair.b.client(), Vec::from_iter(SALES));
+    let fails = |batch: &&[u64]| record.try_write(&mut client, batch.iter().copied()).is_err();
+    assert_eq!(sales.chunks(64).filter(fails).count(), 0, "of 64 batches of sales, some failed");
+    record.assert_on(&pair.b);
+}
+
+/// With room, the divergence ends as any other does, and both sides' writes are there.
+fn assert_nothing_was_lost(pair: &Pair, disk: &Mount, [on_a, on_b]: [&Record; 2]) {
+    disk.make_room();
+    pair.link().heal();
+    pair.wait_for_replicas();
+    resolve(&pair.a, "a", &[]).ok();
+    pair.assert_level(on_a);
+    on_b.assert_in(&mut open_copy(&pair.a, &copy_of(&pair.a, "b")), "the copy");
+}
+
+#[test]
+fn a_replica_that_does_not_fit_leaves_the_room_to_sales() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let (pair, on_a) = far_apart(&disk);
+    let mut on_b = Record::written(&pair.b, [0]);
+    fill_but_for(&disk, ROOM);
+    pair.link().heal();
+    wait_for_problem(&pair.b, "full");
+    assert_every_sale_is_made(&pair, &mut on_b);
+    assert_nothing_was_lost(&pair, &disk, [&on_a, &on_b]);
+}
+
+#[test]
+fn nor_does_one_take_the_room_of_a_node_that_is_behind_and_then_cut_off_again() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let (pair, on_a) = far_apart(&disk);
+    fill_but_for(&disk, ROOM);
+    pair.link().heal();
+    wait_for_problem(&pair.b, "full");
+    pair.link().cut();
+    pair.b.wait_until("the link is lost", PATIENCE, |status| status["linked"] == false);
+    let mut on_b = Record::default();
+    assert_every_sale_is_made(&pair, &mut on_b);
+    assert_nothing_was_lost(&pair, &disk, [&on_a, &on_b]);
+}
+
+#[test]
+fn a_replica_that_did_fit_is_given_up_before_a_sale_fails() {
+    wait_for_turn();
+    let disk = Mount::small(512 * MIB);
+    let (pair, on_a) = far_apart(&disk);
+    let mut on_b = Record::written(&pair.b, [0]);
+    pair.link().heal();
+    pair.wait_for_replicas();
+    disk.fill();
+    assert_every_sale_is_made(&pair, &mut on_b);
+    pair.a.wait_until("a knows that its writes are on one disk", PATIENCE / 6, |status| {
+        status["unmirrored_blocks"].as_u64() >= Some(20_480)
+    });
+    assert_nothing_was_lost(&pair, &disk, [&on_a, &on_b]);
+}
