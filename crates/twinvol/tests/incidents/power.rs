@@ -2,7 +2,8 @@
 //!
 //! Both of a server's disks forget what was not flushed, and its client dies with it.
 
-use twinvol_rig::Side;
+use twinvol_rig::nbd::Client;
+use twinvol_rig::{PATIENCE, Side};
 
 use crate::support::*;
 
@@ -48,15 +49,22 @@ enum Cut {
 
 struct Seller {
     side: Side,
-    process: LocalProcess,
     load: Load,
+    /// The load may be reading when the power goes, so this makes sure of writes in flight.
+    last_gasp: Client,
+    _processes: [LocalProcess; 2],
 }
 
 impl Seller {
     #[track_caller]
     fn start(pair: &Servers, side: Side, record: &Record) -> Seller {
-        let (process, client) = LocalProcess::open(pair.node(side));
-        Seller { side, process, load: Load::over(client, pair.node(side), record, 0..500) }
+        let node = pair.node(side);
+        if !pair.node(side.other()).is_running() {
+            node.wait_until("it misses its peer", PATIENCE, |status| status["linked"] == false);
+        }
+        let [(first, client), (second, last_gasp)] = [node; 2].map(LocalProcess::open);
+        let load = Load::over(client, node, record, 0..500);
+        Seller { side, load, last_gasp, _processes: [first, second] }
     }
 }
 
@@ -80,16 +88,16 @@ fn play(pair: &Servers, first: Side, story: &[Step], cut: Cut, record: &mut Reco
                 continue;
             }
         };
+        let mut doomed = seller.take_if(|seller| victims.contains(&seller.side));
         pair.lose_power(&victims, || {
+            if let Some(Seller { last_gasp, .. }) = &mut doomed {
+                record.send(last_gasp, 500..508).unwrap();
+            }
             if index == 0 && cut == Cut::WithThePower {
                 pair.link().cut();
             }
         });
-        if let Some(Seller { process, load, .. }) = seller.take_if(|it| victims.contains(&it.side))
-        {
-            drop(process);
-            load.finish_interrupted(record);
-        }
+        doomed.into_iter().for_each(|seller| seller.load.finish_interrupted(record));
         seller.iter().for_each(|seller| seller.load.assert_advancing());
     }
 
@@ -97,16 +105,14 @@ fn play(pair: &Servers, first: Side, story: &[Step], cut: Cut, record: &mut Reco
         pair.link().heal();
     }
     for node in pair.nodes() {
-        node.wait_until("it is level", twinvol_rig::PATIENCE, |status| {
+        node.wait_until("it is level", PATIENCE, |status| {
             assert_eq!(status["switch_waits"], false, "it waits for a dead client: {status}");
             assert_ne!(status["state"], "diverged", "only one side wrote: {status}");
             status["state"] == "connected"
         });
     }
     assert_healthy(pair);
-    if let Some(Seller { load, .. }) = seller {
-        load.finish(record);
-    }
+    seller.into_iter().for_each(|seller| seller.load.finish(record));
     for node in pair.nodes() {
         pair.nodes().iter().for_each(|node| wait_for_holders(node, &[]));
         let mut client = node.client();

@@ -27,7 +27,6 @@ fn fill_but_for(disk: &Mount, room: u64) {
     tool("sync", &["--file-system", text(&disk.join(""))]);
 }
 
-/// One at a time within a batch would take too long, so this counts the batches that fail.
 #[track_caller]
 fn assert_every_sale_is_made(pair: &Pair, record: &mut Record) {
     let (mut client, sales) = (pair.b.client(), Vec::from_iter(SALES));

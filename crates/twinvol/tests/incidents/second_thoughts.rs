@@ -62,7 +62,8 @@ fn a_waiting_resolve_is_withdrawn_on_the_other_node() {
 
 #[test]
 fn a_waiting_resolve_is_withdrawn_by_ctrl_c() {
-    nothing_is_decided_after(|_, _, waiting| {
+    nothing_is_decided_after(|_, asked, waiting| {
         tool("sh", &["-c", &format!("kill -INT {}", waiting.id())]);
+        wait_until("the node has noticed", || asked.log().contains("withdr"));
     });
 }
