@@ -194,8 +194,10 @@ fn once_nothing_is_said_to_be_on_one_disk_only_such_a_copy_outlasts_its_disk() {
 
 #[test]
 fn a_backup_brings_back_neither_a_released_copy_nor_a_loss_of_it() {
-    for has_the_blocks in [false, true] {
-        eprintln!("the backup has the copy's blocks: {has_the_blocks}");
+    for (has_the_blocks, has_the_directory) in [(false, false), (true, false), (false, true)] {
+        eprintln!(
+            "a backup with the copy's blocks: {has_the_blocks}, directory: {has_the_directory}"
+        );
         let pair = servers();
         let copy = make_a_copy(&pair);
         if !has_the_blocks {
@@ -205,14 +207,18 @@ fn a_backup_brings_back_neither_a_released_copy_nor_a_loss_of_it() {
             pair.wait_for("resyncing");
         }
         wait_for_rest(&pair.b);
-        let backup = pair.data_disk(B).backup();
+        let (system, data) = (pair.system_disk(B).backup(), pair.data_disk(B).backup());
         pair.limit_resync(RESUME);
         pair.wait_for("connected");
         pair.a.run("release", &[&copy, "--yes"]).ok();
         let record = Record::written(&pair.a, 0..100);
 
         pair.b.stop();
-        pair.data_disk(B).restore(backup).unwrap();
+        if has_the_directory {
+            pair.data_disk(B).unmount().unwrap();
+            pair.system_disk(B).restore(system).unwrap();
+        }
+        pair.data_disk(B).restore(data).unwrap();
         pair.b.start();
         pair.assert_level(&record);
         assert_healthy(&pair);

@@ -57,23 +57,23 @@ struct Seller {
 
 impl Seller {
     #[track_caller]
-    fn start(pair: &Servers, side: Side, record: &Record) -> Seller {
+    fn start(pair: &Servers, side: Side, record: &Record, first_block: u64) -> Seller {
         let node = pair.node(side);
         if !pair.node(side.other()).is_running() {
             node.wait_until("it misses its peer", PATIENCE, |status| status["linked"] == false);
         }
         let [(first, client), (second, last_gasp)] = [node; 2].map(LocalProcess::open);
-        let load = Load::over(client, node, record, 0..500);
+        let load = Load::over(client, node, record, first_block..first_block + 500);
         Seller { side, load, last_gasp, _processes: [first, second] }
     }
 }
 
 fn play(pair: &Servers, first: Side, story: &[Step], cut: Cut, record: &mut Record) {
     let side = |server| if server == First { first } else { first.other() };
-    let mut seller = Some(Seller::start(pair, first, record));
+    let mut sellers = vec![Seller::start(pair, first, record, 0)];
     if cut == Cut::Before {
         pair.separate();
-        seller.iter().for_each(|seller| seller.load.assert_advancing());
+        sellers.iter().for_each(|seller| seller.load.assert_advancing());
     }
     for (index, &step) in story.iter().enumerate() {
         let victims = match step {
@@ -84,13 +84,16 @@ fn play(pair: &Servers, first: Side, story: &[Step], cut: Cut, record: &mut Reco
                 continue;
             }
             Sell(server) => {
-                seller = Some(Seller::start(pair, side(server), record));
+                let first_block = 1000 * sellers.len() as u64;
+                sellers.push(Seller::start(pair, side(server), record, first_block));
                 continue;
             }
         };
-        let mut doomed = seller.take_if(|seller| victims.contains(&seller.side));
+        let mut doomed;
+        (doomed, sellers) =
+            sellers.into_iter().partition::<Vec<_>, _>(|seller| victims.contains(&seller.side));
         pair.lose_power(&victims, || {
-            if let Some(Seller { last_gasp, .. }) = &mut doomed {
+            for Seller { last_gasp, .. } in &mut doomed {
                 record.send(last_gasp, 500..508).unwrap();
             }
             if index == 0 && cut == Cut::WithThePower {
@@ -98,7 +101,7 @@ fn play(pair: &Servers, first: Side, story: &[Step], cut: Cut, record: &mut Reco
             }
         });
         doomed.into_iter().for_each(|seller| seller.load.finish_interrupted(record));
-        seller.iter().for_each(|seller| seller.load.assert_advancing());
+        sellers.iter().for_each(|seller| seller.load.assert_advancing());
     }
 
     if cut != Cut::Never {
@@ -112,7 +115,7 @@ fn play(pair: &Servers, first: Side, story: &[Step], cut: Cut, record: &mut Reco
         });
     }
     assert_healthy(pair);
-    seller.into_iter().for_each(|seller| seller.load.finish(record));
+    sellers.into_iter().for_each(|seller| seller.load.finish(record));
     for node in pair.nodes() {
         pair.nodes().iter().for_each(|node| wait_for_holders(node, &[]));
         let mut client = node.client();
@@ -163,4 +166,18 @@ fn power_losses_in_a_cut_need_no_operator_on_a_shared_volume() {
 #[test]
 fn power_losses_in_a_cut_need_no_operator_on_an_exclusive_volume() {
     no_power_loss_needs_an_operator("exclusive", Cut::Before);
+}
+
+#[test]
+fn power_losses_need_no_operator_on_a_shared_volume_with_clients_on_both_nodes() {
+    let (pair, mut record) = (Servers::start(depot()), Record::default());
+    for first in Side::BOTH {
+        for story in [
+            &[Sell(Second), Off(First), On(First)][..],
+            &[Sell(Second), BothOff, On(First), On(Second)],
+        ] {
+            eprintln!("{first:?} is the first in {story:?}");
+            play(&pair, first, story, Cut::Never, &mut record);
+        }
+    }
 }
