@@ -4,6 +4,7 @@ mod clients;
 mod connections;
 mod faults;
 mod link;
+mod promotion;
 mod trace;
 
 use std::collections::BTreeMap;
@@ -467,10 +468,10 @@ impl World {
     fn check_complaint(&self, side: Side, notice: &Notice) {
         let is_founded = match *notice {
             Notice::LinkLost { cause: LinkLoss::BadMessage, .. } => false,
-            Notice::Damaged { block, .. } => self.oracle.was_ever_damaged(block),
+            Notice::Damaged { block, .. } => self.oracle.may_be_damaged(block),
             _ => true,
         };
-        assert!(is_founded, "{side} complains of a fault that nobody injected: {notice:?}");
+        lesser!(is_founded, "{side} complains of a fault that nobody injected: {notice:?}");
     }
 
     /// Looks at what a power loss would leave now: only what is synced, or some of the rest too.
