@@ -33,7 +33,7 @@ fn a_new_mount_on_a_node_that_is_far_behind_is_refused_with_the_reason_and_later
     match try_open(&pair.b) {
         Ok(client) => sell_and_leave(&pair, client, &mut record),
         Err(reason) => {
-            assert_mentions(&reason, "behind");
+            assert_mentions(&reason, "catching up, and 1000 block");
             assert_mentions(&pair.b.log(), &reason.to_lowercase());
         }
     }

@@ -29,7 +29,7 @@ fn a_fence_outlasts(before: impl Fn(&Servers), replace: impl Fn(&Servers)) {
                 (again.write(100 * BLOCK, &[9; 4096]), pair.a.run("health", &[]));
             panic!("it opened, its write gave {outcome:?}, and health is {}", health.stdout);
         }
-        Err(reason) => assert_mentions(&reason, "fenced"),
+        Err(reason) => assert_mentions(&reason, "has lost the hold"),
     }
     // The fence stops that process and no other.
     let mut fresh = Qemu::attach(&pair.a);

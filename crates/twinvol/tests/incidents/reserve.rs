@@ -53,7 +53,7 @@ fn a_replica_that_does_not_fit_leaves_the_room_to_sales() {
     let mut on_b = Record::written(&pair.b, [0]);
     fill_but_for(&disk, ROOM);
     pair.link().heal();
-    wait_for_problem(&pair.b, "full");
+    assert_critical(&pair.b, "DISK_FULL");
     assert_every_sale_is_made(&pair, &mut on_b);
     assert_nothing_was_lost(&pair, &disk, [&on_a, &on_b]);
 }
@@ -65,7 +65,7 @@ fn nor_does_one_take_the_room_of_a_node_that_is_behind_and_then_cut_off_again() 
     let (pair, on_a) = far_apart(&disk);
     fill_but_for(&disk, ROOM);
     pair.link().heal();
-    wait_for_problem(&pair.b, "full");
+    assert_critical(&pair.b, "DISK_FULL");
     pair.link().cut();
     pair.b.wait_until("the link is lost", PATIENCE, |status| status["linked"] == false);
     let mut on_b = Record::default();
