@@ -57,8 +57,10 @@ impl Parts {
             self.out.notice(Notice::ClientsClosed { connections: clients.len() });
         }
         for client in clients {
-            self.drop_client(client, Replaced);
+            // Closed first, so that nothing is answered: a client that reconnects asks again, where
+            // an error would fail even reads of its own writes.
             self.out.effects.push(Effect::Disconnect(client));
+            self.drop_client(client, Replaced);
         }
     }
 }
