@@ -261,7 +261,9 @@ impl Store {
     }
 
     /// What the files have room for without growing.
-    pub fn spare_bytes(&self) -> u64 { offset_of(self.slots.available()) }
+    pub fn spare_bytes(&self) -> u64 {
+        offset_of(self.slots.available())
+    }
 
     pub fn totals(&self) -> Totals {
         let Io { syncs, written_bytes, .. } = self.io;

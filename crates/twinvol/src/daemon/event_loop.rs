@@ -329,6 +329,8 @@ impl EventLoop {
         let budget = self.machine.as_mut().and_then(|machine| machine.pay(pair, share));
         let wanted = self.node.wants_link();
         if let Some(up) = self.link.connect(now, wanted, self.poll.registry(), &mut self.scratch) {
+            // The meeting decides whether a fetch fits, and something else may just have taken the room.
+            self.gauge.refresh();
             self.node.handle(now, up);
             return now;
         }
