@@ -117,6 +117,8 @@ pub(super) struct EventLoop {
     /// Which files the store is in, and the damage that had been seen before it was in those.
     home: Option<u64>,
     earlier_damage: Damage,
+    /// The damage that had been seen when this disk first gave an error.
+    damage_before_errors: Option<Damage>,
 
     // What other threads have asked, and where each answer goes.
     calls: Receiver<Call>,
@@ -184,6 +186,7 @@ impl EventLoop {
             syncs: Syncs::default(),
             home: config.home,
             earlier_damage: Damage::default(),
+            damage_before_errors: None,
             calls,
             next_call: FIRST_CALL,
             commands: HashMap::new(),
@@ -288,6 +291,9 @@ impl EventLoop {
         let (exact, mut due) = (self.now(), Duration::MAX);
         self.disk.reap(|id, outcome| {
             self.syncs.ended(exact, id);
+            if outcome.is_err() && self.damage_before_errors.is_none() {
+                self.damage_before_errors = Some(Damage::seen_by(&self.node.status()));
+            }
             self.node.handle(now, Event::Disk { id, outcome });
             due = now;
         });
@@ -424,9 +430,12 @@ impl EventLoop {
         let damage = Damage::seen_by(&self.node.status());
         self.node.attach(now, store)?;
         self.gauge = gauge;
-        if std::mem::replace(&mut self.home, home) != home || home.is_none() {
-            self.earlier_damage = damage;
-        }
+        // A disk that is failing fails reads of sound blocks too, so those do not count once it is mended.
+        let before_errors = self.damage_before_errors.take().unwrap_or(damage);
+        let is_same_disk = std::mem::replace(&mut self.home, home) == home && home.is_some();
+        let lasting =
+            if is_same_disk { before_errors.since(self.earlier_damage) } else { Damage::default() };
+        self.earlier_damage = damage.since(lasting);
         std::mem::replace(&mut self.disk, successor).close();
         self.syncs.forget_running();
         self.observers.follow_new_store(&self.node);
