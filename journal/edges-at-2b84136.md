@@ -34,6 +34,13 @@ With the real grace period, all three exclusive tests fail at their first story,
 ## The four failed reads
 
 They are the closing of a connection, as suspected. A connection on a node that is behind reads one block through the peer. At a cut it is
-closed, so that it never sees that block go back. The reads that it has waiting at that moment are answered with EIO first, whatever their
-blocks, so also those of its own acknowledged writes. Nothing is lost: a new connection reads them, and one that has not read ahead is not disturbed.
-The log said nothing of the closing, which is why this looked like a fault. `a_cut_costs_a_node_that_is_behind` shows it.
+closed, so that it never sees that block go back. At 2b84136 the reads that it had waiting were answered with EIO first, whatever their
+blocks, so also those of its own acknowledged writes, and the log said nothing. Nothing was lost. Now the connection is closed with those reads unanswered, and the log says why.
+A new connection reads those writes, and one that has not read ahead is not disturbed. `a_cut_costs_a_node_that_is_behind` shows it.
+
+## What these tests found in the new code
+
+- The EIO above was still there.
+- The free space was measured once a second. A disk that was filled just before the link healed began a fetch that did not fit, and after another cut all
+  4,096 sales failed. It is now measured again when a link comes up. A disk that something else fills during a fetch still keeps its partial replica if the link is then cut.
+- Reads that failed as a whole disk failed were counted as damage, and `DAMAGE_SEEN` stayed after the mended disk was attached.

@@ -23,9 +23,9 @@ fn waiting_resolve(on: &Node) -> Process {
 fn nothing_is_decided_after(withdraw: impl Fn(&Pair, &Node, &Process)) {
     let pair = Servers::start(depot().config("peer_search = '100ms'"));
     pair.separate();
-    let (on_a, on_b) = (Record::written(&pair.a, 0..100), Record::written(&pair.b, 50..150));
+    let (on_a, on_b) = (Record::written(&pair.a, 0..1000), Record::written(&pair.b, 500..1500));
     // A `resolve` is refused while the resync is paused, so it only crawls.
-    pair.limit_resync(&["--limit", "4096"]);
+    pair.limit_resync(&["--limit", "256KiB"]);
     pair.rejoin("diverged");
     for node in pair.nodes() {
         let mut waiting = waiting_resolve(node);
