@@ -78,7 +78,11 @@ fn serve(tls: TlsPolicy, mut bytes: &[u8], piece: usize) -> Vec<u8> {
             Ok(Event::Request(request)) => answer(&mut connection, request),
             Ok(Event::Opening(export)) => {
                 assert!(is_private, "an export opened before TLS");
-                if export.name == "held" { connection.refuse("it is held") } else { connection.open() }
+                if export.name == "held" {
+                    connection.refuse("it is held")
+                } else {
+                    connection.open()
+                }
             }
             Ok(Event::StartTls) => {
                 assert!(input.is_empty(), "plain text would pass for TLS");

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinvol::report::Report;
 use twinvol_mirror::{
-    Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node, OpenError,
-    Opened, Request, Resolution,
+    Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node,
+    OpenError, Opened, Request, Resolution,
 };
 use twinvol_store::disk::Disk;
 use twinvol_store::{CHUNK_BLOCKS, Tuning, offset_of};
@@ -98,7 +98,8 @@ impl Pair {
         self.cut();
         self.disks[side].error = None;
         let (entropy, memo) = (entropy(self.number()), self.memos[side].as_deref());
-        self.nodes[side] = Node::open(&mut self.disks[side], config(), memo, entropy).expect("it reopens");
+        self.nodes[side] =
+            Node::open(&mut self.disks[side], config(), memo, entropy).expect("it reopens");
     }
 
     pub(crate) fn attach(&mut self, side: usize, empty: bool) {
@@ -150,7 +151,10 @@ impl Pair {
             Event::ClientLeft { client: self.clients[side], cleanly: last_left_cleanly },
         );
         self.clients[side] = self.number();
-        self.tell(side, Event::Opening { client: self.clients[side], who: Box::new(who), writable: true });
+        self.tell(
+            side,
+            Event::Opening { client: self.clients[side], who: Box::new(who), writable: true },
+        );
     }
 
     pub(crate) fn command(&mut self, side: usize, command: Command) {
