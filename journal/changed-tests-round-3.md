@@ -23,3 +23,4 @@ These are in `crates/twinvol/tests/incidents` unless another place is named. Nam
 | `a_sale_just_before_both_nodes_stop` | If the pair diverges, nothing changes. If not, the sale must be in a copy of writes in flight, with no warning, which nine more crashes must not evict | Rule 3 |
 | Those two | The memo is rolled back together with the data | Rule 1: a memo that stays finds the rollback out if it was saved after the sale, and these tests are about one that passes for a crash |
 | The helper `crash_in_mid_write` | It took the next sync as proof that the write was on the disk, and killed the node. It now also waits until the disk rests. One run had made eight copies in nine crashes, with that kill at the moment of the memo's commit | Rule 1: a node that seems at rest may still commit its memo. The test was wrong, and still demands a copy for every crash |
+| `restarting_each_node_in_turn`; the like checks in `failed_disk.rs`, `interrupted_resync.rs`, `separation.rs`, `divergence.rs` and `ticket_office.rs` | Where they demanded no copy, or took the first, they now look at divergence copies only. The first was seen to fail: even a clean stop under load can leave a copy of writes in flight. The others strike under load too | Rule 3. That is what `copies` listed before |

@@ -101,8 +101,10 @@ fn describe(act: &Act) -> String {
         Act::AcceptLoss { asker, node, blocks: lost } => {
             format!("{} accepted the loss of {}", who(asker.as_ref()), lost_writes(node, *lost))
         }
-        Act::Found { node, blocks: found } => format!("a disk came back with {}", lost_writes(node, *found)),
-Act::Empty { asker } => {
+        Act::Found { node, blocks: found } => {
+            format!("a disk came back with {}", lost_writes(node, *found))
+        }
+        Act::Empty { asker } => {
             format!("{} emptied this volume, to be filled from the other node", who(asker.as_ref()))
         }
         Act::Attach { empty: true } => "an empty disk took the place of one that failed".into(),

@@ -204,7 +204,7 @@ fn opposite_resolves_at_the_same_moment_never_both_succeed() {
         level = sides[winner.index()].clone();
         pair.assert_level(&level);
         assert_copies(&pair, &[&sides[winner.other().index()]]);
-        pair.a.run("release", &[copy_id(&pair.a.copies()[0]), "--yes"]).ok();
+        pair.a.run("release", &[copy_id(&divergence_copies(&pair.a)[0]), "--yes"]).ok();
     }
 }
 
@@ -229,7 +229,10 @@ fn a_copy_survives_the_loss_of_either_disk_and_then_of_the_other() {
     for side in [Side::B, Side::A] {
         pair.replace_disk(side);
         let survivor = pair.node(side.other());
-        on_b.assert_in(&mut open_copy(survivor, &survivor.copies()[0]), "the surviving copy");
+        on_b.assert_in(
+            &mut open_copy(survivor, &divergence_copies(survivor)[0]),
+            "the surviving copy",
+        );
         pair.node(side).start();
         pair.assert_level(&on_a);
         assert_copies(&pair, &[&on_b]);
@@ -289,7 +292,7 @@ fn release_needs_the_link_frees_the_space_on_both_and_spares_other_copies() {
     pair.assert_level(&level);
     assert_copies(&pair, &[&kept]);
 
-    release(&pair.a.copies()[0]).ok();
+    release(&divergence_copies(&pair.a)[0]).ok();
     for node in pair.nodes() {
         wait_until("the space is free", || node.count("used_bytes") == SHARED.end * BLOCK);
     }

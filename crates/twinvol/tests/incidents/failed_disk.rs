@@ -49,7 +49,7 @@ fn replace_under_load(pair: &Pair, victim: Side, loads: [Load; 2], mut record: R
     loads.iter().for_each(Load::assert_advancing);
     loads.into_iter().for_each(|load| load.finish(&mut record));
     pair.assert_level(&record);
-    assert!(node.copies().is_empty());
+    assert!(divergence_copies(node).is_empty());
 
     pair.node(victim.other()).kill();
     node.kill();
@@ -127,7 +127,7 @@ fn a_repaired_disk_is_attached_under_load_and_fetches_only_what_it_missed() {
     loads.into_iter().for_each(|load| load.finish(&mut record));
     pair.assert_level(&record);
     assert!(pair.resync_bytes() <= 400 * BLOCK, "{} bytes were sent", pair.resync_bytes());
-    assert!(pair.a.copies().is_empty());
+    assert!(divergence_copies(&pair.a).is_empty());
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn a_target_that_nobody_used_serves_its_old_volume_and_says_that_it_is_behind() 
     pair.link().heal();
     pair.assert_level(&new);
     assert_eq!(pair.b.status()["freshness"], "current");
-    assert!(pair.b.copies().is_empty());
+    assert!(divergence_copies(&pair.b).is_empty());
 }
 
 #[test]
@@ -62,7 +62,7 @@ fn one_read_on_the_target_before_the_cut_leaves_every_block_readable() {
     pair.limit_resync(RESUME);
     pair.link().heal();
     pair.assert_level(&new);
-    assert!(pair.b.copies().is_empty());
+    assert!(divergence_copies(&pair.b).is_empty());
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn a_target_reads_its_own_writes_after_the_cut_and_they_make_no_divergence() {
     pair.limit_resync(RESUME);
     pair.link().heal();
     pair.assert_level(&new);
-    assert!(pair.b.copies().is_empty());
+    assert!(divergence_copies(&pair.b).is_empty());
 }
 
 #[test]

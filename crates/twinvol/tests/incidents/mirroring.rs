@@ -150,5 +150,5 @@ fn restarting_each_node_in_turn_under_load_needs_no_operator() {
         load.finish(&mut record);
         pair.assert_level(&record);
     }
-    assert!(pair.a.copies().is_empty());
+    assert!(divergence_copies(&pair.a).is_empty());
 }

@@ -132,7 +132,7 @@ fn a_node_restarted_while_separated_still_knows_and_mirrors_nothing() {
     on_b.assert_on(&pair.b);
     // Only the replicas were fetched: each version of the blocks that either wrote before the verdict.
     assert!(pair.resync_bytes() <= 2 * (140 + 10) * BLOCK, "{} bytes", pair.resync_bytes());
-    assert!(pair.nodes().iter().all(|node| node.copies().is_empty()));
+    assert!(pair.nodes().iter().all(|node| divergence_copies(node).is_empty()));
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn forty_flaps_under_load_leave_a_short_history_and_need_no_operator() {
         assert!(node.status()["history"].as_array().unwrap().len() <= 32);
     }
     assert!(pair.resync_bytes() < 20_000 * BLOCK, "{} bytes copied", pair.resync_bytes());
-    assert!(pair.a.copies().is_empty());
+    assert!(divergence_copies(&pair.a).is_empty());
 }
 
 #[test]
@@ -183,5 +183,5 @@ fn one_sale_on_the_quiet_side_survives_the_flaps_that_follow() {
     pair.rejoin("diverged");
     resolve(&pair.a, "a", &[]).ok();
     pair.assert_level(&busy);
-    quiet.assert_in(&mut open_copy(&pair.a, &pair.a.copies()[0]), "the copy");
+    quiet.assert_in(&mut open_copy(&pair.a, &divergence_copies(&pair.a)[0]), "the copy");
 }

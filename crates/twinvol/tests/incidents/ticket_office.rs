@@ -36,7 +36,7 @@ fn every_ticket_sold_on_either_side_of_a_cut_is_in_the_volume_or_the_copy() {
     let in_copy = BTreeSet::from_iter([before, during_on_b, held_on_b].into_iter().flatten());
     let image = pair.scratch().join("audit.img");
     for node in pair.nodes() {
-        let copy = copy_uri(&node.copies()[0]);
+        let copy = copy_uri(&divergence_copies(node)[0]);
         assert_eq!(sales_on(&node.read_only_uri(), &image), in_volume);
         assert_eq!(sales_on(&copy, &image), in_copy);
 
