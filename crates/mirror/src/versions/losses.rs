@@ -62,7 +62,11 @@ impl Versions {
     fn whole_versions(&self) -> impl Iterator<Item = &Tip> {
         let copies = self.catalogue.copies().iter().filter(|copy| !copy.lost);
         let replica = self.replica_tip().filter(|_| self.replica_is_whole());
-        copies.flat_map(|copy| &copy.listing.tip).chain(replica).chain([self.tip()]).chain(Some(&self.memo.stamp).filter(|_| !self.lacks_stamp))
+        copies
+            .flat_map(|copy| &copy.listing.tip)
+            .chain(replica)
+            .chain([self.tip()])
+            .chain(Some(&self.memo.stamp).filter(|_| !self.lacks_stamp))
     }
 
     /// The writes of `stamp` that are neither here nor in `others`.
@@ -122,7 +126,7 @@ impl Versions {
         }
         let whole_replica = peer.replica.filter(|_| peer.replica_is_whole);
         let vouched = Some(peer.stamp).filter(|_| peer.has_stamp);
-let theirs = Vec::from_iter(whole_replica.into_iter().chain(vouched).chain([peer.tip]));
+        let theirs = Vec::from_iter(whole_replica.into_iter().chain(vouched).chain([peer.tip]));
         let stamps = self.stamp().union(&self.memo.peers_stamp);
         let gone = self.nowhere(&stamps, &theirs);
         // Writes that were given up, and have come back, can be lost anew.

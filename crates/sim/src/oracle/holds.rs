@@ -145,7 +145,8 @@ impl Oracle {
     fn begins_cache(&mut self, side: Side, key: String, is_noted: bool) {
         let (mut served, since) = (self.served(side), self.tick);
         // It got the hold for the peer's volume, though the link may have gone since.
-        if (self.nodes[side].outdated.holds() || self.nodes[side].disk.empty) && !self.nodes[side].claims.sharing
+        if (self.nodes[side].outdated.holds() || self.nodes[side].disk.empty)
+            && !self.nodes[side].claims.sharing
         {
             served.may_have.add(&self.nodes[side.peer()].disk.volume.may_have);
         }

@@ -128,8 +128,10 @@ impl Oracle {
         );
         let (watched, link_began) = (&self.nodes[side], self.link.began);
         let mut known = watched.disk.known.clone();
-// One that it has had since it started may be of any age.
-let loss_since = has_loss.then(|| watched.loss_since.unwrap_or(if watched.link.is_some() { link_began } else { 0 }));
+        // One that it has had since it started may be of any age.
+        let loss_since = has_loss.then(|| {
+            watched.loss_since.unwrap_or(if watched.link.is_some() { link_began } else { 0 })
+        });
         if sight.node.is_at_rest() && !watched.is_troubled_since(link_began) {
             known.loss_found = known.loss_found.or(loss_since);
             let is_fed = watched.claims.through_peer && is_mirroring(status.state);
@@ -156,7 +158,7 @@ let loss_since = has_loss.then(|| watched.loss_since.unwrap_or(if watched.link.i
             );
         }
         (self.nodes[side].disk.known, self.nodes[side].reports_loss) = (known, has_loss);
-self.nodes[side].loss_since = loss_since;
+        self.nodes[side].loss_since = loss_since;
     }
 
     /// Once the pair is level, `side` must have these somewhere, since it reports no loss.
