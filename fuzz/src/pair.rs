@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinvol::report::Report;
 use twinvol_mirror::{
-    Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node, OpenError,
-    Opened, Request, Resolution,
+    Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node,
+    OpenError, Opened, Request, Resolution,
 };
 use twinvol_store::disk::Disk;
 use twinvol_store::{CHUNK_BLOCKS, Tuning, offset_of};
@@ -149,7 +149,10 @@ impl Pair {
             Event::ClientLeft { client: self.clients[side], cleanly: last_left_cleanly },
         );
         self.clients[side] = self.number();
-        self.tell(side, Event::Opening { client: self.clients[side], who: Box::new(who), writable: true });
+        self.tell(
+            side,
+            Event::Opening { client: self.clients[side], who: Box::new(who), writable: true },
+        );
     }
 
     pub(crate) fn command(&mut self, side: usize, command: Command) {
