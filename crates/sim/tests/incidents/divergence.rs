@@ -434,8 +434,8 @@ fn a_resolve_that_waits_can_be_withdrawn_on_either_node() {
     for case in 0..8 {
         let [asked, winner, withdrawer] = [0, 1, 2].map(|bit| Side::BOTH[case >> bit & 1]);
         let mut pair = filled_pair(21);
-        pair.split_writing(A, &[1, 2], &[2, 3]);
-        pair.limit_resync(Some(0));
+        pair.split_writing(A, &Vec::from_iter(0..20), &[2, 3]);
+        pair.limit_resync(Some(8 << 10));
         pair.heal_until(State::Diverged);
         let before = Side::BOTH.map(|side| volume(&mut pair, side));
         let resolve = pair.start_command(asked, Command::Resolve(wins(winner, false)));
@@ -459,8 +459,10 @@ fn a_withdrawal_at_any_step_says_truly_whether_it_came_in_time() {
     for case in 0..8 {
         let [asked, winner, withdrawer] = [0, 1, 2].map(|bit| Side::BOTH[case >> bit & 1]);
         let mut outcomes = std::collections::BTreeSet::new();
-        for steps in 0..60 {
-            let mut pair = diverged_pair(22);
+        for steps in (0..180).step_by(2) {
+            let mut pair = Pair::level(22);
+            pair.split_writing(A, &[1, 2], &[2, 3]);
+            pair.heal_until(State::Diverged);
             let resolve = pair.start_command(asked, Command::Resolve(wins(winner, false)));
             (0..steps).for_each(|_| _ = pair.step(millis(60_000)));
             let withdrawal = pair.command(withdrawer, Command::Withdraw).map(|_| ());

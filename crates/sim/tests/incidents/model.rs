@@ -7,7 +7,7 @@ use twinvol_sim::{Pair, World};
 use crate::in_flight::{crash_with_a_write_only_here, crash_with_a_write_only_on_the_peer};
 use crate::{
     copies, diff, diverged_pair, doubt_copies, filled_pair, heal_until_both_versions_are_whole,
-    heals_into_divergence, is_kept, is_switch, millis, missing_blocks, only_copy,
+    heals_into_divergence, is_kept, is_switch, millis, missing_blocks,
     restart_without_its_last_writes, until_notice, volume,
 };
 

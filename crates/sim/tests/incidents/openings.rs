@@ -215,6 +215,8 @@ fn a_holder_is_not_pinned_to_an_empty_disk() {
 #[test]
 fn a_holder_is_not_pinned_to_a_volume_that_is_older_than_what_it_has_read() {
     let mut pair = paused_resync(7, B);
+    // Or the format would fence it.
+    pair.leave(B);
     let sale = pair.read(A, 1);
     let format = pair.start_format(A);
     pair.wait_for(format).unwrap();
