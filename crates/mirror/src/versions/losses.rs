@@ -232,11 +232,12 @@ let theirs = Vec::from_iter(whole_replica.into_iter().chain(vouched).chain([peer
 
     /// The disk that is out is taken never to come back, so the peer's volume is the best there is.
     pub(crate) fn give_up_on_disk(&mut self, peers_tip: &Tip) {
-        // The peer may have heard the stamp, which an unanswered write leaves short of the tip.
-        let gone = [&self.stamp(), self.tip()].map(|it| self.history.lacking(peers_tip, it));
-        let gone = gone.iter().flat_map(Tip::stamps).collect();
+        let gone = self.history.lacking(peers_tip, &self.stamp().union(self.tip()));
         let blocks = Some(self.one_disk_blocks()).filter(|&blocks| blocks > 0);
         self.record(gone, None, self.loss(&self.ledger.identity.node, blocks));
+        // The peer has heard the stamp, which an unanswered write leaves short of the tip.
+        let heard = self.history.lacking(peers_tip, &self.stamp());
+        remember(&mut self.memo.written_off, heard.stamps().map(id_of));
         self.restamp(peers_tip.clone());
     }
 
