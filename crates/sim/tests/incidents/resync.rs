@@ -112,8 +112,7 @@ fn a_write_during_a_resync_is_on_the_targets_disk_before_its_reply() {
 }
 
 #[test]
-fn a_meeting_that_crawls_is_given_up_and_the_write_that_it_held_goes_ahead() {
-    let mut stuck = 0;
+fn a_write_that_waits_for_a_meeting_with_a_slow_disk_goes_ahead() {
     for seed in 0..20 {
         let mut setup = Setup::new(seed, Layout::dense(32));
         setup.config.disk_timeout = millis(1000);
@@ -126,12 +125,39 @@ fn a_meeting_that_crawls_is_given_up_and_the_write_that_it_held_goes_ahead() {
         (0..32).for_each(|block| _ = pair.begin_write(B, block));
         pair.heal_until_dialled();
         pair.write(A, 2);
-        let is_stuck = |n: &Notice| matches!(n, Notice::LinkLost { cause: LinkLoss::Stuck, .. });
-        stuck += u32::from(noticed(&mut pair, is_stuck));
         pair.set_disk_latency(B, millis(1));
         pair.settle();
     }
-    assert!(stuck > 0);
+}
+
+#[test]
+fn a_meeting_that_crawls_is_given_up_and_the_write_that_it_held_goes_ahead() {
+    for seed in 0..20 {
+        let mut setup = Setup::new(seed, Layout::dense(32));
+        setup.config.disk_timeout = millis(1000);
+        let mut pair = Pair::level_with(setup);
+        pair.split_writing(B, &[1], &[]);
+        pair.hang_disk(B, true);
+        for first in [0, 8] {
+            (first..first + 4).for_each(|block| _ = pair.begin_write(B, block));
+            pair.run_for(millis(10));
+        }
+        pair.heal_until_dialled();
+        let write = pair.begin_write(A, 2);
+        // Too slow for a meeting, but it completes something in time not to count as hung.
+        for _ in 0..4 {
+            pair.run_for(millis(800));
+            pair.set_disk_latency(B, millis(0));
+            pair.hang_disk(B, false);
+            pair.set_disk_latency(B, millis(10));
+            pair.run_for(millis(0));
+            pair.hang_disk(B, true);
+        }
+        let is_stuck = |n: &Notice| matches!(n, Notice::LinkLost { cause: LinkLoss::Stuck, .. });
+        assert!(noticed(&mut pair, is_stuck), "seed {seed}");
+        pair.wait_for(write).unwrap();
+        pair.settle();
+    }
 }
 
 /// The trim reaches only B's replica, and B's own volume is blank there.
