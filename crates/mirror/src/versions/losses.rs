@@ -169,7 +169,10 @@ impl Versions {
 
     /// The peer's whole machine is new. If this node `was_down`, it cannot know what went with the old one.
     pub(crate) fn meet_new_machine(&mut self, node: &str, disk_id: u64, was_down: bool) {
-        if was_down && self.memo.losses.is_empty() {
+        // No meeting lasts longer. If this one has found the loss, it has counted it too.
+        let began = self.unix_time().saturating_sub(2 * self.config.disk_timeout).as_secs();
+        let is_counted = self.losses().any(|it| it.node == node && it.seen_unix_seconds >= began);
+        if was_down && !is_counted {
             self.record(Tip::default(), Some(disk_id), self.loss(node, None));
         } else if !self.is_accounted_for(disk_id) {
             remember(&mut self.memo.written_off, [disk_id]);
