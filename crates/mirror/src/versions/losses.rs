@@ -245,7 +245,16 @@ impl Versions {
         // The peer has heard the stamp, which an unanswered write leaves short of the tip.
         let heard = self.history.lacking(peers_tip, &self.stamp());
         remember(&mut self.memo.written_off, heard.stamps().map(id_of));
+        let generations = self.history.beyond(self.tip(), peers_tip).map(|(id, _)| id);
+        let lone = generations.filter(|&id| self.history.get(id).is_none_or(|it| it.node.is_some()));
+        remember(&mut self.memo.written_off, lone.map(|id| id.random));
         self.restamp(peers_tip.clone());
+    }
+
+    /// A disk that was given up has come back, so the volume has writes that its clients never saw.
+    pub(super) fn has_regained_writes(&self) -> bool {
+        let mut news = self.history.beyond(self.tip(), &self.memo.stamp);
+        !self.lacks_stamp && news.any(|(id, _)| self.memo.written_off.contains(&id.random))
     }
 
     /// Before a stamp is set anew on this volume, without the peer: what it lacks may be lost.
