@@ -180,7 +180,7 @@ impl Node {
             unmirrored_blocks: on_one_disk.fold(self.unmirrored_in_volume(), u64::saturating_add),
             peer_unmirrored_blocks: missing
                 .max(versions.expected().and_then(|it| it.blocks).unwrap_or(0))
-                + versions.missing_in_copies(),
+                .saturating_add(versions.missing_in_copies()),
             lost_blocks: versions.set(Set::Lost(versions.volume())).len(),
             doubt_copies: self.doubt_copies(),
             resync_total_blocks: total,
