@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use twinvol_store::{Block, BlockSet, Entry, Mark, Place, Record, Set, SetOp, VersionId};
 
+use super::catalogue::Copy;
 use super::progress::{Doubt, Replica};
 use super::state::Versions;
 use crate::api::CopyId;
@@ -186,11 +187,14 @@ impl Versions {
         assert_ne!(Some(version), self.replica(), "rule 3: a volume never has holes");
         let blocks = blocks.intersection(self.set(Set::Missing(version)));
         let mut copies = self.catalogue.copies().iter().filter(|_| !blocks.is_empty());
-        // What a partial copy lacks was reported when it was made.
-        if let Some(copy) =
-            copies.find(|it| it.version == Some(version) && it.listing.tip.is_some())
-        {
-            self.record_lost_copy(copy.listing.id);
+        if let Some(Copy { listing, .. }) = copies.find(|it| it.version == Some(version)) {
+            // What a partial copy lacks was reported when it was made. Surroundings are given up for room.
+            let is_on_peer = self.memo.copies.iter().any(|it| it.id == listing.id && it.is_on_peer);
+            let are_surroundings =
+                is_on_peer && blocks.intersection(self.set(Set::Changed(version))).is_empty();
+            if listing.tip.is_some() && !are_surroundings {
+                self.record_lost_copy(listing.id);
+            }
         }
         self.edit(Set::Unknown(version), SetOp::Union, blocks.clone());
         self.edit(Set::Missing(version), SetOp::Subtract, blocks);

@@ -84,6 +84,11 @@ impl Versions {
             || self.memo.losses.iter().flat_map(NotedLoss::ids).any(|it| it == id)
     }
 
+    /// The disk is back, although an operator had given up its writes.
+    pub(crate) fn has_written_off_writes(&self) -> bool {
+        self.tip().stamps().any(|write| self.memo.written_off.contains(&id_of(write)))
+    }
+
     /// Whether `tip` lacks a write of `part` that no operator has given up.
     pub(crate) fn misses(&self, tip: &Tip, part: &Tip) -> bool {
         let lacking = self.history.lacking(tip, part);
@@ -161,15 +166,18 @@ impl Versions {
             let gone = self.nowhere(&copy.tip.unwrap_or_default(), &theirs);
             self.record(gone, other, self.loss(&copy.node, Some(copy.blocks)));
         }
-        (self.memo.peers_stamp, self.memo.peers_blocks) =
-            (peer.stamp.clone(), peer.one_disk_blocks);
+        // What only the peer has stays under watch, even if its stamp no longer names that.
+        let watched = found.iter().fold(self.memo.peers_stamp.clone(), |all, it| all.union(it));
+        let gone = self.nowhere(&watched, &theirs);
+let watched = watched.stamps().filter(|it| gone.count_of(it.generation) == 0);
+        (self.memo.peers_stamp, self.memo.peers_blocks) = (watched.chain(peer.stamp.stamps()).collect(), peer.one_disk_blocks);
         self.forget_peers_stamp_in_volume();
         self.save_memo();
     }
 
     /// The peer's whole machine is new. If this node `was_down`, it cannot know what went with the old one.
     pub(crate) fn meet_new_machine(&mut self, node: &str, disk_id: u64, was_down: bool) {
-        if was_down && self.memo.losses.is_empty() {
+        if was_down {
             self.record(Tip::default(), Some(disk_id), self.loss(node, None));
         } else if !self.is_accounted_for(disk_id) {
             remember(&mut self.memo.written_off, [disk_id]);
@@ -236,9 +244,11 @@ impl Versions {
 
     /// The disk that is out is taken never to come back, so the peer's volume is the best there is.
     pub(crate) fn give_up_on_disk(&mut self, peers_tip: &Tip) {
-        let gone = self.history.lacking(peers_tip, &self.stamp().union(self.tip()));
+        // The peer may have heard the stamp, which an unanswered write leaves short of the tip.
+        let gone = [&self.stamp(), self.tip()].map(|it| self.history.lacking(peers_tip, it));
         let blocks = Some(self.one_disk_blocks()).filter(|&blocks| blocks > 0);
-        self.record(gone, None, self.loss(&self.ledger.identity.node, blocks));
+        self.record(gone[0].union(&gone[1]), None, self.loss(&self.ledger.identity.node, blocks));
+        remember(&mut self.memo.written_off, gone[0].stamps().map(id_of));
         self.restamp(peers_tip.clone());
     }
 

@@ -126,7 +126,7 @@ impl Versions {
     }
 
     pub(crate) fn had_volume(&self) -> bool {
-        !self.memo.stamp.is_empty()
+        !(self.memo.stamp.is_empty() && self.memo.peers_stamp.is_empty())
     }
 
     /// While the disk is out, it leaves out what rests on commits that are not durable.
@@ -188,13 +188,16 @@ impl Versions {
         }
         self.check_stamp();
         if !self.lacks_stamp {
-            let is_lone =
-                |it: &Stamp| self.history.get(it.generation).is_some_and(|it| it.node.is_some());
-            let lone = self.tip().stamps().filter(is_lone);
-            let stamp = lone.chain(self.progress.base.stamps()).chain(self.memo.stamp.stamps());
-            self.memo.stamp = self.bounded(&stamp.collect());
+            self.memo.stamp = self.bounded(&self.memo.stamp.union(&self.settled_writes()));
         }
         self.save_memo();
+    }
+
+    /// The volume's writes, but for mirrored ones that may only have been in flight.
+    pub(super) fn settled_writes(&self) -> Tip {
+        let is_lone =
+            |it: &Stamp| self.history.get(it.generation).is_some_and(|it| it.node.is_some());
+        self.tip().stamps().filter(is_lone).chain(self.progress.base.stamps()).collect()
     }
 
     /// The process knows more than any disk does.
