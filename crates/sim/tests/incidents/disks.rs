@@ -1,12 +1,15 @@
 //! Disks that are empty, old, wrong, damaged or full.
 
-use twinvol_mirror::{Answer, Command, Export, Identity, Notice, Refusal, RequestError, State};
+use twinvol_mirror::{
+    Answer, Command, Export, Identity, Notice, Problem, Refusal, RequestError, State,
+};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, World};
 
 use crate::{
-    blocks_copied, copies, diverged_pair, filled_pair, heal_until_both_versions_are_whole, is_kept,
-    is_mirroring, is_switch, millis, noticed, volume, wins,
+    blocks_copied, copies, diverged_pair, filled_pair, has_problem,
+    heal_until_both_versions_are_whole, is_kept, is_mirroring, is_switch, millis, noticed, volume,
+    wins,
 };
 
 /// Heals the link, and checks that the nodes meet, say why they refuse, and copy nothing.
@@ -253,8 +256,9 @@ fn diverged_on_a_full_disk(full: Side, restarts: bool) -> Pair {
 #[track_caller]
 fn until_both_know_of_the_full_disk(pair: &mut Pair) {
     let knows = |world: &World, side| {
-        let status = world.node(side).unwrap().status();
-        status.state == State::Diverged && status.problems.iter().any(|it| it.contains("is full"))
+        let is_full = |it| has_problem(world, side, it);
+        world.state(side) == Some(State::Diverged)
+            && (is_full(Problem::DiskFull) || is_full(Problem::PeerDiskFull))
     };
     assert!(pair.run_until(millis(20), |world| Side::BOTH.iter().all(|&side| knows(world, side))));
 }
@@ -304,15 +308,36 @@ fn a_dry_run_foresees_that_a_node_which_restarted_on_a_full_disk_cannot_resolve(
     }
 }
 
-/// With whole replicas, the decision needs no more than the reserved space.
+/// With whole replicas, the decision needs no more than the reserved space. But a sale that finds no
+/// room costs the replica, and the decision must then wait for room.
 #[test]
 fn a_disk_that_fills_once_both_versions_are_whole_costs_no_sale() {
-    for (full, winner) in [(A, A), (A, B), (B, A), (B, B)] {
-        let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
-        pair.split_writing(A, &[1], &[2]);
-        pair.heal_until(State::Diverged);
-        pair.limit_disk(full, Some(0));
-        assert!((3..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace)));
+    let cases = [(A, A), (A, B), (B, A), (B, B)];
+    for ((full, winner), is_sold_out) in cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let scene = || {
+            let mut pair = Pair::level_with(Setup::new(15, Layout::dense(100)));
+            pair.split_writing(A, &[1], &[2]);
+            pair.heal_until(State::Diverged);
+            pair.limit_disk(full, Some(0));
+            pair
+        };
+        // A rehearsal finds the first sale that there is no room for.
+        let mut pair = scene();
+        let too_many = (3..100).find(|&block| {
+            _ = pair.try_write(full, block);
+            noticed(&mut pair, |notice| matches!(notice, Notice::ReplicaGivenUp { .. }))
+        });
+        let mut pair = scene();
+        (3..too_many.unwrap()).for_each(|block| _ = pair.write(full, block));
+        if is_sold_out {
+            assert!(
+                (3..100).any(|block| pair.try_write(full, block) == Err(RequestError::NoSpace))
+            );
+            assert_eq!(pair.resolve(winner, false), Err(Refusal::NoSpace));
+            pair.limit_disk(full, None);
+            pair.run_for(millis(2000));
+        }
         let before = Side::BOTH.map(|side| volume(&mut pair, side));
         let copy = pair.resolve(winner, false).unwrap().unwrap();
         pair.heal_and_settle();

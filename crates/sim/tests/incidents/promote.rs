@@ -4,8 +4,8 @@ use twinvol_mirror::{Command, CopyId, Export, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
 
 use crate::{
-    copies, diverged_pair, doubt_copies, filled_pair, heals_into_divergence, image, is_kept,
-    millis, only_copy, paused_resync, promote, volume,
+    copies, diverged_pair, doubt_copies, heals_into_divergence, image, is_kept, millis, only_copy,
+    paused_resync, promote, volume,
 };
 
 #[test]
