@@ -169,22 +169,16 @@ impl Versions {
         // What only the peer has stays under watch, even if its stamp no longer names that.
         let watched = found.iter().fold(self.memo.peers_stamp.clone(), |all, it| all.union(it));
         let gone = self.nowhere(&watched, &theirs);
-let watched = watched.stamps().filter(|it| gone.count_of(it.generation) == 0);
-        (self.memo.peers_stamp, self.memo.peers_blocks) = (watched.chain(peer.stamp.stamps()).collect(), peer.one_disk_blocks);
+        let watched = watched.stamps().filter(|it| gone.count_of(it.generation) == 0);
+        (self.memo.peers_stamp, self.memo.peers_blocks) =
+            (watched.chain(peer.stamp.stamps()).collect(), peer.one_disk_blocks);
         self.forget_peers_stamp_in_volume();
         self.save_memo();
     }
 
     /// The peer's whole machine is new. If this node `was_down`, it cannot know what went with the old one.
     pub(crate) fn meet_new_machine(&mut self, node: &str, disk_id: u64, was_down: bool) {
-<<<<<<< HEAD
         if was_down {
-=======
-        // No meeting lasts longer. If this one has found the loss, it has counted it too.
-        let began = self.unix_time().saturating_sub(2 * self.config.disk_timeout).as_secs();
-        let is_counted = self.losses().any(|it| it.node == node && it.seen_unix_seconds >= began);
-        if was_down && !is_counted {
->>>>>>> planted
             self.record(Tip::default(), Some(disk_id), self.loss(node, None));
         } else if !self.is_accounted_for(disk_id) {
             remember(&mut self.memo.written_off, [disk_id]);
@@ -257,19 +251,7 @@ let watched = watched.stamps().filter(|it| gone.count_of(it.generation) == 0);
         // The peer has heard the stamp, which an unanswered write leaves short of the tip.
         let heard = self.history.lacking(peers_tip, &self.stamp());
         remember(&mut self.memo.written_off, heard.stamps().map(id_of));
-<<<<<<< HEAD
-=======
-        let generations = self.history.beyond(self.tip(), peers_tip).map(|(id, _)| id);
-        let lone = generations.filter(|&id| self.history.get(id).is_none_or(|it| it.node.is_some()));
-        remember(&mut self.memo.written_off, lone.map(|id| id.random));
->>>>>>> planted
         self.restamp(peers_tip.clone());
-    }
-
-    /// A disk that was given up has come back, so the volume has writes that its clients never saw.
-    pub(super) fn has_regained_writes(&self) -> bool {
-        let mut news = self.history.beyond(self.tip(), &self.memo.stamp);
-        !self.lacks_stamp && news.any(|(id, _)| self.memo.written_off.contains(&id.random))
     }
 
     /// Before a stamp is set anew on this volume, without the peer: what it lacks may be lost.

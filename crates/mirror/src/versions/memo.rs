@@ -51,7 +51,7 @@ pub(super) struct Memo {
     pub(super) hold: Vec<u8>,
 }
 
-/// Names a write, a generation, a copy or a disk, alike on both nodes.
+/// Names a write, a copy or a disk, alike on both nodes.
 pub(crate) type LossId = u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,8 +95,6 @@ pub(super) struct Saving {
     counted: Option<u64>,
     counted_before: Option<u64>,
     pub(super) disk_is_out: bool,
-    /// See [`Versions::take_regained`].
-    has_regained: bool,
 }
 
 impl Memo {
@@ -189,7 +187,7 @@ impl Versions {
             self.memo.stamp = stamp;
         }
         self.check_stamp();
-        self.saving.has_regained = self.has_regained_writes();
+
         if !self.lacks_stamp {
             self.memo.stamp = self.bounded(&self.memo.stamp.union(&self.settled_writes()));
         }
@@ -227,18 +225,9 @@ impl Versions {
     pub(crate) fn set_disk_out(&mut self, is_out: bool) {
         if std::mem::replace(&mut self.saving.disk_is_out, is_out) != is_out {
             self.saving.committing.clear();
-            self.saving.has_regained |= !is_out && self.has_regained_writes();
+
             self.await_memo();
         }
-    }
-
-    /// True once, if the volume has changed under its clients because a disk has come back.
-    pub(crate) fn take_regained(&mut self) -> bool {
-        let has_regained = std::mem::take(&mut self.saving.has_regained);
-        if has_regained {
-            self.restamp(self.memo.stamp.union(self.tip()));
-        }
-        has_regained
     }
 
     pub(crate) fn one_disk_blocks(&self) -> u64 {
