@@ -118,7 +118,7 @@ impl Node {
                     && !session.met().ours.changed_covers_volume
                     && session.peer_has_disk() =>
             {
-                versions.store().used_bytes() / crate::BLOCK_BYTES as u64
+                (versions.store().used_bytes() / crate::BLOCK_BYTES as u64).max(1)
             }
             _ => session.and_then(Session::peer_missing_blocks).unwrap_or_else(|| {
                 let (unsent, changed) = (versions.set(Set::Unsent).len(), versions.changed().len());
