@@ -39,7 +39,10 @@ enum Damage {
         block: u8,
     },
     /// The copy of the memo in the node's directory, edited or from another time.
-    ForgeMemo { from: Scene, edit: Edit },
+    ForgeMemo {
+        from: Scene,
+        edit: Edit,
+    },
 }
 
 type Place = (File, u64);
@@ -124,7 +127,11 @@ libfuzzer_sys::fuzz_target!(|input: (Scene, bool, Damage, Vec<Damage>, Vec<Actio
     let (scene, second, damage, more, actions) = input;
     let mut disks = scene.disks();
     let disk = &mut disks[usize::from(second)];
-    [damage].into_iter().chain(more).take(MAX_DAMAGE).for_each(|damage| _ = inflict(disk, second.into(), damage));
+    [damage]
+        .into_iter()
+        .chain(more)
+        .take(MAX_DAMAGE)
+        .for_each(|damage| _ = inflict(disk, second.into(), damage));
 
     let Ok(offline) = Offline::open(disk) else { return };
     let copies = offline.copies().into_iter().map(|copy| Export::Copy(copy.id));

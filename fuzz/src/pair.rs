@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinvol::report::Report;
 use twinvol_mirror::{
-    Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node, OpenError,
-    Opened, Request, Resolution,
+    Answer, Client, Command, Config, Effect, Entropy, Event, Identity, LosersClients, Node,
+    OpenError, Opened, Request, Resolution,
 };
 use twinvol_store::disk::Disk;
 use twinvol_store::{CHUNK_BLOCKS, Tuning, offset_of};
@@ -81,7 +81,10 @@ impl Pair {
         let config = || Config { auto_merge: merge, ..config() };
         let memos = disks.each_ref().map(|disk| disk.memo.clone());
         let first = Node::open(&mut disks[0], config(), memos[0].as_deref(), entropy(numbers + 1))?;
-        let nodes = [first, Node::open(&mut disks[1], config(), memos[1].as_deref(), entropy(numbers + 2))?];
+        let nodes = [
+            first,
+            Node::open(&mut disks[1], config(), memos[1].as_deref(), entropy(numbers + 2))?,
+        ];
         let (traps, heard, in_flight) = Default::default();
         let (now, numbers, clients) = (Duration::ZERO, numbers + 2, [0; 2]);
         Ok(Pair { disks, nodes, traps, heard, now, link: None, in_flight, numbers, clients })
@@ -97,7 +100,8 @@ impl Pair {
         self.cut();
         self.disks[side].error = None;
         let (entropy, memo) = (entropy(self.number()), self.disks[side].memo.clone());
-        self.nodes[side] = Node::open(&mut self.disks[side], config(), memo.as_deref(), entropy).expect("it reopens");
+        self.nodes[side] = Node::open(&mut self.disks[side], config(), memo.as_deref(), entropy)
+            .expect("it reopens");
     }
 
     pub(crate) fn attach(&mut self, side: usize, empty: bool) {
@@ -149,7 +153,10 @@ impl Pair {
             Event::ClientLeft { client: self.clients[side], cleanly: last_left_cleanly },
         );
         self.clients[side] = self.number();
-        self.tell(side, Event::Opening { client: self.clients[side], who: Box::new(who), writable: true });
+        self.tell(
+            side,
+            Event::Opening { client: self.clients[side], who: Box::new(who), writable: true },
+        );
     }
 
     pub(crate) fn command(&mut self, side: usize, command: Command) {

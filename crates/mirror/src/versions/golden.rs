@@ -3,7 +3,7 @@
 use twinvol_store::{Ticket, VersionId};
 
 use super::catalogue::{Copy, Listing};
-use super::memo::{Memo, NotedCopy};
+use super::memo::{Memo, NotedCopy, NotedLoss};
 use super::notes::{Ledger, Resolved, encode};
 use super::progress::{Doubt, Finding, Mirrored, Progress, Replica, Step};
 use crate::api::{Act, Asker, CopyId, Deed, Identity, LinkLoss, Loss, Means, Outcome, Rule};
@@ -71,12 +71,13 @@ fn the_golden_notes_of_format_3_are_unchanged() {
     let memo = Memo {
         number: 1,
         stamp: tip(2),
+        unsure_stamp: Some(tip(37)),
         one_disk_blocks: 8,
         peers_stamp: tip(9),
         peers_blocks: 15,
         copies: vec![noted],
         released: vec![CopyId(24)],
-        losses: vec![(vec![25], loss(26))],
+        losses: vec![NotedLoss { writes: tip(31), other: Some(25), loss: loss(26) }],
         written_off: vec![28],
         hold: vec![29, 30],
     };

@@ -5,7 +5,7 @@ use twinvol_mirror::{Command, Export, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
-use crate::{exclusive, exclusive_and_remote, filled_pair, filled_with, millis, wins};
+use crate::{exclusive, exclusive_and_remote, filled_pair, filled_with, millis, promote, wins};
 
 #[test]
 fn a_full_node_that_has_led_a_resync_has_no_replica_to_give_up() {
@@ -150,4 +150,46 @@ fn a_new_machine_may_be_a_loss_although_an_older_one_has_not_been_accepted() {
     pair.heal_until(State::Connected);
     let losses = pair.status(A).losses;
     assert_eq!(Vec::from_iter(losses.iter().map(|loss| &loss.node[..])), [A.name(), B.name()]);
+}
+
+#[test]
+fn a_copy_that_neither_disk_lists_any_more_is_a_loss() {
+    let mut pair = filled_pair(6);
+    pair.split_writing(A, &[1], &[2, 3]);
+    pair.run_for(millis(1500));
+    let backup = pair.back_up(A);
+    pair.heal_until(State::Diverged);
+    pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(1500));
+    pair.restore(&backup);
+    pair.empty_disk(B);
+    Side::BOTH.into_iter().for_each(|side| pair.start(side));
+    pair.heal_until(State::Connected);
+    for side in Side::BOTH {
+        let losses = pair.status(side).losses;
+        let [loss] = &losses[..] else { panic!("{side} reports {losses:?}") };
+        assert_eq!((&loss.node[..], loss.blocks), (B.name(), Some(2)));
+    }
+}
+
+#[test]
+fn a_copy_keeps_its_surroundings_if_a_promotion_has_taken_them_from_the_volume() {
+    let mut pair = Pair::level_with(Setup::new(7, Layout::dense(100)));
+    let make_copy = |pair: &mut Pair| {
+        pair.split_writing(A, &[1], &[2]);
+        pair.heal_until(State::Diverged);
+        let copy = pair.resolve(A, false).unwrap().unwrap();
+        pair.heal_until(State::Connected);
+        copy
+    };
+    let older = make_copy(&mut pair);
+    let sale = pair.write(A, 5);
+    pair.run_for(millis(500));
+    let newer = make_copy(&mut pair);
+    pair.separate();
+    promote(&mut pair, A, older, false).unwrap();
+    pair.limit_disk(A, Some(0));
+    assert!((6..100).any(|block| pair.try_write(A, block) == Err(NoSpace)));
+    assert_eq!(pair.read_copy(A, newer, 5), sale);
 }
