@@ -162,6 +162,7 @@ fn a_copy_that_neither_disk_lists_any_more_is_a_loss() {
     pair.resolve(A, false).unwrap().unwrap();
     pair.heal_until(State::Connected);
     pair.run_for(millis(1500));
+    pair.set_memo_goes_too(false);
     pair.restore(&backup);
     pair.empty_disk(B);
     Side::BOTH.into_iter().for_each(|side| pair.start(side));
