@@ -3,7 +3,7 @@
 use twinvol_store::{Ticket, VersionId};
 
 use super::catalogue::{Copy, Listing};
-use super::memo::{Memo, NotedCopy};
+use super::memo::{Memo, NotedCopy, NotedLoss};
 use super::notes::{Ledger, Resolved, encode};
 use super::progress::{Doubt, Finding, Mirrored, Progress, Replica, Step};
 use crate::api::{Act, Asker, CopyId, Deed, Identity, LinkLoss, Loss, Means, Outcome, Rule};
@@ -76,7 +76,8 @@ fn the_golden_notes_of_format_3_are_unchanged() {
         peers_blocks: 15,
         copies: vec![noted],
         released: vec![CopyId(24)],
-        losses: vec![(vec![25], loss(26))],
+        losses: vec![NotedLoss { writes: tip(40), other: Some(25), loss: loss(26) }],
+        unsure_stamp: Some(tip(50)),
         written_off: vec![28],
         hold: vec![29, 30],
     };

@@ -34,7 +34,7 @@ pub(super) struct Memo {
     pub(super) number: u64,
     pub(super) stamp: Tip,
     /// While the disk is out: the stamp instead, if its last commits turn out to be there.
-    unsure_stamp: Option<Tip>,
+    pub(super) unsure_stamp: Option<Tip>,
     /// At most so many blocks of the volume are on this disk only.
     pub(super) one_disk_blocks: u64,
     /// What the volume lacks of the peer's stamp. It serves only to find losses.

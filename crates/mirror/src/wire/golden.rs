@@ -50,7 +50,6 @@ fn of_a_meeting() -> Vec<Message> {
         stamp: (&tip(26)).into(),
         one_disk_blocks: 32,
         has_stamp: true,
-        has_stamp: true,
         written_off: vec![33],
         copies: [None, Some(0), Some(3)].map(|it| (listing(), it)).into(),
         releases: vec![(CopyId(25).into(), asker())],
