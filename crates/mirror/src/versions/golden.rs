@@ -71,13 +71,13 @@ fn the_golden_notes_of_format_3_are_unchanged() {
     let memo = Memo {
         number: 1,
         stamp: tip(2),
-        unsure_stamp: Some(tip(37)),
         one_disk_blocks: 8,
         peers_stamp: tip(9),
         peers_blocks: 15,
         copies: vec![noted],
         released: vec![CopyId(24)],
-        losses: vec![NotedLoss { writes: tip(31), other: Some(25), loss: loss(26) }],
+        losses: vec![NotedLoss { writes: tip(40), other: Some(25), loss: loss(26) }],
+        unsure_stamp: Some(tip(50)),
         written_off: vec![28],
         hold: vec![29, 30],
     };
