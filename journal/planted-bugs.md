@@ -1,12 +1,40 @@
 # Can the checks fail? Planted bugs
 
-A check that has never failed proves little. `make planted` plants each bug of
-`scripts/planted-bugs.toml` alone, and runs the simulator's random schedules, the named tests (the
-simulator's incidents and the store's) and, with `FLAGS='--drill 1'`, the drill.
+A check that has never failed proves little. `make planted` turns on each bug of
+`scripts/planted-bugs.toml` alone, and runs 300 seeds of the simulator's random schedules, the named tests (the
+simulator's incidents and stories, and the store's) and then more seeds, until one fails. With `FLAGS='--drill 1'` it runs the drill too.
 
-A bug is one exact text substitution in a scratch copy of the tree. Cargo features or switches at run time
-would have put the bugs into the product's source, and patch files break on every nearby edit. `make test`
+A bug is one exact text substitution in a scratch copy of the tree. Cargo features or switches in the product
+would have put the bugs into its source, and patch files break on every nearby edit. `make test`
 fails if a substitution no longer applies exactly once.
+
+A build for each bug took about half a minute, which is 45 minutes for the list. So the scratch copy now gives a function a second
+body for each of its bugs, and a variable chooses among them. One build serves all, and a bug that no longer compiles shows at once: two did not.
+
+## Under the five rules
+
+`scripts/planted --seeds 3000 --jobs 4 --threads 2` at 08b783c took **4 minutes 18 seconds**, with an incremental build, on a machine that was overloaded.
+With no bug, all passes. **All 88 bugs are caught**: 67 by a random schedule, and 21 by a named test. The drill was not run on the list.
+
+Fourteen older bugs had to be planted again. Where the mechanism was gone, the nearest one took its place, and three changed their names:
+`never-outdated`, `superseded-holder-kept` and `in-flight-overwritten`. These eighteen are new:
+
+| Bug | Caught by |
+|---|---|
+| `memo-ignored`, `guests-stamp-not-raised`, `memo-not-inherited` | Seeds 3, 3 and 79 |
+| `peers-stamp-ignored`, `loss-not-in-the-memo`, `clients-outlast-a-loss` | Seed 5 of `--switches` |
+| `hold-granted-to-both`, `gone-never-fenced`, `superseded-not-fenced` | Seeds 9, 53 and 100 of `--holds` |
+| `copy-counts-as-mirrored`, `replica-given-up-without-proof` | Seeds 133 and 156 |
+| `guest-does-not-wait`, `lone-write-does-not-wait`, `fetch-takes-the-reserve` | Named tests |
+| `stamp-not-raised`, `lost-copy-not-recorded`, `copy-shrunk-without-proof`, `absent-replica-given-up` | Only the incidents in `narrow.rs` |
+
+`promote-shows-the-old-volume`, which once passed 10,000 schedules, now fails seed 55 of `--swarm`.
+
+- **`lost-copy-not-recorded` and `copy-shrunk-without-proof` passed the first 400 seeds and the quick incidents.** Each got an incident. The first needs both disks to go
+  while the memos and the volume's writes stay. The second needs two copies, a promotion of the older one, and a full disk.
+- **The first `replica-given-up-without-proof` was no bug.** It took out the check of the history, but every meeting has already left a replica that the peer lacks.
+  It now drops the replica without the link.
+- **The first 300 seeds miss `no-doubt-copy` and `doubt-copy-of-the-new-volume`**, which 16 and 13 incidents catch. The schedules are weak on copies of writes in flight.
 
 ## Under fetch-then-switch
 
