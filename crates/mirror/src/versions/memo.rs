@@ -150,6 +150,12 @@ impl Versions {
         self.saving.is_stale = true;
     }
 
+    /// The peer has made this write alone, on top of all that the stamp had.
+    pub(crate) fn wrote_as_guest(&mut self, write: &Tip) {
+        self.rely_on_peer(write);
+        self.memo.stamp.clone_from(write);
+    }
+
     /// This node's clients are about to rely on writes that the peer has, and this volume may not.
     pub(crate) fn rely_on_peer(&mut self, writes: &Tip) {
         let is_first = writes.stamps().any(|it| self.memo.stamp.count_of(it.generation) == 0);

@@ -165,7 +165,7 @@ impl Oracle {
     pub(super) fn seen_and_not_lost(&self, side: Side) -> Pieces {
         let watched = &self.nodes[side];
         match self.is_level() && !watched.reports_loss {
-            true => watched.disk.known.seen.clone(),
+            true => watched.disk.known.seen.without(&self.gave_way),
             false => Pieces::default(),
         }
     }
