@@ -48,6 +48,7 @@ impl Parts {
     pub(crate) fn send_clients_away(&mut self, asker: Option<Asker>) {
         self.evict(true, asker);
         self.writes.fail_queued(&mut self.out, Replaced);
+        self.writes.fail_noting(&mut self.out, Replaced);
         self.reads.fail(&mut self.out, None, Replaced);
         self.out.effects.push(Effect::DisconnectClients);
     }

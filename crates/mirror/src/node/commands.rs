@@ -5,11 +5,12 @@ use twinvol_store::offset_of;
 use super::state::{DiskHealth, Node, Phase};
 use crate::api::{
     Act, Answer, Asker, Command, CommandId, CopyId, DivergenceId, Export, Lane, LinkLoss, Refusal,
-    RequestError, Resolution, Side, Whose,
+    RequestError, Resolution, Rule, Side, Whose,
 };
 use crate::parts::Parts;
 use crate::requests::{Origin, Read, Source, Wants};
 use crate::session::Session;
+use crate::verdict::Verdict;
 use crate::wire::{Fitness, Message};
 
 impl Node {
@@ -208,7 +209,10 @@ impl Node {
         let (versions, session, is_out) =
             (&self.parts.versions, self.phase.session(), self.disk.is_out());
         let follows = session.is_some_and(Session::follows);
-        let is_suspect = (versions.is_suspect() || versions.is_emptied()) && !follows && !is_out;
+        let is_refused =
+            session.is_some_and(|it| it.met().verdict == Verdict::Refuse(Rule::BothEmptied));
+        let is_suspect =
+            (versions.is_suspect() || (versions.is_emptied() && is_refused)) && !follows && !is_out;
         let stand_in = session.filter(|it| {
             is_out
                 && it.peer_has_disk()

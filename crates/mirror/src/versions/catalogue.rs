@@ -27,6 +27,8 @@ pub(crate) struct Listing {
     pub(crate) tip: Option<Tip>,
     /// Outside its map of changed blocks, it has no write that this version lacks.
     pub(crate) base: Tip,
+    /// How many blocks of that map had never arrived when it was made.
+    pub(crate) holes: u64,
     /// Random if it is partial: two backups can make different copies of one replica, under its name.
     pub(crate) salt: u32,
 }

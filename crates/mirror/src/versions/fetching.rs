@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use twinvol_store::{Block, BlockSet, Entry, Mark, Place, Record, Set, SetOp, VersionId};
 
-use super::catalogue::Copy;
+use super::catalogue::Listing;
 use super::progress::{Doubt, Replica};
 use super::state::Versions;
 use crate::api::CopyId;
@@ -187,17 +187,16 @@ impl Versions {
         assert_ne!(Some(version), self.replica(), "rule 3: a volume never has holes");
         let blocks = blocks.intersection(self.set(Set::Missing(version)));
         let mut copies = self.catalogue.copies().iter().filter(|_| !blocks.is_empty());
-        if let Some(Copy { listing, .. }) = copies.find(|it| it.version == Some(version)) {
-            // What a partial copy lacks was reported when it was made. Surroundings are given up for room.
-            let is_on_peer = self.memo.copies.iter().any(|it| it.id == listing.id && it.is_on_peer);
-            let are_surroundings =
-                is_on_peer && blocks.intersection(self.set(Set::Changed(version))).is_empty();
-            if listing.tip.is_some() && !are_surroundings {
-                self.record_lost_copy(listing.id);
-            }
-        }
+        let listing = copies.find(|it| it.version == Some(version)).map(|it| it.listing.clone());
         self.edit(Set::Unknown(version), SetOp::Union, blocks.clone());
         self.edit(Set::Missing(version), SetOp::Subtract, blocks);
+        if let Some(Listing { id, tip, holes, .. }) = listing {
+            // A peer that has as much of it as this node has only given up its surroundings, for room.
+            let is_on_peer = self.memo.copies.iter().any(|it| it.id == id && it.is_on_peer);
+            if self.own_holes(version) > holes || (tip.is_some() && !is_on_peer) {
+                self.record_lost_copy(id);
+            }
+        }
     }
 
     /// Records which of these blocks could not be read, here or on the peer, and which can again.

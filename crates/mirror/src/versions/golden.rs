@@ -77,7 +77,7 @@ fn the_golden_notes_of_format_3_are_unchanged() {
         copies: vec![noted],
         released: vec![CopyId(24)],
         losses: vec![NotedLoss { writes: tip(40), other: Some(25), loss: loss(26) }],
-        unsure_stamp: Some(tip(50)),
+        unsure_stamps: vec![tip(50)],
         written_off: vec![28],
         hold: vec![29, 30],
     };
@@ -90,6 +90,7 @@ fn the_golden_notes_of_format_3_are_unchanged() {
         created_unix_seconds: 4,
         tip,
         base,
+        holes: 8,
         salt: 9,
     };
     let copy = Copy { listing, version: Some(VersionId(11)), lost: true, doubt: false };

@@ -49,9 +49,9 @@ impl Versions {
         if is_first { self.save_memo() } else { self.save_memo_soon() }
     }
 
-    /// What the volume has is covered by this node's own stamp.
-    pub(crate) fn forget_peers_stamp_in_volume(&mut self) {
-        self.memo.peers_stamp = self.history.lacking(self.tip(), &self.memo.peers_stamp);
+    /// What this node's own stamp has needs no second watch.
+    pub(crate) fn trim_peers_stamp(&mut self) {
+        self.memo.peers_stamp = self.history.lacking(&self.memo.stamp, &self.memo.peers_stamp);
         if self.memo.peers_stamp.is_empty() {
             self.memo.peers_blocks = 0;
         }
@@ -172,7 +172,7 @@ impl Versions {
         let watched = watched.stamps().filter(|it| gone.count_of(it.generation) == 0);
         (self.memo.peers_stamp, self.memo.peers_blocks) =
             (watched.chain(peer.stamp.stamps()).collect(), peer.one_disk_blocks);
-        self.forget_peers_stamp_in_volume();
+        self.trim_peers_stamp();
         self.save_memo();
     }
 
@@ -251,7 +251,7 @@ impl Versions {
         // The peer has heard the stamp, which an unanswered write leaves short of the tip.
         let heard = self.history.lacking(peers_tip, &self.stamp());
         remember(&mut self.memo.written_off, heard.stamps().map(id_of));
-        self.restamp(peers_tip.clone());
+        self.restamp_on_peer(peers_tip.clone());
     }
 
     /// Before a stamp is set anew on this volume, without the peer: what it lacks may be lost.

@@ -33,8 +33,8 @@ const MAX_HEADROOM_BLOCKS: u64 = 1 << 15;
 pub(super) struct Memo {
     pub(super) number: u64,
     pub(super) stamp: Tip,
-    /// While the disk is out: the stamp instead, if its last commits turn out to be there.
-    pub(super) unsure_stamp: Option<Tip>,
+    /// While the disk is out: what each of its last commits makes the stamp, if it turns out to be there.
+    pub(super) unsure_stamps: Vec<Tip>,
     /// At most so many blocks of the volume are on this disk only.
     pub(super) one_disk_blocks: u64,
     /// What the volume lacks of the peer's stamp. It serves only to find losses.
@@ -103,8 +103,16 @@ impl Memo {
         let copy = copy.and_then(|bytes| notes::load::<Memo>(bytes).ok()).filter(Memo::is_sound);
         match copy {
             Some(copy) if copy.number > note.number => Ok(copy),
-            _ if note.is_sound() => Ok(note),
-            _ => Err(notes::DAMAGED),
+            _ if !note.is_sound() => Err(notes::DAMAGED),
+            // A disk that has been on a restored machine may be newer, and yet know less.
+            Some(copy) if copy.number < note.number => {
+                let watched = note.peers_stamp.union(&copy.stamp).union(&copy.peers_stamp);
+                Ok(Memo {
+                    peers_stamp: watched.stamps().rev().take(2 * MAX_STAMPS).collect(),
+                    ..note
+                })
+            }
+            _ => Ok(note),
         }
     }
 
@@ -113,7 +121,7 @@ impl Memo {
             .copies
             .iter()
             .flat_map(|copy| &copy.tip)
-            .chain(&self.unsure_stamp)
+            .chain(&self.unsure_stamps)
             .chain(self.losses.iter().map(|it| &it.writes));
         self.number < 1 << 62 && copies.chain([&self.stamp, &self.peers_stamp]).all(Tip::is_sound)
     }
@@ -169,12 +177,16 @@ impl Versions {
     /// Sets the stamp anew, in the open commit.
     pub(super) fn restamp(&mut self, stamp: Tip) {
         let former = std::mem::replace(&mut self.memo.stamp, stamp);
-        if self.saving.disk_is_out {
-            self.saving.former.clear();
-        } else {
-            self.store.demand_commit();
-            self.saving.former.push_back((self.ticket(), former));
-        }
+        self.store.demand_commit();
+        self.saving.former.push_back((self.ticket(), former));
+        self.check_stamp();
+        self.save_memo();
+    }
+
+    /// The same for a version on the peer's disk, which stays true whatever becomes of this one.
+    pub(super) fn restamp_on_peer(&mut self, stamp: Tip) {
+        self.memo.stamp = stamp;
+        self.saving.former.clear();
         self.check_stamp();
         self.save_memo();
     }
@@ -188,8 +200,8 @@ impl Versions {
 
     /// A store has been opened. It may show writes that the memo had yet to hear of.
     pub(super) fn recover_stamp(&mut self) {
-        let unsure = self.memo.unsure_stamp.take();
-        if let Some(stamp) = unsure.filter(|it| self.history.contains(self.tip(), it)) {
+        let mut unsure = std::mem::take(&mut self.memo.unsure_stamps).into_iter();
+        if let Some(stamp) = unsure.rfind(|it| self.history.contains(self.tip(), it)) {
             self.memo.stamp = stamp;
         }
         self.check_stamp();
@@ -222,8 +234,11 @@ impl Versions {
     }
 
     fn memo_without_disk(&self) -> Memo {
-        let (stamp, unsure_stamp) = (self.durable_stamp(), Some(self.bounded(&self.memo.stamp)));
-        let mut memo = Memo { stamp, unsure_stamp, ..self.memo.clone() };
+        let pending = self.saving.former.iter().filter(|(ticket, _)| !self.is_durable(*ticket));
+        let later = pending.map(|(_, stamp)| stamp).chain([&self.memo.stamp]).skip(1);
+        let (stamp, unsure_stamps) =
+            (self.durable_stamp(), later.map(|it| self.bounded(it)).collect());
+        let mut memo = Memo { stamp, unsure_stamps, ..self.memo.clone() };
         memo.copies.retain(|copy| self.is_durable(copy.listed));
         memo
     }

@@ -23,6 +23,7 @@ fn listing() -> twins::Listing {
         created_unix_seconds: 4,
         tip,
         base,
+        holes: 77,
         salt: 9,
     })
         .into()

@@ -20,7 +20,7 @@ const NOTING_TIME: Duration = Duration::from_millis(1500);
 pub(super) struct Knowledge {
     /// Acknowledged pieces whose loss it must report: its own, and those that only the peer had when
     /// the two met.
-    seen: Pieces,
+    pub(super) seen: Pieces,
     /// Those of its own that it must not serve alone without.
     pub(super) relied_on: Pieces,
     /// When the link began on which it found a loss that nobody has accepted.
@@ -69,6 +69,7 @@ impl Oracle {
         let watched = &self.nodes[side];
         let may_have_loss = watched.reports_loss || !watched.claims.connected;
         for side in Side::BOTH.into_iter().filter(|&it| it == side || may_have_loss) {
+            self.written_off.add(&self.nodes[side].disk.known.seen);
             (self.nodes[side].disk.known.seen, self.nodes[side].unnoted) = Default::default();
         }
         self.nodes[side].disk.known.loss_found = None;
@@ -165,7 +166,7 @@ impl Oracle {
     pub(super) fn seen_and_not_lost(&self, side: Side) -> Pieces {
         let watched = &self.nodes[side];
         match self.is_level() && !watched.reports_loss {
-            true => watched.disk.known.seen.without(&self.gave_way),
+            true => watched.disk.known.seen.without(&self.gave_way).without(&self.unprovable),
             false => Pieces::default(),
         }
     }
