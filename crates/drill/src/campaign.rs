@@ -240,6 +240,7 @@ fn play(
     if let Some(last) = last.filter(|last| matches!(last.ending, Ending::Diverged { .. })) {
         stage.resolve_at_rest(last)?;
     }
+    let alarms = stage.alarms()?;
     let done = &AtomicBool::new(false);
     thread::scope(|scope| {
         let _stop = RaiseOnDrop(done);
@@ -267,7 +268,7 @@ fn play(
                 .inspect_err(|_| stage.abandon())
         })
     })?;
-    let ending = stage.close()?;
+    let ending = stage.close(&alarms)?;
     NODES.into_iter().try_for_each(|node| stage.audit(node).map(drop))?;
     Ok(ending)
 }

@@ -21,8 +21,8 @@ const BACKUPS_KEPT: usize = 3;
 pub(crate) struct Depot {
     // Dropped in this order: the nodes, their disks, the mount points.
     pub(crate) pair: Pair,
-    /// One node's `data/`, for as long as a scenario wants it to fail apart from the rest.
-    data_disk: Mutex<Option<Disk>>,
+    /// A node's `data/`, for as long as a scenario wants it to fail apart from the rest.
+    data_disks: [Mutex<Option<Disk>>; 2],
     pub(crate) disks: [Disk; 2],
     scratch: TempDir,
     pub(crate) area: Area,
@@ -69,7 +69,7 @@ impl Depot {
             pair,
             disks,
             scratch,
-            data_disk: Mutex::new(None),
+            data_disks: Default::default(),
             area,
             memory,
             expected_logs,
@@ -107,15 +107,15 @@ impl Depot {
 
     /// Unmounts the disk at `data/`, if there is one, and mounts a blank one if `wanted`.
     pub(crate) fn change_data_disk(&self, node: Node, wanted: bool) -> Result<()> {
-        let disk = &mut *self.data_disk();
+        let disk = &mut *self.data_disk(node);
         disk.take().as_ref().map(Disk::unmount).transpose()?;
-        let file = self.scratch.path().join("data.img");
+        let file = self.scratch.path().join(format!("data-{node}.img"));
         *disk = wanted.then(|| Disk::with_file(&self.data_dir(node), file)).transpose()?;
         Ok(())
     }
 
-    pub(crate) fn data_disk(&self) -> std::sync::MutexGuard<'_, Option<Disk>> {
-        self.data_disk.lock().expect("one thread plays the operator")
+    pub(crate) fn data_disk(&self, node: Node) -> std::sync::MutexGuard<'_, Option<Disk>> {
+        self.data_disks[node].lock().expect("one thread plays the operator")
     }
 
     pub(crate) fn data_dir(&self, node: Node) -> PathBuf {

@@ -58,11 +58,17 @@ promises! {
     RolledBack: "... nor does a rollback, or the original disk's return",
     MergesByItself: "auto_merge keeps both sides' writes, unattended",
     NoLateWrites: "a write that was given up or held up never lands late",
-    NeverGoesBack: "no connection sees a block go back",
+    NeverGoesBack: "no connection sees an acknowledged write go away",
     ReadsThroughPeer: "a node that is behind reads through its peer",
     ReplicaHasWrites: "while diverged or resyncing, writes are on both disks",
     DeadDiskCostsNothing: "a dead or full disk costs a linked node's clients nothing",
     ResolveMovesNothing: "with whole replicas, resolve moves no data",
+    ReportsLoss: "writes lost with a data disk are reported until accepted",
+    NoFalseLoss: "no loss is reported unless a disk went with its writes",
+    Unattended: "everyday faults leave no alarm and need no command",
+    InFlightKept: "a copy of writes in flight is logged, and stays",
+    CountsCopies: "\"nothing on one disk only\" holds for copies too",
+    SalesBeforeFetch: "a fetch never makes a sale fail",
 }
 
 impl fmt::Display for Promise {

@@ -34,6 +34,7 @@ pub struct Round {
     pub title: String,
     pub opening: Opening,
     pub requests: Vec<Request>,
+    pub denials: Vec<Denial>,
     /// In order of start.
     pub events: Vec<Event>,
     pub samples: Vec<Sample>,
@@ -64,6 +65,16 @@ pub struct Request {
     pub end: Time,
     pub action: Action,
     pub outcome: Outcome,
+}
+
+/// A node refused to open the volume for a client, or never answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Denial {
+    pub node: Node,
+    pub start: Time,
+    pub end: Time,
+    /// `None` if no answer came.
+    pub reason: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -244,6 +255,14 @@ impl Round {
     pub fn went_back(&self) -> bool {
         self.opening.outdated.iter().any(Option::is_some)
             || self.events.iter().any(|event| matches!(event.what, What::SetBack(_)))
+    }
+
+    /// Whether a disk failed, filled up, or was exchanged for another.
+    pub fn befell_a_disk(&self) -> bool {
+        let befalls = |what| matches!(what, What::DiskFault(_) | What::DiskHang(_));
+        self.opening.disk_replaced
+            || self.went_back()
+            || self.events.iter().any(|event| befalls(event.what))
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

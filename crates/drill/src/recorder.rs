@@ -11,8 +11,8 @@ use crate::area::{Area, bytes};
 use crate::content::Value;
 use crate::promise::Promise;
 use crate::record::{
-    Action, Connection, Event, FIRST_MOMENT, Image, Inspection, Node, Outcome, Request, Round,
-    Sample, Time, What,
+    Action, Connection, Denial, Event, FIRST_MOMENT, Image, Inspection, Node, Outcome, Request,
+    Round, Sample, Time, What,
 };
 
 /// Unique in the process, so that no round can mistake another's data for its own.
@@ -130,7 +130,16 @@ impl Recorder {
     ) -> nbd::Result<Session> {
         let id = NEXT_CONNECTION.fetch_add(1, Ordering::Relaxed);
         let connection = Connection { id, opened: self.now() };
-        Ok(Session { node, connection, client: connect()?, in_flight: Vec::new(), health: Ok(()) })
+        let client = connect().inspect_err(|error| {
+            let reason = match error {
+                nbd::Error::Refused { message, .. } => Some(message.clone()),
+                nbd::Error::TimedOut => None,
+                _ => return,
+            };
+            let denial = Denial { node, start: connection.opened, end: self.now(), reason };
+            self.round().denials.push(denial);
+        })?;
+        Ok(Session { node, connection, client, in_flight: Vec::new(), health: Ok(()) })
     }
 
     /// Sends all the orders, then collects their replies.

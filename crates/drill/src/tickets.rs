@@ -1,6 +1,7 @@
 //! A second kind of load, beside the area. Each ticket is one block that is written once, so it
 //! needs no order: whoever was told that it is sold must find it again.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -38,6 +39,8 @@ pub(crate) struct Sale {
 pub(crate) struct Tickets<'a> {
     stage: &'a Stage<'a>,
     counter: Counter<'a>,
+    /// See [`Self::rollback_hides`].
+    hidden: Cell<Option<(Time, Time)>>,
 }
 
 /// What the sellers' threads share.
@@ -48,6 +51,8 @@ struct Counter<'a> {
     next: AtomicU32,
     selling: [AtomicBool; 2],
     sales: Mutex<Vec<Sale>>,
+    /// Replies with an error, and connections that were refused or closed.
+    failures: AtomicU32,
 }
 
 impl Counter<'_> {
@@ -81,6 +86,7 @@ impl Counter<'_> {
                 let reply = receiver.receive()?;
                 let ticket = u32::try_from(reply.cookie).expect("the client checks cookies");
                 let sale = Sale { ticket, node, sent, acknowledged: self.recorder.now() };
+                self.failures.fetch_add(reply.result.is_err().into(), Relaxed);
                 self.sales().extend(reply.result.is_ok().then_some(sale));
             }
         }
@@ -92,9 +98,23 @@ impl<'a> Tickets<'a> {
     pub(crate) fn new(stage: &'a Stage<'a>) -> Self {
         let &Stage { depot, recorder, .. } = stage;
         let stamp = Value(stage.rng.borrow_mut().u32(1..1 << 31));
-        let (next, selling, sales) = Default::default();
-        let counter = Counter { depot, recorder, stamp, next, selling, sales };
-        Tickets { stage, counter }
+        let (next, selling, sales, failures) = Default::default();
+        let counter = Counter { depot, recorder, stamp, next, selling, sales, failures };
+        Tickets { stage, counter, hidden: Cell::new(None) }
+    }
+
+    pub(crate) fn sold(&self) -> usize {
+        self.counter.sales().len()
+    }
+
+    pub(crate) fn failures(&self) -> u32 {
+        self.counter.failures.load(Relaxed)
+    }
+
+    /// A rollback in place leaves the same bytes as a crash. So the sales that were acknowledged in
+    /// this period, the last moment before the power failed, may be in a copy of writes in flight.
+    pub(crate) fn rollback_hides(&self, period: Range<Time>) {
+        self.hidden.set(Some((period.start, period.end)));
     }
 
     pub(crate) fn sell_on(&self, node: Node, on: bool) {
@@ -111,8 +131,11 @@ impl<'a> Tickets<'a> {
             for node in NODES.repeat(SELLERS_PER_NODE) {
                 scope.spawn(move || {
                     while !closed.load(Relaxed) {
-                        if counter.selling[node].load(Relaxed) {
-                            counter.sell(node, opened_at, closed).ok();
+                        if counter.selling[node].load(Relaxed)
+                            && let Err(error) = counter.sell(node, opened_at, closed)
+                            && !matches!(error, nbd::Error::TimedOut)
+                        {
+                            counter.failures.fetch_add(1, Relaxed);
                         }
                         sleep(Duration::from_millis(2));
                     }
@@ -148,12 +171,19 @@ impl<'a> Tickets<'a> {
         self.counter.sales().extract_if(.., within).collect()
     }
 
+    /// How many of the sales that were acknowledged before `time` the volume lacks.
+    pub(crate) fn missing(&self, node: Node, sales: &[Sale], time: Time) -> Result<u64> {
+        let found = self.in_volume(node)?;
+        let missing = |sale: &&Sale| sale.acknowledged < time && !found[sale.ticket as usize];
+        Ok(sales.iter().filter(missing).count() as u64)
+    }
+
     pub(crate) fn put_back(&self, sales: Vec<Sale>) {
         self.counter.sales().extend(sales);
     }
 
-    /// Every sale must be in the volume or a divergence copy on `node`. Doubt copies do not count:
-    /// they raise no alarm, so nobody would look there.
+    /// Every sale must be in the volume or a divergence copy on `node`. Copies of writes in flight
+    /// raise no alarm, so nobody would look there. They count only after [`Self::rollback_hides`].
     pub(crate) fn find_all(&self, node: Node, promise: Promise) -> Result<()> {
         let mut lost = self.counter.sales().clone();
         let sold = lost.len();
@@ -161,6 +191,17 @@ impl<'a> Tickets<'a> {
         for id in self.stage.copy_ids(node)?.iter().rev() {
             if !lost.is_empty() {
                 self.strike_off(&mut lost, &self.in_copy(node, id)?, "copies");
+            }
+        }
+        if let Some((from, until)) = self.hidden.get()
+            && !lost.is_empty()
+            && lost.iter().all(|sale| (from..until).contains(&sale.acknowledged))
+        {
+            for keeper in NODES {
+                for id in self.stage.in_flight_copy_ids(keeper)? {
+                    let found = self.in_copy(keeper, &id)?;
+                    self.strike_off(&mut lost, &found, "copies of writes in flight");
+                }
             }
         }
         self.stage.recorder.inspect(promise, lost.is_empty(), || {

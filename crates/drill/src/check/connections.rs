@@ -1,13 +1,14 @@
-//! No connection sees a block go back.
+//! No connection sees an acknowledged write go away.
 //!
 //! A sector goes back if it shows something that was finished before the write that it showed
-//! earlier was sent, or shows a write again after it has shown another.
+//! earlier was sent, or shows a write again after it has shown another. Only a write that nobody was
+//! told of may vanish, as on any disk, and uncover what it hid.
 
 use std::collections::{HashMap, HashSet};
 
 use super::reads::answered_on;
 use super::timeline::Timeline;
-use super::writes::{OPENING, Writes};
+use super::writes::{OPENING, Write, Writes};
 use crate::content::Value;
 use crate::promise::{Promise, Tally};
 use crate::record::{NODES, Request, Round, Time, What};
@@ -17,8 +18,10 @@ struct Seen {
     value: Value,
     /// When the read that showed it ended.
     at: Time,
-    /// When the newest write that it has shown was sent.
+    /// When the newest acknowledged write that it has shown was sent.
     floor: Time,
+    /// What it has shown before, and only unacknowledged writes have hidden since.
+    hidden: Vec<Value>,
 }
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
@@ -36,12 +39,18 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
             let (mut again, mut breach) = (false, None);
             for (sector, value) in read.sectors() {
                 let opening = value != Value::ZERO && round.opening.image[sector as usize] == value;
-                let sent =
-                    writes.with_stamp(value).map_or(if opening { OPENING } else { 0 }, |w| w.start);
+                let untold = |w: &Write| w.acknowledged.is_none() && w.start <= end;
+                let may_vanish = writes.of(sector, value).any(untold);
+                let sent = match writes.with_stamp(value) {
+                    Some(write) if !may_vanish => write.start,
+                    None if opening => OPENING,
+                    _ => 0,
+                };
                 let last = seen.entry((connection.id, sector)).or_insert(Seen {
                     value,
                     at: end,
                     floor: sent,
+                    hidden: Vec::new(),
                 });
                 // Reads that were in flight together are in no order.
                 if last.at >= start {
@@ -54,9 +63,13 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
                 }
                 // Zeros do not say who wrote them.
                 if last.value != value && last.value != Value::ZERO {
-                    replaced.insert((connection.id, sector, last.value));
+                    last.hidden.push(last.value);
                 }
-                *last = Seen { value, at: end, floor: last.floor.max(sent) };
+                if !may_vanish {
+                    let gone = last.hidden.drain(..).filter(|&hidden| hidden != value);
+                    replaced.extend(gone.map(|hidden| (connection.id, sector, hidden)));
+                }
+                (last.value, last.at, last.floor) = (value, end, last.floor.max(sent));
             }
             if again {
                 tally.observe(Promise::NeverGoesBack, breach.is_none(), || {

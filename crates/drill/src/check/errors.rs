@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use super::timeline::{Timeline, reunites, stops};
-use super::writes::{Write, Writes};
+use super::writes::Writes;
 use crate::promise::{Promise, Tally};
 use crate::record::{
-    Action, Connection, NEVER, Node, Outcome, Request, Round, State, Time, What, peer,
+    Action, Connection, Denial, Node, Outcome, Request, Round, State, Time, What, peer,
 };
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
@@ -32,6 +32,13 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
             tally.reach(format!("requests that failed: {excuse}"), 1);
         }
     }
+    for denial @ &Denial { node, start, end, .. } in &round.denials {
+        let excused = denial.reason.as_ref().is_some_and(|reason| !reason.is_empty())
+            && (judge.lacks_a_volume(node, start, end) || judge.awaits_refill(node, start))
+            && judge.peer_out_of_reach(node, start, end);
+        tally.observe(Promise::NoUnexplainedErrors, excused, || format!("{denial:?}"));
+        tally.reach("openings refused: no usable disk, and no peer", excused.into());
+    }
 }
 
 struct Judge<'a> {
@@ -43,7 +50,7 @@ struct Judge<'a> {
 
 impl Judge<'_> {
     fn excuse(&self, request: &Request) -> Option<&'static str> {
-        let &Request { node, connection, end, outcome, .. } = request;
+        let &Request { node, connection, start, end, outcome, .. } = request;
         // A client may learn only with its next request that its connection is gone.
         let befell = |wanted: &dyn Fn(What) -> bool| {
             self.timeline.during(connection.opened, end, wanted).is_some()
@@ -54,14 +61,13 @@ impl Judge<'_> {
             Some("the node died")
         } else if befell(&|what| what == What::Resolve { loser: Some(node), disconnects: true }) {
             Some("the operator sent the client away")
-        } else if self.lacks_a_volume(request) && self.peer_out_of_reach(request) {
+        } else if self.lacks_a_volume(node, start, end) && self.peer_out_of_reach(node, start, end)
+        {
             Some("no usable disk, and no peer")
         } else if self.overtaken(request) {
             Some("held up, and overtaken by the peer")
         } else if self.closed_after(request, |read| self.came_over_the_link(read, request)) {
             Some("closed, after reading through the peer")
-        } else if self.closed_after(request, |read| self.showed_a_write_in_doubt(read, request)) {
-            Some("closed, after reading a write in doubt")
         } else {
             None
         }
@@ -78,7 +84,7 @@ impl Judge<'_> {
     }
 
     /// Its disk is out of use, empty or known to be old, so any answer from there would be wrong.
-    fn lacks_a_volume(&self, &Request { node, start, end, .. }: &Request) -> bool {
+    fn lacks_a_volume(&self, node: Node, start: Time, end: Time) -> bool {
         let swap = self.timeline.next(0, |what| what == What::Start(node));
         let being_filled = swap.filter(|_| self.round.opening.disk_replaced).is_some_and(|swap| {
             let met = self.timeline.said(node, swap.end, |s| s.state != State::Separated);
@@ -87,7 +93,14 @@ impl Judge<'_> {
         being_filled || self.disk_is_out(node, start) || self.disk_is_out(node, end)
     }
 
-    fn peer_out_of_reach(&self, &Request { node, start, end, .. }: &Request) -> bool {
+    /// It was given an old or empty disk. An opening can be refused before any status shows that.
+    fn awaits_refill(&self, node: Node, time: Time) -> bool {
+        let swap = self.timeline.next(0, |what| what == What::Start(node));
+        swap.filter(|_| self.round.opening.disk_replaced)
+            .is_some_and(|swap| time < self.timeline.connected_after(node, swap.end))
+    }
+
+    fn peer_out_of_reach(&self, node: Node, start: Time, end: Time) -> bool {
         let last = self.timeline.last(end, |what| parts(what, node) || reunites(what, node));
         last.is_some_and(|last| {
             let linked = self.timeline.said(node, last.end, |s| s.through_peer);
@@ -131,27 +144,6 @@ impl Judge<'_> {
             && timeline.separation_around(read.start, read.end).is_none()
             && (timeline.during(read.start, failed.end, interrupts).is_some()
                 || !timeline.link_whole(read.start))
-    }
-
-    /// The node, alone, served a write that was in flight at the cut. At the next meeting it may
-    /// have to follow a peer that lacks it.
-    fn showed_a_write_in_doubt(&self, read: &Request, failed: &Request) -> bool {
-        let Action::Read(values) = &read.action else { return false };
-        let (timeline, node) = (self.timeline, read.node);
-        let separates = |what| parts(what, node) || stops(what, node) || what == What::Pause(node);
-        let Some(cut) = timeline.last(read.end, separates) else { return false };
-        let alone_by = timeline.said(node, cut.end, |sample| sample.state == State::Separated);
-        let in_doubt = |write: &Write| {
-            write.start < alone_by
-                && write.shared > read.end
-                && (write.node != node || write.acknowledged.is_none())
-        };
-        alone_by != NEVER
-            && timeline.during(cut.start, failed.end, |what| may_meet(what, node)).is_some()
-            && read
-                .span()
-                .zip(values)
-                .any(|(sector, &value)| self.writes.of(sector, value).any(in_doubt))
     }
 }
 

@@ -422,15 +422,34 @@ fn a_connection_is_closed_rather_than_see_a_block_go_back() {
 }
 
 #[test]
-fn so_is_one_that_has_seen_a_write_in_doubt() {
-    let apart = story().then(What::Cut).request(B, 1, WRITE, Outcome::Abandoned);
-    let apart = apart.says(B, State::Separated).reconnect();
-    let seen = apart.clone().read(B, 1, 1);
-    let closed = |story: Story| story.request(B, 1, READ, Outcome::Lost);
-    closed(seen.clone().then(What::Heal)).breaks(&[]);
-    seen.clone().then(What::Heal).read(B, 1, OLD).breaks(&[NeverGoesBack]);
-    closed(seen).breaks(&[NoUnexplainedErrors]);
-    closed(apart.read(B, 2, OLD).then(What::Heal)).breaks(&[NoUnexplainedErrors]);
+fn only_a_write_that_nobody_was_told_of_may_vanish() {
+    let over = |story: Story, stamp| {
+        let apart = story.then(What::Cut).request(B, 1, WRITE, Outcome::Abandoned);
+        let seen = apart.says(B, State::Separated).read(B, 1, 1).then(What::Heal);
+        seen.read(B, 1, stamp)
+    };
+    let vanished = over(story().read(B, 1, OLD), OLD);
+    vanished.clone().keeps(NeverGoesBack);
+    vanished.read(B, 1, 1).breaks(&[NeverGoesBack]);
+    // It takes no acknowledged write with it, and is no reason to close the connection.
+    let acknowledged = story().write(A, 1, 7).read(B, 1, 7);
+    over(acknowledged.clone(), 7).keeps(NeverGoesBack);
+    over(acknowledged, OLD).breaks(&[NeverGoesBack]);
+    over(story(), 1).request(B, 1, READ, Outcome::Lost).breaks(&[NoUnexplainedErrors]);
+}
+
+#[test]
+fn an_opening_is_refused_only_with_a_reason_and_without_a_disk_or_a_peer() {
+    let denied = |mut story: Story, reason: Option<&str>| {
+        let (start, end) = story.tick();
+        story.round.denials.push(Denial { node: B, start, end, reason: reason.map(Into::into) });
+        story
+    };
+    let dead = story().then(What::DiskFault(B));
+    denied(dead.clone().then(What::Cut), Some("no data")).keeps(NoUnexplainedErrors);
+    denied(dead.clone().then(What::Cut), None).breaks(&[NoUnexplainedErrors]);
+    denied(dead, Some("no data")).breaks(&[NoUnexplainedErrors]);
+    denied(story().then(What::Cut), Some("no data")).breaks(&[NoUnexplainedErrors]);
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl Disk {
         let mount_point = mount_point.to_owned();
         let disk = Disk { device, file, mount_point, _session: session };
         let extended = "nodiscard,lazy_itable_init,lazy_journal_init";
-        let options = ["-qF", "-b4096", "-N1024", "-Jsize=16", "-E", extended];
+        let options = ["-qF", "-b4096", "-N1024", "-m0", "-Jsize=16", "-E", extended];
         run(Command::new("mkfs.ext4").args(options).arg(&disk.file))?;
         disk.mount()?;
         Ok(disk)
@@ -103,6 +103,14 @@ impl Disk {
         ensure!(!output.status.success() && filler.exists(), "cannot fill the disk: {output:?}");
         // Or the next power loss would make room.
         Ok(fs::File::open(filler)?.sync_all()?)
+    }
+
+    /// As [`Disk::fill`], but for `bytes`.
+    pub fn fill_leaving(&self, bytes: u64) -> Result<()> {
+        self.fill()?;
+        let filler = fs::File::options().write(true).open(self.mount_point.join(FILLER))?;
+        filler.set_len(filler.metadata()?.len().saturating_sub(bytes))?;
+        Ok(filler.sync_all()?)
     }
 
     pub fn make_room(&self) -> Result<()> {

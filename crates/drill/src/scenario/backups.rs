@@ -3,17 +3,18 @@
 //! The record's rules do not hold on a disk that goes back in time and then serves alone, so most
 //! clients here sell tickets beside the area instead. The rule is that every ticket can be found.
 
-use std::time::Duration;
-
 use anyhow::Result;
 
 use super::link::flaps;
-use super::{Cast, SLOWLY, await_meeting, recover};
+use super::{Cast, SLOWLY, await_meeting, check_answers_nothing, recover};
 use crate::disk::Platter;
 use crate::promise::Promise;
 use crate::record::{NEVER, NODES, Node, State, Time, What, peer};
 use crate::stage::Stage;
 use crate::tickets::{Sale, Tickets};
+
+/// How long before a power loss a node may still take an acknowledged write for one in flight.
+const LAST_MOMENT: Time = 250_000;
 
 /// A backup from the middle of a one-sided split comes back many flaps later, with the link up. It
 /// has nothing that the peer lacks, and is never alone, so all the record's rules hold.
@@ -47,7 +48,7 @@ fn put_back(stage: &Stage, node: Node, backup: Platter, by_copying: bool) -> Res
     Ok(())
 }
 
-fn find_on_both(tickets: &Tickets, promise: Promise) -> Result<()> {
+pub(super) fn find_on_both(tickets: &Tickets, promise: Promise) -> Result<()> {
     NODES.into_iter().try_for_each(|node| tickets.find_all(node, promise))
 }
 
@@ -87,6 +88,13 @@ fn restore(
 ) -> Result<(Platter, Vec<Sale>)> {
     let victim = cast.victim;
     let (backup, unmirrored_from) = tickets.during(|| back_up_and_lose(stage, cast, tickets))?;
+    if !by_copying {
+        let round = stage.recorder.round();
+        let loss = round.events.iter().rfind(|event| event.what == What::PowerLoss(victim));
+        let struck = loss.map_or(NEVER, |event| event.start);
+        drop(round);
+        tickets.rollback_hides(struck.saturating_sub(LAST_MOMENT)..stage.recorder.now());
+    }
     let lost = (stage.depot.disks[victim].backup(), tickets.take(victim, unmirrored_from..NEVER));
     stage.recorder.event(What::SetBack(victim), || put_back(stage, victim, backup, by_copying))?;
     return_to_peer(stage, victim, tickets, by_copying)?;
@@ -118,12 +126,7 @@ fn return_to_peer(stage: &Stage, victim: Node, tickets: &Tickets, copied: bool) 
 
 /// Files that were copied back serve nothing alone, until an operator accepts them.
 fn accept_copied_files(stage: &Stage, node: Node) -> Result<()> {
-    const BEYOND_THE_SEARCH: Duration = Duration::from_secs(3);
-    let process = stage.depot.node(node);
-    let read = process.connect(&process.uri(), BEYOND_THE_SEARCH).and_then(|mut c| c.read(0, 512));
-    stage.recorder.inspect(Promise::CatchesUpFirst, read.is_err(), || {
-        format!("node {node} answered alone, from files that were copied back")
-    });
+    check_answers_nothing(stage, node, "files that were copied back");
     stage.reach("copied backups that were accepted before they met the peer");
     stage.order(node, "accept", &["--yes"], Promise::StaysWritable)
 }

@@ -13,7 +13,7 @@ use super::link::both_write;
 use super::{Cast, recover};
 use crate::disk::Health;
 use crate::promise::Promise;
-use crate::record::{NEVER, NODES, Node, State, What, peer};
+use crate::record::{NEVER, NODES, Node, Sample, State, What, peer};
 use crate::stage::{Stage, Stuck};
 use crate::tickets::Tickets;
 
@@ -185,6 +185,55 @@ pub(super) fn promote(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.end_faults()?;
     stage.settle_under_load(true)?;
     NODES.into_iter().try_for_each(|node| tickets.find_all(node, Promise::Promotes))
+}
+
+/// A `promote` in a second cut sets aside sales that the peer has never seen, and the pair stays
+/// diverged. Once the node says that nothing is on its disk alone, the peer must have them.
+pub(super) fn lone_copy(stage: &Stage, cast: &Cast) -> Result<()> {
+    /// Longer than a diverged pair takes to mirror these few sales.
+    const A_WHILE: Duration = Duration::from_secs(3);
+    let (node, other) = (cast.victim, peer(cast.victim));
+    let tickets = &Tickets::new(stage);
+    stage.recorder.event(What::Unrecorded, || ());
+    let copies = stage.copy_ids(node)?;
+    let sell_apart = || {
+        tickets.during(|| {
+            stage.cut();
+            for node in NODES {
+                stage.await_state(node, &[State::Separated])?;
+                tickets.sell_on(node, true);
+            }
+            NODES.into_iter().try_for_each(|node| tickets.await_sale(node))?;
+            stage.linger(50..200);
+            anyhow::Ok(())
+        })
+    };
+    sell_apart()?;
+    stage.heal();
+    stage.settle()?;
+    NODES.into_iter().try_for_each(|node| stage.await_mirrored(node).map(drop))?;
+    sell_apart()?;
+    let absent = || Stuck(Promise::ReplicaHasWrites, format!("node {node} lists no replica"));
+    let id = stage.replica_id(node, &copies)?.ok_or_else(absent)?;
+    stage.recorder.event(What::SetBack(node), || ());
+    stage.order(node, "promote", &[&id, "--yes"], Promise::Promotes)?;
+    sell_apart()?;
+    stage.heal();
+    stage.settle()?;
+
+    let all_mirrored = |sample: &Sample| sample.linked && sample.unmirrored_blocks == Some(0);
+    if twinvol_rig::within(A_WHILE, || stage.sample(node).as_ref().is_some_and(all_mirrored)) {
+        stage.reach("copies made while diverged, and said to be on both disks then");
+    } else {
+        stage.reach("copies made while diverged, and counted until the pair was level");
+        stage.settle_under_load(true)?;
+        stage.await_status(node, "nothing is on its disk alone", all_mirrored)?;
+    }
+    stage.power_loss(&[node])?;
+    stage.await_state(other, &[State::Separated])?;
+    tickets.find_all(other, Promise::CountsCopies)?;
+    stage.end_faults()?;
+    stage.settle_under_load(true).map(drop)
 }
 
 /// Half of the time, with a power loss in the middle. The volume must be the old one or the copy.

@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 
+use super::backups::find_on_both;
 use super::{Cast, await_meeting, calm, recover};
 use crate::disk::Health;
 use crate::promise::Promise;
 use crate::record::{NODES, Node, State, What, peer};
 use crate::stage::Stage;
+use crate::tickets::Tickets;
 
 const CHUNK_BYTES: u32 = 1 << 20;
 
@@ -105,7 +107,7 @@ pub(super) fn attach(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.move_data(victim, true)?;
     Cast { writer: victim, ..*cast }.begin(stage);
     stage.load.read_on(victim, true);
-    stage.fail_data_disk(victim);
+    stage.break_data_disk(victim, Health::Failing);
     stage.probe(victim)?;
     stage.await_state(victim, &[State::Failed])?;
     stage.linger(100..500);
@@ -171,6 +173,66 @@ pub(super) fn emptied(stage: &Stage, cast: &Cast) -> Result<()> {
         stage.read_back(target)?;
     }
     make_room(stage, target, offsets)
+}
+
+/// A node has room for all its own sales, but not for what its peer writes, before the link heals or
+/// after. Had the link stayed cut, no sale would fail, and so none may.
+pub(super) fn fetch_fills(stage: &Stage, cast: &Cast) -> Result<()> {
+    const ROOM_BYTES: u64 = 300 << 20;
+    const CHUNKS: u64 = 384;
+    const SALES: usize = 4096;
+    let (source, target) = (cast.writer, peer(cast.writer));
+    let tickets = &Tickets::new(stage);
+    stage.release_all()?;
+    stage.recorder.event(What::Unrecorded, || ());
+    let end = stage.depot.area.spare().end;
+    let offsets: Vec<u64> = (1..=CHUNKS).map(|n| end - (n << 20)).collect();
+    let (early, late) = offsets.split_at(if stage.one_in(2) { offsets.len() } else { 64 });
+    let mut client = stage.client(source)?;
+    let mut write = |offsets: &[u64]| {
+        let written =
+            offsets.iter().try_for_each(|&at| client.write(at, &vec![3; CHUNK_BYTES as usize]));
+        stage.recorder.inspect(Promise::SalesBeforeFetch, written.is_ok(), || {
+            format!("node {source}, whose own disk has room: {written:?}")
+        });
+    };
+    stage.cut();
+    write(early);
+    let disk = &stage.depot.disks[target];
+    stage.recorder.event(What::DiskFault(target), || disk.fill_leaving(ROOM_BYTES))?;
+    if stage.one_in(3) {
+        stage.reach("fetches without room, on a node that was behind");
+    } else {
+        stage.reach("fetches without room, on a node that was diverged");
+        tickets.during(|| {
+            tickets.sell_on(target, true);
+            tickets.await_sale(target)
+        })?;
+    }
+    tickets.during(|| {
+        tickets.sell_on(target, stage.one_in(2));
+        stage.heal();
+        stage.await_status(source, "it is linked", |sample| sample.linked)?;
+        write(late);
+        // The store may have had room in its own files.
+        stage.insist(Promise::Settles, "the fetch to stop or end", || {
+            let full = stage.findings(target)?.contains("DISK_FULL");
+            let status = stage.sample(source)?;
+            (full || (status.linked && status.unmirrored_blocks == Some(0))).then_some(())
+        })
+    })?;
+    tickets.during(|| {
+        let goal = tickets.sold() + SALES;
+        tickets.sell_on(target, true);
+        let done = || (tickets.sold() >= goal || tickets.failures() > 0).then_some(());
+        stage.insist(Promise::SalesBeforeFetch, "the sales", done)
+    })?;
+    stage.recorder.inspect(Promise::SalesBeforeFetch, tickets.failures() == 0, || {
+        format!("{} sales failed on node {target}", tickets.failures())
+    });
+    make_room(stage, target, offsets)?;
+    stage.settle_under_load(true)?;
+    find_on_both(tickets, Promise::SalesBeforeFetch)
 }
 
 fn make_room(stage: &Stage, node: Node, chunks: Vec<u64>) -> Result<()> {

@@ -4,6 +4,7 @@
 //! This file lists the scenarios, and has the steps that several of them share.
 
 mod backups;
+mod data_disks;
 mod decisions;
 mod disks;
 mod late;
@@ -11,8 +12,11 @@ mod link;
 mod power;
 mod processes;
 
+use std::time::Duration;
+
 use anyhow::Result;
 
+use crate::promise::Promise;
 use crate::record::{NODES, Node, State, peer};
 use crate::recorder::Kind;
 use crate::stage::{Condition, Stage};
@@ -93,6 +97,11 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("original-disk", backups::original_disk).long(),
     scenario("accept", backups::accept).long(),
     scenario("both-sell", backups::both_sell).long(),
+    scenario("power-unattended", power::power_unattended).power(),
+    scenario("outdated", data_disks::outdated),
+    scenario("lost-writes", data_disks::lost_writes).long(),
+    scenario("lone-copy", decisions::lone_copy).long(),
+    scenario("fetch-fills", disks::fetch_fills).long(),
 ];
 
 impl Cast {
@@ -143,6 +152,16 @@ fn recover(stage: &Stage, nodes: &[Node]) -> Result<()> {
 
 fn await_meeting(stage: &Stage, node: Node) -> Result<()> {
     stage.await_state(node, &[State::Resyncing, State::Connected, State::Diverged]).map(drop)
+}
+
+/// The node has just started without its peer, on `what`, which it can know to be old.
+fn check_answers_nothing(stage: &Stage, node: Node, what: &str) {
+    const BEYOND_THE_SEARCH: Duration = Duration::from_secs(3);
+    let process = stage.depot.node(node);
+    let read = process.connect(&process.uri(), BEYOND_THE_SEARCH).and_then(|mut c| c.read(0, 512));
+    stage.recorder.inspect(Promise::CatchesUpFirst, read.is_err(), || {
+        format!("node {node} answered alone, from {what}")
+    });
 }
 
 /// Leaves the target at the start of a resync of the whole area. Unless that is `slow`, it may be

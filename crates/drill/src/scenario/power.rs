@@ -8,8 +8,9 @@ use anyhow::Result;
 use super::link::{both_write, cut};
 use super::{Cast, await_meeting, into_resync, one_or_both, recover};
 use crate::disk::Health;
+use crate::promise::Promise;
 use crate::record::{Freshness, NODES, Node, State, peer};
-use crate::stage::Stage;
+use crate::stage::{Condition, Stage};
 
 pub(super) fn power_one(stage: &Stage, cast: &Cast) -> Result<()> {
     cast.begin(stage);
@@ -40,6 +41,42 @@ pub(super) fn power_then_alone(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.cut();
     recover(stage, &[cast.victim])?;
     stage.read_back(cast.victim)
+}
+
+/// Either node or both lose power, in any order and with or without a cut, and only one of them ever
+/// writes alone. Whatever was in flight, nobody may have to come.
+pub(super) fn power_unattended(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (writer, other) = (cast.writer, peer(cast.writer));
+    let linked = stage.recorder.now();
+    Cast { both_write: false, ..*cast }.begin(stage);
+    stage.probe(writer)?;
+    let orders: [&[&[Node]]; 5] =
+        [&[&[writer]], &[&NODES], &[&[writer], &[other]], &[&[other]], &[&[other], &[writer]]];
+    let order = orders[stage.below(orders.len())];
+    for nodes in order {
+        stage.power_loss(nodes)?;
+        stage.linger(0..200);
+    }
+    let wrote_alone = order[0] == [other] || stage.maybe_alone_from(writer, linked) == linked;
+    let next = if wrote_alone || stage.one_in(4) { writer } else { other };
+    NODES.into_iter().for_each(|node| stage.load.write_on(node, node == next));
+    if stage.one_in(2) {
+        stage.cut();
+    }
+    let mut down = order.concat();
+    stage.rng.borrow_mut().shuffle(&mut down);
+    for node in down {
+        recover(stage, &[node])?;
+        if stage.condition(next) == Condition::Up {
+            stage.probe(next)?;
+        }
+    }
+    stage.end_faults()?;
+    let level = stage.settle()?[0].state == State::Connected;
+    stage.recorder.inspect(Promise::Unattended, level, || {
+        format!("diverged, though only node {next} wrote alone")
+    });
+    Ok(())
 }
 
 pub(super) fn power_separated(stage: &Stage, cast: &Cast) -> Result<()> {

@@ -54,7 +54,7 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    fn events(&self, event: &str) -> impl Iterator<Item = &Value> {
+    pub(crate) fn events(&self, event: &str) -> impl Iterator<Item = &Value> {
         self.entries.iter().chain(&self.waiting).filter(move |entry| entry["event"] == event)
     }
 

@@ -93,10 +93,11 @@ impl Stage<'_> {
     }
 
     /// After [`Self::move_data`].
-    pub(crate) fn fail_data_disk(&self, node: Node) {
-        self.reach("disks failing");
-        let fail = || self.depot.data_disk().iter().for_each(|d| d.set_health(Health::Failing));
-        self.recorder.event(What::DiskFault(node), fail);
+    pub(crate) fn break_data_disk(&self, node: Node, health: Health) {
+        self.reach(format!("disks {health:?}").to_lowercase());
+        let what = if health == Health::Hung { What::DiskHang } else { What::DiskFault };
+        let fail = || self.depot.data_disk(node).iter().for_each(|disk| disk.set_health(health));
+        self.recorder.event(what(node), fail);
     }
 
     /// Gives the running node that disk again with what was safe on it, or else a blank one.
@@ -104,7 +105,7 @@ impl Stage<'_> {
         self.reach(if repaired { "disks attached after a repair" } else { "disks attached blank" });
         self.recorder.event(What::DiskBack(node), || {
             let mounted = match repaired {
-                true => self.depot.data_disk().iter().try_for_each(Disk::power_on),
+                true => self.depot.data_disk(node).iter().try_for_each(Disk::power_on),
                 false => self.depot.change_data_disk(node, true),
             };
             // The node must have let go of it.
@@ -158,8 +159,8 @@ impl Stage<'_> {
 
     /// Frees every client that waits for a node, after noting what the nodes had to say.
     pub(crate) fn abandon(&self) {
-        self.depot.data_disk().iter().for_each(|disk| disk.set_health(Health::Working));
         for node in NODES {
+            self.depot.data_disk(node).iter().for_each(|disk| disk.set_health(Health::Working));
             self.depot.disks[node].set_health(Health::Working);
             if self.condition(node) == Condition::Up {
                 self.sample(node);

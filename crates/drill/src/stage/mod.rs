@@ -1,7 +1,8 @@
 //! All that a scenario can do to a depot in one round. The methods of [`Stage`] are grouped by who
 //! is acting: here those that look and wait, then `faults` and `power` losses, the `operator`'s
-//! commands, and the `auditor`, who reads the audit logs.
+//! commands, the `alarms` that a round may leave, and the `auditor`, who reads the audit logs.
 
+mod alarms;
 mod auditor;
 mod faults;
 mod operator;
@@ -18,6 +19,7 @@ use fastrand::Rng;
 use twinvol_rig::PATIENCE;
 use twinvol_rig::nbd::{self, Client};
 
+pub(crate) use self::alarms::Alarms;
 pub(crate) use self::auditor::ExpectedLogs;
 pub(crate) use self::operator::KnownCopies;
 use crate::content::SECTORS_PER_BLOCK;

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use twinvol_rig::nbd::Client;
 use twinvol_rig::{Output, PATIENCE, Side};
 
-use super::{Stage, Stuck};
+use super::{Alarms, Stage, Stuck};
 use crate::check::aftermath;
 use crate::promise::Promise;
 use crate::record::{
@@ -23,6 +23,8 @@ pub(crate) struct KnownCopies {
     released: Vec<String>,
     /// A scenario wants a copy to release.
     keep_one: bool,
+    /// Each node's copies of writes in flight.
+    pub(super) in_flight: [Vec<String>; 2],
 }
 
 struct KeptCopy {
@@ -58,6 +60,9 @@ struct Listed {
     node: String,
     uri: String,
     complete: bool,
+    changed_blocks: u64,
+    #[serde(default)]
+    in_flight: bool,
 }
 
 /// `twinvol diff --json`.
@@ -90,7 +95,7 @@ impl Listed {
 
 impl Stage<'_> {
     /// Waits until both nodes say `connected`, or both `diverged`.
-    fn settle(&self) -> Result<[Sample; 2]> {
+    pub(crate) fn settle(&self) -> Result<[Sample; 2]> {
         self.insist(Promise::Settles, "both nodes to be connected or both diverged", || {
             let (a, b) = (self.sample(0)?, self.sample(1)?);
             let settled =
@@ -99,11 +104,26 @@ impl Stage<'_> {
         })
     }
 
-    /// Waits until `node` says that its peer has all of its volume.
+    /// Waits until `node` says that its peer has all of its volume. What it still counts as being on
+    /// one disk may only be copies that the peer lacks, which need not cross before the pair is level.
     pub(crate) fn await_mirrored(&self, node: Node) -> Result<Sample> {
-        self.await_status(node, "its volume is on both disks", |sample| {
-            sample.linked && sample.unmirrored_blocks.is_none_or(|blocks| blocks == 0)
+        let what = format!("node {node} to say that its volume is on both disks");
+        self.insist(Promise::Settles, &what, || {
+            let sample = self.sample(node).filter(|sample| sample.linked)?;
+            let blocks = sample.unmirrored_blocks.unwrap_or(0);
+            let only_copies = || {
+                let other = self.sample(peer(node))?;
+                let fetched = other.state == State::Diverged && other.missing_blocks == 0;
+                Some(fetched && blocks <= self.blocks_of_lone_copies(node).ok()?)
+            };
+            (blocks == 0 || only_copies()?).then_some(sample)
         })
+    }
+
+    fn blocks_of_lone_copies(&self, node: Node) -> Result<u64> {
+        let theirs = self.list(peer(node))?;
+        let lone = |copy: &&Listed| !theirs.iter().any(|c| c.id == copy.id && c.complete);
+        Ok(self.list(node)?.iter().filter(lone).map(|copy| copy.changed_blocks).sum())
     }
 
     /// Settles with the clients still running. A divergence is resolved here if `under_load`, or if
@@ -176,6 +196,10 @@ impl Stage<'_> {
         Ok(self.list(node)?.iter().map(Listed::id).collect())
     }
 
+    pub(crate) fn in_flight_copy_ids(&self, node: Node) -> Result<Vec<String>> {
+        Ok(self.list_all(node)?.iter().filter(|copy| copy.in_flight).map(Listed::id).collect())
+    }
+
     pub(crate) fn lists_copy(&self, node: Node, id: &str) -> Result<bool> {
         Ok(self.copy_ids(node)?.iter().any(|listed| listed == id))
     }
@@ -232,9 +256,11 @@ impl Stage<'_> {
     }
 
     /// Reads everything that an auditor would, with the load stopped.
-    pub(crate) fn close(&self) -> Result<Ending> {
+    pub(crate) fn close(&self, before: &Alarms) -> Result<Ending> {
         let state = self.settle_under_load(false)?;
         let images = [self.image(0)?, self.image(1)?];
+        self.check_alarms(before, state)?;
+        self.check_in_flight_copies()?;
         if state == State::Diverged {
             return Ok(Ending::Diverged { images });
         }
@@ -390,6 +416,7 @@ impl Stage<'_> {
     /// Also those that came back with an old disk, and that no level round has seen since.
     pub(crate) fn release_all(&self) -> Result<()> {
         self.release_all_but(0, &mut self.depot.memory().copies)?;
+        NODES.into_iter().try_for_each(|node| self.release_in_flight_copies(node))?;
         self.copy_ids(0)?.iter().try_for_each(|id| {
             require(Promise::CopiesUntilReleased, &self.decide(0, "release", &[id, "--yes"]))
         })
@@ -406,7 +433,12 @@ impl Stage<'_> {
         Ok(())
     }
 
+    /// Without the copies of writes in flight, which are each node's own.
     fn list(&self, node: Node) -> Result<Vec<Listed>> {
+        Ok(self.list_all(node)?.into_iter().filter(|copy| !copy.in_flight).collect())
+    }
+
+    fn list_all(&self, node: Node) -> Result<Vec<Listed>> {
         let output = self.depot.node(node).run("copies", &["--json"]);
         require(Promise::CopiesUntilReleased, &output)?;
         Ok(serde_json::from_str(&output.stdout)?)

@@ -9,7 +9,7 @@ use twinvol_rig::{PATIENCE, RaiseOnDrop};
 
 use super::{Condition, Stage};
 use crate::depot::Depot;
-use crate::disk::{Health, Unflushed};
+use crate::disk::{Disk, Health, Unflushed};
 use crate::record::{NEVER, Node, State, Time, What, peer};
 
 impl Stage<'_> {
@@ -99,6 +99,7 @@ impl Stage<'_> {
         let start = self.recorder.now();
         for &node in nodes.iter().filter(|&&node| self.condition(node) != Condition::DiskFaulty) {
             disks[node].set_health(Health::Hung);
+            self.depot.data_disk(node).iter().for_each(|disk| disk.set_health(Health::Hung));
         }
         // A server without power does not close its connections. Hiding that takes a while, so it
         // is not always done.
@@ -121,7 +122,9 @@ impl Stage<'_> {
                     2 => Unflushed::PagesKept(rng.f64().sqrt()),
                     _ => Unflushed::SectorsKept(1.0 - rng.f64().powi(4)),
                 };
-                if disks[node].lose_power(unflushed, rng) > 0 {
+                let data = self.depot.data_disk(node);
+                let all = data.iter().chain([&disks[node]]);
+                if all.map(|disk| disk.lose_power(unflushed, rng)).sum::<usize>() > 0 {
                     self.reach("power losses with unflushed writes at stake");
                 }
                 self.depot.node(node).kill();
@@ -132,7 +135,13 @@ impl Stage<'_> {
                 self.reach("power losses together with the peer");
             }
         }
-        nodes.iter().try_for_each(|&node| disks[node].power_on())?;
+        for &node in nodes {
+            // A data disk is mounted inside the other.
+            let data = self.depot.data_disk(node);
+            data.iter().try_for_each(Disk::unmount)?;
+            disks[node].power_on()?;
+            data.iter().try_for_each(Disk::power_on)?;
+        }
         if silent {
             pair.link().heal();
         }

@@ -1,0 +1,163 @@
+//! `data/` is on a disk of its own, as in the guide. What a node knows must outlast that disk.
+
+use anyhow::{Context, Result};
+
+use super::backups::find_on_both;
+use super::{Cast, check_answers_nothing, recover};
+use crate::disk::{Disk, Health, Platter};
+use crate::promise::Promise;
+use crate::record::{NEVER, NODES, Node, State, Time, What, peer};
+use crate::stage::Stage;
+use crate::tickets::Tickets;
+
+/// A node notes within a second how far it has got. It notes its first lone write at once.
+const NOTED_WITHIN: Time = 1_500_000;
+const CRITICAL: Option<i32> = Some(2);
+
+/// A node acknowledges writes through its peer, and restarts alone with its disk working again.
+pub(super) fn outdated(stage: &Stage, cast: &Cast) -> Result<()> {
+    let victim = cast.victim;
+    stage.move_data(victim, true)?;
+    Cast { writer: victim, ..*cast }.begin(stage);
+    stage.load.read_on(victim, true);
+    let hangs = !stage.depot.brief && stage.one_in(3);
+    stage.break_data_disk(victim, if hangs { Health::Hung } else { Health::Failing });
+    stage.probe(victim)?;
+    stage.await_state(victim, &[State::Failed])?;
+    stage.probe(victim)?;
+    stage.linger(100..600);
+    stage.cut();
+    stage.load.write_on(victim, stage.one_in(2));
+    if hangs || stage.one_in(2) {
+        stage.power_loss(&[victim])?;
+    } else {
+        stage.kill(victim)?;
+        stage.depot.data_disk(victim).iter().try_for_each(Disk::power_on)?;
+    }
+    stage.reach("nodes that had written through the peer, started without it");
+    stage.start_and_await(victim)?;
+    stage.linger(2500..3000);
+    stage.end_faults()?;
+    stage.settle_under_load(true)?;
+    stage.read_back(victim)?;
+    stage.move_data(victim, false)
+}
+
+/// A node sells alone, and then its data disk is replaced or restored. Nobody can help that those
+/// sales are gone, but both nodes must say so until someone accepts it.
+pub(super) fn lost_writes(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, survivor) = (cast.victim, peer(cast.victim));
+    let tickets = &Tickets::new(stage);
+    stage.move_data(victim, true)?;
+    let logged = [losses_logged(stage, 0)?, losses_logged(stage, 1)?];
+    let linked = stage.recorder.now();
+    let (backup, partial) = tickets.during(|| sell_alone_and_stop(stage, victim, tickets))?;
+    let stopped = stage.recorder.round().events.last().map_or(0, |event| event.start);
+    let alone = stage.recorder.round().events.iter().find(|e| e.start > linked).map(|e| e.start);
+    let at_risk = tickets.take(victim, alone.context("no fault is on record")?..NEVER);
+    exchange_disk(stage, victim, backup)?;
+    if stage.one_in(2) {
+        stage.cut();
+        stage.start_and_await(victim)?;
+        check_answers_nothing(stage, victim, "a disk that lacks its own sales");
+    }
+    stage.end_faults()?;
+    // A disk that has some of the lone sales may wait for the operator before it becomes the source.
+    if !partial {
+        stage.settle_under_load(true)?;
+    }
+    let counted = check_reported(stage, victim, logged)?;
+    if !partial {
+        let missing = tickets.missing(survivor, &at_risk, stopped.saturating_sub(NOTED_WITHIN))?;
+        stage.recorder.inspect(Promise::ReportsLoss, counted >= missing, || {
+            format!("{missing} sales are gone, but the loss is given as {counted} blocks")
+        });
+        if stage.one_in(2) {
+            stage.reach("losses that had to outlast another disk");
+            stage.kill(victim)?;
+            exchange_disk(stage, victim, None)?;
+        } else {
+            stage.power_loss(&NODES)?;
+            recover(stage, &[survivor])?;
+        }
+        stage.end_faults()?;
+        stage.settle_under_load(true)?;
+        check_reported(stage, victim, logged)?;
+    }
+    stage.accept_losses(if partial { victim } else { stage.below(2) })?;
+    stage.settle_under_load(true)?;
+    find_on_both(tickets, Promise::NothingLost)?;
+    stage.move_data(victim, false)
+}
+
+/// Returns the backup to restore, if any, and whether that has some of the lone sales.
+fn sell_alone_and_stop(
+    stage: &Stage,
+    node: Node,
+    tickets: &Tickets,
+) -> Result<(Option<Platter>, bool)> {
+    let back_up = || stage.depot.data_disk(node).as_ref().map(Disk::backup);
+    tickets.sell_on(node, true);
+    tickets.await_sale(node)?;
+    let mut backup = back_up().filter(|_| stage.one_in(2));
+    stage.linger(50..200);
+    if stage.one_in(3) {
+        stage.break_disk(peer(node), Health::Failing);
+    } else {
+        stage.cut();
+    }
+    stage.await_state(node, &[State::Separated])?;
+    tickets.await_sale(node)?;
+    let partial = backup.is_some() && stage.one_in(2);
+    if partial {
+        backup = back_up();
+        tickets.await_sale(node)?;
+    }
+    stage.linger(if partial || stage.one_in(2) { 1600..2200 } else { 100..300 });
+    if stage.one_in(2) {
+        stage.power_loss(&[node])?;
+    } else {
+        stage.kill(node)?;
+    }
+    Ok((backup, partial))
+}
+
+fn exchange_disk(stage: &Stage, node: Node, backup: Option<Platter>) -> Result<()> {
+    stage.recorder.event(What::SetBack(node), || {
+        let Some(backup) = backup else {
+            stage.reach("data disks replaced, in a directory that survived");
+            return stage.depot.change_data_disk(node, true);
+        };
+        stage.reach("data disks restored, in a directory that survived");
+        stage.depot.data_disk(node).as_ref().context("no data disk")?.restore(backup)
+    })
+}
+
+fn losses_logged(stage: &Stage, node: Node) -> Result<usize> {
+    Ok(stage.audit(node)?.events("loss").count())
+}
+
+/// Returns the fewest blocks that either node gives as the most that were lost.
+fn check_reported(stage: &Stage, writer: Node, logged_before: [usize; 2]) -> Result<u64> {
+    let (name, mut counted) = (&stage.depot.node(writer).settings.name, u64::MAX);
+    for node in NODES {
+        let what = format!("node {node} to report that writes of node {writer} are lost");
+        let losses = stage.insist(Promise::ReportsLoss, &what, || {
+            let mut losses = stage.losses(node)?;
+            losses.retain(|loss| loss["node"] == **name);
+            (!losses.is_empty()).then_some(losses)
+        })?;
+        let health = stage.depot.node(node).run("health", &[]).code;
+        stage.recorder.inspect(Promise::ReportsLoss, health == CRITICAL, || {
+            format!("node {node} reports {losses:?}, but its health is {health:?}")
+        });
+        let logged = losses_logged(stage, node)? > logged_before[node];
+        stage.recorder.inspect(Promise::ReportsLoss, logged, || {
+            format!("node {node} reports {losses:?}, but has logged no loss")
+        });
+        // No number means that the node cannot know.
+        let blocks: Option<u64> = losses.iter().map(|loss| loss["blocks"].as_u64()).sum();
+        counted = counted.min(blocks.unwrap_or(u64::MAX));
+    }
+    Ok(counted)
+}
