@@ -85,10 +85,7 @@ pub(crate) fn run(plan: &Plan) -> Result<Score> {
 fn deal(plan: &Plan) -> Result<Vec<Round>> {
     let names: Vec<&str> = scenario::ALL.iter().map(|scenario| scenario.name).collect();
     ensure!(plan.only.iter().all(|name| names.contains(&&**name)), "the scenarios are {names:?}");
-    let wanted = |scenario: &&Scenario| match &plan.only[..] {
-        [] => !scenario.known_limit,
-        only => only.iter().any(|name| name == scenario.name),
-    };
+    let wanted = |s: &&Scenario| plan.only.is_empty() || plan.only.iter().any(|n| n == s.name);
     let mut deck: Vec<_> = scenario::ALL.iter().filter(wanted).collect();
     let mut rng = Rng::with_seed(plan.seed);
     let rounds = (0..plan.rounds).map(|index| {

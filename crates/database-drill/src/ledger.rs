@@ -51,6 +51,11 @@ impl Ledger {
         &self.volumes[0] | &self.volumes[1]
     }
 
+    /// The disk is about to be destroyed.
+    pub(crate) fn put_at_risk(&mut self, side: Side) {
+        self.at_risk = &self.volumes[side.index()] - &self.volumes[side.other().index()];
+    }
+
     pub(crate) fn resolved(&mut self, winner: Side) {
         *self.volume(winner.other()) = self.volume(winner).clone();
     }

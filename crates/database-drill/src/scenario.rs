@@ -2,28 +2,29 @@
 //! and may leave any fault and any mount in place: the operator sees to those afterwards.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 use twinvol_rig::{PATIENCE, Side};
 
-use crate::depot::{Condition, Depot, holds, list};
+use crate::depot::{Condition, Depot, OPENING, holds, list};
 use crate::mount::Client;
 use crate::score::Promise;
 
 /// Longer than a node that has started looks for its peer.
 const BEYOND_THE_SEARCH: Duration = Duration::from_secs(3);
+/// Longer than a node takes to note, in its directory, how far its volume has got.
+const NOTED: Duration = Duration::from_millis(1500);
 const CRITICAL: Option<i32> = Some(2);
 
 pub(crate) struct Scenario {
     pub(crate) name: &'static str,
     pub(crate) play: fn(&mut Depot, Side) -> Result<()>,
-    /// The design does not prevent this from losing sales. It is played only if asked for by name.
-    pub(crate) known_limit: bool,
 }
 
 const fn scenario(name: &'static str, play: fn(&mut Depot, Side) -> Result<()>) -> Scenario {
-    Scenario { name, play, known_limit: false }
+    Scenario { name, play }
 }
 
 pub(crate) const ALL: &[Scenario] = &[
@@ -39,7 +40,11 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("backup", backup),
     scenario("merge", merge),
     scenario("anything", anything),
-    Scenario { known_limit: true, ..scenario("read-only-standby", read_only_standby) },
+    scenario("read-only-standby", read_only_standby),
+    scenario("lasting-fence", lasting_fence),
+    scenario("outdated", outdated),
+    scenario("catching-up", catching_up),
+    scenario("power-cuts", power_cuts),
 ];
 
 /// Unmount here, mount there. Between the moves come faults that the service must not notice.
@@ -67,10 +72,12 @@ fn planned_move(depot: &mut Depot, mut here: Side) -> Result<()> {
         }
         depot.await_level()?;
         let client = depot.any_client();
-        let standby = depot.one_in(2).then(|| depot.attach(there, client, PATIENCE)).transpose()?;
+        // The other side tries too early. That must cost the move nothing, whether or not it opens.
+        let standby = depot.one_in(2).then(|| depot.attach(there, client, PATIENCE).ok()).flatten();
         depot.close(here)?;
         thread::sleep(Duration::from_millis(100));
-        let office = standby.map_or_else(|| depot.attach(there, client, PATIENCE), Ok)?;
+        let office = standby.map_or_else(|| depot.attach(there, client, PATIENCE), Ok);
+        let office = office.context(Promise::HoldFollows)?;
         office.mount("rw", PATIENCE).context(Promise::HoldFollows)?;
         depot.check(Promise::HoldFollows, true, String::new);
         depot.start_service(there, office, PATIENCE)?;
@@ -244,15 +251,25 @@ fn two_mounts(depot: &mut Depot, here: Side) -> Result<()> {
         format!("status does not show process {pid} as the holder: {}", before["client_list"])
     });
 
+    let probe = depot.node(there).connect(&depot.read_only_uri(there), OPENING);
+    let read = probe.and_then(|mut probe| Ok((probe.read(0, 4096)?, probe.is_read_only())));
+    depot.check(Promise::OneWriter, matches!(read, Ok((_, true))), || {
+        format!("the read-only export is writable, or does not answer: {:?}", read.as_ref().err())
+    });
+    let refusal = depot.refusal(there)?;
     let client = depot.any_client();
-    let office = depot.attach(there, client, PATIENCE)?;
-    let mounted = office.mount("rw", PATIENCE).is_ok();
+    let office = depot.attach(there, client, PATIENCE).ok();
+    let attached = office.is_some();
+    let mounted = office.filter(|office| office.mount("rw", PATIENCE).is_ok());
     // On a starved machine the link can time out, and then both rightly take writes.
     let after = depot.status(there);
     if before["linked"] == true && after["separations_total"] == before["separations_total"] {
-        depot.check(Promise::OneWriter, !mounted, || format!("{} mounted it too", there.name()));
+        let named = refusal.as_ref().is_some_and(|reason| reason.contains(&pid));
+        depot.check(Promise::OneWriter, named && !attached, || {
+            format!("{} opened it too, or did not name process {pid}: {refusal:?}", there.name())
+        });
     }
-    if mounted {
+    if let Some(office) = mounted {
         depot.start_service(there, office, PATIENCE)?;
         depot.try_to_sell(there);
     }
@@ -305,6 +322,8 @@ fn lost_disk(depot: &mut Depot, here: Side) -> Result<()> {
     depot.await_level()?;
     if depot.one_in(4) {
         return lost_unseen(depot, here);
+    } else if depot.one_in(3) {
+        return lost_apart(depot, here);
     }
     depot.separate()?;
     depot.sell(here)?;
@@ -325,11 +344,14 @@ fn lost_disk(depot: &mut Depot, here: Side) -> Result<()> {
         ["resyncing", "diverged", "connected"].iter().any(|&state| status["state"] == state)
     })?;
     let safe = depot.ledger.lock().volume(here).clone();
+    let mut separations = Value::Null;
     if fetched {
-        depot.await_status(here, "that nothing is on its disk alone", |status| {
+        let status = depot.await_status(here, "that nothing is on its disk alone", |status| {
             status["linked"] == true && status["unmirrored_blocks"] == 0
         })?;
+        separations = status["separations_total"].clone();
     }
+    let stayed_linked = depot.status(here)["separations_total"] == separations;
     depot.power_loss(&[here])?;
     {
         let mut ledger = depot.ledger.lock();
@@ -348,7 +370,7 @@ fn lost_disk(depot: &mut Depot, here: Side) -> Result<()> {
     depot.settle()?;
     if fetched {
         // Only a link that timed out in the last moment could have cost anything.
-        if list(&depot.status(there)["losses"]).is_empty() {
+        if stayed_linked || list(&depot.status(there)["losses"]).is_empty() {
             depot.ledger.lock().at_risk.clear();
             return Ok(());
         }
@@ -360,14 +382,56 @@ fn lost_disk(depot: &mut Depot, here: Side) -> Result<()> {
     accept_loss(depot, there)
 }
 
-/// The pair is level again, and the survivor must not have forgotten.
+/// The pair is level again, and neither node may have forgotten. One `accept` serves for both.
 fn accept_loss(depot: &mut Depot, survivor: Side) -> Result<()> {
-    let (losses, health) = (depot.status(survivor)["losses"].clone(), depot.health(survivor)?);
-    let reported = list(&losses).iter().any(|loss| loss["node"] == survivor.other().name());
-    depot.check(Promise::ReportsLoss, reported && health == CRITICAL, || {
-        format!("after the replacement, health gave {health:?}, with the losses {losses}")
-    });
-    depot.decide(survivor, &["accept", "--yes"], &["accept_loss"], Promise::ReportsLoss)
+    let writer = survivor.other().name();
+    for side in Side::BOTH {
+        let reported = |s: &Value| list(&s["losses"]).iter().any(|loss| loss["node"] == writer);
+        depot.await_status(side, "that writes are lost", reported).context(Promise::ReportsLoss)?;
+        let health = depot.health(side)?;
+        depot.check(Promise::ReportsLoss, health == CRITICAL, || {
+            format!("{} reports a loss, but its health gave {health:?}", side.name())
+        });
+    }
+    depot.decide(survivor, &["accept", "--yes"], &["accept_loss"], Promise::ReportsLoss)?;
+    Side::BOTH.into_iter().try_for_each(|side| {
+        let accepted = |status: &Value| list(&status["losses"]).is_empty();
+        depot.await_status(side, "that the loss is accepted", accepted).map(drop)
+    })
+}
+
+/// The disk goes before the survivor has heard of its sales. Only the node's directory can tell.
+fn lost_apart(depot: &mut Depot, here: Side) -> Result<()> {
+    let there = here.other();
+    let backup = depot.one_in(2).then(|| depot.back_up(here));
+    if depot.one_in(3) {
+        depot.hang_disk(there);
+        depot.await_state(here, "separated")?;
+        depot.sell(here)?;
+        depot.power_loss(&Side::BOTH)?;
+    } else {
+        depot.separate()?;
+        depot.sell(here)?;
+        depot.power_loss(&[here])?;
+    }
+    depot.ledger.lock().put_at_risk(here);
+    depot.reach("losses that only the lost disk's node could know of");
+    match backup {
+        Some(backup) => {
+            let by_copying = depot.one_in(2);
+            depot.restore(here, backup, by_copying)?;
+        }
+        None => depot.replace_disk(here)?,
+    }
+    depot.settle()?;
+    if depot.one_in(2) {
+        depot.reach("losses that had to outlast another disk");
+        let side = depot.any_side();
+        depot.power_loss(&[side])?;
+        depot.replace_disk(side)?;
+        depot.settle()?;
+    }
+    accept_loss(depot, there)
 }
 
 /// The survivor was down, so all that it can report is that it does not know.
@@ -376,21 +440,19 @@ fn lost_unseen(depot: &mut Depot, here: Side) -> Result<()> {
     depot.stop(there);
     depot.sell(here)?;
     depot.power_loss(&[here])?;
-    {
-        let mut ledger = depot.ledger.lock();
-        ledger.at_risk = &ledger.volume(here).clone() - ledger.volume(there);
-    }
+    depot.ledger.lock().put_at_risk(here);
     depot.reach("losses while the survivor was down");
     depot.replace_disk(here)?;
     depot.revive(there)?;
     check_admits_it_was_down(depot, there)?;
-    if depot.one_in(2) {
-        depot.open(there)?;
-        depot.settle()?;
-        return accept_loss(depot, there);
+    // To accept that writes may be lost is not to have been told that they are.
+    if !depot.one_in(2) {
+        let events = ["accept", "accept_loss"];
+        depot.decide(there, &["accept", "--yes"], &events, Promise::ReportsLoss)?;
     }
-    depot.decide(there, &["accept", "--yes"], &["accept", "accept_loss"], Promise::ReportsLoss)?;
-    depot.open(there)
+    depot.open(there)?;
+    depot.settle()?;
+    accept_loss(depot, there)
 }
 
 /// The nodes start without their disks, as when a mount is missing.
@@ -416,15 +478,7 @@ fn empty_directories(depot: &mut Depot, here: Side) -> Result<()> {
 }
 
 fn check_serve_nothing(depot: &mut Depot, sides: &[Side], what: &str) -> Result<()> {
-    let answered = thread::scope(|scope| {
-        let read = |side| {
-            let node = depot.node(side);
-            let read = move || node.connect(&node.uri(), BEYOND_THE_SEARCH)?.read(0, 4096);
-            scope.spawn(move || read().is_ok())
-        };
-        let reads: Vec<_> = sides.iter().copied().map(read).collect();
-        reads.into_iter().map(twinvol_rig::join).collect::<Vec<_>>()
-    });
+    let answered = answer_reads(depot, sides);
     for (&side, answered) in sides.iter().zip(answered) {
         let health = depot.health(side)?;
         depot.check(Promise::NoOldOrBlankAnswers, !answered && health != Some(0), || {
@@ -432,6 +486,23 @@ fn check_serve_nothing(depot: &mut Depot, sides: &[Side], what: &str) -> Result<
         });
     }
     Ok(())
+}
+
+/// Whether each node answers a read, of the volume or of its read-only export.
+fn answer_reads(depot: &Depot, sides: &[Side]) -> Vec<bool> {
+    thread::scope(|scope| {
+        let read = |side| {
+            let node = depot.node(side);
+            [node.uri(), depot.read_only_uri(side)].map(|uri| {
+                scope.spawn(move || {
+                    let client = node.connect(&uri, BEYOND_THE_SEARCH);
+                    client.is_ok_and(|mut c| (c.read(0, 4096).is_ok(), c.disconnect()).0)
+                })
+            })
+        };
+        let reads: Vec<_> = sides.iter().copied().map(read).collect();
+        reads.into_iter().map(|reads| reads.map(twinvol_rig::join).contains(&true)).collect()
+    })
 }
 
 /// A backup of one node, taken under load, is put back after more sales.
@@ -443,6 +514,10 @@ fn backup(depot: &mut Depot, here: Side) -> Result<()> {
     depot.sell(here)?;
     depot.go_idle(here)?;
     depot.await_level()?;
+    let noted = depot.one_in(2);
+    if noted {
+        thread::sleep(NOTED);
+    }
     depot.power_loss(&[victim])?;
     let by_copying = !depot.one_in(3);
     depot.restore(victim, backup, by_copying)?;
@@ -461,7 +536,8 @@ fn backup(depot: &mut Depot, here: Side) -> Result<()> {
         depot.power_loss(&[victim.other()])?
     }
     depot.revive(victim)?;
-    if by_copying {
+    // A rollback in place can go unnoticed only if it undoes no more than the node's last second.
+    if by_copying || noted || !answer_reads(depot, &[victim])[0] {
         check_serve_nothing(depot, &[victim], "files from a backup")?;
         if depot.one_in(2) {
             depot.settle()?;
@@ -544,21 +620,188 @@ fn anything(depot: &mut Depot, here: Side) -> Result<()> {
     Ok(())
 }
 
-/// A read-only mount holds nothing. It is made writable after the other side has come and gone.
+/// A read-only mount is made writable, after the other side has come and gone if it could.
 fn read_only_standby(depot: &mut Depot, here: Side) -> Result<()> {
     let there = here.other();
     // A file system that needs recovery cannot be mounted without writing.
     depot.open(there)?;
     depot.close(there)?;
+    depot.await_level()?;
     let client = depot.any_client();
     let standby = depot.attach(there, client, PATIENCE)?;
     standby.mount("ro", PATIENCE)?;
     standby.read_everything()?;
+    let other = depot.any_client();
+    let fault = depot.rng.u8(..4);
+    match fault {
+        0 => {}
+        1 => depot.pause(there),
+        // Only QEMU's mount survives a restart of the daemon.
+        2 if client == Client::Qemu => depot.kill(there),
+        _ => depot.cut(),
+    }
+    let overtaken = if fault == 0 {
+        depot.try_open(here, other, PATIENCE).is_ok()
+    } else {
+        depot.await_state(here, "separated")?;
+        depot.open_with(here, other)?;
+        true
+    };
+    if overtaken {
+        depot.sell(here)?;
+        depot.close(here)?;
+        depot.heal();
+        depot.revive(there)?;
+        // A holder that has never written may not stand in the way.
+        depot.await_level()?;
+        depot.reach("read-only mounts that were remounted after the other side had sold");
+    }
+    match standby.remount_writable().and_then(|()| depot.start_service(there, standby, OPENING)) {
+        Ok(()) if overtaken => depot.check_fenced(there),
+        Ok(()) => depot.sell(there)?,
+        Err(error) if overtaken => depot.note(&format!("the standby does not start: {error:#}")),
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}
+
+/// A client that reconnects by itself loses the hold, and then its node loses its disk.
+fn lasting_fence(depot: &mut Depot, here: Side) -> Result<()> {
+    let there = here.other();
+    depot.open_with(here, Client::Qemu)?;
+    depot.go_idle(here)?;
+    depot.await_level()?;
+    let backup = depot.one_in(3).then(|| depot.back_up(here));
+    depot.take_hold(there)?;
+    depot.await_status(here, "that it has lost the hold", |status| !holds(status, here))?;
+    depot.open(there)?;
+    depot.close(there)?;
+    depot.await_level()?;
+    depot.kill(here);
+    match backup {
+        Some(backup) => depot.restore(here, backup, false)?,
+        None => depot.replace_disk(here)?,
+    }
+    depot.revive(here)?;
+    depot.await_level()?;
+    // It may be between two attempts to reconnect.
+    (0..2).for_each(|_| depot.check_fenced(here));
+    depot.try_close(here);
+    Ok(())
+}
+
+/// The holder sells through its peer, and then its node starts alone with the disk working again.
+fn outdated(depot: &mut Depot, here: Side) -> Result<()> {
     depot.open(here)?;
+    depot.await_level()?;
+    depot.hang_disk(here);
+    depot.sell(here)?;
+    if depot.one_in(2) {
+        depot.cut();
+        depot.power_loss(&[here])?;
+    } else {
+        depot.power_loss(&Side::BOTH)?;
+    }
+    depot.revive(here)?;
+    check_serve_nothing(depot, &[here], "a disk that lacks its own sales")?;
+    depot.settle()?;
+    depot.open(here)
+}
+
+/// A new mount comes to a node that cannot get level for a long while.
+fn catching_up(depot: &mut Depot, here: Side) -> Result<()> {
+    let there = here.other();
+    depot.open(here)?;
+    depot.await_level()?;
+    depot.power_loss(&[there])?;
+    if depot.one_in(2) {
+        depot.replace_disk(there)?;
+    }
+    // Far more than can be on its way when the pause takes effect.
+    (0..3).try_for_each(|_| depot.sell(here))?;
     depot.close(here)?;
-    match standby.remount_writable().and_then(|()| depot.start_service(there, standby, PATIENCE)) {
-        Ok(()) => drop(depot.try_to_sell(there)),
-        Err(error) => depot.note(&format!("the standby does not start: {error:#}")),
+    depot.run(here, &["resync", "--pause"])?;
+    depot.revive(there)?;
+    depot.await_status(there, "that it is linked", |status| status["linked"] == true)?;
+    // Not every client passes the reason on.
+    if depot.one_in(3) {
+        depot.refusal(there)?;
+    }
+    let client = depot.any_client();
+    let outcome = match depot.attach(there, client, PATIENCE) {
+        Ok(office) => {
+            depot.reach("mounts that opened on a node that was catching up");
+            let mounted = office.mount("rw", OPENING);
+            let started = mounted.and_then(|()| depot.start_service(there, office, PATIENCE));
+            started.and_then(|()| depot.sell(there))
+        }
+        Err(_) => {
+            depot.reach("mounts that were refused on a node that was catching up");
+            Ok(())
+        }
+    };
+    depot.run(here, &["resync", "--resume"])?;
+    outcome.context(Promise::OpensOrRefuses)?;
+    if depot.office(there).is_none() {
+        depot.await_level()?;
+        depot.open(there)?;
+    }
+    Ok(())
+}
+
+/// Either server or both lose power, in any order and with or without a cut, and the service is
+/// started again. Only one side ever sells alone, so nobody may have to come.
+fn power_cuts(depot: &mut Depot, here: Side) -> Result<()> {
+    // The drill's short grace would hide a wait for a client that is dead.
+    depot.reconfigure("hold_grace = '30s'")?;
+    let there = here.other();
+    depot.open(here)?;
+    depot.await_level()?;
+    let orders: [&[&[Side]]; 5] =
+        [&[&[here]], &[&[here, there]], &[&[here], &[there]], &[&[there]], &[&[there], &[here]]];
+    for sides in orders[depot.rng.usize(..orders.len())] {
+        depot.linger(0..300);
+        depot.power_loss(sides)?;
+    }
+    let mirrored = {
+        let mut ledger = depot.ledger.lock();
+        ledger.volume(here).clone().is_subset(ledger.volume(there))
+    };
+    let still_selling = depot.office(here).is_some();
+    let next = if mirrored && !still_selling && !depot.one_in(4) { there } else { here };
+    if depot.one_in(2) {
+        depot.cut();
+    }
+    let (first, early) = (depot.any_side(), depot.one_in(2));
+    for side in if early { [first, first.other()] } else { [next; 2] } {
+        depot.revive(side)?;
+    }
+    if !still_selling {
+        // One attempt, as a service that is started at boot would make.
+        let client = depot.any_client();
+        depot.try_open(next, client, PATIENCE).context(Promise::Unattended)?;
+    }
+    depot.sell(next)?;
+    depot.revive(next.other())?;
+    depot.heal();
+    check_unattended(depot)?;
+    depot.close(next)?;
+    depot.reconfigure("")
+}
+
+fn check_unattended(depot: &mut Depot) -> Result<()> {
+    /// Well under the default `hold_grace`, and far more than these few sales take to cross.
+    const SOON: Duration = Duration::from_secs(15);
+    let began = Instant::now();
+    let well = |status: &Value| status["state"] == "connected" && status["health"] == "ok";
+    while !Side::BOTH.map(|side| depot.status(side)).iter().all(well) && began.elapsed() < SOON {
+        thread::sleep(Duration::from_millis(20));
+    }
+    for side in Side::BOTH {
+        let (health, copies) = (depot.health(side)?, depot.copies(side)?);
+        depot.check(Promise::Unattended, health == Some(0) && copies.is_empty(), || {
+            format!("{}'s health gave {health:?}, with {} copies", side.name(), copies.len())
+        });
     }
     Ok(())
 }

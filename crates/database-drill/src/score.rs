@@ -19,9 +19,11 @@ pub(crate) enum Promise {
     GuardsDecisions,
     Logged,
     Settles,
+    OpensOrRefuses,
+    Unattended,
 }
 
-const PROMISES: [(Promise, &str); 14] = [
+const PROMISES: [(Promise, &str); 16] = [
     (Promise::NoSaleLost, "every committed sale is in the volume or a copy"),
     (Promise::VolumeKeepsSales, "... and in the volume, unless its side lost"),
     (Promise::MountShowsSales, "a new mount shows every sale that reached its node"),
@@ -32,10 +34,12 @@ const PROMISES: [(Promise, &str); 14] = [
     (Promise::Serves, "the service starts, and sells, wherever it may"),
     (Promise::SaysIfBehind, "a node that was down does not pass for a survivor"),
     (Promise::ReportsLoss, "a loss is reported, and is critical until accepted"),
-    (Promise::NoOldOrBlankAnswers, "copied files and empty directories serve nothing"),
+    (Promise::NoOldOrBlankAnswers, "old and empty disks serve nothing alone"),
     (Promise::GuardsDecisions, "resolve neither merges nor switches under a mount"),
     (Promise::Logged, "a forced hold and an accepted loss are in the audit log"),
     (Promise::Settles, "once faults stop, the runbook makes the pair level"),
+    (Promise::OpensOrRefuses, "an opening sells, or is refused within 10 s"),
+    (Promise::Unattended, "a power loss ends with health OK, and no command"),
 ];
 
 impl fmt::Display for Promise {

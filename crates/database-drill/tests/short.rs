@@ -13,7 +13,7 @@ fn drill(name: &str, arguments: &[&str]) -> Output {
 
 #[test]
 fn no_sale_is_lost_in_any_scenario() {
-    drill("database-drill", &["--rounds=12", "--pairs=2"]).ok();
+    drill("database-drill", &["--rounds=17", "--pairs=2"]).ok();
 }
 
 /// Without the hold, two mounts destroy each other's sales, and the drill must notice.

@@ -71,8 +71,6 @@ impl Depot {
 
     pub(crate) fn hang_disk(&mut self, side: Side) {
         self.befall(side, Condition::DiskHung, "hung disks");
-        let sales = self.ledger.lock().volume(side).clone();
-        self.before_hang[side.index()].get_or_insert(sales);
         self.disks[side.index()].set_health(Health::Hung);
     }
 
@@ -102,13 +100,25 @@ impl Depot {
         self.node(side).stop();
     }
 
+    /// Restarts the nodes of a level pair in turn, with this added to the drill's own configuration.
+    pub(crate) fn reconfigure(&mut self, toml: &str) -> Result<()> {
+        for side in Side::BOTH {
+            self.stop(side);
+            let node = self.node(side);
+            node.settings.config.iter().for_each(|toml| node.configure(toml));
+            node.configure(toml);
+            self.revive(side)?;
+            self.await_level()?;
+        }
+        Ok(())
+    }
+
     /// Only the daemon dies. An office stays, with its cache.
     pub(crate) fn kill(&mut self, side: Side) {
         self.note_if_mirrored(side);
         self.check_alive(side);
         self.befall(side, Condition::Down, "kills");
         self.node(side).kill();
-        self.excuse_hung_disk(side);
     }
 
     /// The servers lose power together, with their offices and whatever their disks have not flushed.
@@ -150,21 +160,12 @@ impl Depot {
         if silent {
             self.pair.link().heal();
         }
-        sides.iter().for_each(|&side| self.excuse_hung_disk(side));
         sides.iter().try_for_each(|side| self.disks[side.index()].power_on())
     }
 
     fn check_alive(&mut self, side: Side) {
         let exit = self.node(side).exit_status();
         self.check(Promise::Settles, exit.is_none(), || format!("{} ended: {exit:?}", side.name()));
-    }
-
-    /// Sales that went through the peer while the disk hung are not on that disk, and the node had
-    /// nowhere to record as much. They are still owed.
-    fn excuse_hung_disk(&mut self, side: Side) {
-        if let Some(before) = &self.before_hang[side.index()] {
-            self.ledger.lock().volume(side).retain(|ticket| before.contains(ticket));
-        }
     }
 
     pub(crate) fn back_up(&mut self, side: Side) -> Backup {

@@ -17,9 +17,11 @@ use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use serde_json::Value;
 use tempfile::TempDir;
 use twinvol_drill::disk::Disk;
+use twinvol_rig::nbd::Uri;
 use twinvol_rig::{Node, Output, PATIENCE, Pair, Side};
 
 pub(crate) use self::faults::Condition;
+pub(crate) use self::service::OPENING;
 use crate::campaign::Plan;
 use crate::ledger::{Sales, SharedLedger};
 use crate::mount::Client;
@@ -40,8 +42,6 @@ pub(crate) struct Depot {
     pub(crate) ledger: SharedLedger,
     conditions: [Condition; 2],
     link_whole: bool,
-    /// What a node's volume had when its disk hung, until it is next seen to be level.
-    before_hang: [Option<Sales>; 2],
     pub(crate) rng: Rng,
     score: Score,
     began: Instant,
@@ -92,7 +92,6 @@ impl Depot {
             ledger: SharedLedger::default(),
             conditions: [Condition::Up; 2],
             link_whole: true,
-            before_hang: [None, None],
             rng: Rng::with_seed(!seed),
             score: Score::default(),
             began: Instant::now(),
@@ -189,6 +188,12 @@ impl Depot {
         self.pair.node(side)
     }
 
+    /// For probes and backups, which must not take the hold.
+    pub(crate) fn read_only_uri(&self, side: Side) -> Uri {
+        let settings = &self.node(side).settings;
+        settings.nbd.export(&format!("{}.ro", settings.volume))
+    }
+
     fn ask(&self, side: Side, words: &[&str], limit: Duration) -> Result<Output> {
         let settings = &self.node(side).settings;
         let mut command = command!(&settings.binary, words[0], &settings.dir);
@@ -266,7 +271,6 @@ impl Depot {
                 self.await_state(side, "connected")?;
             }
         }
-        self.before_hang = [None, None];
         Ok(())
     }
 

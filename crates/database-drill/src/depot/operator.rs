@@ -123,13 +123,13 @@ impl Depot {
             });
         }
 
-        let volume = self.inspect(&self.node(side).uri().to_string(), "volume", true);
+        let volume = self.inspect(&self.read_only_uri(side).to_string(), "volume", true);
         let wanted = self.ledger.lock().both_volumes();
         self.check_sales(Promise::VolumeKeepsSales, &wanted, &volume, "in the volume");
 
         let (side, mut found) = (self.any_side(), volume.clone());
-        let copies = self.json(side, "copies")?;
-        for copy in list(&copies) {
+        let copies = self.copies(side)?;
+        for copy in &copies {
             let name = format!("copy-{}", text(&copy["id"]));
             found.extend(self.inspect(text(&copy["uri"]), &name, copy["partial"] != true));
         }
@@ -143,12 +143,18 @@ impl Depot {
         self.score.reach("sales that went with a destroyed disk", (&at_risk - &found).len());
 
         if self.score.passed() {
-            for copy in list(&copies) {
+            for copy in &copies {
                 require(self.run(side, &["release", text(&copy["id"]), "--yes"])?)?;
             }
         }
         self.ledger.lock().carry_over(volume);
         Ok(())
+    }
+
+    /// Copies of writes in flight raise no alarm, so nobody would look there, or release them.
+    pub(crate) fn copies(&mut self, side: Side) -> Result<Vec<Value>> {
+        let copies = self.json(side, "copies")?;
+        Ok(list(&copies).iter().filter(|copy| copy["in_flight"] != true).cloned().collect())
     }
 
     /// An image that is not `whole` need not be sound, but then its sales do not count.

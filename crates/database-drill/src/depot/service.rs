@@ -3,15 +3,17 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use twinvol_rig::{PATIENCE, Side};
+use twinvol_rig::{PATIENCE, Side, nbd};
 
-use super::{Depot, holds};
+use super::{Condition, Depot, holds};
 use crate::mount::Client;
 use crate::office::Office;
 use crate::score::Promise;
 
 /// How long a client is given to do what it may never do.
 const FAIR_CHANCE: Duration = Duration::from_secs(3);
+/// The 10 s within which an opening is answered, and time for the client to start.
+pub(crate) const OPENING: Duration = Duration::from_secs(12);
 
 impl Depot {
     pub(crate) fn any_client(&mut self) -> Client {
@@ -28,7 +30,29 @@ impl Depot {
 
     pub(crate) fn attach(&mut self, side: Side, client: Client, limit: Duration) -> Result<Office> {
         let dir = self.fresh_path(&format!("{client:?}-on-{}", side.name()).to_lowercase());
-        Office::attach(client, &self.node(side).uri(), &dir, limit)
+        let began = Instant::now();
+        let office = Office::attach(client, &self.node(side).uri(), &dir, limit);
+        if self.condition(side) == Condition::Up && limit > OPENING {
+            let took = began.elapsed();
+            self.check(Promise::OpensOrRefuses, took <= OPENING, || {
+                format!("{client:?} waited {took:?} for an answer")
+            });
+        }
+        office
+    }
+
+    /// Opens the volume for writing, and leaves at once. Returns the reason if that is refused.
+    pub(crate) fn refusal(&mut self, side: Side) -> Result<Option<String>> {
+        let node = self.node(side);
+        match node.connect(&node.uri(), OPENING).and_then(nbd::Client::disconnect) {
+            Ok(()) => Ok(None),
+            Err(nbd::Error::Refused { message, .. }) => {
+                self.note(&format!("{} refuses an opening: {message}", side.name()));
+                self.check(Promise::OpensOrRefuses, !message.is_empty(), || "no reason".into());
+                Ok(Some(message))
+            }
+            Err(error) => Err(error).context(Promise::OpensOrRefuses),
+        }
     }
 
     /// One attempt to mount, start the databases and begin selling.
