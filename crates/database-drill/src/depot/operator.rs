@@ -123,7 +123,11 @@ impl Depot {
             });
         }
 
-        let volume = self.inspect(&self.read_only_uri(side).to_string(), "volume", true);
+        // To take the image is to open the volume, so every dead client's hold must have ended.
+        for side in Side::BOTH {
+            self.await_status(side, "that the volume is free", |s| list(&s["holders"]).is_empty())?;
+        }
+        let volume = self.inspect(&self.node(side).uri().to_string(), "volume", true);
         let wanted = self.ledger.lock().both_volumes();
         self.check_sales(Promise::VolumeKeepsSales, &wanted, &volume, "in the volume");
 

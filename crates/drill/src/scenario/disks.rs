@@ -210,9 +210,9 @@ pub(super) fn fetch_fills(stage: &Stage, cast: &Cast) -> Result<()> {
         })?;
     }
     tickets.during(|| {
-        tickets.sell_on(target, stage.one_in(2));
         stage.heal();
-        stage.await_status(source, "it is linked", |sample| sample.linked)?;
+        stage.await_status(target, "it is linked", |sample| sample.linked)?;
+        tickets.sell_on(target, stage.one_in(2));
         write(late);
         // The store may have had room in its own files.
         stage.insist(Promise::Settles, "the fetch to stop or end", || {
@@ -231,6 +231,12 @@ pub(super) fn fetch_fills(stage: &Stage, cast: &Cast) -> Result<()> {
         format!("{} sales failed on node {target}", tickets.failures())
     });
     make_room(stage, target, offsets)?;
+    // Until then, `resolve` rightly refuses.
+    stage.insist(Promise::Settles, "both nodes to see that there is room", || {
+        let full =
+            |node| stage.findings(node).is_none_or(|f| f.iter().any(|f| f.ends_with("FULL")));
+        (!NODES.into_iter().any(full)).then_some(())
+    })?;
     stage.settle_under_load(true)?;
     find_on_both(tickets, Promise::SalesBeforeFetch)
 }
