@@ -656,13 +656,15 @@ fn read_only_standby(depot: &mut Depot, here: Side) -> Result<()> {
         depot.await_level()?;
         depot.reach("read-only mounts that were remounted after the other side had sold");
     }
+    let before = depot.fingerprint(there)?;
     match standby.remount_writable().and_then(|()| depot.start_service(there, standby, OPENING)) {
         Ok(()) if overtaken => depot.check_fenced(there),
-        Ok(()) => depot.sell(there)?,
+        Ok(()) => return depot.sell(there),
         Err(error) if overtaken => depot.note(&format!("the standby does not start: {error:#}")),
         Err(error) => return Err(error),
     }
-    Ok(())
+    depot.try_close(there);
+    depot.check_untouched(there, &before)
 }
 
 /// A client that reconnects by itself loses the hold, and then its node loses its disk.
@@ -684,10 +686,11 @@ fn lasting_fence(depot: &mut Depot, here: Side) -> Result<()> {
     }
     depot.revive(here)?;
     depot.await_level()?;
+    let before = depot.fingerprint(here)?;
     // It may be between two attempts to reconnect.
     (0..2).for_each(|_| depot.check_fenced(here));
     depot.try_close(here);
-    Ok(())
+    depot.check_untouched(here, &before)
 }
 
 /// The holder sells through its peer, and then its node starts alone with the disk working again.

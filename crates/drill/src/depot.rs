@@ -37,6 +37,8 @@ pub(crate) struct Memory {
     keys: [String; 2],
     pub(crate) backups: Vec<Backup>,
     pub(crate) copies: KnownCopies,
+    /// A node may come upon the damage in any later round.
+    pub(crate) bits_flipped: bool,
 }
 
 /// Both disks of a level, idle pair.

@@ -11,7 +11,7 @@ use super::{Depot, list};
 use crate::inspection::inspect;
 use crate::ledger::Sales;
 use crate::score::Promise;
-use crate::shell::require;
+use crate::shell::{command, require, succeed};
 
 impl Depot {
     /// Runs a command that `promise` says must succeed, and leave one of the `events` in the log.
@@ -152,6 +152,20 @@ impl Depot {
             }
         }
         self.ledger.lock().carry_over(volume);
+        Ok(())
+    }
+
+    /// A checksum of the node's whole volume, taken without opening it.
+    pub(crate) fn fingerprint(&mut self, side: Side) -> Result<String> {
+        let image = self.fresh_path("fingerprint");
+        require(self.run(side, &["export", &image.to_string_lossy()])?)?;
+        succeed(command!("sh", "-c", r#"cksum <"$0" && rm "$0""#, image))
+    }
+
+    /// A stale cache that writes may happen to spare the sales, so it may not change a byte.
+    pub(crate) fn check_untouched(&mut self, side: Side, before: &str) -> Result<()> {
+        let untouched = self.fingerprint(side)? == before;
+        self.check(Promise::Fenced, untouched, || "a stale mount has changed the volume".into());
         Ok(())
     }
 

@@ -69,7 +69,9 @@ impl Stage<'_> {
             let text = format!("node {node} lists the new copy {id}, though nobody resolved");
             return Err(Stuck(Promise::Unattended, text).into());
         }
-        let new = || Some(&self.findings(node)? - &before.findings[node]);
+        let mut explained = before.findings[node].clone();
+        explained.extend(self.depot.memory().bits_flipped.then(|| "DAMAGE_SEEN".to_owned()));
+        let new = || Some(&self.findings(node)? - &explained);
         let what = format!("node {node} to stop saying {:?}", new());
         self.insist(Promise::Unattended, &what, || new().filter(BTreeSet::is_empty)).map(drop)
     }

@@ -127,6 +127,7 @@ impl Stage<'_> {
             .collect();
         let flipped = self.depot.disks[node].flip_bits(&blocks, &mut self.rng.borrow_mut());
         self.reached.borrow_mut().reach("blocks with a flipped bit", flipped as u64);
+        self.depot.memory().bits_flipped |= flipped > 0;
         let found = self.recorder.read_image(&mut self.session(node)?);
         if flipped > 0 {
             let repaired = found.as_ref().is_ok_and(|found| *found == image);
