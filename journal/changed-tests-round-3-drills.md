@@ -63,3 +63,6 @@ These were mended before any run on the new code.
 - `read-only-standby` passed 8 of 8 rounds on 2b84136, because the stale mount's few writes happened to spare the sales. It now compares checksums of the whole volume.
 - 45 took `DAMAGE_SEEN` for a needless alarm after the drill itself had flipped bits.
 - `fetch-fills` ran `resolve` before the node had seen that there was room again.
+
+Two checks were made stricter after the first run on the new code had shown a loss of the whole volume as "up to 1 block". 43 no longer spares
+the last 1.5 s of sales when it judges a loss's count, and `empty-directories` now judges that count too.

@@ -469,6 +469,14 @@ fn empty_directories(depot: &mut Depot, here: Side) -> Result<()> {
     sides.iter().try_for_each(|&side| depot.unmount_disk(side))?;
     let running: Vec<Side> = sides.iter().copied().filter(|&side| depot.try_start(side)).collect();
     let checked = check_serve_nothing(depot, &running, "an empty directory");
+    for &side in &running {
+        // All of the volume is missing, and the file system's journal alone has this many blocks.
+        const JOURNAL_BLOCKS: u64 = 1024;
+        let losses = depot.status(side)["losses"].clone();
+        let counted: Option<u64> = list(&losses).iter().map(|loss| loss["blocks"].as_u64()).sum();
+        let belittled = counted.is_some_and(|blocks| (1..JOURNAL_BLOCKS).contains(&blocks));
+        depot.check(Promise::ReportsLoss, !belittled, || format!("the loss is given as {losses}"));
+    }
     running.into_iter().for_each(|side| depot.kill(side));
     sides.iter().try_for_each(|&side| depot.remount_disk(side))?;
     checked?;

@@ -171,11 +171,10 @@ impl<'a> Tickets<'a> {
         self.counter.sales().extract_if(.., within).collect()
     }
 
-    /// How many of the sales that were acknowledged before `time` the volume lacks.
-    pub(crate) fn missing(&self, node: Node, sales: &[Sale], time: Time) -> Result<u64> {
+    /// How many of these sales the volume lacks.
+    pub(crate) fn missing(&self, node: Node, sales: &[Sale]) -> Result<u64> {
         let found = self.in_volume(node)?;
-        let missing = |sale: &&Sale| sale.acknowledged < time && !found[sale.ticket as usize];
-        Ok(sales.iter().filter(missing).count() as u64)
+        Ok(sales.iter().filter(|sale| !found[sale.ticket as usize]).count() as u64)
     }
 
     pub(crate) fn put_back(&self, sales: Vec<Sale>) {

@@ -6,12 +6,10 @@ use super::backups::find_on_both;
 use super::{Cast, check_answers_nothing, recover};
 use crate::disk::{Disk, Health, Platter};
 use crate::promise::Promise;
-use crate::record::{NEVER, NODES, Node, State, Time, What, peer};
+use crate::record::{NEVER, NODES, Node, State, What, peer};
 use crate::stage::Stage;
 use crate::tickets::Tickets;
 
-/// A node notes within a second how far it has got. It notes its first lone write at once.
-const NOTED_WITHIN: Time = 1_500_000;
 const CRITICAL: Option<i32> = Some(2);
 
 /// A node acknowledges writes through its peer, and restarts alone with its disk working again.
@@ -52,7 +50,6 @@ pub(super) fn lost_writes(stage: &Stage, cast: &Cast) -> Result<()> {
     let logged = [losses_logged(stage, 0)?, losses_logged(stage, 1)?];
     let linked = stage.recorder.now();
     let (backup, partial) = tickets.during(|| sell_alone_and_stop(stage, victim, tickets))?;
-    let stopped = stage.recorder.round().events.last().map_or(0, |event| event.start);
     let alone = stage.recorder.round().events.iter().find(|e| e.start > linked).map(|e| e.start);
     let at_risk = tickets.take(victim, alone.context("no fault is on record")?..NEVER);
     exchange_disk(stage, victim, backup)?;
@@ -68,7 +65,7 @@ pub(super) fn lost_writes(stage: &Stage, cast: &Cast) -> Result<()> {
     }
     let counted = check_reported(stage, victim, logged)?;
     if !partial {
-        let missing = tickets.missing(survivor, &at_risk, stopped.saturating_sub(NOTED_WITHIN))?;
+        let missing = tickets.missing(survivor, &at_risk)?;
         stage.recorder.inspect(Promise::ReportsLoss, counted >= missing, || {
             format!("{missing} sales are gone, but the loss is given as {counted} blocks")
         });
@@ -113,6 +110,7 @@ fn sell_alone_and_stop(
         backup = back_up();
         tickets.await_sale(node)?;
     }
+    // A node notes its first lone write at once, and from then on its progress once a second.
     stage.linger(if partial || stage.one_in(2) { 1600..2200 } else { 100..300 });
     if stage.one_in(2) {
         stage.power_loss(&[node])?;
