@@ -128,8 +128,10 @@ impl Oracle {
         );
         let (watched, link_began) = (&self.nodes[side], self.link.began);
         let mut known = watched.disk.known.clone();
+// One that it has had since it started may be of any age.
+let loss_since = has_loss.then(|| watched.loss_since.unwrap_or(if watched.link.is_some() { link_began } else { 0 }));
         if sight.node.is_at_rest() && !watched.is_troubled_since(link_began) {
-            known.loss_found = known.loss_found.or(has_loss.then_some(link_began));
+            known.loss_found = known.loss_found.or(loss_since);
             let is_fed = watched.claims.through_peer && is_mirroring(status.state);
             if let Some(peers) = self.peers(side).filter(|_| is_fed || watched.claims.diverged) {
                 let news = peers.volume.has.without(&watched.disk.volume.may_have);
@@ -144,9 +146,17 @@ impl Oracle {
         if let Some(found) = known.loss_found.take_if(|_| !has_loss) {
             let accepted = self.accepted_at[side.peer()];
             let may_be_accepted = accepted > found || (accepted > 0 && self.replaced_at > accepted);
-            assert!(may_be_accepted, "{side} forgets a loss that nobody has accepted");
+            // The audit then finds out whether that disk really has what was lost.
+            let may_be_back = self.replaced_at > found
+                || self.may_have_forgotten()
+                || self.nodes.iter().any(|it| it.is_troubled_since(found));
+            assert!(
+                may_be_accepted || may_be_back,
+                "{side} forgets a loss that nobody has accepted"
+            );
         }
         (self.nodes[side].disk.known, self.nodes[side].reports_loss) = (known, has_loss);
+self.nodes[side].loss_since = loss_since;
     }
 
     /// Once the pair is level, `side` must have these somewhere, since it reports no loss.

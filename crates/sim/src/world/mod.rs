@@ -140,7 +140,12 @@ struct Machine {
 
 impl Machine {
     fn config(&self, common: &Config) -> Config {
-        Config { home: Some(self.home), boot: self.boots.to_string(), ..common.clone() }
+        Config {
+            home: Some(self.home),
+            boot: self.boots.to_string(),
+            unix_time_at_zero: common.unix_time_at_zero + self.started,
+            ..common.clone()
+        }
     }
 
     fn disk_is_sound(&self) -> bool {
@@ -477,6 +482,10 @@ impl World {
                 self.check_complaint(side, &notice);
                 if let Notice::ReplicaGivenUp { .. } = notice {
                     self.oracle.gave_up_replica(side);
+                }
+                if notice == Notice::DiskFull && self.machines[side].directory.showed_limit {
+                    self.machines[side].full_at = Some(self.now);
+                    self.oracle.disk_filled(side);
                 }
                 self.coverage.notice(&notice);
                 self.notices.push((side, notice));
