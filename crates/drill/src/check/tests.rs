@@ -295,6 +295,21 @@ fn the_losers_writes_must_be_in_a_copy() {
 }
 
 #[test]
+fn a_losers_write_is_not_mirrored_because_the_history_ends_as_it_began() {
+    let mut old = story();
+    old.round.opening.outdated[B] = Some(image(&[]));
+    let apart = old.then(What::Cut).write(B, 1, 1).read(A, 1, OLD).then(What::Heal);
+    let resolved = apart.then(What::Resolve { loser: Some(B), disconnects: false });
+    let level = resolved.says_with(B, State::Connected, |s| s.history_digest = Some(0));
+    let keeps = |copy: &[(u32, u32)]| {
+        let (images, new_copies) = ([image(&[]), image(&[])], vec![image(copy)]);
+        level.clone().ends(Ending::Level { images, new_copies })
+    };
+    keeps(&[(1, 1)]).keeps(CopyKeepsLoser);
+    keeps(&[]).breaks(&[CopyKeepsLoser]);
+}
+
+#[test]
 fn a_copy_that_changed_is_caught() {
     for (read_on, promise) in [(B, CopyKeepsLoser), (A, CopyOnWinner)] {
         let mut story = story();

@@ -98,7 +98,8 @@ impl<'a> Timeline<'a> {
     ///
     /// A node stops saying `connected` before it acknowledges alone, and says it again only when
     /// level. A lone write would also have added to its history. So between two `connected` samples
-    /// with one history, the acknowledgement itself is the proof. A write through the peer is in the
+    /// with one history, the acknowledgement itself is the proof, unless the node lost a `resolve`
+    /// in between, which takes its lone writes out of the history again. A write through the peer is in the
     /// peer's volume too.
     pub(super) fn shared_at(&self, node: Node, start: Time, acknowledged: Time) -> Time {
         if self.through_peer(node, start, acknowledged) {
@@ -108,8 +109,11 @@ impl<'a> Timeline<'a> {
         let next = samples.partition_point(|s| s.start < acknowledged);
         let Some(after) = samples.get(next) else { return NEVER };
         let before = samples[..next].iter().rev().find(|s| s.end <= start);
+        let overrules = |what| matches!(what, What::Resolve { loser: Some(n), .. } if n == node);
         let unbroken = before.is_some_and(|before| {
-            before.history_digest.is_some() && before.history_digest == after.history_digest
+            before.history_digest.is_some()
+                && before.history_digest == after.history_digest
+                && self.during(before.start, after.end, overrules).is_none()
         });
         if unbroken { acknowledged } else { after.end }
     }
