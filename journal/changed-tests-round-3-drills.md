@@ -66,3 +66,9 @@ These were mended before any run on the new code.
 
 Two checks were made stricter after the first run on the new code had shown a loss of the whole volume as "up to 1 block". 43 no longer spares
 the last 1.5 s of sales when it judges a loss's count, and `empty-directories` now judges that count too.
+
+**One older check was wrong, and failed a round that kept every promise** (`old-disk`, seed 1, on the core of 1f0c85f). It took a write for mirrored if its node said `connected`
+with one and the same history before and after. But a restored node had written alone and then lost a `resolve` to a peer that had written nothing, which
+leaves the history as it began. That inference is no longer made across a `resolve` that the node lost. Such writes are demanded in the copy
+instead, under 22. The round was not played again: its record was checked again, and passes. A hand-made record shows that a copy which lacks the write is still caught.
+This change has yet to be checked independently.
