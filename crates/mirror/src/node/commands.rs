@@ -318,7 +318,11 @@ impl Node {
         if versions.is_noted() {
             self.noting.drain(..).for_each(|id| out.answer(id, Ok(Answer::Done)));
         }
-        if self.stopping.is_none() || !writes.is_idle() || !reads.is_idle() {
+        if self.stopping.is_none()
+            || !writes.is_idle()
+            || writes.waits_for_peer()
+            || !reads.is_idle()
+        {
             return;
         }
         self.lose_link(LinkLoss::Stopping);

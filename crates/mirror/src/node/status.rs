@@ -118,7 +118,7 @@ impl Node {
                     && !session.met().ours.changed_covers_volume
                     && session.peer_has_disk() =>
             {
-                versions.store().used_bytes() / crate::BLOCK_BYTES as u64
+                (versions.store().used_bytes() / crate::BLOCK_BYTES as u64).max(1)
             }
             _ => session.and_then(Session::peer_missing_blocks).unwrap_or_else(|| {
                 let (unsent, changed) = (versions.set(Set::Unsent).len(), versions.changed().len());
@@ -180,7 +180,7 @@ impl Node {
             unmirrored_blocks: on_one_disk.fold(self.unmirrored_in_volume(), u64::saturating_add),
             peer_unmirrored_blocks: missing
                 .max(versions.expected().and_then(|it| it.blocks).unwrap_or(0))
-                + versions.missing_in_copies(),
+                .saturating_add(versions.missing_in_copies()),
             lost_blocks: versions.set(Set::Lost(versions.volume())).len(),
             doubt_copies: self.doubt_copies(),
             resync_total_blocks: total,

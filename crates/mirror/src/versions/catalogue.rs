@@ -68,11 +68,10 @@ impl Listing {
 }
 
 impl Copy {
-    /// This node has it, with no holes.
-    pub(crate) fn is_whole(&self, contents: &Contents) -> bool {
-        self.version.is_some_and(|it| {
-            contents.set(Set::Missing(it)).is_empty() && contents.set(Set::Unknown(it)).is_empty()
-        })
+    /// How many of its blocks this node lacks, if it has a version of it at all.
+    pub(crate) fn holes(&self, contents: &Contents) -> Option<u64> {
+        self.version
+            .map(|it| contents.set(Set::Missing(it)).len() + contents.set(Set::Unknown(it)).len())
     }
 
     /// What this node has yet to fetch of it. Before it has a version, that is a guess.

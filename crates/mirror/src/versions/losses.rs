@@ -62,7 +62,11 @@ impl Versions {
     fn whole_versions(&self) -> impl Iterator<Item = &Tip> {
         let copies = self.catalogue.copies().iter().filter(|copy| !copy.lost);
         let replica = self.replica_tip().filter(|_| self.replica_is_whole());
-        copies.flat_map(|copy| &copy.listing.tip).chain(replica).chain([self.tip()]).chain(Some(&self.memo.stamp).filter(|_| !self.lacks_stamp))
+        copies
+            .flat_map(|copy| &copy.listing.tip)
+            .chain(replica)
+            .chain([self.tip()])
+            .chain(Some(&self.memo.stamp).filter(|_| !self.lacks_stamp))
     }
 
     /// The writes of `stamp` that are neither here nor in `others`.
@@ -78,6 +82,11 @@ impl Versions {
     fn is_accounted_for(&self, id: LossId) -> bool {
         self.memo.written_off.contains(&id)
             || self.memo.losses.iter().flat_map(NotedLoss::ids).any(|it| it == id)
+    }
+
+    /// The disk is back, although an operator had given up its writes.
+    pub(crate) fn has_written_off_writes(&self) -> bool {
+        self.tip().stamps().any(|write| self.memo.written_off.contains(&id_of(write)))
     }
 
     /// Whether `tip` lacks a write of `part` that no operator has given up.
@@ -122,7 +131,7 @@ impl Versions {
         }
         let whole_replica = peer.replica.filter(|_| peer.replica_is_whole);
         let vouched = Some(peer.stamp).filter(|_| peer.has_stamp);
-let theirs = Vec::from_iter(whole_replica.into_iter().chain(vouched).chain([peer.tip]));
+        let theirs = Vec::from_iter(whole_replica.into_iter().chain(vouched).chain([peer.tip]));
         let stamps = self.stamp().union(&self.memo.peers_stamp);
         let gone = self.nowhere(&stamps, &theirs);
         // Writes that were given up, and have come back, can be lost anew.
@@ -157,15 +166,19 @@ let theirs = Vec::from_iter(whole_replica.into_iter().chain(vouched).chain([peer
             let gone = self.nowhere(&copy.tip.unwrap_or_default(), &theirs);
             self.record(gone, other, self.loss(&copy.node, Some(copy.blocks)));
         }
+        // What only the peer has stays under watch, even if its stamp no longer names that.
+        let watched = found.iter().fold(self.memo.peers_stamp.clone(), |all, it| all.union(it));
+        let gone = self.nowhere(&watched, &theirs);
+        let watched = watched.stamps().filter(|it| gone.count_of(it.generation) == 0);
         (self.memo.peers_stamp, self.memo.peers_blocks) =
-            (peer.stamp.clone(), peer.one_disk_blocks);
+            (watched.chain(peer.stamp.stamps()).collect(), peer.one_disk_blocks);
         self.forget_peers_stamp_in_volume();
         self.save_memo();
     }
 
     /// The peer's whole machine is new. If this node `was_down`, it cannot know what went with the old one.
     pub(crate) fn meet_new_machine(&mut self, node: &str, disk_id: u64, was_down: bool) {
-        if was_down && self.memo.losses.is_empty() {
+        if was_down {
             self.record(Tip::default(), Some(disk_id), self.loss(node, None));
         } else if !self.is_accounted_for(disk_id) {
             remember(&mut self.memo.written_off, [disk_id]);
@@ -235,6 +248,9 @@ let theirs = Vec::from_iter(whole_replica.into_iter().chain(vouched).chain([peer
         let gone = self.history.lacking(peers_tip, &self.stamp().union(self.tip()));
         let blocks = Some(self.one_disk_blocks()).filter(|&blocks| blocks > 0);
         self.record(gone, None, self.loss(&self.ledger.identity.node, blocks));
+        // The peer has heard the stamp, which an unanswered write leaves short of the tip.
+        let heard = self.history.lacking(peers_tip, &self.stamp());
+        remember(&mut self.memo.written_off, heard.stamps().map(id_of));
         self.restamp(peers_tip.clone());
     }
 
