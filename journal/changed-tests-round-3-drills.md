@@ -10,7 +10,7 @@ change which rounds a seed deals, and so do the new choices in `lost-disk` and `
 |---|---|---|
 | 38 | A write that was never acknowledged may be read and then vanish, once. It may take no acknowledged write with it | Rule 4 |
 | 35 | After a whole directory is rolled back in place, a sale may be only in a copy of writes in flight, if all such sales were acknowledged in the last 250 ms before the power failed. Backups that are copied back (34) get no such allowance | Rule 3 names this price. The sale is still demanded |
-| 14 | A diverged node may go on counting blocks as being on one disk, up to those of the copies that its peer lacks, once the peer has nothing left to fetch | The count now includes copies, and those need not cross before the pair is level |
+| 14 | A diverged node may go on counting blocks as being on one disk, up to those of the copies that its peer lacks, once the peer has no more than those left to fetch | The count now includes copies, and those need not cross before the pair is level |
 | 11 | An opening may be refused, with a reason, by a node that has no usable disk and no peer | Rule 2. Before, a failed opening was not recorded at all, so any other refusal is now caught |
 | 22 to 24, D1 | Copies of writes in flight are left out of the lists that must agree on both nodes. Their contents still do not count | Rule 3 lists them with the others, on one node |
 | `move` | A client that attaches to the other node before the unmount may be refused. It then has one attempt, 100 ms after the unmount, as any other | Rule 2 |
@@ -72,3 +72,6 @@ with one and the same history before and after. But a restored node had written 
 leaves the history as it began. That inference is no longer made across a `resolve` that the node lost. Such writes are demanded in the copy
 instead, under 22. The round was not played again: its record was checked again, and passes. A hand-made record shows that a copy which lacks the write is still caught.
 This change has yet to be checked independently.
+
+**The new allowance in 14 was wrong too** (`power-checkpoint`, seed 1, on the core of 8926c5c). It wanted the peer's `missing_blocks` to be 0, but that count includes a copy which the peer has yet
+to fetch: both counts stood at 5,919, exactly that copy's blocks. Both must now be within the blocks of such copies. This has yet to be checked independently as well.

@@ -113,8 +113,10 @@ impl Stage<'_> {
             let blocks = sample.unmirrored_blocks.unwrap_or(0);
             let only_copies = || {
                 let other = self.sample(peer(node))?;
-                let fetched = other.state == State::Diverged && other.missing_blocks == 0;
-                Some(fetched && blocks <= self.blocks_of_lone_copies(node).ok()?)
+                let in_copies = self.blocks_of_lone_copies(node).ok()?;
+                Some(
+                    other.state == State::Diverged && blocks.max(other.missing_blocks) <= in_copies,
+                )
             };
             (blocks == 0 || only_copies()?).then_some(sample)
         })
