@@ -11,7 +11,7 @@ use super::{Depot, list};
 use crate::inspection::inspect;
 use crate::ledger::Sales;
 use crate::score::Promise;
-use crate::shell::require;
+use crate::shell::{command, require, succeed};
 
 impl Depot {
     /// Runs a command that `promise` says must succeed, and leave one of the `events` in the log.
@@ -123,13 +123,17 @@ impl Depot {
             });
         }
 
+        // To take the image is to open the volume, so every dead client's hold must have ended.
+        for side in Side::BOTH {
+            self.await_status(side, "that the volume is free", |s| list(&s["holders"]).is_empty())?;
+        }
         let volume = self.inspect(&self.node(side).uri().to_string(), "volume", true);
         let wanted = self.ledger.lock().both_volumes();
         self.check_sales(Promise::VolumeKeepsSales, &wanted, &volume, "in the volume");
 
         let (side, mut found) = (self.any_side(), volume.clone());
-        let copies = self.json(side, "copies")?;
-        for copy in list(&copies) {
+        let copies = self.copies(side)?;
+        for copy in &copies {
             let name = format!("copy-{}", text(&copy["id"]));
             found.extend(self.inspect(text(&copy["uri"]), &name, copy["partial"] != true));
         }
@@ -143,12 +147,32 @@ impl Depot {
         self.score.reach("sales that went with a destroyed disk", (&at_risk - &found).len());
 
         if self.score.passed() {
-            for copy in list(&copies) {
+            for copy in &copies {
                 require(self.run(side, &["release", text(&copy["id"]), "--yes"])?)?;
             }
         }
         self.ledger.lock().carry_over(volume);
         Ok(())
+    }
+
+    /// A checksum of the node's whole volume, taken without opening it.
+    pub(crate) fn fingerprint(&mut self, side: Side) -> Result<String> {
+        let image = self.fresh_path("fingerprint");
+        require(self.run(side, &["export", &image.to_string_lossy()])?)?;
+        succeed(command!("sh", "-c", r#"cksum <"$0" && rm "$0""#, image))
+    }
+
+    /// A stale cache that writes may happen to spare the sales, so it may not change a byte.
+    pub(crate) fn check_untouched(&mut self, side: Side, before: &str) -> Result<()> {
+        let untouched = self.fingerprint(side)? == before;
+        self.check(Promise::Fenced, untouched, || "a stale mount has changed the volume".into());
+        Ok(())
+    }
+
+    /// Copies of writes in flight raise no alarm, so nobody would look there, or release them.
+    pub(crate) fn copies(&mut self, side: Side) -> Result<Vec<Value>> {
+        let copies = self.json(side, "copies")?;
+        Ok(list(&copies).iter().filter(|copy| copy["in_flight"] != true).cloned().collect())
     }
 
     /// An image that is not `whole` need not be sound, but then its sales do not count.
