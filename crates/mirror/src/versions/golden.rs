@@ -76,9 +76,10 @@ fn the_golden_notes_of_format_3_are_unchanged() {
         peers_blocks: 15,
         copies: vec![noted],
         released: vec![CopyId(24)],
-        losses: vec![NotedLoss { writes: tip(40), other: Some(25), loss: loss(26) }],
+        losses: vec![NotedLoss { writes: tip(40), other: Some((25, 0)), loss: loss(26) }],
+        has_stamp: true,
         unsure_stamps: vec![tip(50)],
-        written_off: vec![28],
+        written_off: vec![(28, 29)],
         hold: vec![29, 30],
     };
     let (id, node, base, tip) = (CopyId(2), "b".to_owned(), tip(20), Some(tip(5)));

@@ -15,7 +15,7 @@ const MAX_LOSSES: usize = 16;
 pub(crate) const MAX_LOSS_IDS: usize = 64;
 
 fn id_of(write: Stamp) -> LossId {
-    write.generation.random.wrapping_add(write.count)
+    (write.generation.random, write.count)
 }
 
 fn remember(list: &mut Vec<LossId>, ids: impl IntoIterator<Item = LossId>) {
@@ -162,7 +162,7 @@ impl Versions {
 
         let unlisted = self.memo.copies.extract_if(.., |it| self.catalogue.get(it.id).is_none());
         for copy in Vec::from_iter(unlisted) {
-            let other = copy.tip.is_none().then_some(copy.id.0.into());
+            let other = copy.tip.is_none().then_some((copy.id.0.into(), 0));
             let gone = self.nowhere(&copy.tip.unwrap_or_default(), &theirs);
             self.record(gone, other, self.loss(&copy.node, Some(copy.blocks)));
         }
@@ -178,6 +178,7 @@ impl Versions {
 
     /// The peer's whole machine is new. If this node `was_down`, it cannot know what went with the old one.
     pub(crate) fn meet_new_machine(&mut self, node: &str, disk_id: u64, was_down: bool) {
+        let disk_id = (disk_id, 0);
         if was_down {
             self.record(Tip::default(), Some(disk_id), self.loss(node, None));
         } else if !self.is_accounted_for(disk_id) {
@@ -191,7 +192,7 @@ impl Versions {
         if let Some(listing) = self.catalogue.get(id).map(|copy| &copy.listing) {
             self.record(
                 Tip::default(),
-                Some(id.0.into()),
+                Some((id.0.into(), 0)),
                 self.loss(&listing.node, Some(listing.changed_blocks)),
             );
         }
@@ -199,7 +200,7 @@ impl Versions {
 
     /// A disk has come back with all of this copy.
     pub(super) fn record_found_copy(&mut self, id: CopyId) {
-        self.withdraw_losses(|it| it.other == Some(id.0.into()) && it.writes.is_empty());
+        self.withdraw_losses(|it| it.other == Some((id.0.into(), 0)) && it.writes.is_empty());
     }
 
     fn record(&mut self, writes: Tip, other: Option<LossId>, loss: Loss) {
@@ -213,7 +214,7 @@ impl Versions {
         match self.memo.losses.get_mut(MAX_LOSSES - 1) {
             // It stands for several from now on, so only an operator ends it.
             Some(last) => {
-                (last.writes, last.other) = (new.writes, new.other.or(Some(0)));
+                (last.writes, last.other) = (new.writes, new.other.or(Some((0, 0))));
                 last.loss.blocks = last.loss.blocks.zip(blocks).map(|(a, b)| a.saturating_add(b));
             }
             None => self.memo.losses.push(new),
@@ -267,14 +268,19 @@ impl Versions {
         self.accept_where(asker, |_| true);
     }
 
-    /// The peer's operator has given these up.
+    /// The peer's operator has given these up. The two nodes may have known of more or fewer writes of
+    /// one generation, and that is still one loss.
     pub(crate) fn hear_written_off(&mut self, ids: &[LossId]) {
-        if ids.iter().any(|id| !self.memo.written_off.contains(id)) {
-            remember(&mut self.memo.written_off, ids.iter().copied());
+        let news =
+            Vec::from_iter(ids.iter().copied().filter(|id| !self.memo.written_off.contains(id)));
+        if !news.is_empty() {
+            remember(&mut self.memo.written_off, news.iter().copied());
             self.save_memo();
+            let written_off = self.memo.written_off.clone();
+            let is_meant =
+                |id: LossId| written_off.contains(&id) || news.iter().any(|new| new.0 == id.0);
+            self.accept_where(None, |about| about.ids().all(is_meant));
         }
-        let written_off = self.memo.written_off.clone();
-        self.accept_where(None, |about| about.ids().all(|id| written_off.contains(&id)));
     }
 
     fn accept_where(&mut self, asker: Option<Asker>, is_meant: impl Fn(&NotedLoss) -> bool) {

@@ -33,6 +33,8 @@ const MAX_HEADROOM_BLOCKS: u64 = 1 << 15;
 pub(super) struct Memo {
     pub(super) number: u64,
     pub(super) stamp: Tip,
+    /// The volume of the same commit has it, even if no history can show that any more.
+    pub(super) has_stamp: bool,
     /// While the disk is out: what each of its last commits makes the stamp, if it turns out to be there.
     pub(super) unsure_stamps: Vec<Tip>,
     /// At most so many blocks of the volume are on this disk only.
@@ -51,8 +53,8 @@ pub(super) struct Memo {
     pub(super) hold: Vec<u8>,
 }
 
-/// Names a write, a copy or a disk, alike on both nodes.
-pub(crate) type LossId = u64;
+/// Names a write by its generation and count, or else a copy or a disk, alike on both nodes.
+pub(crate) type LossId = (u64, u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct NotedCopy {
@@ -98,21 +100,27 @@ pub(super) struct Saving {
 }
 
 impl Memo {
-    pub(super) fn newer_of(contents: &Contents, copy: Option<&[u8]>) -> Result<Memo, OpenError> {
+    pub(super) fn in_store(contents: &Contents) -> Result<Memo, OpenError> {
         let note: Memo = notes::load_or_default(contents, MEMO)?;
+        if note.is_sound() { Ok(note) } else { Err(notes::DAMAGED) }
+    }
+
+    /// Writes that the volume beside this note is known to have.
+    pub(super) fn vouched(&self) -> Tip {
+        if self.has_stamp { self.stamp.clone() } else { Tip::default() }
+    }
+
+    /// This note, or the driver's `copy` if that is newer.
+    pub(super) fn or_newer(self, copy: Option<&[u8]>) -> Memo {
         let copy = copy.and_then(|bytes| notes::load::<Memo>(bytes).ok()).filter(Memo::is_sound);
         match copy {
-            Some(copy) if copy.number > note.number => Ok(copy),
-            _ if !note.is_sound() => Err(notes::DAMAGED),
+            Some(copy) if copy.number > self.number => copy,
             // A disk that has been on a restored machine may be newer, and yet know less.
-            Some(copy) if copy.number < note.number => {
-                let watched = note.peers_stamp.union(&copy.stamp).union(&copy.peers_stamp);
-                Ok(Memo {
-                    peers_stamp: watched.stamps().rev().take(2 * MAX_STAMPS).collect(),
-                    ..note
-                })
+            Some(copy) if copy.number < self.number => {
+                let watched = self.peers_stamp.union(&copy.stamp).union(&copy.peers_stamp);
+                Memo { peers_stamp: watched.stamps().rev().take(2 * MAX_STAMPS).collect(), ..self }
             }
-            _ => Ok(note),
+            _ => self,
         }
     }
 
@@ -158,10 +166,12 @@ impl Versions {
         self.saving.is_stale = true;
     }
 
-    /// The peer has made this write alone, on top of all that the stamp had.
+    /// The peer has made this write alone. The first of its generation stands for all that the stamp had.
     pub(crate) fn wrote_as_guest(&mut self, write: &Tip) {
         self.rely_on_peer(write);
-        self.memo.stamp.clone_from(write);
+        if write.stamps().all(|it| it.count == 1) {
+            self.memo.stamp.clone_from(write);
+        }
     }
 
     /// This node's clients are about to rely on writes that the peer has, and this volume may not.
@@ -169,7 +179,7 @@ impl Versions {
         let is_first = writes.stamps().any(|it| self.memo.stamp.count_of(it.generation) == 0);
         writes.stamps().for_each(|write| self.raise_stamp(write));
         if is_first || !self.lacks_stamp {
-            self.check_stamp();
+            self.set_lacks_stamp(self.lacks_stamp || !self.history.contains(self.tip(), writes));
             self.await_memo();
         }
     }
@@ -192,20 +202,22 @@ impl Versions {
     }
 
     fn check_stamp(&mut self) {
-        let lacks = !self.history.contains(self.tip(), &self.memo.stamp);
+        self.set_lacks_stamp(!self.history.contains(self.tip(), &self.memo.stamp));
+    }
+
+    fn set_lacks_stamp(&mut self, lacks: bool) {
         if !std::mem::replace(&mut self.lacks_stamp, lacks) && lacks && !self.ledger.empty {
             self.notices.push(Notice::Outdated);
         }
     }
 
     /// A store has been opened. It may show writes that the memo had yet to hear of.
-    pub(super) fn recover_stamp(&mut self) {
+    pub(super) fn recover_stamp(&mut self, vouched: &Tip) {
         let mut unsure = std::mem::take(&mut self.memo.unsure_stamps).into_iter();
         if let Some(stamp) = unsure.rfind(|it| self.history.contains(self.tip(), it)) {
             self.memo.stamp = stamp;
         }
-        self.check_stamp();
-
+        self.set_lacks_stamp(!self.history.contains(&self.tip().union(vouched), &self.memo.stamp));
         if !self.lacks_stamp {
             self.memo.stamp = self.bounded(&self.memo.stamp.union(&self.settled_writes()));
         }
@@ -221,6 +233,7 @@ impl Versions {
 
     /// The process knows more than any disk does.
     pub(super) fn inherit_memo(&mut self, old: &mut Versions) {
+        let vouched = self.memo.vouched();
         let number = self.memo.number.max(old.memo.number);
         self.memo = Memo { number, ..old.memo_without_disk() };
         self.memo.copies.iter_mut().for_each(|copy| copy.listed = Ticket::default());
@@ -229,7 +242,7 @@ impl Versions {
         self.saving = Saving { handed, saved, counted, ..Saving::default() };
         self.notices.retain(|notice| *notice != Notice::Outdated);
         self.lacks_stamp = false;
-        self.recover_stamp();
+        self.recover_stamp(&vouched);
         self.await_memo();
     }
 
@@ -376,6 +389,7 @@ impl Versions {
         self.memo.number = now.max(self.memo.number + 1);
         self.memo.stamp = self.bounded(&self.memo.stamp);
         self.memo.peers_stamp = self.bounded(&self.memo.peers_stamp);
+        self.memo.has_stamp = !self.lacks_stamp;
         self.saving.is_stale = false;
         let (ticket, bytes) = if self.saving.disk_is_out {
             (Ticket::default(), notes::encode(&self.memo_without_disk()))

@@ -51,7 +51,7 @@ fn of_a_meeting() -> Vec<Message> {
         stamp: (&tip(26)).into(),
         one_disk_blocks: 32,
         has_stamp: true,
-        written_off: vec![33],
+        written_off: vec![(33, 34)],
         copies: [None, Some(0), Some(3)].map(|it| (listing(), it)).into(),
         releases: vec![(CopyId(25).into(), asker())],
         released: vec![CopyId(34).into()],
@@ -98,7 +98,7 @@ fn of_a_meeting() -> Vec<Message> {
         Message::Heartbeat,
         Message::Hello(Box::new(hello)),
         Message::LimitResync(Some(1)),
-        Message::WrittenOff(vec![2, 3]),
+        Message::WrittenOff(vec![(2, 3)]),
     ];
     messages.extend(patterns.map(standing));
     messages.extend([false, true].map(|has_started| Message::Pulse(pulse(has_started))));

@@ -123,7 +123,9 @@ impl Oracle {
                 Denial::Held { .. } => self.peer_may_hold(side, asked),
                 Denial::Fenced => self.holds[side].may_be_fenced.contains(&key),
                 Denial::Behind { .. } => watched.claims.through_peer && !watched.outdated.holds(),
-                Denial::NoData => watched.outdated.holds() || watched.says_failed.holds(),
+                Denial::NoData => {
+                    watched.outdated.holds() || watched.disk.empty || watched.says_failed.holds()
+                }
                 Denial::Undecided => {
                     watched.on_its_own.since(asked)
                         || self.nodes.iter().any(|it| it.is_troubled_since(asked))
