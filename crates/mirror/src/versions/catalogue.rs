@@ -72,8 +72,11 @@ impl Listing {
 impl Copy {
     /// How many of its blocks this node lacks, if it has a version of it at all.
     pub(crate) fn holes(&self, contents: &Contents) -> Option<u64> {
-        self.version
-            .map(|it| contents.set(Set::Missing(it)).len() + contents.set(Set::Unknown(it)).len())
+        self.version.map(|it| {
+            let (missing, unknown) =
+                (contents.set(Set::Missing(it)), contents.set(Set::Unknown(it)));
+            missing.len() + unknown.len() - missing.intersection(unknown).len()
+        })
     }
 
     /// What this node has yet to fetch of it. Before it has a version, that is a guess.

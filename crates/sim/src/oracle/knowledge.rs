@@ -23,6 +23,8 @@ pub(super) struct Knowledge {
     pub(super) seen: Pieces,
     /// Those of its own that it must not serve alone without.
     pub(super) relied_on: Pieces,
+    /// When a node last ran with it.
+    pub(super) as_of: Tick,
     /// When the link began on which it found a loss that nobody has accepted.
     loss_found: Option<Tick>,
     /// Its operator has taken the hold. Since this time, the peer has had every chance to confirm that.
@@ -150,7 +152,7 @@ impl Oracle {
             let accepted = self.accepted_at[side.peer()];
             let may_be_accepted = accepted > found || (accepted > 0 && self.replaced_at > accepted);
             // The audit then finds out whether that disk really has what was lost.
-            let may_be_back = self.replaced_at > found
+            let may_be_back = self.replaced_at.max(self.overruled_at) > found
                 || self.may_have_forgotten()
                 || self.nodes.iter().any(|it| it.is_troubled_since(found));
             assert!(
