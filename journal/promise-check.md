@@ -1,11 +1,42 @@
 # The independent promise check
 
 `crates/drill` records what clients send and get back while real nodes fail under load, and checks that record against
-[42 promises](../crates/drill/PROMISES.md). It was written, and ported to [fetch-then-switch](fetch-then-switch.md), without reading the store, the mirror
+[48 promises](../crates/drill/PROMISES.md). It was written, and ported to [fetch-then-switch](fetch-then-switch.md), without reading the store, the mirror
 or the daemon. The checks of the first design, with the old numbers above 36, are in this file at commit 3511fa8.
 
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
 Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
+
+## The five rules for the edges
+
+Both drills were brought up to the rules without reading the product or the simulator. They catch 2b84136 in every new scenario; the figures, and each
+changed check, are in [the list of changes](changed-tests-round-3-drills.md). These runs used release builds and seed 1, with 6 pairs for `make drill` and 4 for
+`make database-drill`, side by side on a 32-core virtual machine that other work kept at a load of 30 to 80.
+
+**In no run was an acknowledged write lost or a read answered wrongly. But neither drill has yet passed a whole run, and both must be repeated after the last fixes.**
+
+| Core | Run | Result |
+|---|---|---|
+| 8926c5c | `make drill` | 385 rounds, 2,626,309 acknowledged writes, 513 power losses. **2 rounds failed,** both by the drill's own fault in 14. With that mended, 28 rounds of `lone-copy`, `old-disk` and `both-write` passed, two of which met the same situation |
+| 8926c5c | `make database-drill` | 200 rounds, 239,189 sales, none lost. **2 rounds failed:** findings 5 and 6 |
+| 8926c5c | The short tests of both crates | Passed |
+| 0f292f6 | Both, stopped early for a newer core | 237 and 128 rounds. **2 block rounds failed:** findings 3 and 4 |
+| 1f0c85f | `make drill` | 402 rounds, 1,835,569 acknowledged writes, 519 power losses. **2 rounds failed:** finding 3, and a wrong inference of the checker |
+| 1f0c85f | `make database-drill` | 200 rounds, 193,520 sales, none lost. **8 rounds failed:** 7 by findings 1 and 2. In the other a paused daemon died of a SIGHUP when the shell that had started the run ended, as a stopped `sleep` does too |
+
+| | Where | Finding | At 8926c5c |
+|---|---|---|---|
+| 1 | `empty-directories`, D10 | Both nodes start without their disks, and record a loss. It stays critical after both disks are back intact | Fixed |
+| 2 | The same | That loss of the whole volume is given as "up to 1 block" | Fixed |
+| 3 | `promote`, 14 | A partial copy that both nodes have counts as being on one disk, so a diverged pair never says that it is mirrored | Fixed |
+| 4 | `fetch-fills`, 14 | A fetch of 384 MiB ran at 1 to 13 MiB/s, and was 78% done at the limit of 60 s. The whole round usually takes 8 to 20 s. Pacing on the loaded machine is the likely cause, but that was not confirmed | **Open**; not seen again |
+| 5 | `lost-disk`, round 31, D10 | b's disk hangs, a sells alone, both lose power, and a's disk is replaced. `accept` on b does not clear the loss on a, although they are linked | **Open** |
+| 6 | `stall`, round 129, D14 | With no fault, a node fell silent for 0.7 s during `verify`, just after its holder was killed. The logs do not show whether it was starved or blocked | **Open** |
+
+Two gaps against the requirements are in the design itself, and are [listed as not checked](../crates/drill/PROMISES.md#not-checked-here). A data disk that is rolled back by
+less than a second may be served alone. So may an outdated disk, if the node's whole directory failed with it. `--depth 128` and `--auto-merge` were not run on the new core.
+
+The rest of this file is about earlier code.
 
 ## It fails on the first design
 
