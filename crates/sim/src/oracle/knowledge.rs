@@ -46,7 +46,7 @@ impl Oracle {
     /// With `is_all`, the process itself is what remembers.
     pub(crate) fn take_as_noted(&mut self, side: Side, is_all: bool) {
         self.nodes[side].disk.known.as_of = self.tick;
-let (now, watched) = (self.instant.0, &self.nodes[side]);
+        let (now, watched) = (self.instant.0, &self.nodes[side]);
         let is_due = |&&(at, tick, _): &&(Duration, Tick, _)| {
             is_all
                 || (now >= at + NOTING_TIME
