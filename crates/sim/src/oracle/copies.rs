@@ -331,6 +331,12 @@ impl Oracle {
         if !merges.contains(&true) {
             next.may_have.clone_from(&winners.may_have);
         }
+        if merges.contains(&true) {
+            let gives_way = self
+                .passing_for_in_flight(side.peer(), &self.nodes[side].disk)
+                .without(&self.nodes[side].disk.volume.has);
+            self.link.waived.add(&gives_way);
+        }
         let kept = self.nodes[side.peer()].disk.volume.has.clone();
         self.relies_only_on(side.peer(), &kept);
         self.link.has_followed[side] = true;
@@ -424,7 +430,11 @@ impl Oracle {
             );
             let copy = self.copies.get_mut(id).expect("it was listed");
             if copy.is_ambiguous {
-                *copy = Image { listed_until: copy.listed_until, ..unknown.clone() };
+                *copy = Image {
+                    listed_until: copy.listed_until,
+                    is_doubt: copy.is_doubt,
+                    ..unknown.clone()
+                };
             }
             copy.replicated = true;
             watched.disk.copies.insert(*id);
