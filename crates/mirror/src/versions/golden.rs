@@ -78,6 +78,7 @@ fn the_golden_notes_of_format_3_are_unchanged() {
         released: vec![CopyId(24)],
         losses: vec![NotedLoss { writes: tip(40), other: Some((25, 0)), loss: loss(26) }],
         has_stamp: true,
+        is_disk_given_up: false,
         unsure_stamps: vec![tip(50)],
         written_off: vec![(28, 29)],
         hold: vec![29, 30],

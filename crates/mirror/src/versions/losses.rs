@@ -49,9 +49,12 @@ impl Versions {
         if is_first { self.save_memo() } else { self.save_memo_soon() }
     }
 
-    /// What this node's own stamp has needs no second watch.
+    /// What this node's own stamp has, or a listed copy, needs no second watch.
     pub(crate) fn trim_peers_stamp(&mut self) {
-        self.memo.peers_stamp = self.history.lacking(&self.memo.stamp, &self.memo.peers_stamp);
+        let copies = self.memo.copies.iter().flat_map(|copy| &copy.tip);
+        for version in copies.chain([&self.memo.stamp]) {
+            self.memo.peers_stamp = self.history.lacking(version, &self.memo.peers_stamp);
+        }
         if self.memo.peers_stamp.is_empty() {
             self.memo.peers_blocks = 0;
         }
@@ -84,9 +87,11 @@ impl Versions {
             || self.memo.losses.iter().flat_map(NotedLoss::ids).any(|it| it == id)
     }
 
-    /// The disk is back, although an operator had given up its writes.
-    pub(crate) fn has_written_off_writes(&self) -> bool {
-        self.tip().stamps().any(|write| self.memo.written_off.contains(&id_of(write)))
+    /// The disk is in again. True if an operator had given it up, and it is served all the same.
+    pub(crate) fn regain_disk(&mut self) -> bool {
+        let was_given_up = std::mem::take(&mut self.memo.is_disk_given_up);
+        was_given_up.then(|| self.save_memo());
+        was_given_up && !self.is_outdated()
     }
 
     /// Whether `tip` lacks a write of `part` that no operator has given up.
@@ -253,6 +258,7 @@ impl Versions {
         let heard = self.history.lacking(peers_tip, &self.stamp());
         remember(&mut self.memo.written_off, heard.stamps().map(id_of));
         self.restamp_on_peer(peers_tip.clone());
+        self.memo.is_disk_given_up = true;
     }
 
     /// Before a stamp is set anew on this volume, without the peer: what it lacks may be lost.
