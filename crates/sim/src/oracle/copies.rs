@@ -283,7 +283,8 @@ impl Oracle {
             let id = copy.id.parse().expect("a copy's name");
             if !self.copies.contains_key(&id) {
                 lesser!(self.had_writes_in_flight(), "{side} makes a doubt copy with no doubt");
-                self.copies.insert(id, Image { is_doubt: true, ..self.unknown() });
+                let listed_until = self.writes.every_piece().end;
+                self.copies.insert(id, Image { is_doubt: true, listed_until, ..self.unknown() });
             }
             self.nodes[side].listed.insert(id, Listed::Doubt);
         }
@@ -469,7 +470,8 @@ impl Oracle {
                 writes.to(cell).filter(|(_, it)| watched.disk.volume.may_have.contains(*it));
             held.any(|(new, _)| writes.may_cover(new, old, cell))
         };
-        let may_be_in_copy = |piece| self.copies.values().any(|copy| piece < copy.listed_until);
+        let may_be_in_copy =
+            |piece| self.copies.values().any(|copy| !copy.is_doubt && piece < copy.listed_until);
         let owed = writes
             .to(cell)
             .filter(|&(_, piece)| watched.disk.somewhere.contains(piece) && !may_be_in_copy(piece));

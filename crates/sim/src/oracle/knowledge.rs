@@ -169,7 +169,7 @@ impl Oracle {
     pub(super) fn seen_and_not_lost(&self, side: Side) -> Pieces {
         let watched = &self.nodes[side];
         match self.is_level() && !watched.reports_loss {
-            true => watched.disk.known.seen.without(&self.gave_way).without(&self.unprovable),
+            true => watched.disk.known.seen.clone(),
             false => Pieces::default(),
         }
     }
