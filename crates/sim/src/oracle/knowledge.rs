@@ -70,10 +70,19 @@ impl Oracle {
     /// An operator is about to accept whatever `side` knows to be lost, on both nodes.
     pub(super) fn accepting(&mut self, side: Side) {
         let watched = &self.nodes[side];
-        let may_have_loss = watched.reports_loss || !watched.claims.connected;
+        let may_have_loss = watched.reports_loss
+            || watched.outdated.holds()
+            || watched.disk.empty
+            || watched.says_failed.holds();
+        // What it goes on serving is not lost.
+        let kept = match watched.says_failed.holds() {
+            true => Pieces::default(),
+            false => watched.disk.volume.has.clone(),
+        };
         for side in Side::BOTH.into_iter().filter(|&it| it == side || may_have_loss) {
-            self.written_off.add(&self.nodes[side].disk.known.seen);
-            (self.nodes[side].disk.known.seen, self.nodes[side].unnoted) = Default::default();
+            self.written_off.add(&self.nodes[side].disk.known.seen.without(&kept));
+            self.nodes[side].disk.known.seen.keep(&kept);
+            self.nodes[side].unnoted.clear();
         }
         self.nodes[side].disk.known.loss_found = None;
         self.accepted_at[side] = self.tick;
