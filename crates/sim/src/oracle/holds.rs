@@ -282,7 +282,14 @@ impl Oracle {
 
         let Some(key) = self.key_of(side, request.client).cloned() else { return };
         self.holds[side].connections.entry(request.client).and_modify(|it| it.has_written = true);
-        let Some(cache) = self.holds[side].caches.get(&key) else { return };
+        let holds = &self.holds[side];
+        let Some(cache) = holds.caches.get(&key) else {
+            let is_exclusive = holds.exclusive.holds() && !holds.shared.since(request.began);
+            return assert!(
+                !is_exclusive || holds.holders.contains_key(&key) || self.is_unfencing(side),
+                "{key} writes to an exclusive volume without holding it"
+            );
+        };
         let is_evicted = cache.evicted_at.is_some_and(|at| at < request.began);
         assert!(!is_evicted, "{key} writes after it was evicted");
         let mut beneath = self.served(side).has;
