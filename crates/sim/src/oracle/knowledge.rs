@@ -46,6 +46,7 @@ impl Oracle {
     /// With `is_all`, the process itself is what remembers.
     pub(crate) fn take_as_noted(&mut self, side: Side, is_all: bool) {
         self.nodes[side].disk.known.as_of = self.tick;
+        self.nodes[side].memo_lags &= !is_all;
         let (now, watched) = (self.instant.0, &self.nodes[side]);
         let is_due = |&&(at, tick, _): &&(Duration, Tick, _)| {
             is_all
@@ -86,6 +87,10 @@ impl Oracle {
         }
         self.nodes[side].disk.known.loss_found = None;
         self.accepted_at[side] = self.tick;
+    }
+
+    pub(crate) fn memo_saved(&mut self, side: Side) {
+        self.nodes[side].memo_lags = false;
     }
 
     pub(crate) fn memo_hung(&mut self, side: Side, is_hung: bool) {

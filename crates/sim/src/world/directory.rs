@@ -33,6 +33,7 @@ impl World {
         let directory = &mut self.machines[side].directory;
         if let Some((number, bytes)) = directory.unsaved.take_if(|_| !directory.is_hung) {
             directory.memo = Some(bytes);
+            self.oracle.memo_saved(side);
             self.deliver(side, Event::MemoSaved(number));
         }
     }
