@@ -13,7 +13,7 @@ use super::{Oracle, Sight};
 use crate::Side;
 
 /// The memo follows within a second, and then has to be saved.
-const NOTING_TIME: Duration = Duration::from_millis(1500);
+pub(super) const NOTING_TIME: Duration = Duration::from_millis(1500);
 
 /// What a node's memo must know. It outlasts the data disk, unless the whole machine goes.
 #[derive(Clone, Default)]
