@@ -127,6 +127,31 @@ pub(crate) fn assert_survives(pair: &mut Pair, holder: Side, block: u32, sale: W
     assert!(is_on_both || is_set_aside(pair, holder, block, sale), "block {block} is lost");
 }
 
+/// Only the last moment may pass for a crash, even if no later write has confirmed the sale.
+#[test]
+fn a_rollback_that_hides_an_older_sale_is_found_out() {
+    for (side, seller) in [(A, A), (A, B), (B, A), (B, B)] {
+        for memo_goes_too in [false, true] {
+            let mut pair = filled_pair(3);
+            let backup = pair.back_up(side);
+            let sale = pair.write(seller, 1);
+            pair.run_for(millis(250));
+            pair.cut_link();
+            pair.lose_power_and_all_in_flight(side.peer());
+            pair.set_memo_goes_too(memo_goes_too);
+            pair.restore(&backup);
+            Side::BOTH.into_iter().for_each(|side| pair.start(side));
+            // With its own memo it may know that it is outdated, and refuse.
+            if pair.try_write(side, 2).is_ok() {
+                pair.heal_until(State::Diverged);
+                pair.resolve(side, false).unwrap();
+            }
+            pair.heal_and_settle();
+            assert!(Side::BOTH.into_iter().all(|side| is_kept(&mut pair, side, 1, sale)));
+        }
+    }
+}
+
 #[test]
 fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy() {
     for (side, (mut pair, backup, sale)) in unconfirmed_sales(3) {

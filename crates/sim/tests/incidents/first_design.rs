@@ -99,11 +99,17 @@ fn f3_a_sale_that_a_rollback_hides_is_never_dropped_quietly_however_many_crashes
         pair.restore(&backup);
         Side::BOTH.into_iter().for_each(|side| pair.start(side));
         pair.write(B, 2);
-        if heals_into_divergence(&mut pair) {
+        let is_found_out = heals_into_divergence(&mut pair);
+        if is_found_out {
             pair.resolve(B, false).unwrap();
         }
         pair.heal_and_settle();
-        assert_survives(&mut pair, A, 1, sale);
+        // Only a rollback that passed for a crash may leave the sale on one node.
+        let assert_kept = |pair: &mut Pair| match is_found_out {
+            true => assert!(Side::BOTH.into_iter().all(|side| is_kept(pair, side, 1, sale))),
+            false => assert_survives(pair, A, 1, sale),
+        };
+        assert_kept(&mut pair);
 
         for block in 8..24 {
             let crash = [crash_with_a_write_only_here, crash_with_a_write_only_on_the_peer];
@@ -112,7 +118,7 @@ fn f3_a_sale_that_a_rollback_hides_is_never_dropped_quietly_however_many_crashes
             pair.heal_and_settle();
         }
         pair.separate();
-        assert_survives(&mut pair, A, 1, sale);
+        assert_kept(&mut pair);
     }
 }
 
