@@ -49,12 +49,9 @@ impl Versions {
         if is_first { self.save_memo() } else { self.save_memo_soon() }
     }
 
-    /// What this node's own stamp has, or a listed copy, needs no second watch.
+    /// What this node's own stamp has needs no second watch.
     pub(crate) fn trim_peers_stamp(&mut self) {
-        let copies = self.memo.copies.iter().flat_map(|copy| &copy.tip);
-        for version in copies.chain([&self.memo.stamp]) {
-            self.memo.peers_stamp = self.history.lacking(version, &self.memo.peers_stamp);
-        }
+        self.memo.peers_stamp = self.history.lacking(&self.memo.stamp, &self.memo.peers_stamp);
         if self.memo.peers_stamp.is_empty() {
             self.memo.peers_blocks = 0;
         }
@@ -139,6 +136,7 @@ impl Versions {
         let theirs = Vec::from_iter(whole_replica.into_iter().chain(vouched).chain([peer.tip]));
         let stamps = self.stamp().union(&self.memo.peers_stamp);
         let gone = self.nowhere(&stamps, &theirs);
+
         // Writes that were given up, and have come back, can be lost anew.
         let is_back = |id: &LossId| {
             stamps.stamps().any(|it| id_of(it) == *id && gone.count_of(it.generation) == 0)
@@ -173,10 +171,10 @@ impl Versions {
         }
         // What only the peer has stays under watch, even if its stamp no longer names that.
         let watched = found.iter().fold(self.memo.peers_stamp.clone(), |all, it| all.union(it));
-        let gone = self.nowhere(&watched, &theirs);
-        let watched = watched.stamps().filter(|it| gone.count_of(it.generation) == 0);
-        (self.memo.peers_stamp, self.memo.peers_blocks) =
-            (watched.chain(peer.stamp.stamps()).collect(), peer.one_disk_blocks);
+        let is_somewhere =
+            |&write: &Stamp| self.nowhere(&Tip::from_iter([write]), &theirs).is_empty();
+        let watched = watched.stamps().chain(peer.stamp.stamps()).filter(is_somewhere).collect();
+        (self.memo.peers_stamp, self.memo.peers_blocks) = (watched, peer.one_disk_blocks);
         self.trim_peers_stamp();
         self.save_memo();
     }
