@@ -49,9 +49,12 @@ impl Versions {
         if is_first { self.save_memo() } else { self.save_memo_soon() }
     }
 
-    /// What this node's own stamp has needs no second watch.
+    /// What this node's own stamp has, or a listed copy, needs no second watch.
     pub(crate) fn trim_peers_stamp(&mut self) {
-        self.memo.peers_stamp = self.history.lacking(&self.memo.stamp, &self.memo.peers_stamp);
+        let copies = self.memo.copies.iter().flat_map(|copy| &copy.tip);
+        for version in copies.chain([&self.memo.stamp]) {
+            self.memo.peers_stamp = self.history.lacking(version, &self.memo.peers_stamp);
+        }
         if self.memo.peers_stamp.is_empty() {
             self.memo.peers_blocks = 0;
         }
@@ -173,9 +176,15 @@ impl Versions {
         let watched = found.iter().fold(self.memo.peers_stamp.clone(), |all, it| all.union(it));
         let is_somewhere =
             |&write: &Stamp| self.nowhere(&Tip::from_iter([write]), &theirs).is_empty();
-        let watched = watched.stamps().chain(peer.stamp.stamps()).filter(is_somewhere).collect();
-        (self.memo.peers_stamp, self.memo.peers_blocks) = (watched, peer.one_disk_blocks);
+        let claimed = Tip::from_iter(peer.stamp.stamps().filter(is_somewhere));
+        self.memo.peers_stamp = watched.stamps().filter(is_somewhere).collect();
         self.trim_peers_stamp();
+        // The peer may show this stamp again after a release, which must then have written it off.
+        let claimed = self.history.lacking(&self.memo.stamp, &claimed);
+        self.memo.peers_stamp = self.memo.peers_stamp.union(&claimed);
+        if !self.memo.peers_stamp.is_empty() {
+            self.memo.peers_blocks = peer.one_disk_blocks;
+        }
         self.save_memo();
     }
 

@@ -147,9 +147,8 @@ impl Oracle {
     fn begins_cache(&mut self, side: Side, key: String, is_noted: bool) {
         let (mut served, since) = (self.served(side), self.tick);
         // It got the hold for the peer's volume, though the link may have gone since.
-        if (self.nodes[side].outdated.holds() || self.nodes[side].disk.empty)
-            && !self.nodes[side].claims.sharing
-        {
+        let watched = &self.nodes[side];
+        if watched.disk.empty || (watched.outdated.holds() && !watched.claims.sharing) {
             served.may_have.add(&self.nodes[side.peer()].disk.volume.may_have);
         }
         let (watched, holds) = (&self.nodes[side], &mut self.holds[side]);
@@ -218,6 +217,15 @@ impl Oracle {
     /// `side`'s memo has gone with its machine, or could not be saved.
     pub(super) fn hold_forgotten(&mut self, side: Side) {
         (self.holds[side].is_formatted, self.holds[side].caches) = Default::default();
+    }
+
+    /// `side`'s disk is replaced. A mirrored write does not wait for the memo, though it made a file system.
+    pub(super) fn format_may_be_forgotten(&mut self, side: Side) {
+        let is_unnoted = |write: WriteId| {
+            let pieces = self.writes[write].pieces();
+            self.nodes[side].unnoted.iter().any(|(.., unnoted)| *unnoted == pieces)
+        };
+        self.holds[side].is_formatted &= !self.holds[side].format.is_some_and(is_unnoted);
     }
 
     pub(super) fn hold_command(&mut self, side: Side, id: CommandId, command: &Command) {
@@ -310,6 +318,10 @@ impl Oracle {
     }
 
     /// Whether `read` may have been served from the old volume, which its client holds.
+    pub(super) fn was_pinned_since(&self, side: Side, tick: Tick) -> bool {
+        self.holds[side].pinned.since(tick)
+    }
+
     pub(super) fn is_pinned(&self, side: Side, read: &Pending) -> bool {
         let has_left = !self.holds[side].connections.contains_key(&read.client);
         self.holds[side].pinned.since(read.began)

@@ -73,6 +73,7 @@ impl Oracle {
         let watched = &self.nodes[side];
         let may_have_loss = watched.reports_loss
             || watched.outdated.holds()
+            || (watched.claims.behind && !watched.claims.sharing)
             || watched.disk.empty
             || watched.says_failed.holds();
         // What it goes on serving is not lost.
@@ -194,6 +195,11 @@ impl Oracle {
             return;
         }
         assert!(sight.link.is_some(), "{side} is current with no link");
+        if self.nodes[side].reports_loss {
+            let mut gone = self.nodes[side].disk.known.seen.clone();
+            self.nodes.iter().for_each(|node| gone.remove(&node.disk.volume.may_have));
+            self.outlived.add(&gone);
+        }
         let is_alone = self.nodes[side.peer()].link.is_none();
         let since = &mut self.nodes[side].current_alone_since;
         *since = is_alone.then(|| since.unwrap_or(sight.now));
