@@ -125,6 +125,17 @@ impl Oracle {
         self.copies.get(&copy).filter(|copy| !copy.is_ambiguous).map(|copy| &copy.version)
     }
 
+    /// A replica may have become the copy of its name in the turn in which an operator released that.
+    pub(crate) fn announced_release(&mut self, side: Side, copy: CopyId) {
+        if self.is_released(copy) && !self.copies.contains_key(&copy) {
+            let mut kept = self.nodes[side].disk.volume.may_have.clone();
+            self.copies.values().for_each(|copy| kept.add(&copy.version.may_have));
+            let gone = self.nodes[side].disk.somewhere.without(&kept);
+            self.nodes[side].disk.somewhere.remove(&gone);
+            self.nodes.iter_mut().for_each(|node| node.disk.known.seen.remove(&gone));
+        }
+    }
+
     pub(super) fn is_released(&self, copy: CopyId) -> bool {
         self.releases.get(&copy).is_some_and(|&releases| releases > 0)
     }
@@ -172,14 +183,7 @@ impl Oracle {
                 Command::Resolve(order) | Command::ResolveExactly(order, _),
                 Some(Ok(Answer::Resolved { copy })),
             ) => self.resolved(order, *copy),
-            // A replica became the copy of its name in the turn that released it.
-            (Command::Release(copy), Some(Ok(_))) if !self.copies.contains_key(copy) => {
-                let mut kept = self.nodes[side].disk.volume.may_have.clone();
-                self.copies.values().for_each(|copy| kept.add(&copy.version.may_have));
-                let gone = self.nodes[side].disk.somewhere.without(&kept);
-                self.nodes[side].disk.somewhere.remove(&gone);
-                self.nodes.iter_mut().for_each(|node| node.disk.known.seen.remove(&gone));
-            }
+
             (Command::Release(copy), Some(Err(_))) => {
                 *self.releases.entry(*copy).or_default() -= 1;
             }

@@ -148,7 +148,10 @@ impl Oracle {
         let (mut served, since) = (self.served(side), self.tick);
         // It got the hold for the peer's volume, though the link may have gone since.
         let watched = &self.nodes[side];
-        if watched.disk.empty || (watched.outdated.holds() && !watched.claims.sharing) {
+        if watched.disk.empty
+            || watched.says_failed.holds()
+            || (watched.outdated.holds() && !watched.claims.sharing)
+        {
             served.may_have.add(&self.nodes[side.peer()].disk.volume.may_have);
         }
         let (watched, holds) = (&self.nodes[side], &mut self.holds[side]);
@@ -222,8 +225,9 @@ impl Oracle {
     /// `side`'s disk is replaced. A mirrored write does not wait for the memo, though it made a file system.
     pub(super) fn format_may_be_forgotten(&mut self, side: Side) {
         let is_unnoted = |write: WriteId| {
-            let pieces = self.writes[write].pieces();
-            self.nodes[side].unnoted.iter().any(|(.., unnoted)| *unnoted == pieces)
+            !self.writes[write]
+                .pieces()
+                .all(|piece| self.nodes[side].disk.known.seen.contains(piece))
         };
         self.holds[side].is_formatted &= !self.holds[side].format.is_some_and(is_unnoted);
     }

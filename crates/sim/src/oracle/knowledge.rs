@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::{Freshness, State, Status};
+use twinvol_mirror::{Command, Freshness, State, Status};
 
 use super::copies::Listed;
 use super::holds::NEWS_TIME;
@@ -73,9 +73,20 @@ impl Oracle {
         let watched = &self.nodes[side];
         let may_have_loss = watched.reports_loss
             || watched.outdated.holds()
-            || (watched.claims.behind && !watched.claims.sharing)
             || watched.disk.empty
             || watched.says_failed.holds();
+        self.write_off(side, may_have_loss);
+    }
+
+    /// `side` announces a loss. An `accept` that is under way may have found it, and then covers it.
+    pub(crate) fn announced_loss(&mut self, side: Side) {
+        if self.nodes[side].commands.values().any(|it| matches!(it, Command::Accept)) {
+            self.write_off(side, true);
+        }
+    }
+
+    fn write_off(&mut self, side: Side, may_have_loss: bool) {
+        let watched = &self.nodes[side];
         // What it goes on serving is not lost.
         let kept = match watched.says_failed.holds() {
             true => Pieces::default(),

@@ -480,8 +480,13 @@ impl World {
             Effect::Notice(notice) => {
                 self.trace(format_args!("{side} {notice:?}"));
                 self.check_complaint(side, &notice);
-                if let Notice::ReplicaGivenUp { .. } = notice {
-                    self.oracle.gave_up_replica(side);
+                match &notice {
+                    Notice::ReplicaGivenUp { .. } => self.oracle.gave_up_replica(side),
+                    Notice::WritesLost { .. } => self.oracle.announced_loss(side),
+                    Notice::CopyReleased { id } => {
+                        self.oracle.announced_release(side, id.parse().expect("a copy's name"))
+                    }
+                    _ => {}
                 }
                 if notice == Notice::DiskFull && self.machines[side].directory.showed_limit {
                     self.machines[side].full_at = Some(self.now);
