@@ -243,9 +243,14 @@ impl Versions {
 
     /// The writes of this version will not be missed.
     pub(super) fn write_off(&mut self, version: &Tip) {
-        let stamps = self.memo.stamp.union(&self.memo.peers_stamp);
-        let lacking = self.history.lacking(self.tip(), &stamps);
-        let ids = lacking.stamps().filter(|&write| self.history.has(version, write)).map(id_of);
+        // The watch has let go of what the version had, but an older memo may bring that back.
+        let stamps = [&self.memo.stamp, &self.memo.peers_stamp, version];
+        let lacking = stamps.map(|stamp| self.history.lacking(self.tip(), stamp));
+        let ids = lacking
+            .iter()
+            .flat_map(Tip::stamps)
+            .filter(|&write| self.history.has(version, write))
+            .map(id_of);
         remember(&mut self.memo.written_off, ids);
     }
 
