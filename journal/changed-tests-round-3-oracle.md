@@ -42,3 +42,11 @@ Their one random draw for the lifetime of a doubt copy now chooses whether a mem
 | 60984 | A node was paused before its first turn, with a request already sent. No client can have finished a handshake by then, so the driver now lets it run once |
 | 7644 | A guest's reply that waited for the memo, and came after the link had gone, was taken for a write on its own disk |
 | 125121 | `accept` on an empty disk that had read zeros through its peer was not taken to found a new volume |
+| 1035812 (ordinary) | A replica became a copy in the turn in which an operator released its name, and the release was taken to concern nothing |
+| 658914 | A mirrored write that makes a file system does not wait for the memo. If the disk goes within that second, the node says `shared` until it meets its peer, and serves nothing until then |
+| 1434157, 1320444 (ordinary) | A node that had reported a loss, and was current again without those writes, was still taken to owe them (`outlived`) |
+| 618495 | A client that opened on a node without a disk was taken to have a cache of that disk, and not of the peer's volume |
+| 585627 (`--holds`) | A pinned node serves its own volume, so it may close a connection that has read newer data through the peer |
+| 3019214, 3002298 (ordinary) | An `accept` that itself found the loss was not taken to cover it on the other node |
+
+The last six came after [the independent check](changed-tests-round-3-check.md) of the others.
