@@ -39,6 +39,8 @@ pub(super) struct Late {
     for_peer: BlockSet,
     /// On the leader: where the peer's late writes are refused, and until when that is remembered.
     contested: Option<(BlockSet, Duration)>,
+    /// The marks could not say what this node wrote alone, as after a promotion. It may be any block.
+    contests_all: bool,
     /// On the leader: its own clients' latest writes, each with its number in the feed, or 0.
     recent: VecDeque<(u64, Range<u32>)>,
     /// The number of the last that has left `recent`.
@@ -51,6 +53,7 @@ impl Late {
         if changed.is_none_or(BlockSet::is_empty) {
             self.for_peer = BlockSet::new();
         }
+        self.contests_all = changed.is_none();
         self.contested =
             changed.map(|it| (it.clone().without(&self.for_peer), now + CONTESTED_FOR));
         (self.before, self.recent, self.forgotten) = (woke_at, VecDeque::new(), 0);
@@ -109,7 +112,11 @@ impl Late {
         let is_contested = |(contested, _): &(BlockSet, _)| contested.intersects(blocks.clone());
         let is_overtaken = match write.seen {
             // It may have been sent during the meeting, and this node has written alone since.
-            None => !self.recent.is_empty() || self.contested.as_ref().is_some_and(is_contested),
+            None => {
+                self.contests_all
+                    || !self.recent.is_empty()
+                    || self.contested.as_ref().is_some_and(is_contested)
+            }
             Some(seen) => {
                 let mut unseen = self.recent.iter().rev().take_while(|(number, _)| *number > seen);
                 self.forgotten > seen || unseen.any(|(_, other)| overlap(other, &blocks))
