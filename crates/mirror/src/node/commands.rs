@@ -222,6 +222,10 @@ impl Node {
         let stand_in = stand_in.map(|session| session.met().peers_tip.clone());
         let (is_gone, was_down) =
             (!is_out && self.writes_out_of_reach().is_some(), !is_out && self.was_down());
+        // It has just heard of those writes from the peer, which may be about to bring them.
+        if is_gone && !is_suspect && matches!(self.phase, Phase::Meeting(_)) {
+            return Err(Refusal::PeerReachable);
+        }
         if !(is_suspect
             || is_gone
             || was_down
