@@ -127,11 +127,13 @@ impl Oracle {
 
     /// A replica may have become the copy of its name in the turn in which an operator released that.
     pub(crate) fn announced_release(&mut self, side: Side, copy: CopyId) {
-        if self.is_released(copy) && !self.copies.contains_key(&copy) {
+        let was_replica = self.nodes[side].released_replica.take_if(|it| *it == copy).is_some();
+        if was_replica && !self.copies.contains_key(&copy) {
             let mut kept = self.nodes[side].disk.volume.may_have.clone();
             self.copies.values().for_each(|copy| kept.add(&copy.version.may_have));
-            let gone = self.nodes[side].disk.somewhere.without(&kept);
+            let mut gone = self.nodes[side].disk.somewhere.without(&kept);
             self.nodes[side].disk.somewhere.remove(&gone);
+            gone.remove(&self.nodes[side.peer()].disk.volume.has);
             self.nodes.iter_mut().for_each(|node| node.disk.known.seen.remove(&gone));
         }
     }
@@ -183,7 +185,6 @@ impl Oracle {
                 Command::Resolve(order) | Command::ResolveExactly(order, _),
                 Some(Ok(Answer::Resolved { copy })),
             ) => self.resolved(order, *copy),
-
             (Command::Release(copy), Some(Err(_))) => {
                 *self.releases.entry(*copy).or_default() -= 1;
             }
@@ -300,7 +301,11 @@ impl Oracle {
             }
             self.nodes[side].listed.insert(id, Listed::Doubt);
         }
+        self.nodes[side].released_replica = None;
         for (id, listed) in before {
+            if listed == Listed::Replica && self.is_released(id) {
+                self.nodes[side].released_replica = Some(id);
+            }
             let is_kept = self.nodes[side].listed.contains_key(&id) || listed == Listed::Replica;
 
             assert!(is_kept || self.is_released(id), "{side} drops copy {id} unasked");

@@ -26,6 +26,8 @@ struct Cache {
     since: Tick,
     /// All that the volume may have had then.
     knows: Pieces,
+    /// Those of them that only the peer's volume had, which its node was expected to serve.
+    presumed: Pieces,
     /// Its node has never stopped listing it as a holder.
     holds: bool,
     /// Its node has had the chance to note it. One that was open when the volume turned exclusive has
@@ -60,6 +62,8 @@ pub(super) struct Holds {
     /// A client has sent a file system's first block, and has had that acknowledged.
     format: Option<WriteId>,
     is_formatted: bool,
+    /// The first such write that was acknowledged, since the memo was last forgotten.
+    first_format: Option<WriteId>,
     /// As `status` last said: each holder, and since when it has had no connection.
     holders: BTreeMap<String, Option<Duration>>,
     fenced: BTreeSet<String>,
@@ -147,12 +151,13 @@ impl Oracle {
     fn begins_cache(&mut self, side: Side, key: String, is_noted: bool) {
         let (mut served, since) = (self.served(side), self.tick);
         // It got the hold for the peer's volume, though the link may have gone since.
-        let watched = &self.nodes[side];
+        let (watched, mut presumed) = (&self.nodes[side], Pieces::default());
         if watched.disk.empty
             || watched.says_failed.holds()
             || (watched.outdated.holds() && !watched.claims.sharing)
         {
-            served.may_have.add(&self.nodes[side.peer()].disk.volume.may_have);
+            presumed = self.nodes[side.peer()].disk.volume.may_have.without(&served.may_have);
+            served.may_have.add(&presumed);
         }
         let (watched, holds) = (&self.nodes[side], &mut self.holds[side]);
         if !holds.caches.contains_key(&key) && holds.askers[&key].0 == 0 {
@@ -161,12 +166,22 @@ impl Oracle {
         let new = Cache {
             since,
             knows: served.may_have,
+            presumed,
             holds: true,
             is_noted,
             away_since: None,
             evicted_at: None,
         };
         holds.caches.entry(key).or_insert(new).holds = true;
+    }
+
+    /// The first read shows which volume a cache is really of.
+    pub(super) fn fills_cache(&mut self, side: Side, read: &Pending) {
+        let key = self.key_of(side, read.client).cloned();
+        if let Some(cache) = key.and_then(|key| self.holds[side].caches.get_mut(&key)) {
+            let presumed = std::mem::take(&mut cache.presumed);
+            cache.knows.remove(&presumed.without(&read.volume.may_have));
+        }
     }
 
     pub(crate) fn client_left(&mut self, side: Side, client: ClientId, cleanly: bool) {
@@ -220,16 +235,17 @@ impl Oracle {
     /// `side`'s memo has gone with its machine, or could not be saved.
     pub(super) fn hold_forgotten(&mut self, side: Side) {
         (self.holds[side].is_formatted, self.holds[side].caches) = Default::default();
+        self.holds[side].first_format = None;
     }
 
     /// `side`'s disk is replaced. A mirrored write does not wait for the memo, though it made a file system.
     pub(super) fn format_may_be_forgotten(&mut self, side: Side) {
-        let is_unnoted = |write: WriteId| {
-            !self.writes[write]
-                .pieces()
-                .all(|piece| self.nodes[side].disk.known.seen.contains(piece))
-        };
-        self.holds[side].is_formatted &= !self.holds[side].format.is_some_and(is_unnoted);
+        self.holds[side].is_formatted &= self.has_format(side, &self.nodes[side].disk.known.seen);
+    }
+
+    fn has_format(&self, side: Side, pieces: &Pieces) -> bool {
+        let first = self.holds[side].first_format;
+        first.is_some_and(|write| self.writes[write].pieces().all(|it| pieces.contains(it)))
     }
 
     pub(super) fn hold_command(&mut self, side: Side, id: CommandId, command: &Command) {
@@ -279,7 +295,10 @@ impl Oracle {
     /// Called before the oracle takes in that `request`, a write, is acknowledged.
     pub(super) fn check_may_write(&mut self, side: Side, request: &Pending) {
         let claims = self.nodes[side].claims;
-        self.holds[side].is_formatted |= self.holds[side].format == request.write;
+        let holds = &mut self.holds[side];
+        if holds.format == request.write && !std::mem::replace(&mut holds.is_formatted, true) {
+            holds.first_format = request.write;
+        }
 
         let (theirs, is_connected) =
             (&self.holds[side.peer()], self.nodes.iter().any(|node| node.claims.connected));
@@ -321,11 +340,11 @@ impl Oracle {
         self.holds[side].caches.entry(key).and_modify(|it| it.is_noted |= it.since < request.began);
     }
 
-    /// Whether `read` may have been served from the old volume, which its client holds.
     pub(super) fn was_pinned_since(&self, side: Side, tick: Tick) -> bool {
         self.holds[side].pinned.since(tick)
     }
 
+    /// Whether `read` may have been served from the old volume, which its client holds.
     pub(super) fn is_pinned(&self, side: Side, read: &Pending) -> bool {
         let has_left = !self.holds[side].connections.contains_key(&read.client);
         self.holds[side].pinned.since(read.began)
@@ -357,6 +376,9 @@ impl Oracle {
             (it.name.clone(), away)
         }));
         let fenced = BTreeSet::from_iter(status.fenced.iter().cloned());
+        // A node that was let forget its file system knows of it again once its volume has it.
+        self.holds[side].is_formatted |= self.nodes[side].claims.connected
+            && self.has_format(side, &self.nodes[side].disk.volume.has);
         self.check_access(side, status.access);
         self.holds[side].shared.set(status.access != Access::Exclusive, self.tick);
         self.check_holders(side, sight, &holders);

@@ -75,23 +75,30 @@ impl Oracle {
             || watched.outdated.holds()
             || watched.disk.empty
             || watched.says_failed.holds();
-        self.write_off(side, may_have_loss);
+        self.write_off(side, may_have_loss, Pieces::default());
     }
 
     /// `side` announces a loss. An `accept` that is under way may have found it, and then covers it.
     pub(crate) fn announced_loss(&mut self, side: Side) {
-        if self.nodes[side].commands.values().any(|it| matches!(it, Command::Accept)) {
-            self.write_off(side, true);
+        let watched = &self.nodes[side];
+        let is_accepting = watched.commands.values().any(|it| matches!(it, Command::Accept));
+        // A loss that it goes on reporting has not been accepted.
+        if is_accepting && !watched.reports_loss {
+            // Nor is anything lost that a working peer on the link has.
+            let peer = &self.nodes[side.peer()];
+            let is_there = watched.link.is_some() && peer.link.is_some();
+            let on_peer =
+                (is_there && !peer.says_failed.holds()).then(|| peer.disk.volume.has.clone());
+            self.write_off(side, true, on_peer.unwrap_or_default());
         }
     }
 
-    fn write_off(&mut self, side: Side, may_have_loss: bool) {
+    fn write_off(&mut self, side: Side, may_have_loss: bool, mut kept: Pieces) {
         let watched = &self.nodes[side];
         // What it goes on serving is not lost.
-        let kept = match watched.says_failed.holds() {
-            true => Pieces::default(),
-            false => watched.disk.volume.has.clone(),
-        };
+        if !watched.says_failed.holds() {
+            kept.add(&watched.disk.volume.has);
+        }
         for side in Side::BOTH.into_iter().filter(|&it| it == side || may_have_loss) {
             self.written_off.add(&self.nodes[side].disk.known.seen.without(&kept));
             self.nodes[side].disk.known.seen.keep(&kept);
@@ -209,7 +216,7 @@ impl Oracle {
         if self.nodes[side].reports_loss {
             let mut gone = self.nodes[side].disk.known.seen.clone();
             self.nodes.iter().for_each(|node| gone.remove(&node.disk.volume.may_have));
-            self.outlived.add(&gone);
+            self.nodes[side].disk.outlived.add(&gone);
         }
         let is_alone = self.nodes[side.peer()].link.is_none();
         let since = &mut self.nodes[side].current_alone_since;
