@@ -59,3 +59,33 @@ None failed because of a narrowing. Three failures at 0d85979 come without them 
 - `accept` writes off what the volume lacks as soon as it is asked for, even if it is then refused.
 - Promise 35's 250 ms run on until the power has been cut, so they can take in a sale that the peer made just then.
 - Promise 14 compares counts, so a lone copy that is partly fetched can stand in for as many blocks of the volume.
+
+## A second check, of the oracle's last six corrections
+
+This check covers the differences in `crates/sim` from 1315cbc to b30e75d. The product was not changed. Each correction mends a real mistake of the test, but five were wider than their cause.
+
+| What | Verdict | What was done |
+|---|---|---|
+| A replica that is released as it becomes a copy | Too wide. Every later notice of that name, on either node, let off all that was in no volume or copy | It counts only in the turn in which the node stops listing that replica. Both memos still owe what the peer's volume has |
+| A file system that the memo may forget | Too wide. A later format stood in for one that had long been noted, and the node could say `shared` for ever | The first acknowledged format counts, and the node must say `exclusive` again once it is connected and has that write |
+| `outlived` | Too wide. It let off both nodes, and any older disk, for the whole run | It belongs to the disk on which the node was current, and an older backup does not have it |
+| A cache that begins on a node without a disk | Too wide. The client was taken to know the peer's writes even if it then read the old disk | Its first read settles which volume it knows |
+| A pinned node closes a connection | As strict. It excuses an error for a connection that has read ahead, and never a value | |
+| An `accept` that finds the loss | Too wide. It covered any loss that was announced meanwhile, and writes that the peer still had | It covers neither a loss that the node goes on reporting, nor what a working peer on the link has |
+
+An `accept` without the link still writes off all that only the peer had, even if the peer then returns with it. The second loss of those writes would not have to be reported.
+
+The ten shrunk stories behind the corrections give the same results as before, on 64 seeds each. From seed 0, 4,000 ordinary, 5,000 `--swarm`, 4,000 `--holds` and 6,000 `--restores` schedules were run.
+Three failed, and each fails in the same way at b30e75d. `--swarm` 2341 and `--holds` 459 are lesser, and `--restores` 5317 is grave. The planted bugs were not run again.
+
+The oracle was not changed for these failures:
+
+| Seed | Verdict |
+|---|---|
+| 12632 (`--restores`) | A bug of the product. The restored disk has the only instance of a sale, and an automatic resync overwrites it with no copy and no loss |
+| 3034659 (`--holds`) | A bug of the product. A data disk is rolled back under a holder, and the node stops being outdated when the pair diverges. The holder is not fenced: it writes with a stale cache, and reads old data in place of its acknowledged writes, which the peer still has. The oracle objects to the write, but not to that read |
+| 5317 (`--restores`) | Probably a bug of the product, judged from the trace alone. A node has fetched half of its peer's acknowledged writes when the peer is rolled back. It keeps that half as writes in flight, and reports no loss of the rest |
+| 1035812 | A mistake of the oracle. The operator released the only version with the write. An automatic merge had begun, so the oracle thinks that the volume may have it, and still demands it |
+| 3030895 (`--swarm`) | A mistake of the oracle. The promotion keeps the old volume as a copy, from which the write reads back. That copy bears the peer's name, so the oracle misses it. All 64 seeds pass if it is recognised |
+| 1242225 | Not grave. An operator accepts a blank volume, so the nodes rightly refuse each other. The simulated operator does not expect that, and never empties a disk. If the blank one is emptied, the pair settles with the write. Emptying the other would lose it |
+| 1406683 | No verdict. Neither the seed nor its story fails at b30e75d, which does not show that the cause has gone |
