@@ -1,18 +1,33 @@
 //! Replays the shrunk failures in `stories/`, and checks that recording and shrinking can be trusted.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use twinvol_sim::failure::{Grade, judge};
 use twinvol_sim::schedule::Kind;
 use twinvol_sim::story::Story;
 
+fn stories_in(folder: &str) -> Vec<PathBuf> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
+    let mut paths = Vec::from_iter(folder.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+    paths.retain(|path| path.extension().is_some_and(|it| it == "txt"));
+    paths.sort();
+    paths
+}
+
+/// A change to the core may hide such a failure, or fix it. Somebody has to say which.
+#[test]
+fn every_open_story_still_shows_a_grave_failure() {
+    for path in stories_in("stories/open") {
+        let story: Story = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        let is_grave = story.run(2).failures.iter().any(|(_, it)| it.grade == Grade::Grave);
+        assert!(is_grave, "{} no longer fails; if it is fixed, move it up", path.display());
+    }
+}
+
 #[test]
 fn no_story_fails_unless_it_is_listed_with_that_lesser_failure() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("stories");
-    let mut paths = Vec::from_iter(folder.read_dir().unwrap().map(|entry| entry.unwrap().path()));
-    paths.retain(|path| !path.ends_with("README.md"));
-    paths.sort();
+    let paths = stories_in("stories");
     assert!(!paths.is_empty());
     let mut complaints = String::new();
     for path in paths {

@@ -11,7 +11,7 @@ use crate::api::{Answer, Asker, ClientInfo, CommandId, Denial, Lane, LinkLoss, N
 use crate::meeting::Met;
 use crate::out::Out;
 use crate::parts::Parts;
-use crate::verdict::{FollowersHold, Verdict, followers_hold};
+use crate::verdict::{FollowersHold, Verdict, followers_hold, is_old};
 use crate::wire::{Claim, HoldMessage, require};
 
 /// The follower's right to the hold, as either node last knew.
@@ -71,6 +71,10 @@ impl Holding {
                     parts.evict(met.ours.is_superseded, None)
                 }
             },
+            // The disk went back within the memo's second, under a holder who has yet to return.
+            Verdict::Diverged(_) if is_old(&met.ours, &met.theirs) => {
+                parts.hold.fence_absent(&mut parts.versions)
+            }
             Verdict::Diverged(_) | Verdict::Apart(_) | Verdict::Refuse(_) => {}
         }
         holding.release_pin(parts);
