@@ -251,3 +251,16 @@ Those above were in the first design. These were found while the second was bein
 | Two backups made different copies under one name | The simulator | The second node renames its own |
 | A merge that was cut short left stale marks, so a later merge saw a false overlap | The simulator | Only later writes now count as the loser's |
 | A commit that recovery had dropped as torn came back at the next start | The simulator | Another commit now takes its place before anything is read |
+
+# Since the five rules
+
+The faults that led to the rules are in [five-rules.md](five-rules.md). These were found while they were being built, and each has a story in `crates/sim/stories`.
+
+| What happened | Found by | Cause and fix |
+|---|---|---|
+| An abandoned write landed on acknowledged ones, on a leader that had promoted a copy | The simulator, once in 3 million schedules. The cause is older than the rules | A promotion leaves no marks to say what is contested, and that was taken for "nothing". The leader now asks whether such a write is still awaited |
+| A connection saw a block go back, after reading through a leader that had written since its hello | The simulator | The leader now tells its stamp when a session begins |
+| The same, after a switch that never became durable | The simulator | What such a connection may have seen now outlasts the next meeting |
+| The same, for a holder that was served from the old volume while the switch waited | The simulator | It is now closed |
+| A holder wrote with a stale cache, after its node's disk went back within the memo's second and the pair diverged | The simulator | A holder that has yet to return is now fenced |
+| An `accept` during a meeting wrote off what the peer was about to bring, which hid its later loss | The simulator | It is now refused |
