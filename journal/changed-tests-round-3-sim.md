@@ -23,7 +23,7 @@ No seed or time limit was changed. Where a test's story was changed, the table s
 
 | Test | Change | Why |
 |---|---|---|
-| The helper `until_both_know_of_the_full_disk` | It looks for the kinds `DiskFull` and `PeerDiskFull`, and not for the words "is full" | One of the sentences was reworded |
+| The function `until_both_know_of_the_full_disk` | It looks for the kinds `DiskFull` and `PeerDiskFull`, and not for the words "is full" | One of the sentences was reworded |
 | `f4_a_node_that_knows_that_both_wrote` | The lie is told two bytes earlier in the message | `Standing` has fewer fields |
 | `a_meeting_that_crawls` | Its 20 runs remain, as `a_write_that_waits_for_a_meeting_with_a_slow_disk`, without the demand that one of them gives the meeting up. The test of the old name scripts the slow disk, and demands that in each of 20 runs | Whether a run crawled for long enough, and yet did not count as hung, depended on its random latencies. With the new ones none did |
 
