@@ -48,5 +48,6 @@ Their one random draw for the lifetime of a doubt copy now chooses whether a mem
 | 618495 | A client that opened on a node without a disk was taken to have a cache of that disk, and not of the peer's volume |
 | 585627 (`--holds`) | A pinned node serves its own volume, so it may close a connection that has read newer data through the peer |
 | 3019214, 3002298 (ordinary) | An `accept` that itself found the loss was not taken to cover it on the other node |
+| 459 (`--holds`) | A holder that opened on the peer's volume after an `accept` is rightly fenced when the disk that was given up comes back |
 
-The last six came after [the independent check](changed-tests-round-3-check.md) of the others.
+The last seven came after [the independent check](changed-tests-round-3-check.md) of the others.

@@ -507,7 +507,9 @@ impl Oracle {
         let has_rival = self.holds[side.peer()].claiming.since(self.link.began);
         // Without a link, nothing can have shown that.
         let has_heard = self.nodes[side].link.is_some() || self.holds[side].linked.holds();
-        has_heard && (has_news || has_rival || self.marks_may_be_void())
+        // It opened on the peer's volume after an `accept`, and now the disk that was given up is back.
+        let is_swapped = self.nodes[side].disk.bypassed && !self.nodes[side].claims.sharing;
+        is_swapped || (has_heard && (has_news || has_rival || self.marks_may_be_void()))
     }
 
     pub(super) fn is_fenced(&self, side: Side, client: ClientId) -> bool {
