@@ -89,3 +89,9 @@ The oracle was not changed for these failures:
 | 3030895 (`--swarm`) | A mistake of the oracle. The promotion keeps the old volume as a copy, from which the write reads back. That copy bears the peer's name, so the oracle misses it. All 64 seeds pass if it is recognised |
 | 1242225 | Not grave. An operator accepts a blank volume, so the nodes rightly refuse each other. The simulated operator does not expect that, and never empties a disk. If the blank one is emptied, the pair settles with the write. Emptying the other would lose it |
 | 1406683 | No verdict. Neither the seed nor its story fails at b30e75d, which does not show that the cause has gone |
+
+## A third check, of the correction for `--holds` 459
+
+The mistake of the test was real: the holder had opened on the peer's volume, so its cache is wrong for the disk that was given up, and it must be fenced when the node serves that disk again.
+The correction was too wide, because it excused any fence or lost hold on a node that was not sharing a volume, from any guest write, promotion or meeting with a holder until the pair was next connected.
+It now counts only in the one turn in which a disk that an `accept` gave up comes back and is not outdated; with that, seed 459, its shrunk story and 3,000 `--holds` schedules from seed 0 pass.

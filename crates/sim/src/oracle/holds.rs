@@ -498,7 +498,8 @@ impl Oracle {
         holds.may_be_fenced.extend(closed);
     }
 
-    /// Whether the other node's clients may have written what this one has not seen, or hold the volume.
+    /// Whether the other node's clients may have written what this one has not seen, or hold the volume,
+    /// or the volume has been swapped under it.
     fn may_be_superseded(&self, side: Side, key: &str) -> bool {
         let Some((since, seen)) = self.holds[side].askers.get(key) else { return false };
         let mut theirs =
@@ -508,7 +509,7 @@ impl Oracle {
         // Without a link, nothing can have shown that.
         let has_heard = self.nodes[side].link.is_some() || self.holds[side].linked.holds();
         // It opened on the peer's volume after an `accept`, and now the disk that was given up is back.
-        let is_swapped = self.nodes[side].disk.bypassed && !self.nodes[side].claims.sharing;
+        let is_swapped = self.nodes[side].has_regained_disk;
         is_swapped || (has_heard && (has_news || has_rival || self.marks_may_be_void()))
     }
 
