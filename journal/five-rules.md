@@ -21,10 +21,10 @@ In a trial, one stale read that was mended with a flag gave 12 new failures in 4
 
 | | 2b84136 | Now |
 |---|---|---|
-| Lines of `crates/mirror`, with its tests | 13,798 | 15,420 |
+| Lines of `crates/mirror`, with its tests | 13,798 | 15,422 |
 | Flags in `Standing` | 17 | 11, and two enums |
 | The oracle's excuses, numbered and other | 20 and 2 | 17 and 3 |
-| Avoidable limits in the guarantees | 6 | 9 |
+| Avoidable limits in the guarantees | 6 | 10 |
 | Of the 37 real-process tests for the eight faults, those that fail | 35 | 0 |
 
 The core grew. Rules 3 and 4 removed code, but the memo, the losses, the openings and the reserve are new mechanisms, and cost more than the flags did.
@@ -39,7 +39,7 @@ The figures in the first four rows are from throwaway trials in the simulator, m
 | Keep a warning for each copy after a power cut | 183 of 200 power cuts warned; none do under rule 3. With rule 4, 264 lines went | People learn to release without looking. The price is that a rollback of the last moment raises no warning |
 | Close every connection that was served through the peer | It closed eight times as many | Each close is an outage for a file system |
 | Leave each copy on the node that made it | It saves 674 lines, and the simulator failed as often | Data that cannot be replaced would stay on one disk |
-| Make every write wait for the memo | Not built | It adds a sync on a second disk to each write. So the memo lags by up to a second, and most of what is still open lies in that second |
+| Make every write wait for the memo | Not built | It adds a sync on a second disk to each write. So the memo lags by up to a second |
 | Keep an old disk's last mirrored writes in a copy at every resync | Not built | It would close `restores-12632`, but make a copy after nearly every restore |
 
 ## Wrong guesses
@@ -49,11 +49,12 @@ The figures in the first four rows are from throwaway trials in the simulator, m
 - **Ending a loss when its writes come back, and no longer watching them.** They could then be lost a second time in silence.
 - **Fencing a holder when its disk has writes that were written off.** That fenced holders without cause. The memo now says that the disk was given up, which is a flag after all.
 - **Taking all of the peer's tip as seen by a connection.** That closed connections over writes that nobody had been told of. Taking less then missed two cases: writes that the leader made after its hello, and a switch that never became durable.
+- **Adding up what a connection may have seen, over all meetings.** A short history then forgot the oldest of it, and 75 of a million schedules closed a connection without need.
 - **Dropping the watch on whatever a listed copy has.** It ended false losses where the history is short, and made others after a `release`. The release now writes off the copy's own tip.
 - **Expecting the failures to end.** Five large runs each found a few grave ones, nearly all new. The table is in [the promise check](promise-check.md#the-simulator-under-the-five-rules).
 
 Losses and "who has read ahead" have each had more than two fixes, so each probably lacks a simpler rule. For reading ahead, the next thing to try is that each of the peer's answers names the version that it was read from.
-Nearly every failure that is left needs a disk or a machine to go back within a second or so of a write, so that no memory of its acknowledgement survives.
+Nearly every grave failure that is left needs a disk to be restored or replaced, often so soon after a write that no memory of its acknowledgement survives.
 The product treats such a write as having been in flight, while the oracle knows better, and the line between the two is drawn by hand in both.
 
 ## Not measured

@@ -11,12 +11,18 @@ Its excuses are listed in one place, and [each change to it](changed-tests-round
 
 Both drills were brought up to the rules without reading the product or the simulator. They catch 2b84136 in every new scenario; the figures, and each
 changed check, are in [the list of changes](changed-tests-round-3-drills.md). These runs used release builds and seed 1, with 6 pairs for `make drill` and 4 for
-`make database-drill`, side by side on a 32-core virtual machine that other work kept at a load of 30 to 80.
+`make database-drill`, side by side on a 32-core virtual machine that other work kept busy, at loads of up to 80.
 
-**In no run was an acknowledged write lost or a read answered wrongly. But neither drill has yet passed a whole run, and both must be repeated after the last fixes.**
+**In no run was an acknowledged write lost or a read answered wrongly. But `make drill` has not yet passed a whole run.**
 
 | Core | Run | Result |
 |---|---|---|
+| c2f50ff | **`make drill`, after the last fixes** | 396 rounds, 2,115,601 acknowledged writes, 507 power losses. **1 round failed:** finding 7 |
+| c2f50ff | **`make database-drill`, after the last fixes** | Passed: 200 rounds, 190,755 sales, none lost |
+| c2f50ff | `scripts/planted --seeds 3000` | All 88 bugs were caught, and the control passed |
+| 7db4e50 | Both, interrupted for a newer core | 91 and 49 rounds had passed. The six block rounds that were under way failed when the interrupt stopped their nodes |
+| 10d8fb6 | `make drill` | 401 rounds, 2,520,058 acknowledged writes, 513 power losses. **1 round failed:** finding 4 |
+| 10d8fb6 | `make database-drill` | Passed: 200 rounds, 224,425 sales, none lost |
 | 8926c5c | `make drill` | 385 rounds, 2,626,309 acknowledged writes, 513 power losses. **2 rounds failed,** both by the drill's own fault in 14. With that mended, 28 rounds of `lone-copy`, `old-disk` and `both-write` passed, two of which met the same situation |
 | 8926c5c | `make database-drill` | 200 rounds, 239,189 sales, none lost. **2 rounds failed:** findings 5 and 6 |
 | 8926c5c | The short tests of both crates | Passed |
@@ -24,17 +30,48 @@ changed check, are in [the list of changes](changed-tests-round-3-drills.md). Th
 | 1f0c85f | `make drill` | 402 rounds, 1,835,569 acknowledged writes, 519 power losses. **2 rounds failed:** finding 3, and a wrong inference of the checker |
 | 1f0c85f | `make database-drill` | 200 rounds, 193,520 sales, none lost. **8 rounds failed:** 7 by findings 1 and 2. In the other a paused daemon died of a SIGHUP when the shell that had started the run ended, as a stopped `sleep` does too |
 
-| | Where | Finding | At 8926c5c |
+| | Where | Finding | Now |
 |---|---|---|---|
 | 1 | `empty-directories`, D10 | Both nodes start without their disks, and record a loss. It stays critical after both disks are back intact | Fixed |
 | 2 | The same | That loss of the whole volume is given as "up to 1 block" | Fixed |
 | 3 | `promote`, 14 | A partial copy that both nodes have counts as being on one disk, so a diverged pair never says that it is mirrored | Fixed |
-| 4 | `fetch-fills`, 14 | A fetch of 384 MiB ran at 1 to 13 MiB/s, and was 78% done at the limit of 60 s. The whole round usually takes 8 to 20 s. Pacing on the loaded machine is the likely cause, but that was not confirmed | **Open**; not seen again |
-| 5 | `lost-disk`, round 31, D10 | b's disk hangs, a sells alone, both lose power, and a's disk is replaced. `accept` on b does not clear the loss on a, although they are linked | **Open** |
-| 6 | `stall`, round 129, D14 | With no fault, a node fell silent for 0.7 s during `verify`, just after its holder was killed. The logs do not show whether it was starved or blocked | **Open** |
+| 4 | `fetch-fills`, 14 | A fetch of 384 MiB ran at 1 to 13 MiB/s, and was 78% done at the limit of 60 s. The whole round usually takes 8 to 20 s. The likely cause is the pacer: while other programs slow the clients down, it sends only one block for every four of their writes. That was not confirmed | **Open**; seen twice |
+| 5 | `lost-disk`, round 31, D10 | b's disk hangs, a sells alone, both lose power, and a's disk is replaced. `accept` on b does not clear the loss on a, although they are linked | Fixed |
+| 6 | `stall`, round 129, D14 | With no fault, a node fell silent for 0.7 s during `verify`, just after its holder was killed. The logs do not show whether it was starved or blocked | **Open**; not seen again |
+| 7 | `late-hang`, pair 5, round 19, promise 37 | One node's disk hung for 0.8 s, during a cut of 0.76 s. The peer wrote alone. The first node's held-up writes were then applied on top of those, and acknowledged to clients that were still waiting. That order is a legal one, since the writes overlapped in time, but 37 forbids it. The node seems to have met its peer before it called its own disk hung, which is what marks such writes as late | **Open**; 1 of 16 such rounds in the last two whole runs |
 
 Two gaps against the requirements are in the design itself, and are [listed as not checked](../crates/drill/PROMISES.md#not-checked-here). A data disk that is rolled back by
 less than a second may be served alone. So may an outdated disk, if the node's whole directory failed with it. `--depth 128` and `--auto-merge` were not run on the new core.
+
+### The simulator under the five rules
+
+The goal is no grave failure in 1,000,000 ordinary schedules, 200,000 of the swarm and 100,000 with holds. **It has not been met.**
+Each run used fresh seeds, on 192 cores. Both the core and the oracle changed between runs; the oracle became stricter before the fourth.
+
+| Core | Ordinary | `--swarm` | `--holds` | Grave, for each kind | Only lesser |
+|---|---|---|---|---|---|
+| An early one | 192,000 | 120,000 | 80,000 | 6, 17, 1 | Not kept |
+| e0304f0 | 336,000 | 201,600 | 100,800 | 0, 7, 3 | Not kept |
+| 0d85979 | 1,008,000 | 201,600 | 100,800 | 12, 6, 2 | 81, 23, 1 |
+| 10d8fb6 | 1,008,000 | 201,600 | 100,800 | 7, 5, 1 | 57, 32, 0 |
+| 7db4e50 | 1,008,000 | 201,600 | 100,800 | **5, 2, 1** | 136, 27, 5 |
+
+One fix to the core came after the last run. Of 67 ordinary seeds that had closed a connection without need, 66 now pass.
+The lesser failures that are left are mostly false losses, many of them with a history of 8 or 16 generations in place of the usual 4,096. Fifteen are kept as `known` stories.
+
+The 23 open grave failures are in `crates/sim/stories/open`. All but two restore or replace a disk. The first four rows are the verdicts of an independent check; the others are a first reading of each trace.
+
+| Story | What happens | Whose bug |
+|---|---|---|
+| `restores-12632` | A rollback hides a sale, a merge sets it aside, and the other node is then restored to just before the merge. Its resync overwrites the sale with no copy and no loss. In the one trace that was read to the end, the first node's copy of writes in flight still has it | Product |
+| `restores-5317` | Both machines are restored, one after the other, while a sale is half fetched. No loss is reported | Probably product |
+| `ordinary-1035812`, `swarm-3030895` | An operator releases the only version of a write; a copy bears the peer's name | Oracle |
+| `ordinary-1242225` | An operator accepts a blank volume, and the simulated operator then never acts on the refusal | Oracle |
+| `ordinary-6923980`, `swarm-4051936`, `swarm-4122576`, `ordinary-6224901` | The disks' names are swapped; a guest's reply comes late; both disks are emptied and a memo goes too | Probably oracle |
+| `ordinary-4613101`, `ordinary-4619766`, `swarm-4112044`, `swarm-4024688`, `swarm-4065455` | After a rollback a sale passes for a write in flight. A connection sees it go, or one node lacks it | Probably the price of rules 3 and 4 |
+| `ordinary-4077749`, `swarm-6017839`, `ordinary-6652514` | After a rollback, a copy's map of changed blocks lacks a block that only this version had | Probably product |
+| `ordinary-4530593`, `ordinary-6633903`, `swarm-6074765` | After several restores a node says `current`, but lacks writes | Not known |
+| `holds-4085518`, `ordinary-6577348`, `holds-6048857` | After three to five restores, a loss ends unasked, or is not reported. In the second it had been accepted once before | Probably product |
 
 The rest of this file is about earlier code.
 
