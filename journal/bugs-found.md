@@ -258,7 +258,7 @@ The faults that led to the rules are in [five-rules.md](five-rules.md). These we
 
 | What happened | Found by | Cause and fix |
 |---|---|---|
-| An abandoned write landed on acknowledged ones, on a leader that had promoted a copy | The simulator, once in 3 million schedules. The cause is older than the rules | A promotion leaves no marks to say what is contested, and that was taken for "nothing". The leader now asks whether such a write is still awaited |
+| An abandoned write landed on acknowledged ones, on a leader that had promoted a copy | The simulator, once in 3.6 million schedules. The cause is older than the rules | A promotion leaves no marks to say what is contested, and that was taken for "nothing". The leader now asks whether such a write is still awaited |
 | A connection saw a block go back, after reading through a leader that had written since its hello | The simulator | The leader now tells its stamp when a session begins |
 | The same, after a switch that never became durable | The simulator | What such a connection may have seen now outlasts the next meeting |
 | The same, for a holder that was served from the old volume while the switch waited | The simulator | It is now closed |

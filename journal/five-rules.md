@@ -57,6 +57,22 @@ Losses and "who has read ahead" have each had more than two fixes, so each proba
 Nearly every grave failure that is left needs a disk to be restored or replaced, often so soon after a write that no memory of its acknowledgement survives.
 The product treats such a write as having been in flight, while the oracle knows better, and the line between the two is drawn by hand in both.
 
+## What would make the core smaller again
+
+None of these has been tried. The memo (405 lines), the losses (190), the hold with its openings (329) and the reserve (126) are two thirds of the growth.
+
+- **Treat the memo's disk as part of the store,** so that a commit is durable only once both have it. The stamp could then never lag. That would remove the former and unsure stamps, and the corners of a rollback within a second.
+  It costs a sync on a second disk for each commit, which has to be measured before it is rejected.
+- **Make a loss a pure function of the two memos and the history,** with one set of writes that were given up, which both nodes merge and which never shrinks. That would replace the watch on the peer's stamp, its trimming, and the matching of IDs.
+  It needs a history that never forgets what a memo names, which should also end the false losses.
+- **Mirror a copy of writes in flight like any other.** It could still raise no alarm, and one kind of copy would go, with the oracle's excuses for it.
+
+## Limits that have not been shown to be necessary
+
+A limit or an excuse is right only where no two-node system could do better. That holds for a whole machine that goes before its peer has heard of its writes.
+It does **not** hold for the memo's second, for a sale that is kept in a copy on one disk only, or for a second loss after an `accept` without the link.
+The oracle excuses all three, so its count of grave failures is too low by whatever those excuses hide. They are open bugs, like the other limits that were added to the guarantees.
+
 ## Not measured
 
 What the memo costs at the 99th percentile, and in the stall at a cut, has not been timed. A generation's first write on one disk waits for it, for at most 10 ms.
