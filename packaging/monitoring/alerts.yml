@@ -27,7 +27,7 @@ groups:
           summary: "{{ $labels.volume }} on {{ $labels.node }} has the problem {{ $labels.id }}"
           description: "`twinvol status` says what to do."
 
-      # Not by its bytes, since a node that was down cannot count what it has lost.
+      # Not by its bytes, which are only an upper bound.
       - alert: TwinvolWritesLost
         expr: twinvol_problem{id="WRITES_LOST"} == 1
         labels: {severity: critical}

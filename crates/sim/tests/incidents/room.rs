@@ -95,7 +95,9 @@ fn its_node_still_knows_what_is_lost_if_the_peers_disk_then_dies() {
         pair.set_memo_goes_too(true);
         pair.empty_disk(side.peer());
         pair.heal_and_settle();
-        assert!(pair.status(side).losses.iter().any(|loss| loss.blocks >= Some(100)));
+        // With the peer's memo gone, nothing shows that it had written no more than this node knew.
+        let losses = pair.status(side).losses;
+        assert!(losses.iter().any(|it| it.node == side.peer().name() && it.blocks.is_none()));
     }
 }
 

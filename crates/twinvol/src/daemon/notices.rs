@@ -73,9 +73,9 @@ pub(super) fn describe(notice: &Notice) -> String {
             format!("{client} did not come back within hold_grace, and no longer holds the volume")
         }
         Notice::Evicted { clients } => format!("WARNING: took the hold from {}", clients.join(", ")),
-        Notice::WritesLost { node, blocks } => format!(
+        Notice::WritesLost { node, blocks, since_unix_seconds } => format!(
             "ERROR: {} are lost; see `twinvol status`",
-            lost_writes(node, *blocks)
+            lost_writes(node, *blocks, *since_unix_seconds)
         ),
         Notice::CopyMade { id, node, changed_blocks } => {
             format!("divergence copy {id} keeps {} that {node} wrote", blocks(*changed_blocks))

@@ -31,7 +31,9 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
     let status = &report.status;
     let oldest_copy = report.held_copies().map(|copy| copy.created_unix_seconds).min();
     let holds = |node: &String| status.holders.contains(node);
-    let lost = status.losses.iter().filter_map(|loss| loss.blocks).fold(0, u64::saturating_add);
+    // All that bounds a loss of unknown size is the volume.
+    let whole = status.size_bytes / block_bytes(1);
+    let lost = status.losses.iter().map(|it| it.blocks.unwrap_or(whole)).fold(0, u64::saturating_add);
     let peers_clients = status.client_list.iter().filter(|client| client.node != status.node);
     let age = |since: Option<u64>| since.map_or(0, |since| now.saturating_sub(since));
     [
@@ -45,7 +47,7 @@ fn gauges(report: &Report, now: u64) -> impl IntoIterator<Item = Figure> {
         ("holds", holds(&status.node).into(), "Whether a client of this node holds the volume"),
         ("peer_holds", status.peer.as_ref().is_some_and(holds).into(), "The same for the other node, while it is linked"),
         ("fenced_clients", status.fenced.len() as u64, "Clients that have lost the hold, and may not write here"),
-        ("unaccepted_loss_bytes", block_bytes(lost), "Writes that went with a disk, until an operator accepts that"),
+        ("unaccepted_loss_bytes", block_bytes(lost), "At most what went with a disk, until an operator accepts that"),
         ("size_bytes", status.size_bytes, "The size of the volume"),
         ("used_bytes", status.used_bytes, "Data held for the volume, the replica and the copies"),
         ("changed_bytes", block_bytes(status.changed_blocks), "Written here, and not in the other node's volume"),

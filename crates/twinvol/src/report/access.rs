@@ -45,14 +45,21 @@ pub(crate) fn describe_client(client: &ClientInfo) -> String {
     }
 }
 
-pub(crate) fn describe_loss(Loss { node, blocks, seen_unix_seconds }: &Loss) -> String {
-    format!("{}, as of {}", lost_writes(node, *blocks), date(*seen_unix_seconds))
+pub(crate) fn describe_loss(loss: &Loss) -> String {
+    let writes = lost_writes(&loss.node, loss.blocks, loss.since_unix_seconds);
+    format!("{writes}, as of {}", date(loss.seen_unix_seconds))
 }
 
-pub(crate) fn lost_writes(node: &str, count: Option<u64>) -> String {
+pub(crate) fn lost_writes(node: &str, count: Option<u64>, since: Option<u64>) -> String {
+    let since = since.map(|since| format!(" (written since {})", date(since)));
     match count {
-        Some(count) => format!("up to {} that only {node} had", blocks(count)),
-        None => format!("any writes that {node} made while this node was down"),
+        Some(count) => {
+            format!("up to {} that only {node} had{}", blocks(count), since.unwrap_or_default())
+        }
+        None => format!(
+            "an unknown amount of writes that {node} had{}",
+            since.as_deref().unwrap_or(" (of any age)")
+        ),
     }
 }
 

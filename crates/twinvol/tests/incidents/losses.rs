@@ -277,3 +277,43 @@ fn a_disk_that_fails_under_load_and_comes_back_intact_is_no_loss() {
         }
     }
 }
+
+/// Both data disks die after one lone sale, and all that is left is last night's backup of `b`.
+#[test]
+fn a_day_of_mirrored_sales_is_not_reported_as_the_one_block_that_was_written_alone() {
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for (writer, peer_returns) in [(A, true), (B, true), (B, false)] {
+        eprintln!("{writer:?} sells alone, and a returns: {peer_returns}");
+        let pair = servers();
+        let evening = now();
+        Record::written(&pair.a, 0..100);
+        let backup = pair.scratch().join("backup");
+        copy_dir(&snapshot(&pair, &pair.b).join("data"), &backup);
+        let morning = now();
+        Record::written(&pair.a, 1000..3000);
+        pair.node(writer.other()).stop();
+        Record::written(pair.node(writer), [5000]);
+        pair.node(writer).stop();
+        Side::BOTH.into_iter().for_each(|side| pair.fit_new_disk(side));
+        copy_dir(&backup, &data_dir(&pair.b));
+        pair.b.start();
+        if peer_returns {
+            pair.a.start();
+            pair.nodes().into_iter().for_each(|node| assert_critical(node, "WRITES_LOST"));
+            assert_mentions(&pair.b.run("status", &[]).ok(), "an unknown amount");
+        }
+        pair.b.run("accept", &["--yes"]).ok();
+
+        let audit = settled(&pair.b);
+        for event in ["loss", "accept_loss"] {
+            let entries = audit["entries"].as_array().unwrap().iter();
+            let entries = Vec::from_iter(entries.filter(|entry| entry["event"] == event));
+            let said: Option<u64> = entries.iter().map(|entry| entry["blocks"].as_u64()).sum();
+            assert!(said.is_none_or(|said| said > 2000), "2001 blocks are gone: {entries:?}");
+            for entry in entries {
+                let since = entry["since_unix_seconds"].as_u64().unwrap();
+                assert!((evening - 1..=morning).contains(&since), "{entry}");
+            }
+        }
+    }
+}

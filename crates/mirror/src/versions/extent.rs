@@ -1,0 +1,101 @@
+//! Whose a loss is, how large it is at most, and since when writes are missing. Both nodes work that
+//! out from the same two hellos. What cannot be shown is given as unknown.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use super::settling::PeerView;
+use super::state::Versions;
+use crate::api::Loss;
+use crate::history::{Stamp, Tip};
+
+/// The writes that `tip` has and `base` lacks are in at most so many blocks. That stays true whatever
+/// becomes of either disk, but it bounds a loss only while some whole version has `base`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub(crate) tip: Tip,
+    pub(crate) base: Tip,
+    pub(crate) blocks: u64,
+}
+
+impl Versions {
+    /// Of the volume, or if that is outdated, of the one that it took the place of.
+    pub(crate) fn extent(&self) -> Extent {
+        if self.is_outdated() {
+            return self.memo.extent.clone();
+        }
+        let in_flight = self.progress.tail.iter().map(|it| &it.blocks);
+        let unmarked = in_flight.chain(self.progress.doubt.iter().map(|it| &it.blocks));
+        let blocks = self.changed().len() + unmarked.map(|it| it.len() as u64).sum::<u64>();
+        Extent {
+            tip: self.bounded(self.tip()),
+            base: self.progress.base.clone(),
+            // The memo's count is rounded up, for the writes that come before it is saved again.
+            blocks: blocks.max(self.memo.one_disk_blocks),
+        }
+    }
+
+    /// At most how many blocks the writes that are `gone` had, if the extent shows that.
+    pub(super) fn bound(
+        &self,
+        gone: &Tip,
+        extent: &Extent,
+        survives: impl Fn(&Tip) -> bool,
+    ) -> Option<u64> {
+        let holds = self.history.contains(&extent.tip, gone) && survives(&extent.base);
+        holds.then(|| extent.blocks.clamp(1, self.volume_blocks.into()))
+    }
+
+    /// The volume has every write that either node has acknowledged so far.
+    pub(super) fn note_level(&mut self) {
+        let now = Some(self.unix_time().as_secs());
+        if std::mem::replace(&mut self.ledger.level_unix_seconds, now) != now {
+            self.save_ledger();
+        }
+    }
+
+    /// A time before which none of the writes that are `gone` was acknowledged. The surviving volumes
+    /// have `kept`, and `level` is when one of them last had every write.
+    pub(super) fn missing_since(&self, gone: &Tip, kept: &Tip, level: Option<u64>) -> Option<u64> {
+        // An old memo can bring up writes that a decision left behind before that.
+        let known = self.history.beyond(gone, kept).filter_map(|it| self.history.get(it.0));
+        let lone = known.filter(|it| it.node.is_some()).map(|it| it.began_unix_seconds);
+        level.map(|level| lone.fold(level, u64::min))
+    }
+
+    /// One loss for each node whose disk had some of the writes that are `gone`.
+    pub(super) fn apportion(
+        &self,
+        gone: &Tip,
+        peer: &PeerView,
+        peers_name: &str,
+        survives: impl Fn(&Tip) -> bool,
+    ) -> Vec<(Tip, Loss)> {
+        let (stamp, extent) = (self.stamp(), self.extent());
+        let mut sides = [
+            (&self.ledger.identity.node[..], &stamp, &extent, peer.misses),
+            (peers_name, peer.stamp, peer.extent, &self.memo.peers_stamp),
+        ];
+        sides.sort_by_key(|side| side.0);
+        let owner = |write: Stamp| {
+            let names = |tip: &Tip| tip.count_of(write.generation) > 0;
+            let writer = self.history.get(write.generation).and_then(|it| it.node.as_deref());
+            let likeliest = sides.iter().max_by_key(|(name, stamp, extent, missed_by_other)| {
+                let marked = names(&extent.tip).then_some(extent.blocks);
+                (writer == Some(name), marked, names(stamp), names(missed_by_other), Reverse(name))
+            });
+            likeliest.map(|side| side.0)
+        };
+        let level = self.ledger.level_unix_seconds.max(peer.level_unix_seconds);
+        let loss_of = |&(name, _, extent, _): &(&str, _, &Extent, _)| {
+            let writes = Tip::from_iter(gone.stamps().filter(|&it| owner(it) == Some(name)));
+            let loss = Loss {
+                since_unix_seconds: self.missing_since(&writes, &self.tip().union(peer.tip), level),
+                ..self.loss(name, self.bound(&writes, extent, &survives))
+            };
+            (!writes.is_empty()).then_some((writes, loss))
+        };
+        sides.iter().filter_map(loss_of).collect()
+    }
+}
