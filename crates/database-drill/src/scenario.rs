@@ -14,7 +14,7 @@ use crate::score::Promise;
 
 /// Longer than a node that has started looks for its peer.
 const BEYOND_THE_SEARCH: Duration = Duration::from_secs(3);
-/// Longer than a node takes to note, in its directory, how far its volume has got.
+/// Longer than a node takes to note, in its directory, how far the peer's writes have got.
 const NOTED: Duration = Duration::from_millis(1500);
 const CRITICAL: Option<i32> = Some(2);
 
@@ -544,8 +544,8 @@ fn backup(depot: &mut Depot, here: Side) -> Result<()> {
         depot.power_loss(&[victim.other()])?
     }
     depot.revive(victim)?;
-    // A rollback in place can go unnoticed only if it undoes no more than the node's last second.
-    if by_copying || noted || !answer_reads(depot, &[victim])[0] {
+    // A node notes its own sales before it confirms them, and the peer's within a second.
+    if by_copying || noted || victim == here || !answer_reads(depot, &[victim])[0] {
         check_serve_nothing(depot, &[victim], "files from a backup")?;
         if depot.one_in(2) {
             depot.settle()?;

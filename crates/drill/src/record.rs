@@ -124,6 +124,8 @@ pub enum What {
     /// The disk fails or is full, at most until the node is next started.
     DiskFault(Node),
     DiskHang(Node),
+    /// The fault that follows is of a disk which holds the node's memo too.
+    OnlyDisk(Node),
     /// The disk works again, or the running node is given another.
     DiskBack(Node),
     /// Lasts until the loser is seen to follow the decision. No loser: it is not known.

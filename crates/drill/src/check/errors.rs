@@ -64,6 +64,8 @@ impl Judge<'_> {
         } else if self.lacks_a_volume(node, start, end) && self.peer_out_of_reach(node, start, end)
         {
             Some("no usable disk, and no peer")
+        } else if self.cannot_be_remembered(request) {
+            Some("no disk for the write, nor for the memo")
         } else if self.overtaken(request) {
             Some("held up, and overtaken by the peer")
         } else if self.closed_after(request, |read| self.came_over_the_link(read, request)) {
@@ -81,6 +83,18 @@ impl Judge<'_> {
             let back = self.timeline.next(fault.start, back);
             back.is_none_or(|back| time < self.timeline.connected_after(node, back.end))
         })
+    }
+
+    /// If the peer made this write, the node would not know after a restart that its volume lacks it.
+    fn cannot_be_remembered(&self, request: &Request) -> bool {
+        let &Request { node, start, end, .. } = request;
+        let fault = self.timeline.last(end, |what| what == What::OnlyDisk(node));
+        let back = |what| what == What::DiskBack(node) || what == What::Start(node);
+        matches!((&request.action, request.outcome), (Action::Write(_), Outcome::Refused(_)))
+            && fault.is_some_and(|fault| {
+                let back = self.timeline.next(fault.start, back);
+                back.is_none_or(|back| start < self.timeline.connected_after(node, back.end))
+            })
     }
 
     /// Its disk is out of use, empty or known to be old, so any answer from there would be wrong.

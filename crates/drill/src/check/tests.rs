@@ -396,6 +396,15 @@ fn a_dead_disk_excuses_an_error_only_without_the_peer() {
 }
 
 #[test]
+fn a_dead_disk_that_has_the_memo_too_excuses_refused_writes_and_nothing_else() {
+    let dead = story().then(What::OnlyDisk(B)).then(What::DiskFault(B));
+    fails(dead.clone(), B, WRITE).breaks(&[]);
+    fails(dead.clone(), B, READ).breaks(&[DeadDiskCostsNothing]);
+    fails(dead.clone(), A, WRITE).breaks(&[NoUnexplainedErrors]);
+    dead.request(B, 1, WRITE, Outcome::TimedOut).breaks(&[DeadDiskCostsNothing]);
+}
+
+#[test]
 fn an_abandoned_write_never_replaces_a_later_one() {
     let paused = story().then(What::Pause(A)).request(A, 1, WRITE, Outcome::Abandoned);
     paused.clone().then(What::Resume(A)).read(B, 1, 1).breaks(&[]);

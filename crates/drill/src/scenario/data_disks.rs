@@ -110,8 +110,8 @@ fn sell_alone_and_stop(
         backup = back_up();
         tickets.await_sale(node)?;
     }
-    // A node notes its first lone write at once, and from then on its progress once a second.
-    stage.linger(if partial || stage.one_in(2) { 1600..2200 } else { 100..300 });
+    // The memo names each sale before its reply, so the end may come at once.
+    stage.linger(if stage.one_in(2) { 0..1 } else { 0..2200 });
     if stage.one_in(2) {
         stage.power_loss(&[node])?;
     } else {

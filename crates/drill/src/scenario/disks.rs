@@ -78,10 +78,35 @@ pub(super) fn empty_disk(stage: &Stage, cast: &Cast) -> Result<()> {
 }
 
 pub(super) fn bad_disk(stage: &Stage, cast: &Cast) -> Result<()> {
+    stage.move_data(cast.victim, true)?;
     cast.begin(stage);
-    stage.break_disk(cast.victim, if stage.one_in(2) { Health::Hung } else { Health::Failing });
+    let health = if stage.one_in(2) { Health::Hung } else { Health::Failing };
+    stage.break_data_disk(cast.victim, health);
+    go_on_without_disk(stage, cast, || stage.probe(cast.victim))?;
+    stage.power_loss(&[cast.victim])?;
+    stage.end_faults()?;
+    stage.settle_under_load(true)?;
+    stage.move_data(cast.victim, false)
+}
+
+/// The memo is on that disk too, so nothing could record a write that the peer made for this node.
+pub(super) fn only_disk(stage: &Stage, cast: &Cast) -> Result<()> {
+    let victim = cast.victim;
+    cast.begin(stage);
+    let hangs = !stage.depot.brief && stage.one_in(2);
+    stage.break_disk(victim, if hangs { Health::Hung } else { Health::Failing });
+    go_on_without_disk(stage, cast, || stage.probe_refusal(victim))?;
+    stage.reach("nodes whose only disk had failed, started without the peer");
+    stage.cut();
+    stage.power_loss(&[victim])?;
+    recover(stage, &[victim])?;
+    stage.read_back(victim)
+}
+
+/// `probe` tries a write on the node whose disk is out.
+fn go_on_without_disk(stage: &Stage, cast: &Cast, probe: impl Fn() -> Result<()>) -> Result<()> {
     stage.probe(peer(cast.victim))?;
-    stage.probe(cast.victim)?;
+    probe()?;
     stage.linger(0..200);
     if stage.one_in(3) {
         // With neither a disk nor a peer it has no right answer, and must give none.
@@ -90,13 +115,13 @@ pub(super) fn bad_disk(stage: &Stage, cast: &Cast) -> Result<()> {
         stage.probe(peer(cast.victim))?;
         stage.linger(200..500);
         stage.heal();
-        stage.probe(cast.victim)?;
+        probe()?;
     }
     if stage.one_in(2) {
         stage.reach("power losses of the only disk");
         stage.power_loss(&[peer(cast.victim)])?;
         recover(stage, &[peer(cast.victim)])?;
-        stage.probe(cast.victim)?;
+        probe()?;
     }
     Ok(())
 }

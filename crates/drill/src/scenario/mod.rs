@@ -102,6 +102,7 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("lost-writes", data_disks::lost_writes).long(),
     scenario("lone-copy", decisions::lone_copy).long(),
     scenario("fetch-fills", disks::fetch_fills).long(),
+    scenario("only-disk", disks::only_disk),
 ];
 
 impl Cast {

@@ -73,6 +73,7 @@ impl Stage<'_> {
     pub(crate) fn break_disk(&self, node: Node, health: Health) {
         self.reach(format!("disks {health:?}").to_lowercase());
         self.conditions[node].set(Condition::DiskFaulty);
+        self.recorder.event(What::OnlyDisk(node), || ());
         let what = if health == Health::Hung { What::DiskHang } else { What::DiskFault };
         self.recorder.event(what(node), || self.depot.disks[node].set_health(health));
     }

@@ -26,7 +26,7 @@ use crate::content::SECTORS_PER_BLOCK;
 use crate::depot::Depot;
 use crate::load::Load;
 use crate::promise::{Promise, Tally};
-use crate::record::{NODES, Node, Sample, State};
+use crate::record::{NODES, Node, Outcome, Sample, State};
 use crate::recorder::{Kind, Order, Recorder, Session};
 
 /// A broken promise that leaves nothing more to try in this round.
@@ -145,13 +145,27 @@ impl<'a> Stage<'a> {
 
     /// Writes one whole block, which a working node must accept whatever has become of its peer.
     pub(crate) fn probe(&self, node: Node) -> Result<()> {
-        let blocks = self.depot.area.sectors() / SECTORS_PER_BLOCK;
-        let sector = self.rng.borrow_mut().u32(..blocks) * SECTORS_PER_BLOCK;
-        let order = Order { kind: Kind::Write, sector, sectors: SECTORS_PER_BLOCK };
+        let order = self.any_write();
         self.insist(Promise::StaysWritable, &format!("node {node} to acknowledge a write"), || {
             let mut session = self.recorder.open(node, || connect(self.depot, node)).ok()?;
             self.recorder.burst(&mut session, &[order])[0].acknowledged().then_some(())
         })
+    }
+
+    /// A node that can record nothing must refuse a write. Silence is no answer.
+    pub(crate) fn probe_refusal(&self, node: Node) -> Result<()> {
+        let outcome = self.recorder.burst(&mut self.session(node)?, &[self.any_write()])[0].outcome;
+        let is_refused = matches!(outcome, Outcome::Refused(_));
+        self.recorder.inspect(Promise::ReadsOwnWrites, is_refused, || {
+            format!("node {node}, which has no disk for its memo, answers a write with {outcome:?}")
+        });
+        Ok(())
+    }
+
+    fn any_write(&self) -> Order {
+        let blocks = self.depot.area.sectors() / SECTORS_PER_BLOCK;
+        let sector = self.rng.borrow_mut().u32(..blocks) * SECTORS_PER_BLOCK;
+        Order { kind: Kind::Write, sector, sectors: SECTORS_PER_BLOCK }
     }
 
     /// A client whose requests are not recorded.

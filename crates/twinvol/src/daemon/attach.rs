@@ -30,6 +30,7 @@ pub(super) struct NewDisk {
     pub(super) gauge: Gauge,
     /// Tells these files from any others, and from copies of them.
     pub(super) home: Option<u64>,
+    pub(super) memo_shares_disk: bool,
 }
 
 impl Handle {
@@ -57,7 +58,8 @@ impl Handle {
         let store = Opened::open(&mut files, &config)
             .with_context(|| format!("cannot open the store in {}", data.display()))?;
         let gauge = Gauge::start(data, *reserve, self.waker.clone())?;
-        let disk = Box::new(NewDisk { store, files, gauge, home: config.home });
+        let memo_shares_disk = directory.memo_shares_disk();
+        let disk = Box::new(NewDisk { store, files, gauge, home: config.home, memo_shares_disk });
         self.call(|answer| Call::Attach(disk, answer)).wait()??;
         Ok(empty)
     }

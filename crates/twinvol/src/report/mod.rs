@@ -45,6 +45,9 @@ pub struct Report {
     /// The node's directory shows that it has had a volume, whatever its disk holds now.
     #[serde(default)]
     pub had_volume: bool,
+    /// The memo would fail together with the data, so the node could not then write through its peer.
+    #[serde(default)]
+    pub memo_shares_disk: bool,
     /// On the disk that the node has now, since the daemon started.
     #[serde(default)]
     pub damage: Damage,

@@ -75,6 +75,9 @@ fn client_lines(status: &Status) -> Vec<String> {
     status.client_list.iter().map(line).collect()
 }
 
+pub(crate) const ONE_DISK: &str = "The memo and the data share a disk. If that fails, this node refuses \
+    writes, where it could have made them through the other. To avoid that, mount another disk at DIR/data.";
+
 pub fn render(report: &Report) -> String {
     let status = &report.status;
     let mut text = String::new();
@@ -156,6 +159,9 @@ pub fn render(report: &Report) -> String {
     if let Some(space) = report.space {
         let (room, disk) = (size(space.room_bytes), size(space.disk_bytes));
         row("space", &format!("room for {room} more, on a disk of {disk}"));
+    }
+    if report.memo_shares_disk {
+        row("memo", &wrap(ONE_DISK));
     }
     if let Some(newest) = status.doubt_copies.last() {
         let (count, id) = (status.doubt_copies.len(), &newest.id);
@@ -281,6 +287,11 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
                 "See what each wrote with `twinvol diff`, then choose with `twinvol resolve \
                  --winner NODE`. The other side's writes are kept as a divergence copy.",
             ),
+        ),
+        State::Failed if status.refusing_writes => (
+            "This node's disk is out of service, and it cannot save its memo. Its clients read from \
+             the other node's disk, but their writes fail.",
+            Some("Move clients to the other node, and see to the disk of this node's directory."),
         ),
         State::Failed if status.serving_through_peer => (
             "This node's disk is out of service. Its clients are served from the other node's \

@@ -72,22 +72,16 @@ fn a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy() {
     assert_mentions(&pair.b.run("audit", &[]).ok(), copy_id(&copy));
 }
 
-/// Whether the memo was saved after the sale is left to chance, and the sale is kept either way.
 #[test]
-fn so_does_a_rollback_of_the_data_alone_unless_the_memo_finds_it_out() {
+fn the_memo_finds_out_a_rollback_of_the_data_alone() {
     wait_for_turn();
     let mut disk = FaultyDisk::new();
-    let LastSale { pair, snapshot, mut before, after } = last_sale_before_a_cut(&mut disk);
+    let LastSale { pair, snapshot, after, .. } = last_sale_before_a_cut(&mut disk);
     copy_dir(&snapshot.join("data"), &data_dir(&pair.a));
     pair.a.start();
-    if pair.a.status()["outdated"] == true {
-        pair.link().heal();
-        return pair.assert_level(&after);
-    }
-    before.write(&pair.a, [8]);
+    assert_eq!(pair.a.status()["outdated"], true);
     pair.link().heal();
-    pair.assert_level(&before);
-    after.part(7..8).assert_in(&mut open_copy(&pair.b, &copy_of(&pair.b, "b")), "the copy");
+    pair.assert_level(&after);
 }
 
 /// `a` dies with a write to `block` on its disk that `b` never gets, and `b` writes alone.
