@@ -9,7 +9,9 @@ use twinvol_sim::story::Story;
 
 fn stories_in(folder: &str) -> Vec<PathBuf> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(folder);
-    let mut paths = Vec::from_iter(folder.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+    // Git keeps no empty folder, so `open` is there only while a story is.
+    let entries = folder.read_dir().into_iter().flatten();
+    let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
     paths.retain(|path| path.extension().is_some_and(|it| it == "txt"));
     paths.sort();
     paths

@@ -317,3 +317,25 @@ fn a_day_of_mirrored_sales_is_not_reported_as_the_one_block_that_was_written_alo
         }
     }
 }
+
+/// The loss is in a commit that never becomes durable, and in a memo that goes on without it.
+#[test]
+fn a_loss_that_is_found_as_the_disk_fails_is_logged() {
+    let pair = servers();
+    Record::written(&pair.a, 0..10);
+    wait_for_rest(&pair.a);
+    let platter = pair.data_disk(A).backup();
+    pair.separate();
+    Record::written(&pair.a, 10..20);
+    pair.a.stop();
+    pair.data_disk(A).restore(platter).unwrap();
+    pair.a.start();
+    wait_for_rest(&pair.a);
+    pair.data_disk(A).set_health(Health::Failing);
+    pair.link().heal();
+    pair.a.wait_for("failed");
+    pair.mend_disk(A);
+    pair.a.run("attach", &[]).ok();
+    assert_loss_reported(&pair, "a", 10);
+    pair.nodes().into_iter().for_each(assert_loss_logged);
+}
