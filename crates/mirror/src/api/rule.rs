@@ -62,7 +62,7 @@ impl fmt::Display for Rule {
             }
             Rule::BothEmptied => {
                 "neither node has any data, though this pair has had a volume; check that the data \
-                 directories are mounted, or run `twinvol accept` to start again with a blank one"
+                 directories are mounted, or run `twinvol accept --blank` to start again with a blank one"
             }
             Rule::OtherVolume => "the peer serves another volume; check both nodes' peer addresses",
             Rule::OtherSize => {

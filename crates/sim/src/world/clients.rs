@@ -142,7 +142,14 @@ impl World {
         if self.node(side).is_some() && !self.is_stopping(side) {
             self.trace(format_args!("{side} command {id}: {command:?}"));
             self.machines[side].stopping = matches!(command, Command::Stop);
-            self.oracle.command(side, id, &command);
+            // A command that is tied to what was shown may do no more than the plain one.
+            let plain = match &command {
+                Command::AcceptExactly(_) => Command::Accept,
+                Command::EvictExactly(whose, _) => Command::Evict(*whose),
+                Command::UnfenceExactly(_) => Command::Unfence,
+                other => other.clone(),
+            };
+            self.oracle.command(side, id, &plain);
             self.deliver(side, Event::Command { id, command });
         }
         id

@@ -143,12 +143,17 @@ pub(super) enum Command {
     /// Accept, on the record, that writes which only the other node had are or may be lost
     ///
     /// It shows what is being accepted, and then asks. Use it when the other node's disk is gone for
-    /// good: to end the alarm about a loss, or about a node that was down; to let an outdated node or
-    /// a restored backup serve what it has; or to start again when both disks are empty. On a node
-    /// whose disk is out, it lets clients be served through a peer that lacks this node's writes.
+    /// good: to end the alarm about a loss, or about a node that was down, or to let an outdated node or
+    /// a restored backup serve what it has. On a node whose disk is out, it lets clients be served
+    /// through a peer that lacks this node's writes. If what it showed has changed by the time you
+    /// answer, it does nothing.
     Accept {
         #[command(flatten)]
         node: Node,
+        /// Give up the whole volume, and start a blank one on this node's empty disk. Refused while
+        /// the other node is linked and has data
+        #[arg(long)]
+        blank: bool,
         #[command(flatten)]
         consent: Consent,
     },
@@ -371,6 +376,9 @@ pub(super) struct Export {
     /// Put zeros for blocks that are damaged or lost, instead of failing
     #[arg(long)]
     pub(super) zero_unreadable: bool,
+    /// With the daemon stopped, take what the disk has even if it is outdated, behind or partial
+    #[arg(long)]
+    pub(super) salvage: bool,
 }
 
 #[derive(Args)]

@@ -29,7 +29,8 @@ pub(super) fn resolve(args: &Resolve) -> Result<()> {
              far that is. Interrupting this command withdraws the decision."
         );
     }
-    let Response::Decided { copy } = client::ask(&directory, &Query::Resolve(resolution))? else {
+    let query = Query::ResolveExactly(resolution, plan.divergence);
+    let Response::Decided { copy } = client::ask(&directory, &query)? else {
         return Err(unexpected());
     };
     say!("Resolved: both nodes have the decision.");

@@ -2,10 +2,10 @@
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use twinvol_mirror::{Access, Status};
+use twinvol_mirror::{Access, ShownClients, Status};
 
 use super::args::Hold;
-use super::{confirm, print_json};
+use super::{as_shown, confirm, print_json};
 use crate::control::Query;
 use crate::control::client::{self, Connection};
 use crate::report::{access, summary};
@@ -16,12 +16,12 @@ const FENCING: &str = "It is disconnected, and can never write there again. What
 pub(super) fn run(args: &Hold) -> Result<()> {
     let directory = args.node.directory();
     let read_status = || Ok::<_, anyhow::Error>(Connection::require(&directory)?.report()?.status);
-    let mut status = read_status()?;
-    if let Some((query, consequences)) = plan(args, &status)? {
+    as_shown(args.consent.yes, || {
+        let Some((query, consequences)) = plan(args, &read_status()?)? else { return Ok(()) };
         confirm(&consequences, args.consent.yes)?;
-        client::ask(&directory, &query)?;
-        status = read_status()?;
-    }
+        client::ask(&directory, &query).map(drop)
+    })?;
+    let status = read_status()?;
     if args.consent.json {
         return print_json(&json!({
             "access": status.access,
@@ -50,26 +50,31 @@ fn plan(args: &Hold, status: &Status) -> Result<Option<(Query, String)>> {
             "No client of {node} holds the volume now. Any whose grace period has run out is fenced."
         ),
     };
+    let holders = |node| {
+        let holders = status.client_list.iter().filter(|it| it.holds && it.node == node);
+        ShownClients::Only(holders.map(|it| it.name.clone()).collect())
+    };
+    let fenced = ShownClients::Only(status.fenced.clone());
     Ok(Some(if args.take && status.linked {
-        (Query::TakeHold, eviction(peer))
+        (Query::TakeHold(holders(peer)), eviction(peer))
     } else if args.take {
         let consequences = format!(
             "There is no link, so {peer} hears of this only when the two next meet.\n  Whichever \
              client holds the volume there is then fenced.\n  Until then it can still write, and if \
              clients write on both nodes, the pair is diverged."
         );
-        (Query::TakeHold, consequences)
+        (Query::TakeHold(ShownClients::OutOfReach), consequences)
     } else if args.release {
-        (Query::ReleaseHold, eviction(own))
+        (Query::ReleaseHold(holders(own)), eviction(own))
     } else if args.unfence && status.fenced.is_empty() {
-        (Query::Unfence, format!("No client of {own} is fenced now."))
+        (Query::Unfence(fenced), format!("No client of {own} is fenced now."))
     } else if args.unfence {
         let consequences = format!(
             "These clients of {own} may write again: {}.\n  Any that still has the volume mounted has \
              a stale cache, and will corrupt it.",
             status.fenced.join(", ")
         );
-        (Query::Unfence, consequences)
+        (Query::Unfence(fenced), consequences)
     } else {
         return Ok(None);
     }))

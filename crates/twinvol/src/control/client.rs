@@ -53,14 +53,14 @@ impl Connection {
         self.0.get_ref().set_read_timeout(prompt.then_some(PROMPT_ANSWER))?;
         let decides = matches!(
             query,
-            Query::Resolve(_)
+            Query::ResolveExactly(..)
                 | Query::Withdraw
                 | Query::Release(_)
                 | Query::Promote { .. }
-                | Query::Accept
-                | Query::TakeHold
-                | Query::ReleaseHold
-                | Query::Unfence
+                | Query::Accept(_)
+                | Query::TakeHold(_)
+                | Query::ReleaseHold(_)
+                | Query::Unfence(_)
                 | Query::Empty
                 | Query::Attach
         );

@@ -13,14 +13,16 @@ pub(crate) mod server;
 use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
-use twinvol_mirror::{CopyId, DivergenceId, Preview, Resolution, Verification, Witness};
+use twinvol_mirror::{
+    Acceptance, CopyId, DivergenceId, Preview, Resolution, ShownClients, Verification, Witness,
+};
 
 use crate::audit::Event;
 use crate::report::diff::Diff;
 use crate::report::{Range, Report};
 
-/// The longest real query is a resolution, of a few hundred bytes.
-const MAX_QUERY_BYTES: u64 = 4096;
+/// The longest real query names all of a node's clients, in a few kilobytes.
+const MAX_QUERY_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -29,11 +31,10 @@ pub enum Query {
     Diff {
         max_ranges: usize,
     },
-    /// What `Resolve` would do.
+    /// What `ResolveExactly` would do.
     Preview(Resolution),
-    /// On the control socket, it is withdrawn if the caller goes while it waits.
-    Resolve(Resolution),
-    /// Only if the pair is still in the divergence that a `Preview` named.
+    /// Only if the pair is still in the divergence that a `Preview` named. On the control socket,
+    /// it is withdrawn if the caller goes while it waits.
     ResolveExactly(Resolution, DivergenceId),
     /// Takes back a resolve that is still waiting, whoever asked for it.
     Withdraw,
@@ -43,12 +44,14 @@ pub enum Query {
         copy: CopyId,
         force: bool,
     },
-    Accept,
+    PreviewAccept,
+    /// Like the three after it, it carries what the operator was shown.
+    Accept(Acceptance),
     /// From the other node's clients.
-    TakeHold,
+    TakeHold(ShownClients),
     /// From this node's.
-    ReleaseHold,
-    Unfence,
+    ReleaseHold(ShownClients),
+    Unfence(ShownClients),
     Empty,
     /// Takes whatever is now in the data directory, in place of a disk that has failed.
     Attach,
@@ -82,6 +85,7 @@ pub enum Response {
     Status(Box<Report>),
     Diff(Box<Diff>),
     Plan(Preview),
+    WouldAccept(Acceptance),
     /// A resolve or promote is done, and this copy keeps what it set aside.
     Decided {
         copy: Option<CopyId>,

@@ -52,8 +52,8 @@ fn respond(
 
     let asker = || caller::asker(uid, sudo_user.as_deref());
     match query {
-        Query::Resolve(resolution) => {
-            let command = Command::Resolve(resolution);
+        Query::ResolveExactly(resolution, shown) => {
+            let command = Command::ResolveExactly(resolution, shown);
             handle.resolve(command, &asker(), || caller::has_gone(socket)).map(response)
         }
         Query::Export { copy } => export::send(handle, copy, socket).map(|()| Response::Done),
@@ -82,15 +82,15 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         }
         Query::Witness => return handle.witness().map(Response::Witness),
         Query::ResolveExactly(resolution, shown) => Command::ResolveExactly(resolution, shown),
-        Query::Resolve(resolution) => Command::Resolve(resolution),
         Query::Withdraw => Command::Withdraw,
         Query::Release(copy) => Command::Release(copy),
         Query::Verify => Command::Verify,
         Query::Promote { copy, force } => Command::Promote { copy, force },
-        Query::Accept => Command::Accept,
-        Query::TakeHold => Command::Evict(Whose::Peers),
-        Query::ReleaseHold => Command::Evict(Whose::Own),
-        Query::Unfence => Command::Unfence,
+        Query::PreviewAccept => return handle.command(Command::PreviewAccept).map(response),
+        Query::Accept(shown) => Command::AcceptExactly(shown),
+        Query::TakeHold(shown) => Command::EvictExactly(Whose::Peers, shown),
+        Query::ReleaseHold(shown) => Command::EvictExactly(Whose::Own, shown),
+        Query::Unfence(shown) => Command::UnfenceExactly(shown),
         Query::Empty => Command::Empty,
         Query::Attach => return Ok(Response::Attached { empty: handle.attach(asker)? }),
         Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },
@@ -104,6 +104,7 @@ fn response(answer: Answer) -> Response {
     match answer {
         Answer::Done => Response::Done,
         Answer::Resolved { copy } | Answer::Promoted { copy } => Response::Decided { copy },
+        Answer::WouldAccept(acceptance) => Response::WouldAccept(acceptance),
         Answer::Verified(verification) => Response::Verified(verification),
         other => unreachable!("{other:?} was not asked for"),
     }

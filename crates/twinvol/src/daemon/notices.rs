@@ -17,10 +17,16 @@ pub(super) fn wish(command: &Command) -> String {
         Command::Verify => "verify the pair".to_owned(),
         Command::Promote { copy, force: false } => format!("make copy {copy} the volume"),
         Command::Promote { copy, force: true } => format!("make copy {copy} the volume, by force"),
-        Command::Accept => "accept what this node lacks".to_owned(),
-        Command::Evict(Whose::Peers) => "take the hold from the other node's clients".to_owned(),
-        Command::Evict(Whose::Own) => "take the hold from this node's clients".to_owned(),
-        Command::Unfence => "let this node's fenced clients write again".to_owned(),
+        Command::Accept | Command::AcceptExactly(_) => "accept what this node lacks".to_owned(),
+        Command::Evict(Whose::Peers) | Command::EvictExactly(Whose::Peers, _) => {
+            "take the hold from the other node's clients".to_owned()
+        }
+        Command::Evict(Whose::Own) | Command::EvictExactly(Whose::Own, _) => {
+            "take the hold from this node's clients".to_owned()
+        }
+        Command::Unfence | Command::UnfenceExactly(_) => {
+            "let this node's fenced clients write again".to_owned()
+        }
         Command::Empty => "empty this volume".to_owned(),
         Command::LimitResync { bytes_per_second: Some(limit) } => {
             format!("limit the resync to {}/s", size(*limit))

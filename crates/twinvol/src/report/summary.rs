@@ -211,7 +211,7 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
             "Both nodes' data directories are empty, but this pair has had a volume. Nobody is served.",
             Some(
                 "Stop the daemon, mount its data directory, and start it again. Only if both disks are \
-                 gone for good, `twinvol accept` starts a blank volume.",
+                 gone for good, `twinvol accept --blank` starts a blank volume.",
             ),
         ),
         State::Joining => (

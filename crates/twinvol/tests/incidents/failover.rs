@@ -300,7 +300,8 @@ fn two_empty_data_directories_do_not_come_up_as_a_blank_pair() {
 #[test]
 fn an_operator_can_start_a_blank_volume_when_both_disks_are_gone_for_good() {
     let (pair, _) = both_disks_missing();
-    sudo(&pair.b, "alice", "accept", &[]);
+    assert_mentions(&pair.b.run("accept", &["--yes"]).refused(), "--blank");
+    sudo(&pair.b, "alice", "accept", &["--blank"]);
     pair.wait_for("connected");
     assert_eq!(pair.a.client().read(0, 4096).unwrap(), [0; 4096]);
     pair.assert_level(&Record::written(&pair.a, 50..150));

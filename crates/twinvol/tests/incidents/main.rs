@@ -7,6 +7,7 @@
 mod support;
 
 mod access;
+mod as_shown;
 mod audit;
 mod bad_input;
 mod behind;

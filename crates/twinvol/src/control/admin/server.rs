@@ -84,7 +84,9 @@ fn authorise(operator: &Operator, query: &Query) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use twinvol_mirror::{CopyId, DivergenceId, LosersClients, Resolution};
+    use twinvol_mirror::{
+        Acceptance, CopyId, DivergenceId, LosersClients, Resolution, ShownClients,
+    };
 
     use super::*;
     use crate::directory::keys::SecretKey;
@@ -94,6 +96,8 @@ mod tests {
         let key = SecretKey::generate().unwrap().public();
         let (winner, clients) = ("a".to_owned(), LosersClients::Keep);
         let resolution = Resolution { winner, merge: true, force: true, clients };
+        let acceptance =
+            Acceptance { losses: Vec::new(), out_of_reach: None, adoption: None, subject: 0 };
         for (query, watcher_and_decider) in [
             (Query::Status, [true, true]),
             (Query::Diff { max_ranges: 0 }, [true, true]),
@@ -101,15 +105,15 @@ mod tests {
             (Query::ResolveExactly(resolution.clone(), DivergenceId(1, 2)), [false, true]),
             (Query::Release(CopyId(1)), [false, true]),
             (Query::Diff { max_ranges: usize::MAX }, [false, false]),
-            (Query::Resolve(resolution), [false, false]),
             (Query::Export { copy: None }, [false, false]),
-            (Query::Sudo { user: "root".into(), query: Query::Accept.into() }, [false, false]),
+            (Query::Sudo { user: "root".into(), query: Query::Empty.into() }, [false, false]),
             (Query::Promote { copy: CopyId(1), force: false }, [false, false]),
             (Query::Withdraw, [false, false]),
-            (Query::Accept, [false, false]),
-            (Query::TakeHold, [false, false]),
-            (Query::ReleaseHold, [false, false]),
-            (Query::Unfence, [false, false]),
+            (Query::PreviewAccept, [false, false]),
+            (Query::Accept(acceptance), [false, false]),
+            (Query::TakeHold(ShownClients::OutOfReach), [false, false]),
+            (Query::ReleaseHold(ShownClients::OutOfReach), [false, false]),
+            (Query::Unfence(ShownClients::OutOfReach), [false, false]),
             (Query::Empty, [false, false]),
             (Query::Attach, [false, false]),
             (Query::ReloadKeys, [false, false]),

@@ -1,0 +1,208 @@
+//! A command does what the operator was shown, or nothing.
+
+use twinvol_mirror::{
+    Acceptance, Act, Adoption, Answer, Command, Refusal, ShownClients, State, Whose,
+};
+use twinvol_sim::Pair;
+use twinvol_sim::Side::{self, A, B};
+
+use crate::{exclusive, filled_pair, millis};
+
+fn preview(pair: &mut Pair, side: Side) -> Result<Acceptance, Refusal> {
+    pair.command(side, Command::PreviewAccept).map(|answer| match answer {
+        Answer::WouldAccept(acceptance) => acceptance,
+        other => panic!("{other:?}"),
+    })
+}
+
+#[track_caller]
+fn assert_no_blank_volume(pair: &mut Pair, side: Side, refusal: Refusal) {
+    assert_eq!(pair.command(side, Command::Accept).map(drop), Err(refusal.clone()));
+    assert_eq!(preview(pair, side), Err(refusal));
+    assert_eq!(pair.state(side), Some(State::Joining));
+}
+
+/// `B` has lost sales with its disk, and has begun to fill the new one.
+fn half_filled(seed: u64) -> Pair {
+    let mut pair = filled_pair(seed);
+    pair.split_writing(B, &[1, 2], &[]);
+    pair.run_for(millis(1500));
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.run_for(millis(500));
+    pair
+}
+
+#[test]
+fn no_blank_volume_is_begun_beside_a_peer_with_an_old_disk() {
+    let mut pair = filled_pair(1);
+    let backup = pair.back_up(A);
+    pair.write(A, 1);
+    pair.run_for(millis(1500));
+    pair.empty_disk(B);
+    pair.restore_by_copying(&backup);
+    Side::BOTH.into_iter().for_each(|side| pair.start(side));
+    pair.run_for(millis(3000));
+    assert_no_blank_volume(&mut pair, B, Refusal::PeerHasVolume);
+    pair.command(A, Command::Accept).unwrap();
+    pair.heal_until(State::Connected);
+}
+
+#[test]
+fn nor_by_a_half_filled_node() {
+    let mut pair = half_filled(2);
+    let backup = pair.back_up(A);
+    pair.restore_by_copying(&backup);
+    pair.start(A);
+    pair.run_for(millis(3000));
+    assert_no_blank_volume(&mut pair, B, Refusal::PeerHasVolume);
+}
+
+#[test]
+fn nor_beside_a_peer_whose_disk_only_hangs() {
+    let mut pair = filled_pair(3);
+    pair.empty_disk(B);
+    pair.run_for(millis(3000));
+    pair.hang_disk(A, true);
+    pair.begin_write(A, 1);
+    pair.run_for(millis(6000));
+    pair.start(B);
+    pair.run_for(millis(3000));
+    assert_no_blank_volume(&mut pair, B, Refusal::PeerHasVolumeOnFailedDisk);
+    pair.hang_disk(A, false);
+    pair.heal_and_settle();
+}
+
+#[test]
+fn nor_before_the_node_has_looked_for_its_peer() {
+    let mut pair = filled_pair(4);
+    pair.empty_disk(B);
+    pair.start(B);
+    assert_eq!(pair.command(B, Command::Accept).map(drop), Err(Refusal::Unsettled));
+    pair.heal_and_settle();
+}
+
+#[test]
+fn a_yes_to_a_loss_starts_no_blank_volume_at_any_moment_of_a_cut() {
+    for wait in [0, 100, 1000, 2500, 6000] {
+        let mut pair = half_filled(5);
+        let shown = preview(&mut pair, B).unwrap();
+        assert_eq!((shown.losses.len(), shown.adoption), (1, None));
+        pair.cut_link();
+        pair.run_for(millis(wait));
+        _ = pair.command(B, Command::AcceptExactly(shown));
+        pair.run_for(millis(6000));
+        assert_eq!(preview(&mut pair, B).unwrap().adoption, Some(Adoption::Blank));
+    }
+}
+
+#[test]
+fn a_yes_to_one_loss_clears_no_other() {
+    let mut pair = half_filled(6);
+    pair.limit_resync(None);
+    pair.heal_until(State::Connected);
+    let shown = preview(&mut pair, A).unwrap();
+    pair.split_writing(B, &[1, 2], &[]);
+    pair.run_for(millis(1500));
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.heal_until(State::Connected);
+    let answer = pair.command(A, Command::AcceptExactly(shown));
+    assert_eq!(answer.map(drop), Err(Refusal::NotAsShown));
+    let shown = preview(&mut pair, A).unwrap();
+    assert_eq!(shown.losses.len(), 2);
+    pair.write(B, 3);
+    pair.command(A, Command::AcceptExactly(shown)).unwrap();
+    assert_eq!(pair.status(A).losses, []);
+}
+
+#[test]
+fn a_yes_to_one_backup_adopts_no_other() {
+    let mut pair = filled_pair(7);
+    let backups = [1, 2].map(|block| {
+        let backup = pair.back_up(A);
+        pair.write(A, block);
+        pair.run_for(millis(1500));
+        backup
+    });
+    pair.separate();
+    pair.restore_by_copying(&backups[1]);
+    pair.start(A);
+    let shown = preview(&mut pair, A).unwrap();
+    pair.restore_by_copying(&backups[0]);
+    pair.start(A);
+    let answer = pair.command(A, Command::AcceptExactly(shown));
+    assert_eq!(answer.map(drop), Err(Refusal::NotAsShown));
+}
+
+/// A client of `side` holds the volume, and the other node has shown its name.
+fn held_by(seed: u64, side: Side) -> (Pair, ShownClients) {
+    let mut pair = Pair::level_with(exclusive(seed));
+    pair.write(side, 1);
+    pair.run_for(millis(500));
+    let names = pair.status(side.peer()).client_list.into_iter().map(|it| it.name).collect();
+    (pair, ShownClients::Only(names))
+}
+
+fn change_holder(pair: &mut Pair, side: Side) {
+    pair.leave(side);
+    pair.use_client(side, 1);
+    pair.write(side, 2);
+}
+
+#[test]
+fn the_hold_is_taken_from_the_client_that_was_shown() {
+    for side in Side::BOTH {
+        let (mut pair, shown) = held_by(8, side);
+        pair.command(side.peer(), Command::EvictExactly(Whose::Peers, shown)).unwrap();
+        assert_eq!(pair.status(side).fenced.len(), 1);
+        pair.write(side.peer(), 2);
+    }
+}
+
+#[test]
+fn but_not_from_a_later_one() {
+    for side in Side::BOTH {
+        for (asked, whose) in [(side, Whose::Own), (side.peer(), Whose::Peers)] {
+            let (mut pair, shown) = held_by(9, side);
+            change_holder(&mut pair, side);
+            let answer = pair.command(asked, Command::EvictExactly(whose, shown));
+            assert_eq!(answer.map(drop), Err(Refusal::NotAsShown));
+            pair.write(side, 3);
+            let deeds = pair.node(asked).unwrap().witness().deeds;
+            assert!(!deeds.iter().any(|deed| matches!(deed.act, Act::Evict { .. })));
+        }
+    }
+}
+
+#[test]
+fn nor_from_one_that_comes_after_the_link_has_failed_under_the_command() {
+    for side in Side::BOTH {
+        let (mut pair, shown) = held_by(10, side);
+        pair.cut_link();
+        let answer = pair.command(side.peer(), Command::EvictExactly(Whose::Peers, shown));
+        assert_eq!(answer.map(drop), Err(Refusal::Interrupted));
+        change_holder(&mut pair, side);
+        pair.heal_until(State::Connected);
+        pair.write(side, 3);
+    }
+}
+
+#[test]
+fn nor_from_one_that_was_out_of_reach_and_is_now_in_sight() {
+    let (mut pair, _) = held_by(11, A);
+    let answer = pair.command(B, Command::EvictExactly(Whose::Peers, ShownClients::OutOfReach));
+    assert_eq!(answer.map(drop), Err(Refusal::NotAsShown));
+}
+
+#[test]
+fn no_fence_is_lifted_that_was_not_shown() {
+    let (mut pair, holder) = held_by(12, A);
+    pair.command(A, Command::EvictExactly(Whose::Own, holder.clone())).unwrap();
+    let answer = pair.command(A, Command::UnfenceExactly(ShownClients::Only(Vec::new())));
+    assert_eq!(answer.map(drop), Err(Refusal::NotAsShown));
+    pair.command(A, Command::UnfenceExactly(holder)).unwrap();
+    assert!(pair.status(A).fenced.is_empty());
+}
