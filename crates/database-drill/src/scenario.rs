@@ -467,6 +467,14 @@ fn empty_directories(depot: &mut Depot, here: Side) -> Result<()> {
         Side::BOTH.into_iter().for_each(|side| depot.stop(side));
     }
     sides.iter().try_for_each(|&side| depot.unmount_disk(side))?;
+    for &side in &sides {
+        if depot.try_start(side) {
+            depot.check(Promise::NoOldOrBlankAnswers, false, || "it starts unmounted".into());
+            depot.kill(side);
+        }
+        // An operator overrules the refusal, in the way that it names.
+        std::fs::remove_file(depot.node(side).settings.dir.join("data-mount"))?;
+    }
     let running: Vec<Side> = sides.iter().copied().filter(|&side| depot.try_start(side)).collect();
     let checked = check_serve_nothing(depot, &running, "an empty directory");
     for &side in &running {

@@ -171,7 +171,7 @@ pub(super) enum Command {
     ///
     /// If that directory is empty or absent, the node is filled from the other. Otherwise the store
     /// there is recovered, as at a start. Clients that are being served through the other node
-    /// stay connected.
+    /// stay connected. It is refused if a disk belongs there, and none is mounted.
     Attach {
         #[command(flatten)]
         node: Node,

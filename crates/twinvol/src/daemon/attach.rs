@@ -48,6 +48,7 @@ impl Handle {
         })?;
         ensure!(self.call(Call::MayAttach).wait()?, NOT_NEEDED);
 
+        directory.check_mount()?;
         let empty = !directory.has_store()?;
         if empty {
             directory.create_store(&lock, identity)?;
@@ -61,6 +62,7 @@ impl Handle {
         let memo_shares_disk = directory.memo_shares_disk();
         let disk = Box::new(NewDisk { store, files, gauge, home: config.home, memo_shares_disk });
         self.call(|answer| Call::Attach(disk, answer)).wait()??;
+        directory.note_mount();
         Ok(empty)
     }
 }

@@ -32,6 +32,7 @@ mod losses;
 mod machine;
 mod memo;
 mod mirroring;
+mod missing_mount;
 mod monitoring;
 mod old_disks;
 mod openings;
