@@ -46,7 +46,7 @@ impl Body {
         }
     }
 
-    fn data_bytes(&self) -> usize {
+    pub(crate) fn data_bytes(&self) -> usize {
         if let Body::Data(data) = self { data.len() } else { 0 }
     }
 

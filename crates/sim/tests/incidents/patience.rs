@@ -1,0 +1,178 @@
+//! Links, peers and disks that are slow, but never silent. Every request gets its answer in time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use twinvol_mirror::{Access, Export, Problem, RequestError, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::{diverged_pair, exclusive, filled_pair, filled_with, has_problem, millis};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// 8 kB/s, and 100 kB/s.
+const TRICKLE: Duration = Duration::from_millis(500);
+const NARROW: Duration = Duration::from_millis(40);
+const SOUND: Duration = Duration::from_micros(30);
+
+/// Keeps `depth` writes under way for `time`, with a pause after each. Returns how many there were.
+#[track_caller]
+fn sell(pair: &mut Pair, side: Side, depth: usize, time: Duration) -> u32 {
+    let (end, mut open, mut sales) = (pair.now() + time, VecDeque::new(), 0);
+    while pair.now() < end || !open.is_empty() {
+        while pair.now() < end && open.len() < depth {
+            open.push_back((pair.now(), pair.begin_write(side, sales % 32)));
+            sales += 1;
+        }
+        let (began, write) = open.pop_front().unwrap();
+        pair.wait_for(write).unwrap();
+        assert!(pair.now() < began + LONGEST_WAIT, "a write waited {:?}", pair.now() - began);
+        pair.run_for(millis(10));
+    }
+    sales
+}
+
+/// It sells at most of its own speed, says why it is alone, and is level again when that is over.
+#[track_caller]
+fn goes_on_alone(depth: usize, ail: impl Fn(&mut Pair, Side, bool)) {
+    for (side, setup) in [(A, exclusive(1)), (B, Setup::new(2, Layout::dense(32)))] {
+        let mut pair = filled_with(setup);
+        ail(&mut pair, side.peer(), true);
+        let sales = sell(&mut pair, side, depth, millis(50_000));
+        assert!(sales > 2000, "{side} made {sales} sales");
+        assert!(has_problem(&pair, side, Problem::PeerSlow));
+        ail(&mut pair, side.peer(), false);
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(15_000));
+        assert!(!has_problem(&pair, side, Problem::PeerSlow));
+        pair.settle();
+    }
+}
+
+#[test]
+fn a_node_goes_on_alone_beside_a_link_that_trickles() {
+    goes_on_alone(32, |pair, _, ails| {
+        pair.set_link_time_per_block(if ails { TRICKLE } else { SOUND })
+    });
+}
+
+#[test]
+fn a_node_goes_on_alone_beside_a_narrow_link() {
+    goes_on_alone(32, |pair, _, ails| {
+        pair.set_link_time_per_block(if ails { NARROW } else { SOUND })
+    });
+}
+
+#[test]
+fn a_node_goes_on_alone_beside_a_peer_whose_disk_limps() {
+    goes_on_alone(1, |pair, peer, ails| {
+        pair.set_disk_latency(peer, if ails { millis(400) } else { Duration::from_micros(500) })
+    });
+}
+
+#[test]
+fn one_long_write_over_a_link_that_trickles_is_answered_in_time() {
+    for side in Side::BOTH {
+        let mut pair = filled_pair(3);
+        pair.set_link_time_per_block(TRICKLE);
+        let (began, write) = (pair.now(), pair.start_write(side, 0..32 * 3));
+        pair.wait_for(write).unwrap();
+        assert!(pair.now() < began + LONGEST_WAIT, "{:?}", pair.now() - began);
+    }
+}
+
+#[test]
+fn so_are_the_requests_of_a_node_that_is_behind() {
+    for writes in [false, true] {
+        let mut pair = filled_pair(4);
+        pair.split_writing(A, &[1], &[]);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        pair.set_link_time_per_block(TRICKLE);
+        let (began, all) = (pair.now(), 0..32 * 3);
+        let request =
+            if writes { pair.start_write(B, all) } else { pair.start_read(B, Export::Volume, all) };
+        pair.wait_for(request).unwrap();
+        assert!(pair.now() < began + LONGEST_WAIT, "{:?}", pair.now() - began);
+    }
+}
+
+#[test]
+fn a_node_without_a_disk_prefers_a_slow_peer_to_errors_but_does_not_wait_for_ever() {
+    let mut pair = filled_pair(5);
+    pair.break_disk(B);
+    pair.write(B, 0);
+    pair.set_link_time_per_block(NARROW);
+    sell(&mut pair, B, 8, millis(30_000));
+    pair.set_link_time_per_block(TRICKLE);
+    let (began, write) = (pair.now(), pair.start_write(B, 0..32 * 3));
+    assert_eq!(pair.wait_for(write), Err(RequestError::DiskFailed));
+    assert!(pair.now() < began + LONGEST_WAIT, "{:?}", pair.now() - began);
+}
+
+/// 93 MiB at once, on a sound link of 100 Mbit/s, which is more than any limit.
+#[test]
+fn a_long_queue_that_keeps_moving_does_not_split_the_pair() {
+    for side in Side::BOTH {
+        let mut setup = Setup::new(1, Layout::dense(800));
+        setup.config.access = Access::Exclusive;
+        setup.link_time_per_block = Duration::from_micros(330);
+        let store = &mut setup.config.store;
+        (store.ring_blocks, store.snapshot_frame_bytes) = (512, 64 << 10);
+        (store.growth_blocks, store.warm_blocks) = (1024, 64);
+        let mut pair = Pair::level_with(setup);
+        pair.write(side, 0);
+        let cells = |it: usize| it % 6 * 384..(it % 6 + 1) * 384;
+        let writes = Vec::from_iter((0..186).map(|it| pair.start_write(side, cells(it))));
+        writes.into_iter().for_each(|write| _ = pair.wait_for(write).unwrap());
+        assert_eq!(pair.status(side).counters.separations_total, 0);
+    }
+}
+
+#[test]
+fn two_disks_that_are_both_slow_do_not_split_the_pair() {
+    for (side, depth) in [(A, 1), (B, 1), (A, 32), (B, 32)] {
+        let mut setup = exclusive(6);
+        setup.disk_latency = [millis(20), millis(60)];
+        let mut pair = Pair::level_with(setup);
+        sell(&mut pair, side, depth, millis(40_000));
+        assert_eq!(pair.status(side).counters.separations_total, 0, "{side}, {depth} at once");
+    }
+}
+
+#[test]
+fn a_node_whose_disk_hangs_while_it_is_separated_or_diverged_gives_errors() {
+    for is_diverged in [false, true] {
+        let mut pair = diverged_pair(7);
+        if !is_diverged {
+            pair.separate();
+        }
+        pair.hang_disk(A, true);
+        let began = pair.now();
+        let requests = [pair.begin_write(A, 1), pair.start_read(A, Export::Volume, 15..18)];
+        for request in requests {
+            assert_eq!(pair.wait_for(request), Err(RequestError::DiskFailed));
+        }
+        assert_eq!(pair.try_write(A, 6), Err(RequestError::DiskFailed));
+        assert!(pair.now() < began + LONGEST_WAIT, "{:?}", pair.now() - began);
+        pair.hang_disk(A, false);
+        pair.run_for(millis(100));
+        pair.write(A, 6);
+        pair.settle();
+    }
+}
+
+#[test]
+fn a_shorter_stall_costs_no_error() {
+    for is_diverged in [false, true] {
+        let mut pair = diverged_pair(8);
+        if !is_diverged {
+            pair.separate();
+        }
+        pair.hang_disk(A, true);
+        let write = pair.begin_write(A, 1);
+        pair.run_for(millis(4800));
+        pair.hang_disk(A, false);
+        pair.wait_for(write).unwrap();
+    }
+}
