@@ -101,6 +101,12 @@ impl Link {
         self.filter([&rule, &rule]);
     }
 
+    /// Drops whatever exceeds this rate, each way.
+    pub fn narrow(&self, kilobytes_per_second: u32) {
+        let rule = format!("limit rate over {kilobytes_per_second} kbytes/second drop");
+        self.filter([&rule, &rule]);
+    }
+
     pub fn heal(&self) {
         self.filter(["accept"; 2]);
     }

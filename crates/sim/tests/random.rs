@@ -48,6 +48,13 @@ fn so_do_schedules_that_strike_into_each_recovery() {
 }
 
 #[test]
+fn so_do_schedules_that_leave_the_disks_full_or_broken() {
+    let report = runner::run(0..1000, threads(), |seed| Kind::Lasting.run(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --lasting"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
 fn no_fault_at_any_step_of_a_meeting_breaks_a_promise() {
     let search = Search::new(1);
     let report = runner::run(0..search.cases(), threads(), |case| search.run(case, false));

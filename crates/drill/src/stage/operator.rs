@@ -262,7 +262,7 @@ impl Stage<'_> {
         let state = self.settle_under_load(false)?;
         let images = [self.image(0)?, self.image(1)?];
         self.check_alarms(before, state)?;
-        self.check_in_flight_copies()?;
+        self.check_in_flight_copies(state != State::Diverged)?;
         if state == State::Diverged {
             return Ok(Ending::Diverged { images });
         }
@@ -290,16 +290,25 @@ impl Stage<'_> {
         NODES.into_iter().try_for_each(|node| self.await_mirrored(node).map(drop))?;
         // An older copy that a replaced disk lacks is fetched once the pair is level.
         let copies_whole = self.list(0)?.iter().chain(&self.list(1)?).all(|copy| copy.complete);
-        let sent_before = self.bytes_sent(copies_whole);
+        let (sent_before, in_flight_before) = (self.bytes_sent(), self.in_flight_copy_ids(0)?);
         let merge = self.resolve(winner, merge, "--keep-clients", last.went_back())?;
         // At once, since the command has returned. The round's record begins after these reads.
         let volumes = [self.unrecorded_image(0)?, self.unrecorded_image(1)?];
         NODES
             .into_iter()
             .try_for_each(|node| self.await_state(node, &[State::Connected]).map(drop))?;
-        let moved = self.bytes_sent(copies_whole) - sent_before;
-        self.recorder.inspect(Promise::ResolveMovesNothing, moved == 0, || {
-            format!("{moved} bytes were sent; merge: {merge}")
+        let sent = self.bytes_sent();
+        let [of_volume, of_copies] = [0, 1].map(|it| sent[it] - sent_before[it]);
+        // Writes in flight that give way are set aside only now, and must reach the other disk too.
+        let is_new = |copy: &&Listed| copy.in_flight && !in_flight_before.contains(&copy.id());
+        let set_aside: u64 =
+            self.list_all(0)?.iter().filter(is_new).map(|it| it.changed_blocks).sum();
+        let moved_nothing = of_volume == 0 && (!copies_whole || of_copies <= set_aside * 4096);
+        self.recorder.inspect(Promise::ResolveMovesNothing, moved_nothing, || {
+            format!(
+                "{of_volume} bytes of the volume were sent, and {of_copies} of copies, with {set_aside} \
+                 blocks in flight; merge: {merge}"
+            )
         });
         if !copies_whole {
             self.reach("resolutions while an older copy was on one disk");
@@ -344,11 +353,10 @@ impl Stage<'_> {
         image.map_err(|e| Stuck(Promise::Resolves, format!("node {node}: {e}")).into())
     }
 
-    fn bytes_sent(&self, with_copies: bool) -> u64 {
-        let sent =
-            |count| NODES.iter().map(|&node| self.depot.node(node).count(count)).sum::<u64>();
-        sent("resync_bytes_sent_total")
-            + if with_copies { sent("copy_bytes_sent_total") } else { 0 }
+    /// Of the volume, and of copies.
+    fn bytes_sent(&self) -> [u64; 2] {
+        ["resync_bytes_sent_total", "copy_bytes_sent_total"]
+            .map(|count| NODES.iter().map(|&node| self.depot.node(node).count(count)).sum())
     }
 
     fn check_diff(&self, diff: &Diff, written: &[Vec<u32>; 2]) {

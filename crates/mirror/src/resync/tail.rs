@@ -33,6 +33,8 @@ pub(crate) struct Tail {
     debt: u32,
     debt_before_epoch: u32,
     pub(super) ceiling: Option<Pace>,
+    /// What was usual when there was last no ceiling.
+    usual_at_ceiling: Duration,
     writes_at_ceiling: u32,
     last_step: Duration,
 }
@@ -46,6 +48,10 @@ impl Tail {
             *usual += (*usual / NUDGE).max(Duration::from_micros(1));
         } else {
             *usual -= *usual / (NUDGE * (ONE_IN - 1));
+        }
+        // The disks or the link have got slower, so the writes that set the ceiling were misjudged.
+        if self.ceiling.is_some() && *usual > self.usual_at_ceiling * 3 / 2 {
+            (self.ceiling, self.debt) = (None, 0);
         }
     }
 
@@ -64,7 +70,9 @@ impl Tail {
         self.debt = self.debt.min(overdraft.saturating_mul(MAX_OVERDRAFTS));
         let before = std::mem::replace(&mut self.debt_before_epoch, self.debt);
         if self.debt > overdraft.max(before) {
-            self.ceiling = Some(pace.halved());
+            if self.ceiling.replace(pace.halved()).is_none() {
+                self.usual_at_ceiling = self.usual.unwrap_or_default();
+            }
         } else if self.writes_at_ceiling < LIFT_AFTER.0 && now < self.last_step + LIFT_AFTER.1 {
             return;
         } else if self.debt > 0 {

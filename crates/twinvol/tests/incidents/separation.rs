@@ -71,6 +71,19 @@ fn a_lossy_link_costs_time_but_no_write() {
 }
 
 #[test]
+fn a_node_goes_on_alone_beside_a_narrow_link_and_says_why() {
+    let pair = depot().cuttable().start();
+    let mut record = Record::default();
+    let load = Load::start(&pair.a, &record, 0..2000);
+    pair.link().narrow(100);
+    wait_for_problem(&pair.a, "so slow that it held up this node's clients");
+    load.assert_advancing();
+    pair.link().heal();
+    load.finish(&mut record);
+    pair.assert_level(&record);
+}
+
+#[test]
 fn a_node_that_thaws_or_restarts_catches_up_before_it_answers() {
     let pair = depot().start();
     let mut record = Record::written(&pair.a, 0..500);

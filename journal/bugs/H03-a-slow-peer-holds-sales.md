@@ -1,0 +1,35 @@
+# H3: A bad link or a slow peer holds a write for as long as it lasts
+
+Status: fixed
+Found by: the review of fd06d48.
+
+## How it showed
+
+A link that carried 2 kB/s held one write for 54 s, until the fault ended. One of 100 kB/s gave 24 writes a second, with health OK.
+
+## Cause
+
+The link timeout measures silence, and any byte resets it. Nothing looked at how long clients waited.
+
+## Fix
+
+`node/patience.rs` keeps an account for writes and one for reads. The node gives up on its peer when nothing has been answered for 6.4 s (3.5 s for the only holder of an exclusive volume), or when the waits exceed by that much what a fair pair would have needed for the work done.
+The account outlives a link, so flaps and meetings count too. From the second time in a row the node takes no link for 10, 20 and then 30 s, and health says `PEER_SLOW`. `docs/guarantees.md` has the rule in full.
+
+## Tests
+
+The simulator's `patience.rs` has a link that trickles, a narrow one, a peer that limps, a node that is behind and one without a disk. It also has what must not split a pair: 93 MiB at once on 100 Mbit/s, and two slow disks.
+`a_node_goes_on_alone_beside_a_narrow_link_and_says_why` has real processes.
+
+## Cost
+
+- A pair that would have limped on with both disks now writes to one, for up to 30 s after the fault has ended. If both nodes have writers, that is a divergence.
+- A node that cannot serve alone now fails requests that its peer leaves unanswered for 6.4 s.
+- Each new try holds the clients up for the limit again, so sales run at about 80 to 90% of the node's own speed.
+- The peer learns that it was left only when the bytes that were already under way have arrived. Until then it may say `connected`.
+- An empty node still waits without a bound, since it must catch up before it answers.
+
+## Attempts that failed
+
+- One short limit for everybody made a peer with a hung disk diverge: the writer left before that peer had noticed its hang.
+- A limit on each write's age split a healthy pair that had 31 MiB queued. It also left a narrow link as slow as before.

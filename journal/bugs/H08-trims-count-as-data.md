@@ -1,0 +1,24 @@
+# H8: A trim in a cut counts as data, so the peer never catches up
+
+Status: fixed
+Found by: the review of fd06d48.
+
+## How it showed
+
+After `fstrim` during a cut, the other node had one block to fetch and 140 MiB free, yet said `DISK_FULL` and stayed behind.
+
+## Cause
+
+A fetch asked for room for every missing block, trimmed or not.
+
+## Fix
+
+The leader counts the blocks with data among its marks as it sends them, and a diverged follower leaves out its own trims. Both do so a slice at a time. [N2](N02-a-copy-of-trims-fills-the-disk.md) is the same for copies.
+
+## Tests
+
+`short_trims_in_a_cut_need_no_room` and `a_diverged_nodes_own_trims_need_no_room` in the simulator.
+
+## Cost
+
+Each run of marks costs a look at the map. A follower that has trimmed real data counts too few, and then finds the disk full during the fetch, with its reserve untouched. A trim of a single block still counts as data.
