@@ -9,7 +9,9 @@ use twinvol_store::BLOCK_BYTES;
 use twinvol_store::disk::File;
 use twox_hash::XxHash3_64;
 
-const MAGIC: &[u8] = b"twnV";
+/// That of a superblock, and that of a frame which ends in a parity block.
+const MAGICS: [&[u8]; 2] = [b"twnV", b"TWNp"];
+const ANY: &[&[u8]] = &[b""];
 const HEAD_BYTES: usize = 16;
 const MAX_DAMAGE: usize = 6;
 const MAX_ACTIONS: usize = 12;
@@ -47,13 +49,13 @@ enum Damage {
 
 type Place = (File, u64);
 
-fn places(disk: &MemoryDisk, prefix: &[u8]) -> Vec<Place> {
-    let blocks = disk.blocks.iter().filter(|(_, block)| block.starts_with(prefix));
+fn places(disk: &MemoryDisk, prefixes: &[&[u8]]) -> Vec<Place> {
+    let blocks = disk.blocks.iter().filter(|(_, it)| prefixes.iter().any(|p| it.starts_with(p)));
     blocks.map(|(&place, _)| place).collect()
 }
 
-fn pick(disk: &MemoryDisk, prefix: &[u8], index: u8) -> Option<Place> {
-    let places = places(disk, prefix);
+fn pick(disk: &MemoryDisk, prefixes: &[&[u8]], index: u8) -> Option<Place> {
+    let places = places(disk, prefixes);
     Some(places[usize::from(index).checked_rem(places.len())?])
 }
 
@@ -64,7 +66,8 @@ fn parse(disk: &MemoryDisk, place: Place) -> Option<(u64, &[u8])> {
     Some((u64::from_le_bytes(*block[8..].first_chunk()?), block[HEAD_BYTES..].get(..length)?))
 }
 
-/// Edits a frame under its old seed, and then mends the frames that name its hash.
+/// Edits a frame under its old seed, and then mends the frames that name its hash. Recovery believes
+/// a frame whose hash holds, whatever its parity says.
 fn forge(disk: &mut MemoryDisk, place: Place, edit: &dyn Fn(&mut Vec<u8>)) -> Option<()> {
     let (old_hash, payload) = parse(disk, place)?;
     let (seed, mut payload) = (old_hash ^ XxHash3_64::oneshot(payload), payload.to_vec());
@@ -72,12 +75,12 @@ fn forge(disk: &mut MemoryDisk, place: Place, edit: &dyn Fn(&mut Vec<u8>)) -> Op
     payload.truncate(BLOCK_BYTES - HEAD_BYTES);
     let hash = XxHash3_64::oneshot(&payload) ^ seed;
     let length = (payload.len() as u32).to_le_bytes();
-    let mut block = [MAGIC, &length, &hash.to_le_bytes(), &payload].concat();
+    let mut block = [&disk.blocks[&place][..4], &length, &hash.to_le_bytes(), &payload].concat();
     block.resize(BLOCK_BYTES, 0);
     disk.blocks.insert(place, block.into());
 
     let [old, new] = [old_hash, hash].map(|hash| postcard::to_stdvec(&hash).unwrap());
-    for other in places(disk, MAGIC).into_iter().filter(|_| old != new && old.len() > 4) {
+    for other in places(disk, &MAGICS).into_iter().filter(|_| old != new && old.len() > 4) {
         let heads = parse(disk, other).filter(|_| other.0 == File::Blocks);
         let at =
             heads.and_then(|(_, bytes)| bytes.windows(old.len()).take(48).position(|w| w == old));
@@ -96,7 +99,7 @@ fn inflict(disk: &mut MemoryDisk, side: usize, damage: Damage) -> Option<()> {
             disk.memo = Some(memo.into());
         }
         Damage::Forge { frame, edit } => {
-            let place = pick(disk, MAGIC, frame)?;
+            let place = pick(disk, &MAGICS, frame)?;
             forge(disk, place, &|bytes| edit.apply(bytes));
         }
         Damage::ForgeSuperblocks(edit) => {
@@ -105,18 +108,18 @@ fn inflict(disk: &mut MemoryDisk, side: usize, damage: Damage) -> Option<()> {
             }
         }
         Damage::Flip { block, at, bits } => {
-            let place = pick(disk, &[], block)?;
+            let place = pick(disk, ANY, block)?;
             let mut block = disk.blocks[&place].to_vec();
             block[usize::from(at) % BLOCK_BYTES] ^= bits;
             disk.blocks.insert(place, block.into());
         }
-        Damage::Erase { block } => drop(disk.blocks.remove(&pick(disk, &[], block)?)),
+        Damage::Erase { block } => drop(disk.blocks.remove(&pick(disk, ANY, block)?)),
         Damage::Misplace { from, to } => {
-            let block = disk.blocks[&pick(disk, &[], from)?].clone();
-            disk.blocks.insert(pick(disk, &[], to)?, block);
+            let block = disk.blocks[&pick(disk, ANY, from)?].clone();
+            disk.blocks.insert(pick(disk, ANY, to)?, block);
         }
         Damage::Truncate { block } => {
-            let (file, offset) = pick(disk, &[], block)?;
+            let (file, offset) = pick(disk, ANY, block)?;
             disk.cut(file, offset);
         }
     }
@@ -127,6 +130,7 @@ libfuzzer_sys::fuzz_target!(|input: (Scene, bool, Damage, Vec<Damage>, Vec<Actio
     let (scene, second, damage, more, actions) = input;
     let mut disks = scene.disks();
     let disk = &mut disks[usize::from(second)];
+    assert!(MAGICS.iter().all(|&it| !places(disk, &[it]).is_empty()), "the format has changed");
     [damage]
         .into_iter()
         .chain(more)

@@ -44,7 +44,8 @@ pub enum Op {
     Write { file: File, offset: u64, parts: Vec<Bytes> },
     /// `fdatasync`.
     Sync { file: File },
-    /// `fallocate`: the file covers this range afterwards, and what it held is unchanged.
+    /// `fallocate`: the file covers this range afterwards, and what it held is unchanged. A range of
+    /// `blocks` holds nothing yet. A driver that cannot reserve need only extend that file.
     Reserve { file: File, offset: u64, bytes: u64 },
 }
 

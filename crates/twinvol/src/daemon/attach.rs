@@ -1,9 +1,10 @@
 //! The slow half of `twinvol attach`, which runs on the caller's thread: opening whatever is now in
 //! the data directory. The event loop then swaps it in.
 
-use std::sync::Mutex;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use twinvol_mirror::{Asker, Config, Identity, Opened};
 
 use super::gauge::Gauge;
@@ -17,12 +18,16 @@ pub(super) const NOT_NEEDED: &str = "this node's disk is still in service, so th
 
 /// What it takes to open a store for this node.
 pub(super) struct Opener {
-    /// Held throughout an attach, so that there is one at a time.
-    pub(super) lock: Mutex<Lock>,
+    pub(super) lock: Lock,
+    pub(super) attempts: Mutex<Attempts>,
     pub(super) identity: Identity,
     pub(super) config: Config,
     pub(super) reserve: Reserve,
 }
+
+/// The directory of each attach that is under way, by device and inode, and the latest last. One that
+/// is stuck on a hung disk must not keep another disk out.
+pub(super) type Attempts = Vec<Arc<Option<(u64, u64)>>>;
 
 pub(super) struct NewDisk {
     pub(super) store: Opened,
@@ -36,32 +41,42 @@ pub(super) struct NewDisk {
 impl Handle {
     /// Returns whether the directory was empty, so that the node is now filled from its peer.
     pub fn attach(&self, asker: &Asker) -> Result<bool> {
-        let (directory, Opener { lock, identity, config, reserve }) =
+        let (directory, Opener { lock, attempts, identity, config, reserve }) =
             (&self.directory, &*self.opener);
         let data = directory.data();
         log!("{asker} asks to attach {}", data.display());
-        let lock = lock.try_lock().map_err(|_| {
-            anyhow!(
+        let attempts = || attempts.lock().expect("nothing panics with it");
+        let attempt = Arc::new(data.metadata().ok().map(|found| (found.dev(), found.ino())));
+        {
+            let mut attempts = attempts();
+            attempts.retain(|it| Arc::strong_count(it) > 1);
+            ensure!(
+                !attempts.contains(&attempt),
                 "an earlier attach is still opening {}; wait, or check that disk",
                 data.display()
-            )
-        })?;
+            );
+            attempts.push(attempt.clone());
+        }
         ensure!(self.call(Call::MayAttach).wait()?, NOT_NEEDED);
 
         directory.check_mount()?;
         let empty = !directory.has_store()?;
         if empty {
-            directory.create_store(&lock, identity)?;
+            directory.create_store(lock, identity)?;
         }
         // The files' locks keep this from the old disk while that still has writes under way.
-        let mut files = directory.open_store(&lock, true)?;
+        let mut files = directory.open_store(lock, true)?;
         let config = Config { home: files.home(), ..config.clone() };
         let store = Opened::open(&mut files, &config)
             .with_context(|| format!("cannot open the store in {}", data.display()))?;
         let gauge = Gauge::start(data, *reserve, self.waker.clone())?;
         let memo_shares_disk = directory.memo_shares_disk();
+        let is_latest = attempts().last().is_some_and(|it| Arc::ptr_eq(it, &attempt));
+        ensure!(is_latest, "a later attach has taken this one's place; see `twinvol status`");
+        let meter = gauge.meter.clone();
         let disk = Box::new(NewDisk { store, files, gauge, home: config.home, memo_shares_disk });
         self.call(|answer| Call::Attach(disk, answer)).wait()??;
+        *self.meter.lock().expect("nothing panics with it") = meter;
         directory.note_mount();
         Ok(empty)
     }

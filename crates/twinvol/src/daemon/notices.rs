@@ -43,6 +43,10 @@ pub(super) fn describe(notice: &Notice) -> String {
         Notice::Recovered { commits, torn_commits } => format!(
             "opened the store: replayed {commits} commit(s), dropped {torn_commits} unfinished"
         ),
+        Notice::MetadataDamaged { blocks, mended } => format!(
+            "WARNING: {blocks} block(s) of the store's metadata were damaged, and {mended} have been \
+             rewritten; nothing was lost, but check the disk"
+        ),
         Notice::LinkLost { cause, was_mirroring: true, writes_in_flight } => {
             format!("separated, with {writes_in_flight} write(s) in flight: {}", loss(*cause))
         }

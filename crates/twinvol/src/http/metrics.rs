@@ -90,7 +90,7 @@ fn counters(report: &Report) -> impl IntoIterator<Item = Figure> {
         ("copy_sent_bytes", counters.copy_bytes_sent_total, "Sent to replicate divergence copies"),
         ("separations", counters.separations_total, "Times that the pair was separated"),
         ("damaged_blocks", counters.damaged_blocks_total, "Blocks that failed their checksum"),
-        ("repaired_blocks", counters.repaired_blocks_total, "Damaged blocks replaced from the other node"),
+        ("repaired_blocks", counters.repaired_blocks_total, "Damaged blocks replaced from the other node, or from parity"),
         ("disk_syncs", counters.disk_syncs_total, "Syncs of the disk"),
         ("disk_written_bytes", counters.disk_written_bytes_total, "Written to the disk, metadata included"),
         ("checkpoints", counters.checkpoints_total, "Checkpoints of the block map"),

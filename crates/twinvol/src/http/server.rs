@@ -1,13 +1,20 @@
 //! Just enough HTTP for a few read-only paths, which need no web framework.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{IpAddr, Shutdown};
+use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::Duration;
 
 use socket2::Socket;
 
-use crate::system::net::{self, Impatient};
+use crate::system::net::{Impatient, first_to_leave};
 
-const MAX_CONNECTIONS: usize = 16;
+/// Anyone can connect, so one more displaces a caller from the busiest address.
+const MAX_CONNECTIONS: usize = 64;
+/// A caller who has been displaced keeps its thread for as long as that waits for the node.
+const MAX_THREADS: usize = 2 * MAX_CONNECTIONS;
+const RETRY: Duration = Duration::from_millis(10);
 const MAX_REQUEST_BYTES: u64 = 16 << 10;
 const TIME_LIMIT: Duration = Duration::from_secs(3);
 
@@ -40,9 +47,32 @@ pub(crate) fn start(
     listener: Socket,
     route: impl Fn(&str) -> anyhow::Result<Reply> + Send + Sync + 'static,
 ) -> io::Result<()> {
-    net::serve_on_threads("http", listener, MAX_CONNECTIONS, move |socket| {
-        let _the_caller_may_try_again = respond(&socket, &route);
-    })
+    let (route, thread) = (Arc::new(route), || thread::Builder::new().name("http".into()));
+    let accept = move || {
+        // Oldest first. Each is open for as long as its thread runs.
+        let mut callers: Vec<(IpAddr, Weak<Socket>)> = Vec::new();
+        loop {
+            let has_thread = Arc::strong_count(&route) <= MAX_THREADS;
+            let Some(Ok((socket, from))) = has_thread.then(|| listener.accept()) else {
+                thread::sleep(RETRY);
+                continue;
+            };
+            let (socket, route) = (Arc::new(socket), route.clone());
+            let from = from.as_socket().expect("it is a TCP socket").ip().to_canonical();
+            callers.retain(|(_, socket)| socket.strong_count() > 0);
+            callers.push((from, Arc::downgrade(&socket)));
+            if callers.len() > MAX_CONNECTIONS {
+                let addresses = Vec::from_iter(callers.iter().map(|&(from, _)| from));
+                if let Some(displaced) = callers.remove(first_to_leave(&addresses)).1.upgrade() {
+                    let _it_may_have_gone = displaced.shutdown(Shutdown::Both);
+                }
+            }
+            let _closed_if_refused = thread().spawn(move || {
+                let _the_caller_may_try_again = respond(&socket, &*route);
+            });
+        }
+    };
+    thread().spawn(accept).map(drop)
 }
 
 fn respond(socket: &Socket, route: impl Fn(&str) -> anyhow::Result<Reply>) -> io::Result<()> {

@@ -89,6 +89,7 @@ checks! {
     CLIENT_FENCED: Warn,
     DAMAGE_SEEN: Warn,
     SPACE_LOW: Warn,
+    NOT_LISTENING: Warn,
     MEMO_LATE: Warn,
     AUDIT_LOG_BEHIND: Warn,
     AUDIT_LOG_BROKEN: Warn,

@@ -12,7 +12,7 @@ use super::{PROTOCOL, Roster};
 use crate::daemon::link::tls::{self, Mismatch};
 use crate::directory::keys::PublicKey;
 use crate::log::Throttle;
-use crate::system::net::unless_blocked;
+use crate::system::net::{first_to_leave, unless_blocked};
 
 /// TLS buffers at most 64 KiB of an unfinished handshake, so strangers can take up 4 MiB.
 const MAX_GUESTS: usize = 64;
@@ -147,23 +147,5 @@ impl Lobby {
         {
             log!("the admin API refused {from}: {key} is not in `twinvol operator list`");
         }
-    }
-}
-
-/// The oldest guest from the address that has the most, so that a flood displaces only itself.
-fn first_to_leave(oldest_first: &[IpAddr]) -> usize {
-    let company = |at: &usize| oldest_first.iter().filter(|&&a| a == oldest_first[*at]).count();
-    (0..oldest_first.len()).rev().max_by_key(company).expect("the lobby is full")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_flood_displaces_its_own_oldest_and_not_the_operator_who_came_first() {
-        let addresses = |last_bytes: [u8; 4]| last_bytes.map(|last| IpAddr::from([10, 0, 0, last]));
-        assert_eq!(first_to_leave(&addresses([1, 9, 2, 9])), 1);
-        assert_eq!(first_to_leave(&addresses([1, 2, 3, 4])), 0);
     }
 }

@@ -34,8 +34,8 @@ impl End {
         let waker = Arc::new(Waker::new(poll.registry(), token::WAKER).unwrap());
         let credentials = Credentials::new(key, &[trusted.public()]).unwrap();
         let (peer, timeout) = (peer.to_string().parse().unwrap(), Duration::from_millis(700));
-        let link =
-            Link::new(listener, &peer, credentials, timeout, poll.registry(), waker).unwrap();
+        let mut link = Link::new(&peer, credentials, timeout, waker).unwrap();
+        link.listen(listener, poll.registry()).unwrap();
         End { poll, link, now: Duration::ZERO, up: None, links_made: 0, messages: Vec::new() }
     }
 

@@ -7,7 +7,7 @@ use std::ffi::{CString, OsStr};
 use std::fs::{self, Metadata, OpenOptions, Permissions};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
-use std::path::{Path, absolute};
+use std::path::{Path, PathBuf, absolute};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
@@ -44,13 +44,18 @@ pub(crate) fn hand_over_data(directory: &Path, data: &Path) -> Result<()> {
     }
 }
 
-/// If root runs this, it goes on as the owner of `directory`.
+/// If root runs this, it goes on as the owner of `directory`. It stays root only if no other user
+/// has had a say in what that name leads to.
 pub(crate) fn take(directory: &Path) -> Result<()> {
-    match directory.metadata() {
-        Ok(found) if geteuid().is_root() && found.uid() != 0 => switch_to(&found),
-        // Whoever opens the directory next has the better message.
-        _ => Ok(()),
+    if !geteuid().is_root() {
+        return Ok(());
     }
+    // Without a trailing slash, which would have the link followed.
+    let directory = PathBuf::from_iter(absolute(directory)?.components());
+    // The name itself, or else the directory in which it may yet be made.
+    let name = directory.ancestors().find_map(|it| it.symlink_metadata().ok());
+    let owner = [directory.metadata().ok(), name].into_iter().flatten().find(|it| it.uid() != 0);
+    owner.map_or(Ok(()), |owner| switch_to(&owner))
 }
 
 /// A new file system, mounted for the node, belongs to root and holds nothing, unless it is the

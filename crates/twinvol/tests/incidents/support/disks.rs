@@ -160,11 +160,22 @@ pub(crate) struct FaultyDisk {
 
 impl FaultyDisk {
     pub(crate) fn new() -> FaultyDisk {
+        FaultyDisk::formatted_by(Mount::format)
+    }
+
+    /// With these options of `mkfs.ext4`.
+    pub(crate) fn formatted_with(options: &[&str]) -> FaultyDisk {
+        FaultyDisk::formatted_by(|image| {
+            tool("mkfs.ext4", &[&["-q"], options, &[text(image), "256M"]].concat());
+        })
+    }
+
+    fn formatted_by(format: impl FnOnce(&Path)) -> FaultyDisk {
         let control = TempDir::with_prefix("twinvol-fault-").unwrap();
         let trigger = format!("error-pwrite-file={}/fail", text(control.path()));
         let server = ["--command", "nbdkit", "-s", "--log=null", "--filter=error", "memory", "1G"];
         let device = FuseFile::new(&[&server[..], &["error-pwrite-rate=100%", &trigger]].concat());
-        Mount::format(&device.path());
+        format(&device.path());
         FaultyDisk { mount: Mount::new(&device.path()), device, control }
     }
 
@@ -181,9 +192,20 @@ impl FaultyDisk {
         self.device.drop_cache();
     }
 
+    /// The same for the file system's own blocks.
+    pub(crate) fn forget_metadata(&self) {
+        let device = tool("findmnt", &["-n", "-o", "SOURCE", text(self.mount.mount_point.path())]);
+        tool("blockdev", &["--flushbufs", device.trim()]);
+        self.drop_cache();
+    }
+
     /// Ends the failure and mounts afresh, in the same place, as after a reboot.
     pub(crate) fn repair(&self) {
         fs::remove_file(self.control.path().join("fail")).unwrap();
+        self.remount();
+    }
+
+    pub(crate) fn remount(&self) {
         let (mount_point, device) = (self.join(""), self.device.path());
         assert!(self.mount.unmount(), "the failed disk is still in use");
         tool("mount", &["-t", "ext4", "-o", "loop", text(&device), text(&mount_point)]);

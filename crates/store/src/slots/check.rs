@@ -1,0 +1,56 @@
+//! A copy of `blocks` that stopped half way may have its full length, and a history that claims every
+//! write. Only reading the slots shows what it lacks, and the scrub would take weeks.
+
+use std::collections::BTreeSet;
+
+use super::Slots;
+use super::read::read_now;
+use crate::disk::{Disk, File, Op};
+use crate::{BLOCK_BYTES, Block, Contents, OpenError};
+
+/// Read at every start, since a copy of a whole device does not show as one.
+const SAMPLES: u32 = 64;
+/// 16 MiB. So much is mended from the peer a block at a time, like any damage. More calls for a refill.
+const MAX_MISSING_BLOCKS: usize = 4096;
+/// The map is walked once for each 64 GiB of slots, so that they can be read in order, with 192 MiB.
+const WINDOW_SLOTS: u32 = 1 << 24;
+const READ_BLOCKS: usize = 1024;
+
+/// Reads every slot if the files are copies, or if a sample shows a gap.
+pub(crate) fn missing_data(
+    disk: &mut dyn Disk,
+    contents: &Contents,
+    slots: &Slots,
+    is_copied: bool,
+) -> Result<Vec<Block>, OpenError> {
+    let lost = BTreeSet::from_iter(contents.lost_entries().map(|entry| entry.slot));
+    // A block of zeros is never given a slot.
+    let mut shows_a_gap = || {
+        slots.sample(SAMPLES).filter(|slot| !lost.contains(slot)).any(|slot| {
+            let read = Op::Read { file: File::Blocks, offset: slot.offset(), bytes: BLOCK_BYTES };
+            disk.run(read).is_ok_and(|data| data.iter().all(|&byte| byte == 0))
+        })
+    };
+    let mut missing = Vec::new();
+    if !is_copied && !shows_a_gap() {
+        return Ok(missing);
+    }
+    for first in (0..slots.cold.start).step_by(WINDOW_SLOTS as usize) {
+        let (window, mut entries) = (first..first.saturating_add(WINDOW_SLOTS), Vec::new());
+        contents.visit_entries(|block, entry| {
+            if window.contains(&entry.slot.index()) && !lost.contains(&entry.slot) {
+                entries.push((block, entry));
+            }
+        });
+        entries.sort_unstable_by_key(|(_, entry)| entry.slot);
+        entries.dedup();
+        for some in entries.chunks(READ_BLOCKS) {
+            let (blocks, _) = read_now(disk, some.to_vec());
+            missing.extend(blocks.into_iter().filter(|block| block.data.is_none()));
+            if missing.len() > MAX_MISSING_BLOCKS {
+                return Err(OpenError::CutShort);
+            }
+        }
+    }
+    Ok(missing)
+}

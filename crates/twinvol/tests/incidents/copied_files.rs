@@ -1,0 +1,74 @@
+//! A copy or a restore of `data/` stops part of the way through `blocks`. Its history is current all
+//! the same, so nothing but the data shows that it is no mirror.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use twinvol_rig::{PATIENCE, Pair};
+
+use crate::support::*;
+
+/// A level pair with `b` stopped, and the path of its `blocks`.
+fn stopped_with(blocks: u64) -> (Pair, Record, PathBuf) {
+    let pair = depot().config("scrub_per_second = '0'").start();
+    let record = Record::written(&pair.a, 0..blocks);
+    pair.b.stop();
+    let path = data_dir(&pair.b).join("blocks");
+    (pair, record, path)
+}
+
+fn copy_into_place(pair: &Pair) {
+    let original = pair.scratch().join("original");
+    fs::rename(data_dir(&pair.b), &original).unwrap();
+    copy_dir(&original, &data_dir(&pair.b));
+}
+
+/// As soon as `b` calls itself a whole mirror, it has to be one.
+#[track_caller]
+fn assert_whole_once_it_says_so(pair: &Pair, record: &Record) {
+    pair.b.wait_until("it is whole", PATIENCE, |status| {
+        status["state"] == "connected" && status["health"] != "err" && status["lost_blocks"] == 0
+    });
+    pair.a.kill();
+    record.assert_on(&pair.b);
+}
+
+#[test]
+fn a_file_that_lacks_much_of_its_data_is_refused_whatever_its_length() {
+    for (keeps_its_length, is_copy) in [(false, true), (true, true), (true, false)] {
+        let (pair, record, path) = stopped_with(8192);
+        if is_copy {
+            copy_into_place(&pair);
+        }
+        let file = File::options().write(true).open(&path).unwrap();
+        let length = file.metadata().unwrap().len();
+        file.set_len(16 * MIB).unwrap();
+        file.set_len(if keeps_its_length { length } else { 16 * MIB }).unwrap();
+        let before = fs::read(&path).unwrap();
+        pair.b.try_start().expect_err("it passed for a mirror");
+        assert_mentions(&pair.b.log_tail(1), "did not finish");
+        assert!(fs::read(&path).unwrap() == before, "the file was changed");
+
+        fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+        pair.b.start();
+        assert_whole_once_it_says_so(&pair, &record);
+    }
+}
+
+#[test]
+fn a_copy_that_lacks_a_few_blocks_gets_them_from_the_peer_unasked() {
+    let (pair, record, path) = stopped_with(2000);
+    copy_into_place(&pair);
+    let file = File::options().write(true).open(&path).unwrap();
+    for block in [3, 700, 701, 1500] {
+        let content = record.content(block);
+        // Not zeros, but whatever the disk had there before.
+        pages(&path, |page| page == content)
+            .into_iter()
+            .for_each(|offset| file.write_all_at(&[0xdd; 4096], offset).unwrap());
+    }
+    pair.b.start();
+    assert_whole_once_it_says_so(&pair, &record);
+    assert_eq!(pair.b.count("repaired_blocks_total"), 4);
+}

@@ -1,0 +1,154 @@
+//! A data disk hangs in a way that could take the daemon's own threads with it.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use mio::{Poll, Token, Waker};
+use tempfile::TempDir;
+use twinvol::disk::{DiskEngine, Files, engine};
+use twinvol_rig::{PATIENCE, Pair, Process, Side, run, tied_command, wait_until};
+use twinvol_store::disk::{Disk, File, Op, OpId};
+
+use crate::failed_disk::{put_data_in, with_data_in};
+use crate::support::*;
+
+/// The scrub would find the hang by itself.
+const IDLE: &str = "scrub_per_second = '0'\ndisk_timeout = '2s'";
+
+/// A file system that can hang altogether, `statfs` too, as NFS does. Like an older NFS it also
+/// has no `fallocate`.
+struct Remote {
+    bindfs: Process,
+    place: TempDir,
+}
+
+impl Remote {
+    fn new() -> Remote {
+        let place = TempDir::with_prefix("twinvol-remote-").unwrap();
+        let [files, mount] = ["files", "mount"].map(|name| place.path().join(name));
+        fs::create_dir_all(files.join("data")).unwrap();
+        fs::create_dir(&mount).unwrap();
+        let mut bindfs = tied_command("bindfs");
+        bindfs.arg("-f").arg(files).arg(&mount);
+        let remote = Remote { bindfs: Process::spawn(bindfs), place };
+        wait_until("it is mounted", || mount.join("data").exists());
+        remote
+    }
+}
+
+impl Drop for Remote {
+    fn drop(&mut self) {
+        self.bindfs.resume();
+        run(tied_command("umount").arg("--lazy").arg(self.place.path().join("mount")));
+        self.bindfs.kill();
+    }
+}
+
+/// It touches nothing on the old disk.
+fn fit_a_new_disk(pair: &Pair) {
+    let place = pair.scratch().join("new-disk");
+    fs::create_dir(&place).unwrap();
+    fs::remove_file(data_dir(&pair.a)).unwrap();
+    symlink(place, data_dir(&pair.a)).unwrap();
+}
+
+#[test]
+fn an_idle_node_whose_file_system_hangs_says_so_and_takes_a_new_disk() {
+    let pair = depot().config(IDLE).init();
+    // It goes first, or a daemon that waits for it could not be killed.
+    let mut remote = Remote::new();
+    put_data_in(&pair.a, &remote.place.path().join("mount/data"));
+    pair.start();
+    let record = Record::written(&pair.a, 0..100);
+    wait_for_rest(&pair.a);
+    assert!(remote.bindfs.pause());
+
+    // More checks than the control socket has threads.
+    for _ in 0..100 {
+        let health = pair.a.run("health", &[]).stdout;
+        assert!(!health.contains("DAEMON_DOWN"), "{health}");
+    }
+    assert_eq!(pair.a.wait_for("failed")["findings"][0]["id"], "DISK_HUNG");
+    fit_a_new_disk(&pair);
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+    assert!(pair.a.status()["space"].is_object());
+}
+
+#[test]
+fn attach_finds_out_that_the_disk_of_an_idle_node_hangs() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
+    let record = Record::written(&pair.a, 0..100);
+    assert_mentions(&pair.a.run("attach", &[]).refused(), "still in service");
+    wait_for_rest(&pair.a);
+    let _hang = disk.hang();
+    fit_a_new_disk(&pair);
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+}
+
+#[test]
+fn an_attach_that_is_stuck_on_the_hung_disk_does_not_keep_a_new_one_out() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
+    let mut record = Record::written(&pair.a, 0..100);
+    let hang = disk.hang();
+    record.write(&pair.b, 0..10);
+    pair.a.wait_for("failed");
+    let mut stuck = Process::spawn(pair.a.twinvol("attach"));
+    let has_it_open =
+        |file: fs::DirEntry| fs::read_link(file.path()).is_ok_and(|it| it.ends_with("blocks"));
+    wait_until("it has opened the hung disk's files too", || {
+        let files = fs::read_dir(format!("/proc/{}/fd", pair.a.pid().unwrap())).unwrap();
+        files.flatten().map(has_it_open).filter(|&it| it).count() > 2
+    });
+
+    fit_a_new_disk(&pair);
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+    drop(hang);
+    assert!(!stuck.wait(PATIENCE).unwrap().success());
+    record.write(&pair.a, 5..15);
+    pair.assert_level(&record);
+}
+
+/// Ext4 reads a file's extents on the thread that starts an operation, and sleeps until it has them.
+/// This has no daemon, whose start would bring all those of so small a file into memory.
+#[test]
+fn the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory() {
+    const BYTES: u64 = 192 * MIB;
+    wait_for_turn();
+    // Small groups give this file as many extents as hundreds of GiB would have.
+    let small_groups = ["-b", "1024", "-g", "256", "-N", "4096", "-O", "^flex_bg,^resize_inode"];
+    let mut disk = FaultyDisk::formatted_with(&small_groups);
+    let (file, directory) = (File::Blocks, disk.join(""));
+    Files::create(&directory).unwrap().run(Op::Reserve { file, offset: 0, bytes: BYTES }).unwrap();
+    disk.remount();
+    let (files, poll) = (Files::open(&directory, true).unwrap(), Poll::new().unwrap());
+    let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
+    let mut engine = engine(DiskEngine::IoUring, files, poll.registry(), Token(1), waker).unwrap();
+    disk.forget_metadata();
+
+    let (submitted, has_submitted) = mpsc::channel();
+    thread::scope(|scope| {
+        let _hang = disk.hang();
+        scope.spawn(move || {
+            for at in 0..16 {
+                engine.queue(OpId(at), Op::Read { file, offset: at * BYTES / 16, bytes: 4096 });
+            }
+            engine.submit();
+            submitted.send(()).unwrap();
+            let mut left = 16;
+            wait_until("the reads have ended", || {
+                engine.reap(&mut |_, _| left -= 1);
+                left == 0
+            });
+        });
+        has_submitted.recv_timeout(PATIENCE / 2).expect("the event loop would sleep in the kernel");
+    });
+}
