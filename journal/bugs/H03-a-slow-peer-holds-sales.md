@@ -20,6 +20,7 @@ The account outlives a link, so flaps and meetings count too. From the second ti
 
 The simulator's `patience.rs` has a link that trickles, a narrow one, a peer that limps, a node that is behind and one without a disk. It also has what must not split a pair: 93 MiB at once on 100 Mbit/s, and two slow disks.
 `a_node_goes_on_alone_beside_a_narrow_link_and_says_why` has real processes.
+The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s the longest wait is now 3.6 s, and 3,700 of 5,000 writes a second are made.
 
 ## Cost
 
@@ -33,3 +34,7 @@ The simulator's `patience.rs` has a link that trickles, a narrow one, a peer tha
 
 - One short limit for everybody made a peer with a hung disk diverge: the writer left before that peer had noticed its hang.
 - A limit on each write's age split a healthy pair that had 31 MiB queued. It also left a narrow link as slow as before.
+
+## Changed tests
+
+In the simulator, a reset on a link that takes more than 10 ms for a block now loses all that was under way, as the sender's buffers would. No random schedule has so slow a link.

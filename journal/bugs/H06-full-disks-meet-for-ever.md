@@ -20,6 +20,7 @@ The wanted room is kept if a diverged peer closes the link and comes back full. 
 
 In the simulator: `a_diverged_pair_comes_to_rest_if_neither_disk_has_room_for_a_replica`, `a_holder_that_keeps_the_old_volume_on_a_full_disk_gets_an_answer` and `a_node_that_lacked_room_for_a_replica_tries_again_when_its_peer_restarts`.
 The new schedules of `--lasting` leave the disks full, broken or hung, and demand rest and an answer to every request. Their seed 690 showed the third cause.
+The first two tests fail on fd06d48, and the original case now comes to rest.
 
 ## Cost
 

@@ -18,6 +18,7 @@ With 2,000 writes in doubt and some 350 flaps while diverged, each meeting held 
 ## Tests
 
 `a_meeting_does_not_take_longer_with_each_flap_for_each_write_in_doubt` compares the processor time of a meeting after 200 flaps, with one write in doubt and with 1,000.
+It fails on fd06d48. In the original case the nodes still meet after 1,000 flaps, and the slowest write takes 0.03 s.
 
 ## Cost
 

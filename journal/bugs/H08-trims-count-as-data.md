@@ -1,7 +1,7 @@
 # H8: A trim in a cut counts as data, so the peer never catches up
 
 Status: fixed
-Found by: the review of fd06d48.
+Found by: the review of fd06d48, and for trims in flight an independent tester of the core.
 
 ## How it showed
 
@@ -13,11 +13,12 @@ A fetch asked for room for every missing block, trimmed or not.
 
 ## Fix
 
-The leader counts the blocks with data among its marks as it sends them, and a diverged follower leaves out its own trims. Both do so a slice at a time. [N2](N02-a-copy-of-trims-fills-the-disk.md) is the same for copies.
+The leader counts the blocks with data among its marks as it sends them, and among its writes in flight, and a diverged follower leaves out its own trims. Both do so a slice at a time. [N2](N02-a-copy-of-trims-fills-the-disk.md) is the same for copies.
 
 ## Tests
 
-`short_trims_in_a_cut_need_no_room` and `a_diverged_nodes_own_trims_need_no_room` in the simulator.
+`short_trims_in_a_cut_need_no_room`, `nor_does_a_trim_that_a_cut_interrupted` and `a_diverged_nodes_own_trims_need_no_room` in the simulator.
+All three fail on fd06d48, and the original case now becomes level.
 
 ## Cost
 

@@ -18,6 +18,7 @@ A slice ends where a slice of any of the copy's three sets ends.
 ## Tests
 
 `a_new_disk_takes_a_copy_with_very_many_marks_where_it_does_not_differ` in the simulator.
+It fails without the fix, and the original case now fills the new disk.
 
 ## Cost
 

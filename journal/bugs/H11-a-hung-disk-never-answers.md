@@ -18,6 +18,7 @@ A hung disk is treated like a failed one: the node serves through its peer if it
 ## Tests
 
 `a_node_whose_disk_hangs_while_it_is_separated_or_diverged_gives_errors` and `a_shorter_stall_costs_no_error` in the simulator, and `a_disk_that_hangs_with_no_peer_in_reach_gives_errors_until_it_moves_again` with real processes.
+The first fails on fd06d48. The original case now gets EIO after 5 s.
 
 ## Cost
 

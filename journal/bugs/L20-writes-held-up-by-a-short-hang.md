@@ -18,6 +18,7 @@ A disk that has stalled for half the link timeout makes the writes before it lat
 ## Tests
 
 `a_write_that_a_short_hang_held_up_does_not_land_on_the_peers` and `a_slow_sync_does_not_make_a_cut_last_longer` in the simulator.
+The first fails on fd06d48. The original case now shows the bug in 0 of 10 rounds.
 
 ## Cost
 

@@ -18,6 +18,7 @@ A leader starts no mirrored write while 2,048 are under way. The others wait in 
 ## Tests
 
 `one_writer_does_not_diverge_however_many_writes_are_in_flight_at_a_cut` in the simulator.
+It fails on fd06d48.
 
 ## Cost
 

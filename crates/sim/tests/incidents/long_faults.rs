@@ -69,6 +69,17 @@ fn a_diverged_nodes_own_trims_need_no_room() {
 }
 
 #[test]
+fn nor_does_a_trim_that_a_cut_interrupted() {
+    let mut pair = partly_used();
+    pair.limit_disk(B, Some(100));
+    pair.run_for(millis(1500));
+    pair.cut_link();
+    let trim = pair.start_zero(A, 300 * 3..990 * 3);
+    pair.wait_for(trim).unwrap();
+    pair.heal_until(State::Connected);
+}
+
+#[test]
 fn nor_does_a_copy_of_trims_that_were_in_flight() {
     let mut pair = partly_used();
     pair.block_towards(B, true);
@@ -117,8 +128,8 @@ fn a_meeting_does_not_take_longer_with_each_flap_for_each_write_in_doubt() {
 fn a_new_disk_takes_a_copy_with_very_many_marks_where_it_does_not_differ() {
     const MARKS: u32 = 12_000;
     let layout = Layout {
-        volume_blocks: MARKS << 12,
-        blocks: Vec::from_iter((0..MARKS).map(|it| it << 12)),
+        volume_blocks: MARKS << 16,
+        blocks: Vec::from_iter((0..MARKS).map(|it| it << 16)),
     };
     let mut setup = Setup::new(3, layout);
     setup.config.slice_blocks = 256;
