@@ -376,7 +376,8 @@ pub(super) struct Export {
     /// Put zeros for blocks that are damaged or lost, instead of failing
     #[arg(long)]
     pub(super) zero_unreadable: bool,
-    /// With the daemon stopped, take what the disk has even if it is outdated, behind or partial
+    /// Take what a stopped node has even if it is outdated, behind or partial, and let a running
+    /// node that is behind replace FILE
     #[arg(long)]
     pub(super) salvage: bool,
 }

@@ -145,7 +145,7 @@ fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
         ),
         State::Separated if serves_old_data(status) => SERVING_OLD_IMAGE.finding(
             "this node is behind, and serves a volume that is older than the other node's; restore \
-             the link",
+             the link, or that node's disk",
         ),
         State::Separated => {
             SEPARATED.finding("writes go to one disk only; restore the link or the other node")
@@ -165,7 +165,7 @@ pub(crate) fn are_both_emptied(status: &Status) -> bool {
 
 /// It knows that the other node has newer data, and cannot reach that.
 pub(crate) fn serves_old_data(status: &Status) -> bool {
-    status.freshness == Freshness::Behind && !status.linked && !status.outdated
+    status.freshness == Freshness::Behind && !status.serving_through_peer && !status.outdated
 }
 
 fn replica_held(report: &Report) -> Option<Finding> {

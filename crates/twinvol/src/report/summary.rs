@@ -254,9 +254,11 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
             ),
         ),
         State::Separated if serves_old_data(status) => (
-            "The link was lost before this node had caught up. It serves its own volume, which is \
-             older than the other node's.",
-            Some("Restore the link. Writing here before then makes the pair diverge."),
+            "The link or the other node's disk was lost before this node had caught up. It serves its \
+             own volume, which is older than the other node's.",
+            Some(
+                "Restore the link, or that disk. Writing here before then makes the pair diverge.",
+            ),
         ),
         State::Separated if report.replica().is_some() && status.changed_blocks > 0 => (
             "Both nodes wrote while they were apart, and the other is now away. Writes go to this \

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
-use twinvol_rig::Node;
+use twinvol_rig::{Node, Pair, Side};
 
 use crate::support::*;
 
@@ -68,4 +68,131 @@ fn an_export_under_load_shows_one_moment() {
         u64::from_le_bytes(stamp)
     });
     assert!(first == last || first == last + 1, "stamps {first} and {last} never stood together");
+}
+
+/// A nightly backup of this node must fail, and leave last night's. Returns the reason.
+#[track_caller]
+fn assert_backup_is_kept(pair: &Pair, node: &Node, options: &[&str]) -> String {
+    let backup = pair.scratch().join("nightly.img");
+    fs::write(&backup, "last night's").unwrap();
+    let refusal = node.run("export", &[&[text(&backup), "--overwrite"], options].concat());
+    let refusal = refusal.refused();
+    assert_eq!(fs::read_to_string(&backup).unwrap(), "last night's");
+    refusal
+}
+
+#[track_caller]
+fn assert_salvaged(pair: &Pair, node: &Node, record: &Record) {
+    assert_mentions(&assert_backup_is_kept(pair, node, &[]), "--salvage");
+    let image = pair.scratch().join("salvage.img");
+    node.run("export", &[text(&image), "--salvage", "--overwrite"]).ok();
+    record.assert_in_image(&image);
+}
+
+#[test]
+fn a_stopped_node_that_is_empty_or_half_filled_exports_no_volume() {
+    let pair = depot().start();
+    Record::written(&pair.a, 0..3000);
+    pair.nodes().iter().for_each(|node| node.stop());
+    fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    pair.b.start();
+    pair.b.stop();
+    assert_backup_is_kept(&pair, &pair.b, &[]);
+
+    pair.a.start();
+    pair.limit_resync(PAUSE);
+    pair.b.start();
+    pair.advance_resync(&pair.b);
+    pair.b.stop();
+    let replica = copy_of(&pair.b, "a");
+    for options in [&[][..], &["--salvage"]] {
+        assert_mentions(&assert_backup_is_kept(&pair, &pair.b, options), copy_id(&replica));
+    }
+    assert_backup_is_kept(&pair, &pair.b, &["--copy", copy_id(&replica)]);
+    let image = pair.scratch().join("salvage.img");
+    pair.b.run("export", &[text(&image), "--copy", copy_id(&replica), "--salvage"]).ok();
+}
+
+#[test]
+fn a_stopped_node_that_is_behind_exports_only_as_a_salvage() {
+    let pair = depot().start();
+    let old = Record::written(&pair.a, 0..100);
+    pair.b.stop();
+    Record::written(&pair.a, 0..100);
+    pair.limit_resync(PAUSE);
+    pair.b.start();
+    pair.wait_for("resyncing");
+    pair.b.stop();
+    assert_salvaged(&pair, &pair.b, &old);
+}
+
+#[test]
+fn so_does_one_whose_disk_is_outdated_or_may_be_until_that_is_accepted() {
+    for keeps_memo in [true, false] {
+        let pair = depot().start();
+        let old = Record::written(&pair.a, 0..100);
+        let backup = back_up(&pair);
+        Record::written(&pair.b, 0..100);
+        pair.nodes().iter().for_each(|node| node.stop());
+        if keeps_memo {
+            // In place, as a snapshot is rolled back, so that only the memo shows it.
+            copy_dir(&backup.join("data"), &data_dir(&pair.b));
+        } else {
+            pair.b.wipe();
+            copy_dir(&backup, &pair.b.settings.dir);
+        }
+        assert_salvaged(&pair, &pair.b, &old);
+
+        pair.b.start();
+        pair.b.run("accept", &["--yes"]).ok();
+        pair.b.stop();
+        pair.b.run("export", &[text(&pair.scratch().join("accepted.img"))]).ok();
+    }
+}
+
+#[test]
+fn writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_exporting() {
+    let pair = depot().start();
+    let export_both = |record: &Record| {
+        pair.wait_for("connected");
+        for node in pair.nodes() {
+            node.kill();
+        }
+        for node in pair.nodes() {
+            let image = pair.scratch().join("nightly.img");
+            node.run("export", &[text(&image), "--overwrite"]).ok();
+            record.assert_in_image(&image);
+        }
+        pair.start();
+        pair.wait_for("connected");
+    };
+    let [on_a, _] = diverge_by_turns(&pair, 0..10, 5..20);
+    resolve(&pair.a, "a", &["--disconnect-clients"]).ok();
+    export_both(&on_a);
+    pair.a.run("release", &[copy_id(&copy_of(&pair.a, "b")), "--yes"]).ok();
+    export_both(&on_a);
+
+    diverge_without_replicas(&pair, 0..10, 5..20);
+    pair.b.kill();
+    assert_critical(&pair.a, "WRITES_OUT_OF_REACH");
+    pair.a.run("accept", &["--yes"]).ok();
+    pair.a.stop();
+    pair.a.run("export", &[text(&pair.scratch().join("accepted.img"))]).ok();
+}
+
+#[test]
+fn a_running_node_that_is_behind_warns_and_replaces_no_backup_when_its_peers_disk_fails() {
+    let pair = Servers::start(depot());
+    let old = Record::written(&pair.a, 0..100);
+    pair.separate();
+    Record::written(&pair.a, 0..100);
+    pair.limit_resync(PAUSE);
+    pair.rejoin("resyncing");
+    pair.fail_disk(Side::A);
+    wait_for_problem(&pair.b, "disk takes no writes");
+
+    assert_salvaged(&pair, &pair.b, &old);
+    let fresh = pair.b.run("export", &[text(&pair.scratch().join("fresh.img"))]);
+    assert_mentions(&fresh.stderr, "warning: this node is behind");
+    assert_mentions(&pair.b.status()["findings"].to_string(), "serving_old_image");
 }
