@@ -1,12 +1,12 @@
 //! Room goes to sales first, and nothing is dropped without proof.
 
-use twinvol_mirror::{Command, Notice, Problem, Refusal, RequestError, State};
+use twinvol_mirror::{Command, CopyId, Export, Notice, Problem, Refusal, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{
-    blocks_copied, copies, has_problem, heal_until_both_versions_are_whole, is_kept, millis,
-    noticed, only_copy, promote, volume,
+    blocks_copied, copies, diverged_pair, has_problem, heal_until_both_versions_are_whole, image,
+    is_kept, millis, noticed, only_copy, promote, volume,
 };
 
 /// A and B are apart, and `side`'s peer has written blocks 0 to 99.
@@ -152,4 +152,53 @@ fn a_full_disk_keeps_a_sale_that_only_a_copy_has() {
     assert!(is_kept(&mut pair, A, 0, sale));
     fill(&mut pair, A);
     assert!(Side::BOTH.iter().any(|&side| is_kept(&mut pair, side, 0, sale)), "it is on no disk");
+}
+
+/// A has won, and both nodes have the copy of B's version.
+fn with_a_copy(seed: u64) -> (Pair, CopyId, Vec<WriteId>) {
+    let mut pair = diverged_pair(seed);
+    let losers = volume(&mut pair, B);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(100));
+    (pair, copy, losers)
+}
+
+fn overwrite_on_a_full_disk(pair: &mut Pair, side: Side) {
+    pair.limit_disk(side, Some(0));
+    let sales = Vec::from_iter((0..32).map(|block| pair.try_write(side, block)));
+    assert!(sales.iter().all(|it| matches!(it, Ok(_) | Err(RequestError::NoSpace))), "{sales:?}");
+}
+
+#[test]
+fn of_two_full_disks_one_keeps_the_whole_copy() {
+    for is_linked in [true, false] {
+        let (mut pair, copy, losers) = with_a_copy(11);
+        if !is_linked {
+            pair.separate();
+        }
+        pair.limit_disk(B, Some(0));
+        Side::BOTH.into_iter().for_each(|side| overwrite_on_a_full_disk(&mut pair, side));
+        assert!(noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. })));
+        Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, None));
+        pair.separate();
+        assert_eq!(image(&mut pair, A, Export::Copy(copy)), losers);
+    }
+}
+
+#[test]
+fn and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it() {
+    for is_replaced in [false, true] {
+        let (mut pair, copy, losers) = with_a_copy(12);
+        pair.limit_resync(Some(0));
+        pair.break_disk(A);
+        pair.write(B, 1);
+        if is_replaced {
+            assert!(pair.attach(A, true));
+        }
+        pair.run_for(millis(3000));
+        pair.separate();
+        overwrite_on_a_full_disk(&mut pair, B);
+        assert_eq!(image(&mut pair, B, Export::Copy(copy)), losers);
+    }
 }
