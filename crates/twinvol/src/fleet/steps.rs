@@ -169,11 +169,17 @@ fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
     (action, parts.join("; "))
 }
 
-pub(crate) fn plan_releases(pairs: &[Pair], is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<Step> {
+pub(crate) fn plan_releases(
+    pairs: &[Pair],
+    is_wanted: impl Fn(&Pair, &CopyReport) -> bool,
+) -> Vec<Step> {
     let mut steps = Vec::new();
     for pair in pairs {
-        let copies: Vec<_> =
-            pair.copies().into_iter().filter(|copy| !copy.replica && is_wanted(copy)).collect();
+        let copies: Vec<_> = pair
+            .copies()
+            .into_iter()
+            .filter(|copy| !copy.replica && is_wanted(pair, copy))
+            .collect();
         if let Some(obstacle) = pair.obstacle() {
             steps.push(Step::none(&pair.pair, Outcome::Failed, obstacle));
         } else if copies.is_empty() {

@@ -155,6 +155,15 @@ impl Pair {
         are_strangers(&reports).then(|| STRANGERS.into())
     }
 
+    /// The least age that any clock gives it: this machine's, or either node's own. It has none
+    /// unless both nodes say how long they have had it.
+    pub(crate) fn age_of(&self, copy: &CopyReport, now: Duration) -> Option<Duration> {
+        let ages = self.answering().map(|(_, report)| report.copy_ages_seconds.get(&copy.id));
+        let [Some(&one), Some(&other)] = Vec::from_iter(ages)[..] else { return None };
+        let by_date = now.as_secs().saturating_sub(copy.created_unix_seconds);
+        Some(Duration::from_secs(by_date.min(one).min(other)))
+    }
+
     /// On either node, oldest first.
     pub(crate) fn copies(&self) -> Vec<&CopyReport> {
         let mut copies: Vec<&CopyReport> = Vec::new();

@@ -11,6 +11,8 @@ pub mod latency;
 pub mod partitions;
 pub mod summary;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{CopyInfo, DoubtCopyInfo, State, Status};
 
@@ -36,6 +38,9 @@ pub struct Report {
     pub dial_error: Option<String>,
     pub resync_bytes_per_second: Option<u64>,
     pub copies: Vec<CopyReport>,
+    /// By id: for how long this node has listed each, by its own clock.
+    #[serde(default)]
+    pub copy_ages_seconds: BTreeMap<String, u64>,
     /// The worst of the findings, which come worst first.
     pub health: Health,
     pub findings: Vec<Finding>,

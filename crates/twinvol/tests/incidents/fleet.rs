@@ -340,3 +340,33 @@ fn a_stall_on_the_operators_machine_is_not_blamed_on_the_nodes() {
     let succeeded = status.wait(PATIENCE).is_some_and(|exit| exit.success());
     assert!(succeeded, "{}", fs::read_to_string(screen).unwrap());
 }
+
+/// A replica that becomes a copy has the date on which it was begun, as if a clock were slow.
+#[test]
+fn a_new_copy_with_an_old_date_is_not_released_for_its_age() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
+    diverge_by_turns(&pair, 0..10, 5..20);
+    pair.wait_for_replicas();
+    pair.b.stop();
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let date = copy_of(&pair.a, "b")["created_unix_seconds"].as_u64().unwrap();
+    twinvol_rig::wait_until("the date is old", || now() >= date + 8);
+
+    let before_the_copy = now();
+    std::fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    pair.b.start();
+    pair.wait_for("connected");
+    let release = |more: &[&str]| {
+        outcomes(&fleet.json(&[&["release", "york", "--older-than", "8s"], more].concat()).1)
+    };
+    let outcome = release(&["--dry-run"]);
+    assert!(outcome == "york unchanged" || now() >= before_the_copy + 8, "{outcome}");
+
+    twinvol_rig::wait_until("it is old enough", || release(&["--dry-run"]) == "york planned");
+    pair.b.stop();
+    assert_eq!(release(&["--dry-run"]), "york unchanged", "one clock is not enough");
+    pair.b.start();
+    pair.wait_for("connected");
+    assert_eq!(release(&["--yes"]), "york done");
+}

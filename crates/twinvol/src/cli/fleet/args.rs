@@ -42,7 +42,7 @@ pub(in crate::cli) enum FleetCommand {
     Release {
         #[command(flatten)]
         action: Action,
-        /// Only copies that are at least this old, like 30d
+        /// Only copies that both nodes have had for at least this long, like 30d
         #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
         older_than: Option<Duration>,
         /// Only this copy; may be repeated

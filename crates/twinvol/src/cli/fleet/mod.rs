@@ -35,9 +35,8 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
         FleetCommand::Resolve(args) => resolve(args),
         FleetCommand::Release { action, older_than, copy: ids } => {
             let now = units::unix_time();
-            let latest = older_than.map(|age| now.saturating_sub(age).as_secs());
-            let is_wanted = |copy: &CopyReport| {
-                latest.is_none_or(|latest| copy.created_unix_seconds <= latest)
+            let is_wanted = |pair: &Pair, copy: &CopyReport| {
+                older_than.is_none_or(|least| pair.age_of(copy, now) >= Some(least))
                     && (ids.is_empty() || ids.iter().any(|id| id.to_string() == copy.id))
             };
             let warning = "Each planned copy will be destroyed on each node that has it, for good.";
