@@ -179,7 +179,8 @@ fn of_two_full_disks_one_keeps_the_whole_copy() {
         }
         pair.limit_disk(B, Some(0));
         Side::BOTH.into_iter().for_each(|side| overwrite_on_a_full_disk(&mut pair, side));
-        assert!(noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. })));
+        let has_shrunk = noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. }));
+        assert!(has_shrunk || is_linked);
         Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, None));
         pair.separate();
         assert_eq!(image(&mut pair, A, Export::Copy(copy)), losers);

@@ -196,3 +196,23 @@ fn a_running_node_that_is_behind_warns_and_replaces_no_backup_when_its_peers_dis
     assert_mentions(&fresh.stderr, "warning: this node is behind");
     assert_mentions(&pair.b.status()["findings"].to_string(), "serving_old_image");
 }
+
+#[test]
+fn an_export_warns_unless_its_node_knows_that_it_is_current() {
+    let pair = depot().cuttable().start();
+    let image = pair.scratch().join("standby.img");
+    let warns = || {
+        let export = pair.b.run("export", &[text(&image), "--overwrite"]);
+        assert!(export.succeeded(), "{export:?}");
+        export.stderr.contains("WARNING")
+    };
+    assert!(!warns());
+    pair.separate();
+    Record::written(&pair.a, 0..10);
+    assert!(warns(), "in a cut");
+    pair.b.stop();
+    assert!(warns(), "stopped");
+    pair.b.start();
+    wait_for_problem(&pair.b, "was down");
+    assert!(warns(), "after it was down");
+}

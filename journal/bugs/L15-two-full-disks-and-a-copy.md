@@ -1,0 +1,26 @@
+# L15: two full disks give up the same blocks of a copy
+
+Status: fixed
+Found by: the review of fd06d48.
+
+## How it showed
+
+A pair's disks are of one size, so they filled together, and each gave up the surroundings of a divergence copy. The loser's database in it was then malformed on both nodes, and each node advised trying the other.
+
+## Cause
+
+Each node decided for itself, and took the other's copy for granted.
+
+## Fix
+
+The node whose name sorts first never gives up any of a copy. That needs no agreement, so it holds in a cut too. The second does so only if the first is known to have the copy, and its disk was in service at the last meeting.
+The runbook's search for missing sales now checks that the copy is readable, and ends at the first step that fails.
+
+## Tests
+
+`of_two_full_disks_one_keeps_the_whole_copy` and `and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it`. Both fail without the fix. The original case passes.
+
+## Cost
+
+On the first node a full disk now fails writes, where it used to give up a copy's surroundings. While linked, its clients are served through the second; in a cut they get ENOSPC until somebody makes room.
+What the second node has given up is not fetched again, so those blocks stay on one disk until the copy is released, and `COPY_UNREADABLE` says so.
