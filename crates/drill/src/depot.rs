@@ -104,7 +104,14 @@ impl Depot {
 
     /// Moves a stopped node's `data/` to a disk of its own, or back to the one with all the rest.
     pub(crate) fn move_data(&self, node: Node, to_own_disk: bool) -> Result<()> {
-        self.copy_data(node, || self.change_data_disk(node, to_own_disk))
+        self.copy_data(node, || self.change_data_disk(node, to_own_disk))?;
+        if !to_own_disk {
+            // As the node tells an operator to, or it would take its disk for one that is not mounted.
+            let dir = &self.node(node).settings.dir;
+            fs::remove_file(dir.join("data-mount"))?;
+            fs::File::open(dir)?.sync_all()?;
+        }
+        Ok(())
     }
 
     /// Unmounts the disk at `data/`, if there is one, and mounts a blank one if `wanted`.
