@@ -65,6 +65,58 @@ fn a_fence_that_is_made_while_the_disk_is_out_outlasts_the_daemon() {
     a_fence_outlasts(|pair| pair.fail_disk(A), restart_with_a_new_disk);
 }
 
+/// With `persist` in `/etc/nbdtab`, its command line shows nothing of that. It forks once it has
+/// connected, and the child opens the volume again whenever it is told to, and says how that went.
+const PERSISTENT_NBD_CLIENT: &str = r#"
+import ctypes, os, socket, struct, sys
+def open_volume():
+    s = socket.socket(socket.AF_UNIX); s.connect(sys.argv[1]); f = s.makefile('rb'); f.read(18)
+    s.sendall(struct.pack('>I8sIIIH', 3, b'IHAVEOPT', 7, 6, 0, 0))
+    while True:
+        _, _, kind, length = struct.unpack('>QIII', f.read(20)); f.read(length)
+        if kind == 1 or kind >> 31: return s, 'opened' if kind == 1 else 'refused'
+ctypes.CDLL(None).prctl(15, b'nbd-client')
+connection, outcome = open_volume()
+if os.fork(): os._exit(0)
+print(outcome, flush=True)
+for _ in sys.stdin:
+    connection, outcome = open_volume(); print(outcome, flush=True)
+"#;
+
+#[test]
+fn an_nbd_client_that_persists_is_fenced_until_its_child_has_ended() {
+    use std::io::{BufRead, BufReader, Write};
+    let pair = Servers::start(depot().config("access = 'exclusive'\nhold_grace = '1h'"));
+    let twinvol_rig::nbd::Address::Unix(path) = &pair.a.settings.nbd else { unreachable!() };
+    let start = || {
+        let ((input, orders), (answers, output)) =
+            (std::io::pipe().unwrap(), std::io::pipe().unwrap());
+        let mut command = tied_command("/usr/bin/python3");
+        command.args(["-S", "-c", PERSISTENT_NBD_CLIENT]).arg(path).stdin(input).stdout(output);
+        assert!(command.status().unwrap().success());
+        (orders, BufReader::new(answers).lines().map(Result::unwrap))
+    };
+    let (mut orders, mut answers) = start();
+    assert_eq!(answers.next().unwrap(), "opened");
+    pair.b.run("hold", &["--take", "--yes"]).ok();
+    Qemu::holding(&pair.b).quit();
+    for restarts in [false, true] {
+        if restarts {
+            pair.a.kill();
+            pair.a.start();
+            pair.wait_for("connected");
+        }
+        wait_for_holders(&pair.a, &[]);
+        writeln!(orders).unwrap();
+        assert_eq!(answers.next().unwrap(), "refused");
+    }
+
+    // The next mount has the same command line, and needs no operator.
+    drop(orders);
+    pair.a.wait_until("the fence has ended", twinvol_rig::PATIENCE, |it| it["fenced"] == json!([]));
+    assert_eq!(start().1.next().unwrap(), "opened");
+}
+
 /// ext4, mounted read-only on a device that could be written, with all of its sales in the cache.
 fn mount_read_only(node: &Node) -> Office {
     let volume = FuseFile::new(&[&node.uri().to_string()]);

@@ -13,9 +13,9 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
-use super::names::parse_process_key;
+use super::names::{find_nbd_client, is_nbd_client_key, parse_process_key};
 use crate::daemon::token;
-use crate::system::process;
+use crate::system::process::{self, Process};
 
 /// For a kernel that will not say, and for a process that the node has learnt of from its disk.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -24,6 +24,8 @@ pub(super) struct Departures {
     boot_id: String,
     /// By key. Each descriptor wakes the event loop when its process ends.
     watched: HashMap<String, OwnedFd>,
+    /// By key: the process in which an `nbd-client` was last found to live on.
+    heirs: HashMap<String, Process>,
     next_look: Duration,
 }
 
@@ -32,6 +34,7 @@ impl Default for Departures {
         Departures {
             boot_id: process::boot_id(),
             watched: HashMap::new(),
+            heirs: HashMap::new(),
             next_look: Duration::ZERO,
         }
     }
@@ -55,7 +58,11 @@ impl Departures {
     ) -> Vec<String> {
         self.next_look = now + INTERVAL;
         self.watched.retain(|key, _| absent.contains(key));
+        self.heirs.retain(|key, _| absent.contains(key));
         absent.retain(|key| {
+            if is_nbd_client_key(key) {
+                return !self.lives_on(key, registry);
+            }
             let Some((boot_id, pid, started)) = parse_process_key(key) else { return false };
             if boot_id != self.boot_id {
                 return true;
@@ -68,6 +75,19 @@ impl Departures {
         });
         self.watched.retain(|key, _| !absent.contains(key));
         absent
+    }
+
+    /// The machine's processes are searched only when the one that was found has ended.
+    fn lives_on(&mut self, key: &str, registry: &Registry) -> bool {
+        let pid_of = |it: &Process| Pid::from_raw(it.pid.cast_signed()).expect("no pid is 0");
+        if self.heirs.get(key).is_some_and(|it| !process::has_ended(pid_of(it), Some(it.started))) {
+            return true;
+        }
+        self.watched.remove(key);
+        let Some(heir) = find_nbd_client(&self.boot_id, key) else { return false };
+        self.watched.extend(watch(pid_of(&heir), registry).map(|watch| (key.to_owned(), watch)));
+        self.heirs.insert(key.to_owned(), heir);
+        true
     }
 }
 
@@ -86,7 +106,6 @@ mod tests {
 
     use super::super::names::process_key;
     use super::*;
-    use crate::system::process::Process;
 
     #[test]
     fn the_end_of_a_process_wakes_the_loop_and_no_other_process_passes_for_it() {
