@@ -5,6 +5,8 @@ use std::fmt::{self, Debug};
 
 use twinvol_mirror::{Answer, Command, Notice, Refusal, RequestError, Rule};
 
+use crate::schedule::Kind;
+
 /// What a long run should reach, besides every [`Rule`].
 const EXPECTED: [(&str, &str); 8] = [
     (
@@ -31,6 +33,40 @@ const EXPECTED: [(&str, &str); 8] = [
          MergeNeedsForce NoLink NoSpace NoSuchCopy NotDiverged NotLevel NotOutdated NotServing ResyncPaused",
     ),
 ];
+
+/// The faults and commands that every kind of schedule is meant to exercise. A step has been taken,
+/// and the others have had their effect.
+const IN_EVERY_KIND: &[(&str, &str)] = &[
+    ("attach", "empty same"),
+    ("damaged", "repaired unrepaired"),
+    ("fault", "PassingReadError Restore"),
+    ("link lost", "Closed DiskFailed DiskFull DiskHung Paused Silent"),
+    ("notice", "CopyMade DiskBlocked Outdated ServingThroughPeer WritesLost"),
+    ("obeyed", "Accept Empty Freeze LimitResync Promote Release Resolve Stop Thaw Verify"),
+    ("recovery", "interrupted torn"),
+    ("step", "close_connection damage_block empty_disk kill lose_power make_unreadable"),
+];
+
+fn only_in(kind: Kind) -> &'static [(&'static str, &'static str)] {
+    match kind {
+        Kind::Ordinary => &[("obeyed", "Compare"), ("step", "damage_records misname_disk")],
+        Kind::Switches => &[("notice", "LateWritesRefused"), ("refusal", "Interrupted")],
+        Kind::Restores => &[("rule", "OldDisk OldDiskWrote")],
+        Kind::Lasting => &[("step", "check_rest_with_bad_disks")],
+        Kind::Holds => &[
+            ("denial", "Fenced Held NoData"),
+            ("notice", "Evicted Exclusive HoldLapsed SwitchWaits"),
+            ("obeyed", "Evict Unfence"),
+        ],
+        Kind::Swarm => &[("notice", "MemoLate"), ("obeyed", "Compare Evict Unfence Withdraw")],
+    }
+}
+
+fn names<'a>(groups: &'a [(&str, &str)]) -> impl Iterator<Item = String> + 'a {
+    groups.iter().flat_map(|(group, names)| {
+        names.split_whitespace().map(move |name| format!("{group}: {name}"))
+    })
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Coverage(BTreeMap<String, u64>);
@@ -78,10 +114,13 @@ impl Coverage {
 
     pub fn never_reached(&self) -> Vec<String> {
         let rules = Rule::ALL.iter().map(|rule| format!("rule: {rule:?}"));
-        let others = EXPECTED.iter().flat_map(|(group, names)| {
-            names.split_whitespace().map(move |name| format!("{group}: {name}"))
-        });
-        rules.chain(others).filter(|what| !self.0.contains_key(what)).collect()
+        rules.chain(names(&EXPECTED)).filter(|what| !self.0.contains_key(what)).collect()
+    }
+
+    /// What this kind of schedule is meant to exercise, and has not. Without it, a pass says little.
+    pub fn gaps(&self, kind: Kind) -> Vec<String> {
+        let meant = names(IN_EVERY_KIND).chain(names(only_in(kind)));
+        meant.filter(|what| !self.0.contains_key(what)).collect()
     }
 }
 

@@ -16,6 +16,7 @@ fn random_schedules_keep_every_promise() {
     let report = runner::run(SEEDS, threads(), |seed| Kind::Ordinary.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace"));
     assert!(failures.is_empty(), "{failures}");
+    assert_eq!(report.coverage.gaps(Kind::Ordinary), [""; 0], "they never exercise these");
 }
 
 #[test]
@@ -23,6 +24,7 @@ fn so_do_schedules_full_of_restores() {
     let report = runner::run(SEEDS, threads(), |seed| Kind::Restores.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --restores"));
     assert!(failures.is_empty(), "{failures}");
+    assert_eq!(report.coverage.gaps(Kind::Restores), [""; 0], "they never exercise these");
 }
 
 /// These are long, so there are fewer.
@@ -31,6 +33,7 @@ fn so_do_schedules_full_of_switches() {
     let report = runner::run(0..600, threads(), |seed| Kind::Switches.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --switches"));
     assert!(failures.is_empty(), "{failures}");
+    assert_eq!(report.coverage.gaps(Kind::Switches), [""; 0], "they never exercise these");
 }
 
 #[test]
@@ -38,6 +41,7 @@ fn so_do_schedules_on_an_exclusive_volume() {
     let report = runner::run(0..2000, threads(), |seed| Kind::Holds.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --holds"));
     assert!(failures.is_empty(), "{failures}");
+    assert_eq!(report.coverage.gaps(Kind::Holds), [""; 0], "they never exercise these");
 }
 
 #[test]
@@ -45,6 +49,7 @@ fn so_do_schedules_that_strike_into_each_recovery() {
     let report = runner::run(0..500, threads(), |seed| Kind::Swarm.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --swarm"));
     assert!(failures.is_empty(), "{failures}");
+    assert_eq!(report.coverage.gaps(Kind::Swarm), [""; 0], "they never exercise these");
 }
 
 #[test]
@@ -52,6 +57,7 @@ fn so_do_schedules_that_leave_the_disks_full_or_broken() {
     let report = runner::run(0..1000, threads(), |seed| Kind::Lasting.run(seed, false));
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --lasting"));
     assert!(failures.is_empty(), "{failures}");
+    assert_eq!(report.coverage.gaps(Kind::Lasting), [""; 0], "they never exercise these");
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::{Command, State};
+use twinvol_mirror::{Command, Problem, State};
 
 use super::faults::Mend;
 use super::{Act, Schedule, pick};
@@ -16,8 +16,8 @@ const INTERRUPTIONS: &[Act] =
     &[Act::Cut, Act::Cut, Act::CutOneWay, Act::Reset, Act::Kill, Act::PowerLoss, Act::Blackout];
 
 pub(super) fn is_one(act: Act) -> bool {
-    use Act::{CutDecision, FlapInResync, LateWrite, LoseDisk, NoRoomToFetch};
-    matches!(act, FlapInResync | CutDecision | LoseDisk | LateWrite | NoRoomToFetch)
+    use Act::{BlindResync, CutDecision, FlapInResync, LateWrite, LoseDisk, NoRoomToFetch};
+    matches!(act, FlapInResync | CutDecision | LoseDisk | LateWrite | NoRoomToFetch | BlindResync)
 }
 
 impl Schedule {
@@ -49,6 +49,25 @@ impl Schedule {
         }
         self.limit_resync(&[None]);
         self.world.heal_link();
+    }
+
+    /// A disk fails reads for a while, just as its lone writes are being fetched.
+    pub(super) fn blind_resync(&mut self) {
+        let source = self.begin();
+        self.separate();
+        self.ask(source, WRITES, 2..7);
+        self.ask(source.peer(), WRITES, 0..2);
+        self.wait_until(|world| world.oracle.unanswered(source).is_none());
+        self.inflict(Act::FailReads, source);
+        self.world.heal_link();
+        self.wait_for(Duration::from_millis(300));
+        if self.rng.bool() {
+            self.act(Act::Resolve);
+        }
+        if self.rng.bool() {
+            self.interrupt(INTERRUPTIONS);
+            self.ask(source, WRITES, 0..3);
+        }
     }
 
     /// Both sides write, go on writing while diverged, and a decision is cut short.
@@ -104,13 +123,12 @@ impl Schedule {
         }
         let cells = self.world.layout().contiguous(0..64 * CELLS);
         self.world.start_write(source, cells.clone());
-        self.wait_for(Duration::from_millis(300));
+        self.wait_until(|world| world.oracle.unanswered(source).is_none());
         self.separate();
         self.world.start_write(source, cells);
         self.world.limit_disk(source.peer(), Some(0));
-        self.wait_for(Duration::from_millis(300));
-        self.world.heal_link();
-        self.wait_for(Duration::from_millis(500));
+        self.wait_until(|world| world.oracle.unanswered(source).is_none());
+        self.heal_until_full(source.peer());
         self.ask(source.peer(), REQUESTS, 0..3);
         self.world.start_command(source.peer(), Command::Empty);
         self.ask(source.peer(), REQUESTS, 0..3);
@@ -118,6 +136,16 @@ impl Schedule {
             self.interrupt(INTERRUPTIONS);
         }
         self.later(&[Mend::Room(source.peer())]);
+    }
+
+    /// `side` has found that it has no room, and has met its peer again. Only then can it be emptied.
+    pub(super) fn heal_until_full(&mut self, side: Side) {
+        self.world.heal_link();
+        self.wait_until(|world| {
+            let problems = world.node(side.peer()).map(|node| node.problems()).unwrap_or_default();
+            problems.iter().any(|(problem, _)| *problem == Problem::PeerDiskFull)
+        });
+        self.steps(0..40);
     }
 
     /// Writes wait on a node that stands still, while its peer's clients write the same blocks.

@@ -5,8 +5,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use twinvol_mirror::{Access, Command, Whose};
 
+use super::faults::Mend;
 use super::{Act, Schedule, pick};
-use crate::{Setup, Side};
+use crate::{CELLS, Setup, Side};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum HoldAct {
@@ -24,6 +25,10 @@ pub(super) enum HoldAct {
     IdleMount,
     /// A client opens the volume for writing, and does not write yet.
     Mount,
+    /// A mount is idle while the other node's clients write more than its disk has room for.
+    EmptyUnderMount,
+    /// A mount opens a volume that lacks what earlier clients of its own node wrote.
+    MountOldVolume,
 }
 
 /// Chooses the settings for such a run, and what it will have besides the usual acts.
@@ -44,6 +49,9 @@ pub(super) fn choose(setup: &mut Setup, rng: &mut Rng) -> Vec<(Act, u32)> {
         (Act::Hold(HoldAct::Idle), 25, 4),
         (Act::Hold(HoldAct::Move), 40, 12),
         (Act::Hold(HoldAct::IdleMount), 40, 8),
+        (Act::Hold(HoldAct::Mount), 30, 8),
+        (Act::Hold(HoldAct::EmptyUnderMount), 5, 12),
+        (Act::Hold(HoldAct::MountOldVolume), 15, 6),
         (Act::FlapInResync, 10, 6),
         (Act::CutDecision, 15, 6),
         (Act::LoseDisk, 15, 4),
@@ -70,6 +78,8 @@ impl Schedule {
             }
             HoldAct::Mount => _ = self.world.connect(side),
             HoldAct::IdleMount => self.idle_mount(),
+            HoldAct::EmptyUnderMount => self.empty_under_mount(),
+            HoldAct::MountOldVolume => self.mount_old_volume(),
         }
     }
 
@@ -81,12 +91,64 @@ impl Schedule {
         }
     }
 
-    fn idle_mount(&mut self) {
+    /// Returns the side that has the only mount, which has written.
+    fn begin_with_mount(&mut self) -> Side {
         let side = self.begin();
         self.unmount(side.peer());
         self.wait_for(Duration::from_millis(50));
         self.ask(side, &[Act::Write], 1..3);
         self.wait_until(|world| world.oracle.unanswered(side).is_none());
+        side
+    }
+
+    fn empty_under_mount(&mut self) {
+        let side = self.begin_with_mount();
+        for copy in self.recent_copies() {
+            self.world.start_command(side, Command::Release(copy));
+        }
+        self.wait_for(Duration::from_millis(50));
+        self.separate();
+        let cells = self.world.layout().contiguous(0..64 * CELLS);
+        self.world.start_write(side.peer(), cells);
+        self.world.limit_disk(side, Some(0));
+        self.unmount(side.peer());
+        self.heal_until_full(side);
+        self.world.start_command(side, Command::Empty);
+        self.steps(0..80);
+        self.ask(side, &[Act::Read, Act::Write], 1..5);
+        self.later(&[Mend::Room(side)]);
+    }
+
+    fn mount_old_volume(&mut self) {
+        let side = self.begin_with_mount();
+        let backup = self.rng.bool().then(|| self.world.back_up(side));
+        if backup.is_none() {
+            self.world.break_disk(side);
+        }
+        self.ask(side, &[Act::Write], 2..4);
+        self.unmount(side);
+        self.separate();
+        match backup {
+            Some(backup) => {
+                self.world.kill(side);
+                self.world.restore(backup, false);
+                self.world.start(side);
+            }
+            None => _ = self.world.attach(side, false),
+        }
+        self.world.run_for(self.world.setup.config.peer_search);
+        self.world.start_command(side, Command::Accept);
+        self.steps(0..40);
+        self.world.connect(side);
+        self.ask(side, &[Act::Read], 1..3);
+        self.wait_until(|world| world.oracle.unanswered(side).is_none());
+        self.world.heal_link();
+        self.world.run_for(Duration::from_millis(300));
+        self.ask(side, &[Act::Read, Act::Write], 1..5);
+    }
+
+    fn idle_mount(&mut self) {
+        let side = self.begin_with_mount();
         let fault =
             pick(&mut self.rng, &[Act::Cut, Act::Cut, Act::Kill, Act::Pause, Act::BreakDisk]);
         self.inflict(fault, side);

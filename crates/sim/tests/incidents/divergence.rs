@@ -416,7 +416,10 @@ fn a_damaged_block_is_not_read_from_a_winner_that_has_yet_to_merge() {
         pair.split_writing(A, &[1], &[2]);
         pair.run_for(millis(500));
         assert!(pair.damage_block(A, 1, true));
-        heal_until_both_versions_are_whole(&mut pair);
+        pair.heal_until(State::Diverged);
+        // The wait for that hole is over, and all else is on both disks.
+        pair.run_for(millis(21_000));
+        assert_eq!(pair.status(B).missing_blocks + pair.status(A).missing_blocks, 0);
         pair.set_disk_latency(A, millis(5));
         for step in 0..600 {
             if step == 200 {
@@ -426,6 +429,7 @@ fn a_damaged_block_is_not_read_from_a_winner_that_has_yet_to_merge() {
             pair.start_read(A, Export::Volume, cells);
             pair.run_for(std::time::Duration::from_micros(100));
         }
+        assert_ne!(pair.state(A), Some(State::Diverged), "the reads were over before the merge");
     }
 }
 

@@ -47,7 +47,8 @@ fn a_side_that_was_quiet_during_one_cut_may_write_in_the_next() {
 #[test]
 fn a_merge_never_makes_a_node_wait_for_a_block_that_it_wrote_itself() {
     let mut in_doubt = 0;
-    for (seed, side) in (0..40).zip(Side::BOTH.into_iter().cycle()) {
+    // About one seed in eight leaves any.
+    for (seed, side) in (0..160).zip(Side::BOTH.into_iter().cycle()) {
         let mut pair = two_offices(seed);
         pair.run_for(millis(100));
         let sale = pair.write(side, own(side, 1));
