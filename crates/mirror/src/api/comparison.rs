@@ -27,6 +27,8 @@ pub struct Side {
     pub clients: u32,
     /// One of them holds this side's version.
     pub holds: bool,
+    /// Its disk lacks writes that it once had, or its files are copies.
+    pub is_old_disk: bool,
     pub changed: BlockSet,
     /// By that node's clock. `None` if it has written nothing alone.
     pub first_write_unix_seconds: Option<u64>,
@@ -46,6 +48,9 @@ pub struct Preview {
     pub to_winner_blocks: u64,
     /// The loser's blocks that would leave the volume, and be kept in a copy.
     pub copy_blocks: u64,
+    /// All that was written since that backup would leave the volume.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub winner_is_old_disk: bool,
 }
 
 impl Comparison {
@@ -97,6 +102,7 @@ impl Comparison {
             to_loser_blocks: self.missing_blocks[1 - won],
             to_winner_blocks: self.missing_blocks[won],
             copy_blocks: leaving.len(),
+            winner_is_old_disk: winner.is_old_disk,
         })
     }
 }

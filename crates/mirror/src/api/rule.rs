@@ -57,8 +57,7 @@ impl fmt::Display for Rule {
                  with data counts as written by the newer side"
             }
             Rule::NoCurrentSource => {
-                "the disk with the newest data is gone, has failed, or is known to be an old one; \
-                 bring that disk back, or else run `twinvol accept` on the node whose data is to be used"
+                "the disk with the newest data is gone, has failed, or is known to be an old one"
             }
             Rule::BothEmptied => {
                 "neither node has any data, though this pair has had a volume; check that the data \

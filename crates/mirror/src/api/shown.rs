@@ -12,6 +12,8 @@ pub struct Acceptance {
     /// What the peer wrote and this node has yet to get. It has no date, since it is no loss yet.
     pub out_of_reach: Option<Loss>,
     pub adoption: Option<Adoption>,
+    /// See [`Problem::MemoLost`](crate::Problem::MemoLost).
+    pub lost_memo: bool,
     /// Tells apart two that read alike, but are about other disks or other writes.
     pub subject: u64,
 }
@@ -27,6 +29,8 @@ pub enum Adoption {
     PossiblyBehind,
     /// The peer's, which lacks writes that are on this node's disk. That disk is out.
     Peers,
+    /// The peer's, which lacks writes that this node made while it was being filled.
+    Refill,
 }
 
 /// The clients that a change of the hold was said to affect.

@@ -92,8 +92,8 @@ pub(super) enum Command {
     Resolve(Resolve),
     /// List the copies, oldest first, and the other node's replica while it is away
     ///
-    /// A divergence copy is a whole volume, and is on both nodes. A copy of writes in flight holds
-    /// only their blocks, is on one node, and raises no alarm. Each stays until it is released.
+    /// Each is on both nodes. A divergence copy is a whole volume. A copy of writes in flight holds
+    /// only their blocks, and raises no alarm. Each stays until it is released.
     Copies {
         #[command(flatten)]
         node: Node,
@@ -101,7 +101,7 @@ pub(super) enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Destroy a divergence copy on both nodes, or a copy of writes in flight on this one
+    /// Destroy a copy on both nodes
     Release {
         #[command(flatten)]
         node: Node,

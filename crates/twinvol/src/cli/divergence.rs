@@ -53,6 +53,12 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
     } else {
         format!("The volume becomes what {winner} has.")
     }];
+    if plan.winner_is_old_disk {
+        lines.push(format!(
+            "The disk of {winner} is an old one, such as a restored backup. All that was written since \
+             then leaves the volume, also what both nodes had."
+        ));
+    }
     if resolution.force {
         lines.push(
             "This is by force. A file system that both sides wrote to becomes a mix of two versions, \
@@ -115,7 +121,10 @@ pub(super) fn release(directory: &Directory, id: CopyId, yes: bool) -> Result<()
     let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
     if copy.in_flight {
         confirm(
-            &format!("Copy {id} will be destroyed for good.\n  It holds {}.", copy.describe()),
+            &format!(
+                "Copy {id} will be destroyed on both nodes, for good.\n  It holds {}.",
+                copy.describe()
+            ),
             yes,
         )?;
         client::ask(directory, &Query::Release(id))?;

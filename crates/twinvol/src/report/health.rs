@@ -78,6 +78,7 @@ checks! {
     WRITES_OUT_OF_REACH: Err,
     REPLICA_HELD: Err,
     WAS_DOWN: Err,
+    MEMO_LOST: Err,
     SWITCH_WAITS: Err,
     PEER_SLOW: Warn,
     SEPARATED: Warn,
@@ -85,6 +86,7 @@ checks! {
     RESYNCING: Warn,
     RESYNC_PAUSED: Warn,
     COPIES_HELD: Warn,
+    COPIES_PILE_UP: Warn,
     COPY_UNREADABLE: Warn,
     CLIENT_FENCED: Warn,
     DAMAGE_SEEN: Warn,
@@ -118,6 +120,8 @@ pub(crate) fn of_problem((problem, sentence): (Problem, String)) -> Finding {
         Problem::SwitchWaits => SWITCH_WAITS,
         Problem::ClientFenced => CLIENT_FENCED,
         Problem::MemoLate => MEMO_LATE,
+        Problem::MemoLost => MEMO_LOST,
+        Problem::CopiesPileUp => COPIES_PILE_UP,
     };
     check.finding(sentence)
 }

@@ -139,7 +139,7 @@ pub struct CopyReport {
     /// It is this node's replica of the other's volume, and is listed only while nothing feeds it.
     #[serde(default)]
     pub replica: bool,
-    /// It holds only the blocks of writes that were in flight, and is on this node only.
+    /// It holds only the blocks of writes that were in flight.
     #[serde(default)]
     pub in_flight: bool,
     /// The other node is not known to have all of it.
@@ -175,12 +175,12 @@ impl CopyReport {
             node: copy.node,
             changed_blocks: copy.blocks,
             created_unix_seconds: copy.created_unix_seconds,
-            complete: true,
-            unreadable_blocks: 0,
+            complete: !copy.arriving,
+            unreadable_blocks: copy.lost_blocks,
             partial: false,
             replica: false,
             in_flight: true,
-            on_one_disk: true,
+            on_one_disk: copy.on_one_disk,
         }
     }
 
@@ -220,8 +220,8 @@ impl CopyReport {
                 "partial: it never arrived whole, and mixes older and newer blocks".into()
             }),
             (!self.complete && !self.replica).then(|| "still being copied to this node".into()),
-            self.in_flight.then(|| "it holds those blocks alone, and only on this node".into()),
-            (self.on_one_disk && self.complete && !self.in_flight && !self.replica)
+            self.in_flight.then(|| "it holds those blocks alone".into()),
+            (self.on_one_disk && self.complete && !self.replica)
                 .then(|| "not yet whole on the other node".into()),
             (self.unreadable_blocks > 0).then(unreadable),
         ]

@@ -165,7 +165,8 @@ pub fn render(report: &Report) -> String {
     }
     if let Some(newest) = status.doubt_copies.last() {
         let (count, id) = (status.doubt_copies.len(), &newest.id);
-        let meaning = "They need no action, and stay until `twinvol release`.";
+        let meaning =
+            "They stay until `twinvol release`. After a machine was restored, they may hold sales.";
         row(
             "doubt",
             &wrap(&format!("copies of writes in flight: {count}, the newest {id}. {meaning}")),
@@ -239,6 +240,10 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
              node's disk, and their writes are on that disk only.",
             Some("Make room on this disk. The node then catches up by itself."),
         ),
+        State::Separated if status.outdated && status.linked => (
+            "This disk is an old one, and the other node cannot bring it level, so this one serves nothing.",
+            Some("Do what OLD_DISK says."),
+        ),
         State::Separated if status.outdated && status.freshness != Freshness::Behind => (
             "This node's files are copies, and may be an old backup, so it serves nothing alone.",
             Some(
@@ -281,6 +286,22 @@ pub(crate) fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
                 "Restore the link or the other node. If only one side writes meanwhile, the pair \
                  becomes level by itself."
             }),
+        ),
+        State::Diverged if status.outdated => (
+            "This disk is an old one, so the node serves nothing. It also holds writes that the other \
+             volume lacks, so it is not overwritten.",
+            Some(
+                "Move clients to the other node. See `twinvol diff`, then choose with `twinvol resolve \
+                 --winner NODE`: as a rule, the other node. The loser's writes are kept as a copy.",
+            ),
+        ),
+        State::Diverged if status.peer_outdated => (
+            "This node takes writes. The other serves nothing, since its disk is an old one, which also \
+             holds writes that this volume lacks.",
+            Some(
+                "See `twinvol diff`, then choose with `twinvol resolve --winner NODE`: as a rule, this \
+                 node. The loser's writes are kept as a copy.",
+            ),
         ),
         State::Diverged => (
             "Both nodes wrote while they were apart. Both still take writes, each keeps a replica \

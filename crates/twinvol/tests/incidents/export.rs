@@ -214,5 +214,7 @@ fn an_export_warns_unless_its_node_knows_that_it_is_current() {
     assert!(warns(), "stopped");
     pair.b.start();
     wait_for_problem(&pair.b, "was down");
+    // It is answered once the node has stopped looking for its peer.
+    pair.b.client().read(0, 512).unwrap();
     assert!(warns(), "after it was down");
 }

@@ -37,9 +37,17 @@ fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
     LastSale { pair, snapshot, before, after }
 }
 
-/// Into the same files, as when a machine is rolled back. A memo that stayed might give it away.
+/// Into the same files, and leaving no sign of a copy, as when a disk is rolled back.
+fn roll_back_data(node: &Node, snapshot: &Path) {
+    let files = ["blocks", "checkpoint-a", "checkpoint-b"].map(|it| snapshot.join("data").join(it));
+    for file in files {
+        tool("cp", &["--sparse=always", text(&file), text(&data_dir(node))]);
+    }
+}
+
+/// The whole machine. A memo that stayed would give it away.
 fn roll_back(node: &Node, snapshot: &Path) {
-    copy_dir(&snapshot.join("data"), &data_dir(node));
+    roll_back_data(node, snapshot);
     std::fs::copy(snapshot.join("memo"), node.settings.dir.join("memo")).unwrap();
 }
 
@@ -77,7 +85,7 @@ fn the_memo_finds_out_a_rollback_of_the_data_alone() {
     wait_for_turn();
     let mut disk = FaultyDisk::new();
     let LastSale { pair, snapshot, after, .. } = last_sale_before_a_cut(&mut disk);
-    copy_dir(&snapshot.join("data"), &data_dir(&pair.a));
+    roll_back_data(&pair.a, &snapshot);
     pair.a.start();
     assert_eq!(pair.a.status()["outdated"], true);
     pair.link().heal();

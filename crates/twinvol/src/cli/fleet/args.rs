@@ -48,6 +48,9 @@ pub(in crate::cli) enum FleetCommand {
         /// Only this copy; may be repeated
         #[arg(long, value_name = "ID", value_parser = copy_id)]
         copy: Vec<CopyId>,
+        /// Copies of writes in flight, which are otherwise left out unless --copy names them
+        #[arg(long, conflicts_with = "copy")]
+        in_flight: bool,
     },
     /// Serve a read-only page of the fleet, in the foreground; a read-only key is enough
     Serve {

@@ -33,11 +33,15 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
         FleetCommand::Status { fleet, pairs, json } => status(&fleet, &pairs, json),
         FleetCommand::Serve { fleet, http } => serve(&fleet, &http),
         FleetCommand::Resolve(args) => resolve(args),
-        FleetCommand::Release { action, older_than, copy: ids } => {
+        FleetCommand::Release { action, older_than, copy: ids, in_flight } => {
             let now = units::unix_time();
             let is_wanted = |pair: &Pair, copy: &CopyReport| {
                 older_than.is_none_or(|least| pair.age_of(copy, now) >= Some(least))
-                    && (ids.is_empty() || ids.iter().any(|id| id.to_string() == copy.id))
+                    && match ids.is_empty() {
+                        // They raise no alarm, so nobody may have looked whether one holds a sale.
+                        true => copy.in_flight == in_flight,
+                        false => ids.iter().any(|id| id.to_string() == copy.id),
+                    }
             };
             let warning = "Each planned copy will be destroyed on each node that has it, for good.";
             act(&action, warning, |pairs, _| {

@@ -96,8 +96,13 @@ mod tests {
         let key = SecretKey::generate().unwrap().public();
         let (winner, clients) = ("a".to_owned(), LosersClients::Keep);
         let resolution = Resolution { winner, merge: true, force: true, clients };
-        let acceptance =
-            Acceptance { losses: Vec::new(), out_of_reach: None, adoption: None, subject: 0 };
+        let acceptance = Acceptance {
+            losses: Vec::new(),
+            out_of_reach: None,
+            adoption: None,
+            lost_memo: false,
+            subject: 0,
+        };
         for (query, watcher_and_decider) in [
             (Query::Status, [true, true]),
             (Query::Diff { max_ranges: 0 }, [true, true]),
