@@ -3,11 +3,14 @@
 //! The leader reads a stretch of the volume and sends a marker among the writes. The follower
 //! reads the same stretch when it reaches the marker. Both then see the same writes, so any
 //! difference is real.
+//!
+//! Meanwhile each node reads what its copies do not share with its volume, so that damage to those is
+//! repaired too. Copies never change, and their checksums show that they are what was set aside.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use twinvol_store::Block;
+use twinvol_store::{Block, Entry, VersionId};
 
 use crate::api::{Answer, CommandId, Lane, LinkLoss, Refusal, Verification};
 use crate::feed::Outbound;
@@ -30,12 +33,47 @@ struct Run {
     stretches: BTreeMap<u32, Option<Hashes>>,
     result: Verification,
     peer_asked: bool,
+    /// How many of the two nodes have read their copies.
+    copies_read: u8,
+}
+
+/// One node's pass over its copies.
+#[derive(Default)]
+struct Copies {
+    version: VersionId,
+    next_block: u32,
+    is_reading: bool,
+    repaired: u64,
+    damaged: u64,
+}
+
+impl Copies {
+    /// The next few blocks that are in a slot which the volume does not have. `None` at the end.
+    fn next_entries(&mut self, versions: &Versions, enough: usize) -> Option<Vec<(u32, Entry)>> {
+        let (contents, volume) = (versions.contents(), versions.volume());
+        let copies = versions.catalogue().copies().iter().filter_map(|copy| copy.version);
+        let version = copies.filter(|&it| it >= self.version).min()?;
+        let from = if version == self.version { self.next_block } else { 0 };
+        let reach = contents.reach_of_differences([version, volume], from, enough);
+        let reach = reach.filter(|_| !contents.is_excerpt(version));
+        let blocks = from..reach.unwrap_or(u32::MAX).min(versions.volume_blocks());
+        (self.version, self.next_block) = match blocks.end {
+            end if end < versions.volume_blocks() => (version, end),
+            _ => (VersionId(version.0 + 1), 0),
+        };
+        if contents.is_excerpt(version) {
+            return Some(contents.slots_in(version, blocks));
+        }
+        let differing = contents.differences(version, volume, blocks);
+        Some(differing.ranges().flat_map(|run| contents.slots_in(version, run)).collect())
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Verifier {
     commands: Vec<CommandId>,
     run: Option<Run>,
+    copies: Option<Copies>,
 }
 
 impl Verifier {
@@ -43,13 +81,17 @@ impl Verifier {
     pub(super) fn start(&mut self, out: &mut Out, leads: bool, command: CommandId) {
         self.commands.push(command);
         if leads {
-            self.running();
+            self.running(out);
         } else {
             out.send(Lane::Control, VerifyMessage::Start);
         }
     }
 
-    fn running(&mut self) -> &mut Run {
+    fn running(&mut self, out: &mut Out) -> &mut Run {
+        if self.run.is_none() {
+            out.send(Lane::Control, VerifyMessage::ReadCopies);
+            self.copies = Some(Copies::default());
+        }
         self.run.get_or_insert_with(|| Run { next_block: Some(0), ..Run::default() })
     }
 
@@ -60,7 +102,13 @@ impl Verifier {
         message: VerifyMessage,
     ) -> Result<(), LinkLoss> {
         match (message, leads) {
-            (VerifyMessage::Start, true) => self.running().peer_asked = true,
+            (VerifyMessage::Start, true) => self.running(out).peer_asked = true,
+            (VerifyMessage::ReadCopies, false) if self.copies.is_none() => {
+                self.copies = Some(Copies::default())
+            }
+            (VerifyMessage::CopiesRead { repaired, damaged }, true) => {
+                self.count_copies(repaired, damaged)
+            }
             (VerifyMessage::Checked { start, hashes, repaired }, true) => {
                 self.compare(start, hashes, repaired)
             }
@@ -68,6 +116,49 @@ impl Verifier {
             _ => return Err(LinkLoss::BadMessage),
         }
         Ok(())
+    }
+
+    /// On either node: reads one more slice of its copies.
+    pub(super) fn poll_copies(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        reader: &mut Reader,
+        leads: bool,
+        clients_are_writing: bool,
+    ) {
+        let Some(copies) = self.copies.as_mut().filter(|it| !it.is_reading) else { return };
+        match copies.next_entries(versions, if clients_are_writing { 64 } else { 256 }) {
+            Some(entries) if entries.is_empty() => out.goes_on = true,
+            Some(entries) => {
+                copies.is_reading = true;
+                reader.start(versions, entries, Job::Session(out.link, SessionJob::VerifyCopy));
+            }
+            None => {
+                let Copies { repaired, damaged, .. } =
+                    self.copies.take().expect("it was just seen");
+                if leads {
+                    self.count_copies(repaired, damaged);
+                } else {
+                    out.send(Lane::Control, VerifyMessage::CopiesRead { repaired, damaged });
+                }
+            }
+        }
+    }
+
+    pub(super) fn copy_read(&mut self, blocks: &[Block], repaired: u64) {
+        let Some(copies) = &mut self.copies else { return };
+        copies.is_reading = false;
+        copies.repaired += repaired;
+        copies.damaged += blocks.iter().filter(|block| block.data.is_none()).count() as u64;
+    }
+
+    /// What one node could not repair, the other has not either. So that is counted once.
+    fn count_copies(&mut self, repaired: u64, damaged: u64) {
+        let Some(Run { result, copies_read, .. }) = &mut self.run else { return };
+        *copies_read = copies_read.saturating_add(1);
+        result.repaired_blocks = result.repaired_blocks.saturating_add(repaired);
+        result.damaged_copy_blocks = result.damaged_copy_blocks.max(damaged);
     }
 
     pub(super) fn poll(
@@ -89,7 +180,8 @@ impl Verifier {
             ));
             reader.start(versions, entries, Job::Session(out.link, SessionJob::Verify(start)));
         }
-        if let Some(run) = self.run.take_if(|run| run.stretches.is_empty()) {
+        if let Some(run) = self.run.take_if(|run| run.stretches.is_empty() && run.copies_read >= 2)
+        {
             self.answer(out, &run.result);
             if run.peer_asked {
                 out.send(Lane::Control, VerifyMessage::Finished(run.result.into()));

@@ -484,3 +484,36 @@ fn a_withdrawal_at_any_step_says_truly_whether_it_came_in_time() {
         assert_eq!(outcomes.len(), 2, "case {case}: {outcomes:?}");
     }
 }
+
+#[test]
+fn verify_repairs_a_copy_on_either_node_and_says_if_it_cannot() {
+    let verify = |pair: &mut Pair, side| match pair.command(side, Command::Verify) {
+        Ok(twinvol_mirror::Answer::Verified(it)) => {
+            [it.repaired_blocks, it.damaged_copy_blocks, it.differing_blocks]
+        }
+        other => panic!("verify is answered with {other:?}"),
+    };
+    for (rotted, asked) in [(A, A), (A, B), (B, A), (B, B)] {
+        let mut pair = filled_pair(1);
+        pair.split_writing(A, &[1], &[]);
+        let sale = pair.write(B, 2);
+        heal_until_both_versions_are_whole(&mut pair);
+        let copy = pair.resolve(A, false).unwrap().unwrap();
+        pair.heal_until(State::Connected);
+        // Only the copy has data there now.
+        crate::trim(&mut pair, A, 2);
+        pair.run_for(millis(1500));
+        assert!(pair.damage_block(rotted, 2, true));
+        assert_eq!(verify(&mut pair, asked), [1, 0, 0]);
+
+        pair.run_for(millis(1500));
+        pair.empty_disk(rotted.peer());
+        pair.heal_and_settle();
+        assert_eq!(pair.read_copy(rotted.peer(), copy, 2), sale);
+
+        pair.run_for(millis(1500));
+        assert!(pair.damage_block(A, 2, true) && pair.damage_block(B, 2, true));
+        assert_eq!(verify(&mut pair, asked), [0, 1, 0]);
+        assert!(crate::has_problem(&pair, asked, twinvol_mirror::Problem::BlocksLost));
+    }
+}

@@ -79,7 +79,14 @@ pub(super) fn verify(directory: &Directory) -> Result<()> {
     if found.repaired_blocks > 0 {
         say!("Repaired {} from the other node; check the disks.", blocks(found.repaired_blocks));
     }
+    if found.damaged_copy_blocks > 0 {
+        say!("Damaged beyond repair in copies: {}.", blocks(found.damaged_copy_blocks));
+    }
     if found.differing_blocks == 0 {
+        anyhow::ensure!(
+            found.damaged_copy_blocks == 0,
+            "the volumes are equal, but a copy is damaged; see `twinvol status`, and check the disks"
+        );
         say!("The two nodes are equal.");
         return Ok(());
     }
