@@ -149,6 +149,11 @@ impl World {
                 Command::UnfenceExactly(_) => Command::Unfence,
                 other => other.clone(),
             };
+            if let Command::Release(copy) = command {
+                let mut disks = Side::BOTH.map(|side| self.machines[side].disk.clone());
+                disks.iter_mut().for_each(|disk| disk.lose_all_unsynced());
+                self.oracle.releasing(copy, disks);
+            }
             self.oracle.command(side, id, &plain);
             self.deliver(side, Event::Command { id, command });
         }

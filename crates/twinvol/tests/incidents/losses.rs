@@ -339,3 +339,23 @@ fn a_loss_that_is_found_as_the_disk_fails_is_logged() {
     assert_loss_reported(&pair, "a", 10);
     pair.nodes().into_iter().for_each(assert_loss_logged);
 }
+
+/// The first write of the cut leaves an entry that waits for its commit, and that never comes.
+#[test]
+fn decisions_that_are_made_while_the_disk_hangs_are_logged() {
+    let pair = Servers::start(depot().config("peer_search = '100ms'\ndisk_timeout = '2s'"));
+    let record = Record::written(&pair.b, 0..10);
+    pair.separate();
+    wait_for_rest(&pair.b);
+    pair.data_disk(B).set_health(Health::Hung);
+    let _load = Load::start(&pair.b, &record, 0..10);
+    pair.b.wait_for("failed");
+    pair.link().heal();
+    wait_for_link(&pair);
+    pair.b.run("accept", &["--yes"]).ok();
+    let log = pair.b.settings.dir.join("audit.log");
+    twinvol_rig::wait_until("the log has the decision", || {
+        std::fs::read_to_string(&log).unwrap().contains("accept_loss")
+    });
+    pair.data_disk(B).set_health(Health::Working);
+}
