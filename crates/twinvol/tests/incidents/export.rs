@@ -110,7 +110,8 @@ fn a_stopped_node_that_is_empty_or_half_filled_exports_no_volume() {
     }
     assert_backup_is_kept(&pair, &pair.b, &["--copy", copy_id(&replica)]);
     let image = pair.scratch().join("salvage.img");
-    pair.b.run("export", &[text(&image), "--copy", copy_id(&replica), "--salvage"]).ok();
+    let options = [text(&image), "--copy", copy_id(&replica), "--salvage", "--zero-unreadable"];
+    pair.b.run("export", &options).ok();
 }
 
 #[test]

@@ -186,8 +186,10 @@ fn writes_that_went_with_a_diverged_peers_disk_are_critical_until_somebody_accep
         assert_critical(&pair.a, "WRITES_LOST");
         let losses = pair.a.status()["losses"].take();
         assert_eq!(losses.as_array().unwrap().len(), 1, "{losses}");
-        assert_eq!((&losses[0]["node"], &losses[0]["blocks"]), (&json!("b"), &json!(30)));
-        assert_one(&settled(&pair.a), "loss", json!({ "writer": "b", "blocks": 30 }));
+        // The memo went with the server, so nothing shows that it had written only those 30 blocks.
+        assert_eq!((&losses[0]["node"], &losses[0]["blocks"]), (&json!("b"), &json!(null)));
+        assert!(losses[0]["since_unix_seconds"].is_u64(), "{losses}");
+        assert_one(&settled(&pair.a), "loss", json!({ "writer": "b", "blocks": null }));
         pair.a.kill();
         pair.a.start();
     }
@@ -196,7 +198,7 @@ fn writes_that_went_with_a_diverged_peers_disk_are_critical_until_somebody_accep
 
     let accept = format!("twinvol accept {}", text(&pair.a.settings.dir));
     let declined = on_a_terminal(&accept, "\n");
-    assert_mentions(&declined.screens[0], "30 blocks");
+    assert_mentions(&declined.screens[0], "an unknown amount");
     assert_critical(&pair.a, "WRITES_LOST");
     sudo(&pair.a, "alice", "accept", &[]);
     pair.a.kill();
@@ -205,12 +207,12 @@ fn writes_that_went_with_a_diverged_peers_disk_are_critical_until_somebody_accep
     // What is left is a warning, for the partial copy of b's version.
     pair.a.run("release", &[copy_id(&copy_of(&pair.a, "b")), "--yes"]).ok();
     pair.a.run("health", &[]).ok();
-    let accepted = json!({ "asker": root_for("alice", "a"), "writer": "b", "blocks": 30 });
+    let accepted = json!({ "asker": root_for("alice", "a"), "writer": "b", "blocks": null });
     assert_one(&settled(&pair.a), "accept_loss", accepted);
 }
 
 #[test]
-fn a_source_that_burns_down_in_mid_resync_leaves_a_whole_file_system_and_a_counted_loss() {
+fn a_source_that_burns_down_in_mid_resync_leaves_a_whole_file_system_and_a_loss() {
     let (mut pair, office) = office_on_a();
     pair.separate();
     office.sell(100..400);
@@ -222,12 +224,14 @@ fn a_source_that_burns_down_in_mid_resync_leaves_a_whole_file_system_and_a_count
     pair.replace_disk(Side::A);
     assert_critical(&pair.b, "WRITES_OUT_OF_REACH");
     let missing = pair.b.count("missing_blocks");
+    wait_for_problem(&pair.b, &format!("up to {missing} block(s)"));
     Office::open(&pair.b.uri()).sell(1000..1050);
     pair.limit_resync(RESUME);
     pair.a.start();
     pair.wait_for("connected");
     assert_critical(&pair.b, "WRITES_LOST");
-    assert_one(&settled(&pair.b), "loss", json!({ "writer": "a", "blocks": missing }));
+    assert_one(&settled(&pair.b), "loss", json!({ "writer": "a", "blocks": null }));
+    assert_eq!(copy_of(&pair.b, "a")["unreadable_blocks"], missing);
     pair.b.kill();
     assert_sales(&pair, &pair.a.read_only_uri(), &[0..100, 1000..1050]);
 }

@@ -39,7 +39,9 @@ fn the_survivor_has_a_whole_file_system_and_a_new_peer_can_join() {
     let copy = copy_of(&pair.a, "a");
     assert_eq!(copy["partial"], true);
     through_a.assert_in(&mut open_copy(&pair.a, &copy), "the partial replica");
-    pair.a.run("export", &["--copy", copy_id(&copy), text(&image), "--overwrite"]).ok();
+    let options = ["--copy", copy_id(&copy), text(&image), "--overwrite", "--zero-unreadable"];
+    assert_mentions(&pair.a.run("export", &options[..4]).refused(), "--zero-unreadable");
+    pair.a.run("export", &options).ok();
     through_a.assert_in_image(&image);
 }
 

@@ -343,19 +343,17 @@ fn a_loss_that_is_found_as_the_disk_fails_is_logged() {
 /// The first write of the cut leaves an entry that waits for its commit, and that never comes.
 #[test]
 fn decisions_that_are_made_while_the_disk_hangs_are_logged() {
-    let pair = Servers::start(depot().config("peer_search = '100ms'\ndisk_timeout = '2s'"));
-    let record = Record::written(&pair.b, 0..10);
+    let pair = Servers::start(depot().config("access = 'exclusive'\ndisk_timeout = '2s'"));
+    Record::written(&pair.b, 0..10);
     pair.separate();
     wait_for_rest(&pair.b);
     pair.data_disk(B).set_health(Health::Hung);
-    let _load = Load::start(&pair.b, &record, 0..10);
+    assert!(pair.b.client().write(0, b"sale").is_err());
     pair.b.wait_for("failed");
-    pair.link().heal();
-    wait_for_link(&pair);
-    pair.b.run("accept", &["--yes"]).ok();
+    pair.b.run("hold", &["--take", "--yes"]).ok();
     let log = pair.b.settings.dir.join("audit.log");
     twinvol_rig::wait_until("the log has the decision", || {
-        std::fs::read_to_string(&log).unwrap().contains("accept_loss")
+        std::fs::read_to_string(&log).unwrap().contains(r#""event":"evict""#)
     });
     pair.data_disk(B).set_health(Health::Working);
 }
