@@ -13,7 +13,8 @@ The link timeout measures silence, and any byte resets it. Nothing looked at how
 
 ## Fix
 
-`node/patience.rs` keeps an account for writes and one for reads. The node gives up on its peer when nothing has been answered for 6.4 s (3.5 s for the only holder of an exclusive volume), or when the waits exceed by that much what a fair pair would have needed for the work done.
+The node gives up on its peer (`node/patience.rs`) when one request has waited for it for 6.4 s, or 3.5 s for the only holder of an exclusive volume. It also does when its writes together have waited that much longer than a fair peer would have made them.
+The time that a link of 4 MiB/s needs for all that it has carried does not count, and each pulse says how much has arrived.
 The account outlives a link, so flaps and meetings count too. From the second time in a row the node takes no link for 10, 20 and then 30 s, and health says `PEER_SLOW`. `docs/guarantees.md` has the rule in full.
 
 ## Tests
@@ -28,12 +29,15 @@ The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s
 - A node that cannot serve alone now fails requests that its peer leaves unanswered for 6.4 s.
 - Each new try holds the clients up for the limit again, so sales run at about 80 to 90% of the node's own speed.
 - The peer learns that it was left only when the bytes that were already under way have arrived. Until then it may say `connected`.
+- A peer whose disk takes less than 4 MiB/s is left if a backlog of several seconds builds up, even if this node's disk is as slow.
 - An empty node still waits without a bound, since it must catch up before it answers.
 
 ## Attempts that failed
 
 - One short limit for everybody made a peer with a hung disk diverge: the writer left before that peer had noticed its hang.
 - A limit on each write's age split a healthy pair that had 31 MiB queued. It also left a narrow link as slow as before.
+- Crediting only a node's own requests made it leave a sound link behind another client's queue, and a node that was behind then served old data. An independent tester found that. `nor_does_a_wait_behind_the_other_nodes_queue` fails on it.
+- Crediting the time in which the node's own disk was busy let a steady stream of sales wait 20 s on a narrow link. The same tester found that. `sales_that_keep_coming_do_not_wait_ever_longer_on_a_narrow_link` fails on it.
 
 ## Changed tests
 

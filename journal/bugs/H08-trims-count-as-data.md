@@ -23,3 +23,8 @@ All three fail on fd06d48, and the original case now becomes level.
 ## Cost
 
 Each run of marks costs a look at the map. A follower that has trimmed real data counts too few, and then finds the disk full during the fetch, with its reserve untouched. A trim of a single block still counts as data.
+
+## Attempts that failed
+
+Taking the follower's trims off all that it was missing also left out the leader's new data in the same blocks, so a fetch began that could not fit. An independent tester found that.
+`a_fetch_does_not_begin_if_the_peer_has_too_much_data_where_this_side_trimmed` fails on it.

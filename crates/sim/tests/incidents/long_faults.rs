@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use twinvol_mirror::{Problem, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup};
+use twinvol_sim::{Layout, Pair, Setup, World, failure};
 
 use crate::{doubt_copies, filled_pair, has_problem, heal_until_both_versions_are_whole, millis};
 
@@ -56,6 +56,29 @@ fn one_writer_does_not_diverge_however_many_writes_are_in_flight_at_a_cut() {
     pair.heal_until(State::Connected);
 }
 
+/// N3, which is still open: the writes in doubt of two sessions add up.
+#[test]
+#[should_panic = "one writer has diverged"]
+fn nor_if_two_cuts_in_a_row_each_catch_that_many() {
+    let mut pair = Pair::level_with(roomy(2, 32));
+    pair.block_towards(B, true);
+    let writes =
+        Vec::from_iter((0..2000).map(|it| pair.start_zero(B, it % 32 * 3..(it % 32 + 1) * 3)));
+    pair.run_for(millis(300));
+    pair.reset_link();
+    pair.heal_link();
+    pair.until(|world| world.node(A).unwrap().status().doubt_blocks > 0);
+    pair.until(|world| world.state(B) == Some(State::Resyncing));
+    pair.block_towards(B, true);
+    pair.run_for(millis(300));
+    pair.cut_link();
+    writes.into_iter().for_each(|write| _ = pair.wait_for(write).unwrap());
+    pair.heal_link();
+    let is_diverged = |world: &mut World| world.both_are(State::Diverged);
+    let (diverged, _) = failure::judge(|| pair.run_until(millis(5000), is_diverged));
+    assert!(!diverged.expect("nothing graver happens"), "one writer has diverged");
+}
+
 #[test]
 fn a_diverged_nodes_own_trims_need_no_room() {
     let mut pair = partly_used();
@@ -66,6 +89,21 @@ fn a_diverged_nodes_own_trims_need_no_room() {
     pair.run_for(millis(1500));
     heal_until_both_versions_are_whole(&mut pair);
     assert!(!has_problem(&pair, B, Problem::DiskFull));
+}
+
+#[test]
+fn a_fetch_does_not_begin_if_the_peer_has_too_much_data_where_this_side_trimmed() {
+    let mut pair = partly_used();
+    pair.split_writing(B, &[0], &[]);
+    for request in [pair.start_zero(B, 300 * 3..990 * 3), pair.start_write(A, 300 * 3..600 * 3)] {
+        pair.wait_for(request).unwrap();
+    }
+    pair.limit_disk(B, Some(100));
+    pair.run_for(millis(1500));
+    pair.heal_link();
+    pair.run_for(millis(3000));
+    assert!(has_problem(&pair, B, Problem::DiskFull));
+    assert_eq!(pair.status(A).counters.resync_bytes_sent_total, 0);
 }
 
 #[test]

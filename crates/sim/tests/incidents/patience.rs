@@ -110,22 +110,62 @@ fn a_node_without_a_disk_prefers_a_slow_peer_to_errors_but_does_not_wait_for_eve
     assert!(pair.now() < began + LONGEST_WAIT, "{:?}", pair.now() - began);
 }
 
+fn roomy_on_a_link_of_100_mbit() -> Setup {
+    let mut setup = Setup::new(1, Layout::dense(800));
+    setup.link_time_per_block = Duration::from_micros(330);
+    let store = &mut setup.config.store;
+    (store.ring_blocks, store.snapshot_frame_bytes) = (512, 64 << 10);
+    (store.growth_blocks, store.warm_blocks) = (1024, 64);
+    setup
+}
+
 /// 93 MiB at once, on a sound link of 100 Mbit/s, which is more than any limit.
 #[test]
 fn a_long_queue_that_keeps_moving_does_not_split_the_pair() {
     for side in Side::BOTH {
-        let mut setup = Setup::new(1, Layout::dense(800));
+        let mut setup = roomy_on_a_link_of_100_mbit();
         setup.config.access = Access::Exclusive;
-        setup.link_time_per_block = Duration::from_micros(330);
-        let store = &mut setup.config.store;
-        (store.ring_blocks, store.snapshot_frame_bytes) = (512, 64 << 10);
-        (store.growth_blocks, store.warm_blocks) = (1024, 64);
         let mut pair = Pair::level_with(setup);
         pair.write(side, 0);
         let cells = |it: usize| it % 6 * 384..(it % 6 + 1) * 384;
         let writes = Vec::from_iter((0..186).map(|it| pair.start_write(side, cells(it))));
         writes.into_iter().for_each(|write| _ = pair.wait_for(write).unwrap());
         assert_eq!(pair.status(side).counters.separations_total, 0);
+    }
+}
+
+#[test]
+fn nor_does_a_wait_behind_the_other_nodes_queue() {
+    for (is_behind, writes) in [(true, false), (true, true), (false, true)] {
+        let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
+        if is_behind {
+            pair.split_writing(A, &[799], &[]);
+            pair.limit_resync(Some(0));
+            pair.heal_until(State::Resyncing);
+        }
+        let (cuts, end) = (pair.status(B).counters.separations_total, pair.now() + millis(12_000));
+        while pair.now() < end {
+            (0..6).for_each(|it| _ = pair.start_write(A, it * 384..(it + 1) * 384));
+            pair.run_for(millis(5));
+            _ = if writes { pair.write(B, 790) } else { pair.read(B, 790) };
+        }
+        assert_eq!(pair.status(B).counters.separations_total, cuts, "{is_behind}, {writes}");
+    }
+}
+
+#[test]
+fn sales_that_keep_coming_do_not_wait_ever_longer_on_a_narrow_link() {
+    for side in Side::BOTH {
+        let mut pair = Pair::level_with(Setup { disk_latency: [millis(2); 2], ..exclusive(9) });
+        pair.write(side, 0);
+        pair.set_link_time_per_block(NARROW);
+        let mut open = Vec::new();
+        for sale in 0..1000 {
+            open.push((pair.now(), pair.begin_write(side, sale % 32)));
+            pair.run_for(millis(20));
+            open.retain(|&(_, write)| pair.take_outcome(write).is_none());
+            assert!(open.iter().all(|&(began, _)| pair.now() < began + millis(5000)));
+        }
     }
 }
 
