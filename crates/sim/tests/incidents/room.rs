@@ -179,8 +179,9 @@ fn of_two_full_disks_one_keeps_the_whole_copy() {
         }
         pair.limit_disk(B, Some(0));
         Side::BOTH.into_iter().for_each(|side| overwrite_on_a_full_disk(&mut pair, side));
-        let has_shrunk = noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. }));
-        assert!(has_shrunk || is_linked);
+        assert!(noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. })));
+        // What the second node has given up is room for sales, through either node if they are linked.
+        pair.write(if is_linked { A } else { B }, 31);
         Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, None));
         pair.separate();
         assert_eq!(image(&mut pair, A, Export::Copy(copy)), losers);
