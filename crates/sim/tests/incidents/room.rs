@@ -204,3 +204,17 @@ fn and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it() {
         assert_eq!(image(&mut pair, B, Export::Copy(copy)), losers);
     }
 }
+
+#[test]
+fn a_volume_is_not_emptied_for_one_that_would_not_fit() {
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(400)));
+    let sale = pair.write(A, 399);
+    pair.split_writing(A, &Vec::from_iter(0..300), &[]);
+    pair.limit_disk(B, Some(20));
+    pair.run_for(millis(1500));
+    pair.heal_link();
+    pair.run_for(millis(5000));
+    assert_eq!(pair.command(B, Command::Empty).map(drop), Err(Refusal::TooSmallToRefill));
+    pair.separate();
+    assert_eq!(pair.read(B, 399), sale);
+}

@@ -159,8 +159,8 @@ pub(super) enum Command {
     },
     /// Throw away a volume that has no room to catch up, and fill it again from the other node
     ///
-    /// It is refused unless this node's disk is full, it holds no copies, and the other node is
-    /// linked and has every write in this volume.
+    /// It is refused unless this node's disk is full, it holds no divergence copies, and the other
+    /// node is linked, has every write in this volume, and holds no more than fits here.
     Empty {
         #[command(flatten)]
         node: Node,
