@@ -204,3 +204,19 @@ fn a_trim_of_a_block_that_had_not_arrived_is_an_overlap_like_any_write() {
         assert_eq!(kept, if winner == A { [sale, 0] } else { [0, sale] });
     }
 }
+
+#[test]
+fn of_two_orders_about_the_pace_the_later_holds_even_if_it_is_given_in_a_cut() {
+    for (side, restarts) in [(A, false), (B, false), (A, true), (B, true)] {
+        let mut pair = crate::paused_resync(1, A);
+        pair.separate();
+        if restarts {
+            pair.power_cycle(side);
+        }
+        let resume = twinvol_mirror::Command::LimitResync { bytes_per_second: None };
+        pair.command(side, resume).unwrap();
+        pair.heal_link();
+        pair.run_for(millis(3000));
+        assert!(pair.both_are(State::Connected), "the pause is back");
+    }
+}

@@ -116,7 +116,7 @@ pub(super) enum Command {
     Verify(Node),
     /// Write the volume or a copy as a sparse raw image, with the daemon running or stopped
     Export(Export),
-    /// Cap, pause or resume this pair's resync, until the daemon restarts
+    /// Cap, pause or resume this pair's resync, until the next such order, or until both daemons are down
     Resync {
         #[command(flatten)]
         node: Node,

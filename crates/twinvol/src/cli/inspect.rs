@@ -102,8 +102,10 @@ pub(super) fn pace_resync(directory: &Directory, pace: &Pace) -> Result<()> {
     client::ask(directory, &Query::LimitResync { bytes_per_second })?;
     match bytes_per_second {
         None => say!("Resync is not limited."),
-        Some(0) => say!("Resync is paused, until --resume or a restart."),
-        Some(limit) => say!("Resync is limited to {}/s, until --resume or a restart.", size(limit)),
+        Some(0) => say!("Resync is paused, until --resume or both daemons are down."),
+        Some(limit) => {
+            say!("Resync is limited to {}/s, until --resume or both daemons are down.", size(limit))
+        }
     }
     Ok(())
 }
