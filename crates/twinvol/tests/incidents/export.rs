@@ -219,3 +219,51 @@ fn an_export_warns_unless_its_node_knows_that_it_is_current() {
     pair.b.client().read(0, 512).unwrap();
     assert!(warns(), "after it was down");
 }
+
+#[test]
+fn a_data_disk_is_exported_without_the_rest_of_its_directory() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..100);
+    pair.b.kill();
+    let (rescue, image) = (pair.scratch().join("rescue"), pair.scratch().join("rescue.img"));
+    fs::create_dir(&rescue).unwrap();
+    fs::rename(data_dir(&pair.b), rescue.join("data")).unwrap();
+    tool(BINARY, &["export", text(&rescue), text(&image)]);
+    record.assert_in_image(&image);
+
+    let own_file = rescue.join("data/blocks");
+    let mut export = twinvol_rig::tied_command(BINARY);
+    export.args(["export", text(&rescue), text(&own_file), "--overwrite"]);
+    assert_mentions(&twinvol_rig::run(&mut export).refused(), "a node's own files");
+}
+
+#[test]
+fn what_has_arrived_of_a_copy_is_salvaged_alike_running_and_stopped() {
+    let pair = depot().start();
+    diverge_by_turns(&pair, 0..10, 0..3000);
+    resolve(&pair.a, "a", &[]).ok();
+    pair.wait_for("connected");
+    pair.b.stop();
+    fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    pair.limit_resync(&["--limit", "512KiB"]);
+    pair.b.start();
+    pair.b.wait_until("part of the copy has arrived", twinvol_rig::PATIENCE, |status| {
+        status["used_bytes"].as_u64() > Some(MIB)
+    });
+    pair.a.kill();
+    pair.b.wait_for("separated");
+    let copy = copy_of(&pair.b, "b");
+    assert_eq!(copy["complete"], false);
+
+    let salvage = |name: &str| {
+        let image = pair.scratch().join(name);
+        let options = ["--copy", copy_id(&copy), text(&image), "--zero-unreadable"];
+        pair.b.run("export", &options[..3]).refused();
+        pair.b.run("export", &options).ok();
+        assert!(fs::metadata(&image).unwrap().blocks() * 512 > MIB / 2, "{name} has no data");
+        image
+    };
+    let running = salvage("running.img");
+    pair.b.stop();
+    tool("cmp", &["--bytes=16M", text(&running), text(&salvage("stopped.img"))]);
+}
