@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{BufWriter, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use socket2::Socket;
 use twinvol_mirror::{Answer, Command, CopyId, Export, Reply, Request, RequestError};
 use twinvol_store::BLOCK_BYTES;
@@ -20,6 +20,11 @@ const READS_IN_FLIGHT: usize = 16;
 
 pub(super) fn send(handle: &Handle, copy: Option<CopyId>, socket: &Socket) -> Result<()> {
     let size_bytes = handle.report()?.status.size_bytes;
+    let edition = || match copy.map(|id| handle.command(Command::Edition(id))).transpose()? {
+        Some(Answer::Edition(edition)) => anyhow::Ok(edition),
+        _ => Ok(0),
+    };
+    let first_edition = edition()?;
     let export = match copy {
         Some(id) => Export::Copy(id),
         None => match handle.command(Command::Freeze)? {
@@ -33,6 +38,11 @@ pub(super) fn send(handle: &Handle, copy: Option<CopyId>, socket: &Socket) -> Re
         // Only a node that has stopped or failed can refuse, and its restart thaws everything.
         let _ = handle.command(Command::Thaw(image));
     }
+    ensure!(
+        edition()? == first_edition,
+        "the other node came back, and has changed this replica meanwhile, so no image was written; \
+         see `twinvol copies`, and export again"
+    );
     sent
 }
 

@@ -1,7 +1,9 @@
 //! `twinvol export`: a raw image of the volume.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::net::UnixStream;
 
 use twinvol_rig::{Node, Pair, Side};
 
@@ -266,4 +268,34 @@ fn what_has_arrived_of_a_copy_is_salvaged_alike_running_and_stopped() {
     let running = salvage("running.img");
     pair.b.stop();
     tool("cmp", &["--bytes=16M", text(&running), text(&salvage("stopped.img"))]);
+}
+
+#[test]
+fn a_replica_does_not_change_under_its_export_or_its_connection() {
+    let pair = depot().size_bytes(64 * MIB).start();
+    diverge_by_turns(&pair, 0..8000, 0..10);
+    pair.wait_for_replicas();
+    pair.a.stop();
+    pair.b.wait_for("separated");
+    let replica = copy_of(&pair.b, "a");
+    let mut reader = open_copy(&pair.b, &replica);
+    reader.read(0, 4096).unwrap();
+    // As the command does, with a destination so slow that the export stands still.
+    let mut export = UnixStream::connect(pair.b.settings.dir.join("control")).unwrap();
+    export.set_read_timeout(Some(twinvol_rig::PATIENCE)).unwrap();
+    let id = u32::from_str_radix(copy_id(&replica), 16).unwrap();
+    writeln!(export, r#"{{"export":{{"copy":{id}}}}}"#).unwrap();
+    export.read_exact(&mut [0]).unwrap();
+
+    pair.a.start();
+    pair.wait_for("diverged");
+    let newer = Record::written(&pair.a, [0, 7999]);
+    pair.a.stop();
+    pair.b.wait_for("separated");
+
+    assert!(reader.read(7999 * BLOCK, 4096).is_err(), "the connection has seen two moments");
+    let mut rest = Vec::new();
+    export.read_to_end(&mut rest).unwrap();
+    assert_mentions(&String::from_utf8_lossy(&rest[rest.len() - 200..]), "export again");
+    newer.assert_in(&mut open_copy(&pair.b, &replica), "a new connection");
 }

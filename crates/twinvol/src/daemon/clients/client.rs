@@ -58,6 +58,8 @@ pub(super) struct Client {
     pub(super) nbd: Connection,
     /// What it has open, or is waiting to open.
     pub(super) export: Option<Export>,
+    /// Of that export, when it was opened.
+    pub(super) edition: u64,
     pub(super) is_writable: bool,
     /// Of a client of the volume.
     pub(super) who: Option<twinvol_mirror::Client>,
@@ -108,6 +110,7 @@ impl Client {
             stream,
             nbd: Connection::new(if tls.is_some() { TlsPolicy::Required } else { TlsPolicy::Off }),
             export: None,
+            edition: 0,
             is_writable: false,
             who: None,
             was_refused: false,
@@ -193,6 +196,7 @@ impl Client {
                 }
                 Event::Opening(export) => {
                     self.export = Some(exports::identify(&export));
+                    self.edition = exports::edition(node, exports::identify(&export));
                     self.is_writable = !export.read_only;
                     match self.export {
                         Some(Export::Volume) => self.phase = Phase::Unnamed,

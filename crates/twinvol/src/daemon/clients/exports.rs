@@ -45,6 +45,11 @@ pub(super) fn identify(export: &nbd::Export) -> Export {
     }
 }
 
+/// See [`Node::edition_of`].
+pub(super) fn edition(node: &Node, export: Export) -> u64 {
+    if let Export::Copy(id) = export { node.edition_of(id) } else { 0 }
+}
+
 /// The memory that a command needs until it is answered.
 pub(super) fn cost(command: &Command) -> usize {
     match command {
