@@ -370,3 +370,22 @@ fn a_new_copy_with_an_old_date_is_not_released_for_its_age() {
     pair.wait_for("connected");
     assert_eq!(release(&["--yes"]), "york done");
 }
+
+#[test]
+fn a_revocation_is_not_undone_by_another_command_at_the_same_moment() {
+    let (fleet, pair) = (Fleet::new(), depot().init());
+    let dir = text(&pair.a.settings.dir);
+    let operator =
+        |words: &[&str]| tool(BINARY, &[&["operator", words[0], dir], &words[1..]].concat());
+    let (_, other_key) = fleet.keygen("other");
+    for _ in 0..20 {
+        operator(&["add", "gone", &fleet.key]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| operator(&["revoke", "gone"]));
+            operator(&["add", "new", &other_key]);
+        });
+        let list = operator(&["list"]);
+        assert!(list.starts_with("new") && !list.contains("gone"), "{list}");
+        operator(&["revoke", "new"]);
+    }
+}
