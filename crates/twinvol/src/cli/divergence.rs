@@ -29,7 +29,7 @@ pub(super) fn resolve(args: &Resolve) -> Result<()> {
              far that is. Interrupting this command withdraws the decision."
         );
     }
-    let query = Query::ResolveExactly(resolution, plan.divergence);
+    let query = Query::ResolveWhileAwaited(resolution, plan.divergence);
     let Response::Decided { copy } = client::ask(&directory, &query)? else {
         return Err(unexpected());
     };

@@ -53,7 +53,7 @@ impl Connection {
         self.0.get_ref().set_read_timeout(prompt.then_some(PROMPT_ANSWER))?;
         let decides = matches!(
             query,
-            Query::ResolveExactly(..)
+            Query::ResolveWhileAwaited(..)
                 | Query::Withdraw
                 | Query::Release(_)
                 | Query::Promote { .. }

@@ -33,9 +33,11 @@ pub enum Query {
     },
     /// What `ResolveExactly` would do.
     Preview(Resolution),
-    /// Only if the pair is still in the divergence that a `Preview` named. On the control socket,
-    /// it is withdrawn if the caller goes while it waits.
+    /// Only if the pair is still in the divergence that a `Preview` named.
     ResolveExactly(Resolution, DivergenceId),
+    /// The same on the control socket, but withdrawn if the caller goes while it waits. It has a name
+    /// of its own, so that an older daemon, which would not withdraw it, refuses it.
+    ResolveWhileAwaited(Resolution, DivergenceId),
     /// Takes back a resolve that is still waiting, whoever asked for it.
     Withdraw,
     Release(CopyId),

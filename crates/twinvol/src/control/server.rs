@@ -52,7 +52,7 @@ fn respond(
 
     let asker = || caller::asker(uid, sudo_user.as_deref());
     match query {
-        Query::ResolveExactly(resolution, shown) => {
+        Query::ResolveWhileAwaited(resolution, shown) => {
             let command = Command::ResolveExactly(resolution, shown);
             handle.resolve(command, &asker(), || caller::has_gone(socket)).map(response)
         }

@@ -67,3 +67,26 @@ fn a_waiting_resolve_is_withdrawn_by_ctrl_c() {
         wait_until("the node has noticed", || asked.log().contains("withdr"));
     });
 }
+
+/// A package has been installed, and the daemon has not been restarted. That one knows
+/// `resolve_exactly` from the admin API, and would carry it out although its caller has gone.
+#[test]
+fn resolve_asks_nothing_that_an_older_daemon_would_take_and_not_withdraw() {
+    use std::io::{BufRead, BufReader, Write};
+
+    let pair = depot().init();
+    let daemon =
+        std::os::unix::net::UnixListener::bind(pair.a.settings.dir.join("control")).unwrap();
+    let plan = r#"{"plan":{"divergence":[7,8],"winner":"a","loser":"b","losers_clients":0,"to_loser_blocks":2,"to_winner_blocks":3,"copy_blocks":4}}"#;
+    let queries = std::thread::spawn(move || {
+        [plan, r#"{"error":"the daemon did not understand"}"#].map(|answer| {
+            let (socket, mut query) = (daemon.accept().unwrap().0, String::new());
+            BufReader::new(&socket).read_line(&mut query).unwrap();
+            writeln!(&socket, "{answer}").unwrap();
+            query
+        })
+    });
+    assert_mentions(&resolve(&pair.a, "a", &[]).refused(), "did not understand");
+    let [_, decision] = queries.join().unwrap();
+    assert!(decision.contains("[7,8]") && !decision.contains("resolve_exactly"), "{decision}");
+}
