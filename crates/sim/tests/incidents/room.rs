@@ -207,7 +207,8 @@ fn and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it() {
 
 #[test]
 fn a_volume_is_not_emptied_for_one_that_would_not_fit() {
-    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(400)));
+    let mut pair =
+        Pair::level_with(Setup { reserve_blocks: Some(4), ..Setup::new(1, Layout::dense(400)) });
     let sale = pair.write(A, 399);
     pair.split_writing(A, &Vec::from_iter(0..300), &[]);
     pair.limit_disk(B, Some(20));

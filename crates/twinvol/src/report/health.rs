@@ -175,9 +175,13 @@ pub(crate) fn serves_old_data(status: &Status) -> bool {
 fn replica_held(report: &Report) -> Option<Finding> {
     // A node with no room lists its replica too, though the source is there and has it all.
     report.replica().filter(|_| !report.status.serving_through_peer).map(|replica| {
+        let advice = match report.status.state {
+            State::Failed => "see to this node's disk first",
+            _ if report.status.linked => "see to the disk that is full or out of service; if the other node's is gone for good, see `twinvol copies` and `twinvol promote`",
+            _ => "bring that node back, or if it is gone for good, see `twinvol copies` and `twinvol promote`",
+        };
         REPLICA_HELD.finding(format!(
-            "replica {} has {}{} that {} wrote, and that this volume lacks; bring that node back, \
-             or if it is gone for good, see `twinvol copies` and `twinvol promote`",
+            "replica {} has {}{} that {} wrote, and that this volume lacks; {advice}",
             replica.id,
             if replica.partial { "only part of the " } else { "" },
             blocks(replica.changed_blocks),

@@ -205,3 +205,17 @@ fn a_wrong_decision_is_undone_by_promoting_the_copy() {
         on_a.assert_in(&mut open_copy(node, &copy_of(node, "a")), "the copy");
     }
 }
+
+#[test]
+fn a_diverged_node_whose_disk_is_out_is_not_told_to_bring_back_a_peer_that_is_there() {
+    let pair = Servers::start(depot());
+    diverge_by_turns(&pair, 0..10, 5..20);
+    pair.wait_for_replicas();
+    pair.fail_disk(twinvol_rig::Side::B);
+    for node in pair.nodes() {
+        let status = node.wait_until("it lists the replica", twinvol_rig::PATIENCE, |status| {
+            status["linked"] == true && status["findings"].to_string().contains("REPLICA_HELD")
+        });
+        assert!(!status["findings"].to_string().contains("bring that node back"), "{status}");
+    }
+}
