@@ -52,7 +52,7 @@ fn a_decision_or_a_cut_at_any_step_of_that_fetch_leaves_the_copy_right() {
                 pair.separate();
                 heal_until_both_versions_are_whole(&mut pair);
             } else {
-                let (winner, merge) = (Side::BOTH[steps as usize % 2], steps % 5 >= 2);
+                let (winner, merge) = (Side::BOTH[usize::from(steps % 2 == 1)], steps % 5 >= 2);
                 pair.command(side, Command::Resolve(wins(winner, merge))).unwrap();
                 pair.heal_until(State::Connected);
                 assert_eq!(pair.status(side).counters.separations_total, 2, "the link was lost");
