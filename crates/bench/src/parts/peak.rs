@@ -24,6 +24,8 @@ pub(crate) enum Case {
     Separated,
     /// Separated, 8 with 128
     SeparatedDeep,
+    /// Separated, one write in flight
+    SeparatedOne,
     /// Connected, one write in flight
     One,
     /// The same beside 15,000 writes a second
@@ -37,6 +39,7 @@ impl Case {
             Case::Deep => "connected 8x128",
             Case::Separated => "separated 4x32",
             Case::SeparatedDeep => "separated 8x128",
+            Case::SeparatedOne => "separated, one in flight",
             Case::One => "one in flight",
             Case::Beside => "one beside 15000/s",
         };
@@ -47,7 +50,7 @@ impl Case {
         match self {
             Case::Saturated | Case::Separated => Spec::saturating(),
             Case::Deep | Case::SeparatedDeep => Spec::in_flight(8, 128),
-            Case::One | Case::Beside => Spec::in_flight(1, 1),
+            Case::One | Case::SeparatedOne | Case::Beside => Spec::in_flight(1, 1),
         }
     }
 }
@@ -71,7 +74,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
     let sheet = &mut report.sheet(&subject.name, &format!("peak, {}", args.traffic.name()));
     for &case in &args.cases {
-        let separated = matches!(case, Case::Separated | Case::SeparatedDeep);
+        let separated = matches!(case, Case::Separated | Case::SeparatedDeep | Case::SeparatedOne);
         // Apart, the two nodes do the same thing.
         for through in args.through.iter().take(if separated { 1 } else { 2 }) {
             let depot = subject.depot(VOLUME_BYTES, bytes_of(args.max_writes))?;
