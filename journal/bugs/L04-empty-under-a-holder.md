@@ -23,7 +23,7 @@ One rule, in `mirror/src/cache.rs`: a holder may write only while the volume has
 
 ## Tests
 
-In the simulator's `stale_caches.rs`: `empty_fences_the_holder_of_the_old_volume` and `a_holder_that_is_away_is_fenced_when_a_new_client_of_its_own_node_writes`. Both were seen to fail without the rule. `clients_that_hold_together_both_come_back_after_a_restart` guards against fencing too much. The original script, with real daemons, now keeps the sale.
+In the simulator's `stale_caches.rs`: `empty_fences_the_holder_of_the_old_volume` and `a_holder_that_is_away_is_fenced_when_a_new_client_of_its_own_node_writes`. Both were seen to fail without the rule. `clients_that_hold_together_both_come_back_after_a_restart` guards against fencing too much, and so does `a_client_that_is_there_when_the_peers_setting_turns_exclusive_becomes_the_holder`, which failed on the first form of the rule. The original script, with real daemons, now keeps the sale.
 
 The schedules of `--holds` now empty a disk under a mount, and mount old volumes. With the rule taken out, 89 of their first 2,000 seeds failed gravely.
 
