@@ -140,10 +140,10 @@ fn a_sale_just_before_both_nodes_stop_outlasts_a_rollback_and_any_number_of_cras
         resolve(&pair.a, "b", &[]).ok();
     }
     pair.assert_level(&level);
-    // Otherwise the sale passes for a write in flight, and its copy is on `a` only.
+    // Otherwise the sale passes for a write in flight. Either way, its copy is on both nodes.
     let id = copy_of(&pair.a, "a")["id"].take();
     let assert_kept = || {
-        for node in &pair.nodes()[..if is_found_out { 2 } else { 1 }] {
+        for node in pair.nodes() {
             let copy =
                 node.copies().into_iter().find(|copy| copy["id"] == id).expect("it is listed");
             sale.assert_in(&mut open_copy(node, &copy), "the copy");
@@ -176,4 +176,26 @@ fn a_write_in_flight_at_an_ordinary_crash_goes_into_a_doubt_copy_and_raises_no_a
     export("running");
     pair.a.kill();
     export("stopped");
+}
+
+#[test]
+fn a_copy_of_writes_in_flight_outlasts_its_disk_and_fleet_release_spares_it_unless_asked() {
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot().cuttable().config("link_timeout = '3s'"));
+    let mut level = Record::written(&pair.a, 0..100);
+    let in_flight = crash_in_mid_write(&pair, &mut level, 7).landed();
+    pair.a.stop();
+    std::fs::remove_dir_all(data_dir(&pair.a)).unwrap();
+    pair.a.start();
+    pair.assert_level(&level);
+    assert_healthy(&pair);
+
+    fleet.run(&["release", "--all", "--yes"]).ok();
+    for node in pair.nodes() {
+        let [copy] = &node.copies()[..] else { panic!("there is one copy") };
+        assert!(copy["complete"] == true && copy["on_one_disk"] == false, "{copy}");
+        in_flight.assert_in(&mut open_copy(node, copy), "the copy");
+    }
+    fleet.run(&["release", "--all", "--in-flight", "--yes"]).ok();
+    assert!(pair.nodes().iter().all(|node| node.copies().is_empty()));
 }
