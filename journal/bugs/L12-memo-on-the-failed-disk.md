@@ -31,6 +31,6 @@ Availability: a node with one disk refuses writes when that fails, where it used
 ## Changed tests
 
 - The drill's `bad-disk` now puts `data/` on a second disk, and demands what it did. Its former layout is the new `only-disk`, which demands a refusal of each probing write, reads without error, and no stale read after a restart *without* the peer, which `bad-disk` never dared.
-- The drill's checker has one more excuse: a refused write on a node whose only disk has failed or hangs. It covers no read, timeout or lost connection (`a_dead_disk_that_has_the_memo_too_excuses_refused_writes_and_nothing_else`).
-- The oracle excuses `DiskFailed` for a write through the peer while the memo's disk is out. In return it no longer forgets a guest's writes when a memo was late.
+- The drill's checker has one more excuse: EIO for a write on a node whose only disk has failed, or has hung for 5 s, until 2 s after it is back. That layout also occurs in `late-hang` and `lost-writes`. It covers no other error, and no read, timeout or lost connection (`a_dead_disk_that_has_the_memo_too_excuses_refused_writes_and_nothing_else`).
+- The oracle excuses `DiskFailed` for a write through the peer once the memo's disk has given an error, or has hung for `disk_timeout`. In return it no longer forgets a guest's writes when a memo was late.
 - `a_disk_that_fails_is_left_out_until_it_is_repaired_and_its_node_restarted` now has only `data/` on the failing disk, and is otherwise unchanged. Its former layout is `with_the_whole_directory_on_that_disk_its_clients_read_through_the_peer_and_cannot_write`, which demands EIO and current reads.

@@ -30,4 +30,4 @@ A `chown`, `chmod` or relabelling of the files counts as a copy. The next start 
 
 ## Changed tests
 
-`rollbacks.rs` stood in for a snapshot with `cp -a`, which is now found out. It now overwrites the three files alone. No assertion changed.
+`rollbacks.rs` and `a_flipped_bit_in_any_page_of_metadata_is_never_served` stood in for a snapshot with `cp -a`, which is now found out. They now overwrite the three files alone. No assertion changed.

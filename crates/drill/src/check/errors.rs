@@ -6,8 +6,14 @@ use super::timeline::{Timeline, reunites, stops};
 use super::writes::Writes;
 use crate::promise::{Promise, Tally};
 use crate::record::{
-    Action, Connection, Denial, Node, Outcome, Request, Round, State, Time, What, peer,
+    Action, Connection, Denial, NEVER, Node, Outcome, Request, Round, State, Time, What, peer,
 };
+
+const EIO: u32 = 5;
+/// A hang that is shorter costs no error.
+const DISK_TIMEOUT: Time = 5_000_000;
+/// For the first save of the memo once its disk is back.
+const SAVING_TIME: Time = 2_000_000;
 
 pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: &mut Tally) {
     if timeline.any(|what| what == What::UnknownFaults) {
@@ -87,14 +93,18 @@ impl Judge<'_> {
 
     /// If the peer made this write, the node would not know after a restart that its volume lacks it.
     fn cannot_be_remembered(&self, request: &Request) -> bool {
-        let &Request { node, start, end, .. } = request;
-        let fault = self.timeline.last(end, |what| what == What::OnlyDisk(node));
+        let (&Request { node, start, end, .. }, timeline) = (request, self.timeline);
+        let only_disk = timeline.last(end, |what| what == What::OnlyDisk(node));
+        let fault = |what| what == What::DiskFault(node) || what == What::DiskHang(node);
+        let Some(fault) = only_disk.and_then(|it| timeline.next(it.start, fault)) else {
+            return false;
+        };
         let back = |what| what == What::DiskBack(node) || what == What::Start(node);
-        matches!((&request.action, request.outcome), (Action::Write(_), Outcome::Refused(_)))
-            && fault.is_some_and(|fault| {
-                let back = self.timeline.next(fault.start, back);
-                back.is_none_or(|back| start < self.timeline.connected_after(node, back.end))
-            })
+        let back = timeline.next(fault.start, back).map_or(NEVER, |back| back.end);
+        let wait = if fault.what == What::DiskHang(node) { DISK_TIMEOUT } else { 0 };
+        matches!((&request.action, request.outcome), (Action::Write(_), Outcome::Refused(EIO)))
+            && end.min(back) >= fault.start + wait
+            && start < back.saturating_add(SAVING_TIME)
     }
 
     /// Its disk is out of use, empty or known to be old, so any answer from there would be wrong.

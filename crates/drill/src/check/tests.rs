@@ -401,7 +401,13 @@ fn a_dead_disk_that_has_the_memo_too_excuses_refused_writes_and_nothing_else() {
     fails(dead.clone(), B, WRITE).breaks(&[]);
     fails(dead.clone(), B, READ).breaks(&[DeadDiskCostsNothing]);
     fails(dead.clone(), A, WRITE).breaks(&[NoUnexplainedErrors]);
+    dead.clone().request(B, 1, WRITE, Outcome::Refused(28)).breaks(&[DeadDiskCostsNothing]);
     dead.request(B, 1, WRITE, Outcome::TimedOut).breaks(&[DeadDiskCostsNothing]);
+
+    let mut hung = story().then(What::OnlyDisk(B)).then(What::DiskHang(B));
+    fails(hung.clone(), B, WRITE).breaks(&[DeadDiskCostsNothing]);
+    hung.now += 5_000_000;
+    fails(hung, B, WRITE).breaks(&[]);
 }
 
 #[test]

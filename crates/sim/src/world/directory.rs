@@ -94,7 +94,8 @@ impl World {
 
     fn memo_disk_changed(&mut self, side: Side) {
         self.memo_saved(side);
-        self.oracle.memo_hung(side, self.machines[side].directory.is_out());
+        let directory = &self.machines[side].directory;
+        self.oracle.memo_hung(side, directory.is_out(), directory.is_failing, self.now);
     }
 
     /// The process has ended, and a save that was under way may or may not have.

@@ -47,11 +47,19 @@ fn a_side_that_was_quiet_during_one_cut_may_write_in_the_next() {
 #[test]
 fn a_merge_never_makes_a_node_wait_for_a_block_that_it_wrote_itself() {
     let mut in_doubt = 0;
-    // About one seed in eight leaves any.
-    for (seed, side) in (0..160).zip(Side::BOTH.into_iter().cycle()) {
+    for (seed, side) in (0..200).zip(Side::BOTH.into_iter().cycle()) {
         let mut pair = two_offices(seed);
         pair.run_for(millis(100));
-        let sale = pair.write(side, own(side, 1));
+        // The reply waits for the memo, so the confirmation is seldom still on the link. Here it is lost.
+        let is_unconfirmed = seed >= 160;
+        pair.hang_disk(side, is_unconfirmed);
+        let sale = pair.begin_write(side, own(side, 1));
+        if is_unconfirmed {
+            pair.run_for(millis(20));
+            pair.block_towards(side.peer(), true);
+            pair.hang_disk(side, false);
+        }
+        let sale = pair.wait_for(sale).unwrap()[0];
         // Either both write alone, or only the other side does.
         let ours = [own(side, 2)];
         pair.split_writing(side, &ours[..usize::from(seed % 4 < 2)], &[own(side.peer(), 2)]);

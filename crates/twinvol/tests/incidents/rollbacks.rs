@@ -37,17 +37,9 @@ fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
     LastSale { pair, snapshot, before, after }
 }
 
-/// Into the same files, and leaving no sign of a copy, as when a disk is rolled back.
-fn roll_back_data(node: &Node, snapshot: &Path) {
-    let files = ["blocks", "checkpoint-a", "checkpoint-b"].map(|it| snapshot.join("data").join(it));
-    for file in files {
-        tool("cp", &["--sparse=always", text(&file), text(&data_dir(node))]);
-    }
-}
-
 /// The whole machine. A memo that stayed would give it away.
 fn roll_back(node: &Node, snapshot: &Path) {
-    roll_back_data(node, snapshot);
+    roll_back_store(node, &snapshot.join("data"));
     std::fs::copy(snapshot.join("memo"), node.settings.dir.join("memo")).unwrap();
 }
 
@@ -85,7 +77,7 @@ fn the_memo_finds_out_a_rollback_of_the_data_alone() {
     wait_for_turn();
     let mut disk = FaultyDisk::new();
     let LastSale { pair, snapshot, after, .. } = last_sale_before_a_cut(&mut disk);
-    roll_back_data(&pair.a, &snapshot);
+    roll_back_store(&pair.a, &snapshot.join("data"));
     pair.a.start();
     assert_eq!(pair.a.status()["outdated"], true);
     pair.link().heal();
@@ -190,12 +182,12 @@ fn a_copy_of_writes_in_flight_outlasts_its_disk_and_fleet_release_spares_it_unle
     pair.assert_level(&level);
     assert_healthy(&pair);
 
-    fleet.run(&["release", "--all", "--yes"]).ok();
+    fleet.run_beside(&pair.a, &["release", "--all", "--yes"]).ok();
     for node in pair.nodes() {
         let [copy] = &node.copies()[..] else { panic!("there is one copy") };
         assert!(copy["complete"] == true && copy["on_one_disk"] == false, "{copy}");
         in_flight.assert_in(&mut open_copy(node, copy), "the copy");
     }
-    fleet.run(&["release", "--all", "--in-flight", "--yes"]).ok();
+    fleet.run_beside(&pair.a, &["release", "--all", "--in-flight", "--yes"]).ok();
     assert!(pair.nodes().iter().all(|node| node.copies().is_empty()));
 }

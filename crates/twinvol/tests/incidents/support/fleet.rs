@@ -31,7 +31,11 @@ impl Fleet {
         let pair = builder.config("peer_search = '0s'").init();
         for node in pair.nodes() {
             let dir = text(&node.settings.dir);
-            node.configure(&format!("admin = '{}'", unused_address()));
+            // The nodes of a pair that can be cut reach each other only by their link.
+            let link = node.settings.namespace.as_ref().and(node.settings.listen.split_once(':'));
+            let admin =
+                link.map_or(unused_address().to_string(), |(host, _)| format!("{host}:7789"));
+            node.configure(&format!("admin = '{admin}'"));
             run(tied_command(BINARY).args(["operator", "add", dir, "kim", &self.key])).ok();
             self.append(&self.run(&["line", dir, "--pair", name]).ok());
         }
@@ -72,6 +76,12 @@ impl Fleet {
 
     pub(crate) fn run(&self, arguments: &[&str]) -> Output {
         run(self.command(BINARY).arg("fleet").args(arguments))
+    }
+
+    /// On that node's network.
+    pub(crate) fn run_beside(&self, node: &twinvol_rig::Node, arguments: &[&str]) -> Output {
+        let mut command = node.command(BINARY);
+        run(command.env("XDG_CONFIG_HOME", self.config.path()).arg("fleet").args(arguments))
     }
 
     /// The exit status and the result, with time enough for a busy machine.

@@ -7,7 +7,7 @@ use serde_json::Value;
 use twinvol_rig::nbd::Request;
 use twinvol_rig::{Node, Output, PATIENCE, Pair, Side, wait_until, within};
 
-use super::{BLOCK, FaultyDisk, Record, copy_dir};
+use super::{BLOCK, FaultyDisk, Record, copy_dir, data_dir, text, tool};
 
 pub(crate) const PAUSE: &[&str] = &["--pause"];
 pub(crate) const RESUME: &[&str] = &["--resume"];
@@ -177,6 +177,14 @@ pub(crate) fn wait_for_rest(node: &Node) {
         let syncs = node.count("disk_syncs_total");
         !within(Duration::from_millis(500), || node.count("disk_syncs_total") > syncs)
     });
+}
+
+/// Puts the store in `data` back into the node's own files, and leaves no sign of a copy, as when a disk
+/// is rolled back.
+pub(crate) fn roll_back_store(node: &Node, data: &Path) {
+    for name in ["blocks", "checkpoint-a", "checkpoint-b"] {
+        tool("cp", &["--sparse=always", text(&data.join(name)), text(&data_dir(node))]);
+    }
 }
 
 /// Kills the node, and starts it on a copy of `backup`.

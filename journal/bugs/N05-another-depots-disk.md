@@ -1,0 +1,24 @@
+# N5: another depot's disk outranks the node's memo
+
+Status: fixed
+Found by: an independent tester of the operator's tools.
+
+## How it showed
+
+By the guide, every depot has the same names. A node was started on a spare that had been in use at another depot. It served that depot's data, took sales on it, and overwrote its own memo, so the loss of 500 sales was misreported.
+
+## Cause
+
+At a start the memo with the higher number won, and that number is the time.
+
+## Fix
+
+The memo lists the lineages of the last four volumes that its node has had. A store whose note shares none of them never wins, whatever its number. The disk is then outdated, as it already was after `attach`.
+
+## Tests
+
+`a_spare_disk_that_was_used_later_at_another_depot_does_not_outrank_the_memo`, with real processes.
+
+## Cost
+
+The memo has one more field.
