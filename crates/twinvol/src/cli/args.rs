@@ -377,7 +377,7 @@ pub(super) struct Export {
     #[arg(long)]
     pub(super) zero_unreadable: bool,
     /// Take what a stopped node has even if it is outdated, behind or partial, and let a running
-    /// node that is behind replace FILE. It includes --zero-unreadable
+    /// node that is behind, or reports a loss, replace FILE. It includes --zero-unreadable
     #[arg(long)]
     pub(super) salvage: bool,
 }

@@ -299,3 +299,22 @@ fn a_replica_does_not_change_under_its_export_or_its_connection() {
     assert_mentions(&String::from_utf8_lossy(&rest[rest.len() - 200..]), "export again");
     newer.assert_in(&mut open_copy(&pair.b, &replica), "a new connection");
 }
+
+#[test]
+fn no_backup_is_replaced_while_it_may_have_the_sales_that_are_reported_lost() {
+    let pair = depot().start();
+    let old = Record::written(&pair.a, 0..100);
+    pair.b.stop();
+    Record::written(&pair.a, 0..100);
+    pair.a.stop();
+    fs::remove_dir_all(data_dir(&pair.a)).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    pair.nodes().iter().for_each(|node| assert_critical(node, "WRITES_LOST"));
+
+    assert_salvaged(&pair, &pair.a, &old);
+    pair.b.stop();
+    assert_salvaged(&pair, &pair.b, &old);
+    pair.a.run("accept", &["--yes"]).ok();
+    pair.a.run("export", &[text(&pair.scratch().join("nightly.img")), "--overwrite"]).ok();
+}
