@@ -19,12 +19,15 @@ Each request carries what was shown (`api/shown.rs`), and the node compares it i
 | Command | Carries | Is refused if |
 |---|---|---|
 | `accept` | The node's own `Acceptance`: each loss, the writes out of reach, which volume is adopted, and a hash of the disk and the writes that this is about | Any of it differs |
-| `resolve` | The divergence's name, as `fleet resolve` did already | It is another divergence, or a side has become outdated, which now changes the name |
+| `resolve` | The divergence's name, as `fleet resolve` did already | It is another divergence, or a side has gone back, which now changes the name |
 | `hold --take`, linked | The holders' names | Another client holds. The peer checks that, since the asker's list may be old |
 | `hold --take`, not linked | That there was no link | There is one now |
 | `hold --release`, `--unfence` | The names | There is a holder, or a fenced client, that was not named |
 
 A client that was named and has since gone does not stop the command. With `--yes`, `accept` and `hold` start again by themselves for up to 5 s if the state is changing just then, and print each new description.
+
+An independent tester found that the name came back once the older side was accepted. It now has a number in it that each `accept` of an old disk draws anew, and the names of the copies that were made
+since the common version, which show a side that went back with its memo. `a_yes_to_a_winner_is_no_yes_to_its_older_self` fails without that.
 
 ## Tests
 

@@ -14,8 +14,12 @@ Each node decided for itself, and took the other's copy for granted.
 ## Fix
 
 The node whose name sorts first never gives up any of a copy. That needs no agreement, so it holds in a cut too. The second does so only if the first is known to have the copy, and its disk was in service at the last meeting.
+The ledger keeps that across a restart; an independent tester found that the first form of this fix forgot it.
 The second node counts what it could still give up as room when it tells its peer, so that a full first node leaves the writes to it.
 The runbook's search for missing sales now checks that the copy is readable, and ends at the first step that fails.
+
+If the first node's machine dies without a word, the second takes that for a cut, and may give up its part. That is two faults, and ends as if the disk had died just after the giving up.
+To refuse would fail the sales of every cut in which the second disk fills, although the first node still had the copy.
 
 ## Tests
 

@@ -6,7 +6,9 @@ use twinvol_mirror::{
 use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
 
-use crate::{exclusive, filled_pair, millis};
+use crate::{
+    diverged_pair, exclusive, filled_pair, heal_until_both_versions_are_whole, millis, wins,
+};
 
 fn preview(pair: &mut Pair, side: Side) -> Result<Acceptance, Refusal> {
     pair.command(side, Command::PreviewAccept).map(|answer| match answer {
@@ -205,4 +207,75 @@ fn no_fence_is_lifted_that_was_not_shown() {
     assert_eq!(answer.map(drop), Err(Refusal::NotAsShown));
     pair.command(A, Command::UnfenceExactly(holder)).unwrap();
     assert!(pair.status(A).fenced.is_empty());
+}
+
+#[test]
+fn a_yes_to_a_winner_is_no_yes_to_its_older_self() {
+    let name = |pair: &mut Pair| match pair.command(B, Command::Compare) {
+        Ok(Answer::Compared(comparison)) => comparison.divergence(),
+        other => panic!("{other:?}"),
+    };
+    for (memo_goes_too, accepts) in [(false, false), (false, true), (true, false)] {
+        let mut pair = filled_pair(13);
+        pair.set_memo_goes_too(memo_goes_too);
+        pair.split_writing(A, &[1], &[2]);
+        let backup = pair.back_up(A);
+        pair.write(A, 3);
+        heal_until_both_versions_are_whole(&mut pair);
+        let shown = name(&mut pair);
+        pair.power_cycle(A);
+        heal_until_both_versions_are_whole(&mut pair);
+        assert_eq!(name(&mut pair), shown, "a restart changes nothing");
+
+        pair.separate();
+        pair.restore(&backup);
+        pair.start(A);
+        if accepts {
+            pair.command(A, Command::Accept).unwrap();
+        }
+        pair.heal_until(State::Diverged);
+        let answer = pair.command(B, Command::ResolveExactly(wins(A, false), shown));
+        assert_eq!(answer.map(drop), Err(Refusal::AnotherDivergence));
+    }
+}
+
+/// The link holds the resolve's message up, for less time than makes a cut.
+#[test]
+fn a_withdrawal_on_the_other_node_catches_a_resolve_that_is_still_on_its_way() {
+    for (asked, winner) in [(A, A), (A, B), (B, A), (B, B)] {
+        let mut pair = filled_pair(14);
+        pair.split_writing(A, &Vec::from_iter(0..20), &Vec::from_iter(10..30));
+        pair.limit_resync(Some(16 << 10));
+        pair.heal_until(State::Diverged);
+        pair.block_towards(asked.peer(), true);
+        let resolve = pair.start_command(asked, Command::Resolve(wins(winner, false)));
+        pair.run_for(millis(50));
+        let withdrawal = pair.start_command(asked.peer(), Command::Withdraw);
+        pair.run_for(millis(50));
+        pair.heal_link();
+        pair.run_for(millis(20_000));
+        assert!(matches!(pair.take_answer(withdrawal), Some(Ok(Answer::Done))));
+        assert!(matches!(pair.take_answer(resolve), Some(Err(Refusal::Withdrawn))));
+        assert!(pair.both_are(State::Diverged));
+    }
+}
+
+/// To a node, a clock that was slow and has been put right looks just like this.
+#[test]
+fn time_that_a_node_has_not_seen_pass_does_not_age_a_copy() {
+    let mut pair = diverged_pair(15);
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(10_000));
+    pair.write(A, 1);
+    Side::BOTH.into_iter().for_each(|side| pair.kill(side));
+    pair.run_for(millis(100 * 86_400_000));
+    for _ in 0..2 {
+        Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+        pair.heal_until(State::Connected);
+        for side in Side::BOTH {
+            let ages = Vec::from_iter(pair.node(side).unwrap().copy_ages().map(|(_, age)| age));
+            assert!(matches!(ages[..], [9..100]), "{ages:?}");
+        }
+    }
 }

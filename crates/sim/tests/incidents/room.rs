@@ -190,7 +190,7 @@ fn of_two_full_disks_one_keeps_the_whole_copy() {
 
 #[test]
 fn and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it() {
-    for is_replaced in [false, true] {
+    for (is_replaced, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut pair, copy, losers) = with_a_copy(12);
         pair.limit_resync(Some(0));
         pair.break_disk(A);
@@ -200,6 +200,9 @@ fn and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it() {
         }
         pair.run_for(millis(3000));
         pair.separate();
+        if restarts {
+            pair.power_cycle(B);
+        }
         overwrite_on_a_full_disk(&mut pair, B);
         assert_eq!(image(&mut pair, B, Export::Copy(copy)), losers);
     }
