@@ -254,3 +254,20 @@ fn a_link_made_with_a_stolen_key_is_closed_by_untrust_though_its_owner_has_rotat
     assert_eq!(wait_for_problem(&thief, "does not trust")["state"], "separated");
     pair.assert_level(&record);
 }
+
+#[test]
+fn a_key_that_is_untrusted_while_the_daemon_starts_is_not_linked_with() {
+    use twinvol_drill::disk::Health;
+    use twinvol_rig::Side::{A, B};
+
+    let pair = Servers::start(depot());
+    pair.b.stop();
+    pair.fit_new_disk(B);
+    pair.data_disk(B).hang_in_flush(0, twinvol_rig::PATIENCE);
+    pair.b.spawn();
+    assert!(pair.data_disk(B).wait_until_hung(twinvol_rig::PATIENCE));
+    pair.b.run("untrust", &[pair.key(A)]).ok();
+    pair.data_disk(B).set_health(Health::Working);
+    let status = pair.b.wait_until("it has started", twinvol_rig::PATIENCE, |_| true);
+    assert_eq!(status["trusted_keys"], serde_json::json!([]));
+}
