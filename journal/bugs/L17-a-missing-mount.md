@@ -16,7 +16,7 @@ An empty directory is how a new disk looks, and the node did not know that its d
 
 The node notes the mount point that its data lies under in `DIR/data-mount`, whenever it makes or opens a store (`directory/mount.rs`). That also works if `data` is a link.
 `init`, `serve` and `attach` refuse if nothing is mounted there, or if `DIR/data` is in `/etc/fstab` and is not mounted. They do so before they write anything or change an owner.
-A new disk at the same place is taken as before.
+A bind of a bare directory does not count as a disk. A new disk at the same place is taken as before.
 
 A node can still come to run in the bare directory, if it never had the mount and fstab does not name it, or if an operator deletes the note. The runbook's steps for that now wait until the pair is
 `connected`, move the files aside, and delete them only once it is `connected` again.

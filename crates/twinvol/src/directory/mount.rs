@@ -21,17 +21,17 @@ impl Directory {
         let data = resolve(&own.join(DATA));
         let fstab = fs::read("/etc/fstab").unwrap_or_default();
         ensure!(
-            !(lists(&fstab, &data) && is_bare(&data, &own)),
+            !(lists(&fstab, &data) && is_bare(&data) && !is_bound(&data)),
             "{} is in /etc/fstab, and nothing is mounted there; mount the data disk, or a new one",
             data.display()
         );
         let noted = fs::read_to_string(&note).ok().filter(|text| !text.trim().is_empty());
         if let Some(point) = noted.map(|text| own.join(text.trim_end_matches('\n')))
             && data.starts_with(&point)
-            && is_bare(&point, &own)
+            && is_bare(&point)
         {
             bail!(
-                "this node's data disk was mounted at {}, and nothing is mounted there now; mount \
+                "this node's data disk was mounted at {}, and nothing is mounted there now, or no disk of its own; mount \
                  it, or a new one; only if the data is meant to do without a disk of its own, delete {}",
                 point.display(),
                 note.display()
@@ -45,8 +45,11 @@ impl Directory {
         let (own, note) = (resolve(&self.path), self.path.join(DATA_MOUNT));
         let data = resolve(&own.join(DATA));
         // A mount that holds the directory too cannot be missing while the settings are there.
-        let point = data.ancestors().take_while(|it| !own.starts_with(it));
-        let point = point.into_iter().find(|it| is_mounted(it, &own) == Some(true));
+        let mut candidates = data.ancestors().take_while(|it| !own.starts_with(it));
+        let point = candidates.find(|it| is_another_disk(it) != Some(false));
+        if point.is_some_and(|it| is_another_disk(it).is_none()) {
+            return;
+        }
         let text = point.map(|it| format!("{}\n", it.strip_prefix(&own).unwrap_or(it).display()));
         let saved = match text {
             text if text == fs::read_to_string(&note).ok() => Ok(()),
@@ -72,19 +75,19 @@ fn resolve(path: &Path) -> PathBuf {
 }
 
 /// A disk that answers only with errors is mounted, and whoever opens it has the better message.
-fn is_bare(point: &Path, own: &Path) -> bool {
-    is_mounted(point, own) == Some(false) || point.try_exists().is_ok_and(|exists| !exists)
+fn is_bare(point: &Path) -> bool {
+    is_another_disk(point) == Some(false) || point.try_exists().is_ok_and(|exists| !exists)
 }
 
-fn is_mounted(point: &Path, own: &Path) -> Option<bool> {
+/// Than its parent's. To be a mount point is not enough: it may be a bind of a bare directory.
+fn is_another_disk(point: &Path) -> Option<bool> {
     let device = |path: &Path| path.metadata().ok().map(|found| found.dev());
-    // A bind mount need not be of another device. Outside the node's directory those do not count,
-    // since systemd makes one of each path that a service may write to.
-    let is_bound = || {
-        statx(CWD, point, AtFlags::empty(), StatxFlags::empty())
-            .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-    };
-    Some(device(point)? != device(point.parent()?)? || (point.starts_with(own) && is_bound()))
+    Some(device(point)? != device(point.parent()?)?)
+}
+
+fn is_bound(point: &Path) -> bool {
+    statx(CWD, point, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 fn lists(fstab: &[u8], point: &Path) -> bool {

@@ -23,6 +23,13 @@ fn a_node_does_not_start_into_the_bare_directory() {
     pair.data_disk(B).unmount().unwrap();
     assert!(pair.b.try_start().is_err());
     assert_refused_and_bare(&pair.b, &pair.b.log_tail(3));
+    // Nor into a bind of one, as from a disk that belongs elsewhere and is missing there.
+    let bare = data_dir(&pair.b);
+    tool("mount", &["--bind", text(&bare), text(&bare)]);
+    let has_started = pair.b.try_start().is_ok();
+    pair.b.kill();
+    tool("umount", &[text(&bare)]);
+    assert!(!has_started);
 
     pair.mend_disk(B);
     pair.b.start();
