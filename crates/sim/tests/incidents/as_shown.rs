@@ -267,7 +267,8 @@ fn time_that_a_node_has_not_seen_pass_does_not_age_a_copy() {
     pair.resolve(A, false).unwrap();
     pair.heal_until(State::Connected);
     pair.run_for(millis(10_000));
-    pair.write(A, 1);
+    Side::BOTH.into_iter().for_each(|side| _ = pair.write(side, 1));
+    pair.run_for(millis(1500));
     Side::BOTH.into_iter().for_each(|side| pair.kill(side));
     pair.run_for(millis(100 * 86_400_000));
     for _ in 0..2 {
@@ -275,7 +276,8 @@ fn time_that_a_node_has_not_seen_pass_does_not_age_a_copy() {
         pair.heal_until(State::Connected);
         for side in Side::BOTH {
             let ages = Vec::from_iter(pair.node(side).unwrap().copy_ages().map(|(_, age)| age));
-            assert!(matches!(ages[..], [9..100]), "{ages:?}");
+            // B's clock begins 1,000 s after each start.
+            assert!(matches!(ages[..], [9..1100]), "{ages:?}");
         }
     }
 }
