@@ -22,7 +22,7 @@ io_uring started operations on the caller's thread. Each report asked the file s
 ## Tests
 
 The four incidents in `hangs.rs`. The two of `attach` fail on fd06d48. So does `an_idle_node_whose_file_system_hangs...`, but sooner, since that file system has no `fallocate`.
-`the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory` fails without `ASYNC`. The three original cases pass.
+`the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory` fails without `ASYNC`. The three original cases pass, two of them once a new disk is really mounted, since `attach` now refuses a bare mount point.
 
 ## Cost
 

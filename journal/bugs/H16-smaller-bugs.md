@@ -11,6 +11,9 @@ Found by: the review of fd06d48.
 4. A data disk alone could not be exported: `export` wanted `twinvol.toml`.
 5. A diverged node whose disk was out was told to bring back a peer that was linked.
 6. Fifteen stories of the simulator showed lesser failures, each marked `known`.
+7. After `attach` beside a disk that still hung, the daemon could not be restarted: "another twinvol is already running".
+8. On a file system without `fallocate`, no store could be made.
+9. `fleet` would have called a status with about 3,000 copies of writes in flight nonsense.
 
 ## Cause
 
@@ -19,6 +22,9 @@ Found by: the review of fd06d48.
 3. Nothing compared the sizes.
 4. The settings were read only to check the directory.
 5. The advice of `REPLICA_HELD` assumed a lost link.
+7. A process cannot end while a disk holds one of its threads, so it kept its locks and its sockets.
+8. The error counted as a failure of the disk.
+9. It accepted 1 MiB.
 
 ## Fix
 
@@ -27,6 +33,9 @@ Found by: the review of fd06d48.
 3. Each pulse says how much its node holds, and `empty` is refused if that would not fit on the emptied disk. Keeping a copy of writes in flight is right, and the help now says "divergence copies".
 4. `export` needs only `DIR/data`.
 5. The advice depends on whether the peer is linked, and on whose disk is out.
+7. A start takes over the lock and the Unix sockets of a process that has ended. A clean stop unlocks the new disk's files.
+8. Nothing is reserved there, and `blocks` is only extended.
+9. It accepts 8 MiB.
 
 ## Tests
 
@@ -35,14 +44,20 @@ Found by: the review of fd06d48.
 3. `a_volume_is_not_emptied_for_one_that_would_not_fit`
 4. `a_data_disk_is_exported_without_the_rest_of_its_directory`
 5. `a_diverged_node_whose_disk_is_out_is_not_told_to_bring_back_a_peer_that_is_there`
+7. `a_node_restarts_while_the_disk_that_was_replaced_still_hangs`
+8. `an_idle_node_whose_file_system_hangs_says_so_and_takes_a_new_disk`, whose file system has none
+9. `a_status_has_room_for_the_most_copies_of_writes_in_flight`
 
-Each fails without its fix. The original cases of the first two pass; the others had none.
+Each fails without its fix, though the last was not seen to. The original cases of 1, 2 and 7 pass, that of 7 once a new disk is really mounted; the others had none.
 
 ## Cost
 
 Protocol 13 has a time and a flag with each limit, and one more number in a pulse. `empty` counts all that the peer holds, so an export that is running there can make it refuse until that has ended.
 
 ## What is left
+
+A daemon that crashes or is killed beside such a disk keeps the new disk's files locked, and nothing shows whether its writes to them have ended. `hangs::so_does_one_that_was_killed` is expected to fail.
+For the README: If a disk that was replaced with `attach` still hangs, and the daemon then crashes or is killed, it does not start again until that device is removed or the machine is rebooted. A clean restart works.
 
 The stories in `crates/sim/stories` that still have a `known` line. `no_story_fails_unless_it_is_listed_with_that_lesser_failure` plays each, and fails CI both if one shows anything else and if it stops failing.
 None loses a write or gives a wrong read.

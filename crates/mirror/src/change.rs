@@ -77,6 +77,15 @@ impl Span {
         blocks_of(self.offset, self.body.length() as u64)
     }
 
+    /// Keeps at most so many blocks of a trim, and returns the rest.
+    pub(crate) fn split_trim(&mut self, blocks: u32) -> Option<Span> {
+        let Body::Zeros(length) = self.body else { return None };
+        let offset = offset_of(self.blocks().start) + offset_of(blocks);
+        let kept = u32::try_from(offset - self.offset).ok().filter(|&kept| kept < length)?;
+        self.body = Body::Zeros(kept);
+        Some(Span { offset, body: Body::Zeros(length - kept) })
+    }
+
     /// The part of the body that falls into `block`, and where in the block it starts.
     fn part_in(&self, block: u32) -> (Range<usize>, usize) {
         let distance =

@@ -2,6 +2,7 @@
 
 mod leaf;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -102,6 +103,22 @@ fn key_in_leaf(block: u32) -> usize {
     (block % LEAF_BLOCKS) as usize
 }
 
+thread_local! {
+    static LOOKUPS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many entries of any map this thread has read or changed, so that a test can bound the work of a
+/// turn without a clock. Only a build with debug assertions counts them.
+pub fn lookups() -> u64 {
+    LOOKUPS.get()
+}
+
+fn count_lookup() {
+    if cfg!(debug_assertions) {
+        LOOKUPS.set(LOOKUPS.get() + 1);
+    }
+}
+
 impl BlockMap {
     /// A map with the same entries. The two share each leaf until one of them changes it.
     pub(crate) fn share(&self) -> BlockMap {
@@ -109,11 +126,13 @@ impl BlockMap {
     }
 
     pub(crate) fn get(&self, block: u32) -> Option<Entry> {
+        count_lookup();
         self.leaf(block / LEAF_BLOCKS)?.get(key_in_leaf(block))
     }
 
     /// Returns what the block held.
     pub(crate) fn set(&mut self, block: u32, entry: Option<Entry>) -> Option<Entry> {
+        count_lookup();
         let index = block / LEAF_BLOCKS;
         let old = self.leaf_mut(index).set(key_in_leaf(block), entry);
         if let Some(scan) = self.scan.as_mut().filter(|scan| index >= scan.next_leaf) {
@@ -130,6 +149,7 @@ impl BlockMap {
             let end = (range.end - base).min(LEAF_BLOCKS);
             #[expect(clippy::cast_possible_truncation, reason = "keys are below LEAF_BLOCKS")]
             leaf.visit(range.start.saturating_sub(base) as usize..end as usize, |key, entry| {
+                count_lookup();
                 visit(base + key as u32, entry);
             });
             leaves.start = index + 1;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::bench::{Bench, data};
+use super::bench::{Bench, VOLUME_BLOCKS, data};
 use crate::{BlockSet, Mark, Record, Room, Set, VersionId, offset_of};
 
 /// Spread over leaves and groups, and enough of them for a fold to take several slices.
@@ -96,6 +96,13 @@ impl Model {
                 self.versions.retain(|_, it| it.is_excerpt);
                 self.versions.insert(self.volume(), Plain::default());
             }
+            (11, _) if rng.bool() => {
+                self.bench.store.log(Record::MarkDifferences { of: a, from: b });
+                let (ours, theirs) = (&self.versions[&a].values, &self.versions[&b].values);
+                let differing = (0..BLOCKS).map(block).filter(|it| ours.get(it) != theirs.get(it));
+                let differing = Vec::from_iter(differing);
+                self.plain(a).changed.extend(differing);
+            }
             (kind, _) => blocks.for_each(|block| self.write(a, block, kind % 2 == 0)),
         }
     }
@@ -112,7 +119,9 @@ impl Model {
     }
 
     fn shrink(&mut self, version: VersionId) {
-        self.bench.store.log(Record::Shrink(version));
+        for blocks in [0..block(BLOCKS / 2), block(BLOCKS / 2)..VOLUME_BLOCKS] {
+            self.bench.store.log(Record::ShrinkWithin { version, blocks });
+        }
         let volume = self.versions[&self.volume()].values.clone();
         let plain = self.plain(version);
         plain.is_shrunk = true;

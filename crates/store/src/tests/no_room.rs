@@ -1,11 +1,12 @@
 //! Each write, sync and reservation in turn finds no room.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::bench::{Bench, FIRST, MemoryDisk, data};
 use crate::disk::{Disk, DiskError, File, Op};
-use crate::{Mark, Room};
+use crate::{Mark, Record, Room, Store, Tuning};
 
 /// Enough to wrap the ring, grow the file and make a snapshot.
 const WRITES: u32 = 70;
@@ -141,4 +142,42 @@ fn a_slow_snapshot_that_finds_no_room_pauses_though_the_journal_finds_some() {
     }
     let is_whole = |pause: &Duration| *pause >= Duration::from_secs(1);
     assert!(pauses.len() > 2 && pauses[1..].iter().all(is_whole), "{pauses:?}");
+}
+
+/// Each copy has an entry of its own for each block that is written or trimmed after it was made.
+#[test]
+fn a_checkpoint_stays_within_its_reserve_however_many_copies_there_are() {
+    let Bench { mut disk, mut now, .. } = Bench::new();
+    let tuning = Tuning { min_journal_bytes: 64 << 10, ..Tuning::default() };
+    let mut store = crate::recover(&mut disk).unwrap().start(&mut disk, tuning).unwrap();
+    let mut write = |store: &mut Store, blocks: Range<u32>| {
+        for block in blocks {
+            while store.room(1) != Room::Yes
+                || (block % 64 == 0 && store.durable() < store.ticket())
+            {
+                now += Duration::from_millis(3);
+                for (id, op) in store.poll(now).collect::<Vec<_>>() {
+                    let before = disk.0.each_ref().map(Vec::len);
+                    let is_write = matches!(op, Op::Write { .. });
+                    store.complete(now, id, disk.run(op));
+                    assert!(
+                        !is_write || disk.0.each_ref().map(Vec::len) == before,
+                        "it outgrew it"
+                    );
+                }
+            }
+            store.write(FIRST, block, data(1), Mark::Common);
+        }
+    };
+    write(&mut store, 0..8192);
+    (0..16).for_each(|_| _ = store.branch(FIRST));
+    for first in (0..8192).step_by(64) {
+        let blocks = (first..first + 64).into();
+        store.log(Record::Zero { version: FIRST, blocks, mark: Mark::Common });
+        write(&mut store, 10_000..10_001);
+    }
+    let snapshots = store.totals().snapshots;
+    while store.totals().snapshots < snapshots + 3 {
+        write(&mut store, 10_000..18_192);
+    }
 }

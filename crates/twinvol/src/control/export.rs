@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{BufWriter, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use socket2::Socket;
 use twinvol_mirror::{Answer, Command, CopyId, Export, Reply, Request, RequestError};
 use twinvol_store::BLOCK_BYTES;
@@ -33,8 +33,16 @@ pub(super) fn send(handle: &Handle, copy: Option<CopyId>, socket: &Socket) -> Re
         },
     };
     let output = BufWriter::with_capacity(READ_BYTES, socket);
-    let sent = Transfer { handle, export, output, in_flight: VecDeque::new() }.run(size_bytes);
+    let mut sent = Transfer { handle, export, output, in_flight: VecDeque::new() }.run(size_bytes);
     if let Export::Frozen(image) = export {
+        let has_gone =
+            |error: &anyhow::Error| error.downcast_ref() == Some(&RequestError::NoSuchExport);
+        if sent.as_ref().is_err_and(has_gone) {
+            sent = Err(anyhow!(
+                "the node gave this export up, since its disk filled up or was replaced; make room, or \
+                 export on the other node"
+            ));
+        }
         // Only a node that has stopped or failed can refuse, and its restart thaws everything.
         let _ = handle.command(Command::Thaw(image));
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use mio::Waker;
-use twinvol_store::disk::{Op, OpId, Outcome};
+use twinvol_store::disk::{File, Op, OpId, Outcome};
 
 use super::job::Job;
 use super::syncs::Syncs;
@@ -89,6 +89,11 @@ impl Engine for Threads {
 
 impl Drop for Threads {
     fn drop(&mut self) {
+        // The process may end before the threads have closed the files, and another disk that hangs
+        // would then keep them open, and locked against the next daemon.
+        if self.outstanding == 0 {
+            File::ALL.into_iter().for_each(|file| _ = self.shared.files.get(file).unlock());
+        }
         self.shared.lock().closed = true;
         self.shared.work_arrived.notify_all();
     }

@@ -1,8 +1,12 @@
 //! A full disk refuses writes, loses nothing, and recovers once there is room.
 
-use twinvol_rig::nbd::errno;
-use twinvol_rig::{Node, PATIENCE, Side, wait_until};
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
 
+use twinvol_rig::nbd::errno;
+use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until};
+
+use crate::failed_disk::with_data_in;
 use crate::support::*;
 
 #[test]
@@ -46,6 +50,93 @@ fn a_full_disk_gives_enospc_keeps_the_copys_own_blocks_and_recovers() {
     record.write(&pair.b, 100_000..105_000);
     pair.assert_level(&record);
     pair.nodes().into_iter().for_each(assert_copy);
+}
+
+/// It is alone, so that no write can go through its peer.
+fn alone_on(disk: &Mount, before: impl FnOnce(&Pair)) -> Pair {
+    let pair = with_data_in(depot().config("peer_search = '100ms'"), Side::A, &disk.join("data"));
+    before(&pair);
+    pair.b.stop();
+    pair
+}
+
+#[test]
+fn an_export_gives_way_to_sales() {
+    wait_for_turn();
+    let disk = Mount::small(128 * MIB);
+    let pair = alone_on(&disk, |_| {});
+    let mut record = Record::written(&pair.a, 0..14_000);
+    // As slow as an export of terabytes: it has begun, and is not read.
+    let mut export = UnixStream::connect(pair.a.settings.dir.join("control")).unwrap();
+    export.set_read_timeout(Some(PATIENCE)).unwrap();
+    export.write_all(b"{\"export\":{\"copy\":null}}\n").unwrap();
+    export.read_exact(&mut [0; 100]).unwrap();
+
+    (0..2).for_each(|_| record.write(&pair.a, 0..14_000));
+    record.assert_on(&pair.a);
+    let mut rest = Vec::new();
+    export.read_to_end(&mut rest).unwrap();
+    assert_mentions(&String::from_utf8_lossy(&rest[rest.len() - 200..]), "gave this export up");
+}
+
+#[track_caller]
+fn fill_and_trim(node: &Node) {
+    let (mut client, sale) = (node.client(), vec![1; 1 << 20]);
+    let error = (1..).try_for_each(|at| client.write(at * MIB, &sale)).unwrap_err();
+    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
+    client.trim(MIB, 64 << 20).unwrap();
+}
+
+/// More than the journal has room for, so it takes snapshots too.
+#[track_caller]
+fn assert_overwrites_go_on(node: &Node, mebibytes: u64) {
+    let (mut client, sale) = (node.client(), vec![2; 1 << 20]);
+    for at in 0..mebibytes {
+        client.write((1 + at % 32) * MIB, &sale).expect("an overwrite");
+    }
+    client.trim(MIB, 32 << 20).expect("a trim");
+}
+
+fn make_copies(pair: &Pair, count: usize) {
+    for _ in 0..count {
+        diverge_by_turns(pair, [0], [0]);
+        resolve(&pair.a, "a", &[]).ok();
+        pair.wait_for("connected");
+    }
+}
+
+/// Open bug H10: the file had taken the whole disk before the copies were made, so nothing can be
+/// reserved for their entries.
+#[test]
+#[should_panic = "Failed(28)"]
+fn a_disk_that_had_been_full_before_its_copies_were_made_takes_overwrites() {
+    wait_for_turn();
+    let disk = Mount::small(384 * MIB);
+    let pair = alone_on(&disk, |_| {});
+    fill_and_trim(&pair.a);
+    pair.a.client().trim(0, 1 << 30).unwrap();
+    disk.fill();
+    pair.b.start();
+    pair.wait_for("connected");
+    make_copies(&pair, 12);
+    pair.b.stop();
+    let (mut client, sale) = (pair.a.client(), vec![1; 1 << 20]);
+    (1..250).for_each(|at| client.write(at * MIB, &sale).unwrap());
+    assert_overwrites_go_on(&pair.a, 1500);
+}
+
+#[test]
+fn a_btrfs_disk_that_has_been_full_takes_writes_again() {
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let pair = alone_on(&disk, |_| {});
+    fill_and_trim(&pair.a);
+    let mut client = pair.a.client();
+    // One by one, since a commit's own small writes are what btrfs finds no room for.
+    (0..3000).for_each(|block| client.write(100 * MIB + block * BLOCK, &[2; 4096]).unwrap());
+    drop(client);
+    pair.a.stop();
+    pair.a.start();
 }
 
 #[test]

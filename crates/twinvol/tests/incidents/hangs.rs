@@ -6,9 +6,10 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use mio::{Poll, Token, Waker};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use twinvol::disk::{DiskEngine, Files, engine};
-use twinvol_rig::{PATIENCE, Pair, Process, Side, run, tied_command, wait_until};
+use twinvol_rig::{Node, PATIENCE, Pair, Process, Side, run, tied_command, wait_until};
 use twinvol_store::disk::{Disk, File, Op, OpId};
 
 use crate::failed_disk::{put_data_in, with_data_in};
@@ -151,4 +152,50 @@ fn the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory() {
         });
         has_submitted.recv_timeout(PATIENCE / 2).expect("the event loop would sleep in the kernel");
     });
+}
+
+/// A frozen file system holds on to the threads that write to it, even through SIGKILL.
+fn restart_beside_a_replaced_disk(signal: Signal) {
+    struct Frozen(std::path::PathBuf);
+    impl Drop for Frozen {
+        fn drop(&mut self) {
+            run(tied_command("fsfreeze").arg("--unfreeze").arg(&self.0));
+        }
+    }
+    wait_for_turn();
+    let disk = Mount::small(256 * MIB);
+    let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
+    let frozen = Frozen(disk.join(""));
+    tool("fsfreeze", &["--freeze", text(&frozen.0)]);
+    let mut record = Record::written(&pair.a, 0..10);
+    pair.a.wait_for("failed");
+    fit_a_new_disk(&pair);
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+
+    let pid = Pid::from_raw(pair.a.pid().unwrap().cast_signed()).unwrap();
+    kill_process(pid, signal).unwrap();
+    wait_until("it has stopped", || signal == Signal::KILL || pair.a.log().contains(" stopped\n"));
+    let successor = Node::new(pair.a.settings.clone());
+    successor.spawn();
+    wait_until("it listens", || {
+        assert!(successor.is_running(), "no start: {}", successor.log_tail(1));
+        successor.log().matches("listening on").count() == 2
+    });
+    successor.wait_for("connected");
+    record.write(&successor, 5..15);
+    record.assert_on(&pair.b);
+    assert_mentions(&successor.run("serve", &[]).refused(), "already running");
+}
+
+#[test]
+fn a_node_restarts_while_the_disk_that_was_replaced_still_hangs() {
+    restart_beside_a_replaced_disk(Signal::TERM);
+}
+
+/// Open bug H16: a daemon that is killed cannot close the new disk's files, so they stay locked.
+#[test]
+#[should_panic = "no start: twinvol: earlier writes to"]
+fn so_does_one_that_was_killed() {
+    restart_beside_a_replaced_disk(Signal::KILL);
 }

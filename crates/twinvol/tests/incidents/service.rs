@@ -159,6 +159,31 @@ fn a_systemd_that_is_not_reading_stalls_no_write_and_still_hears_that_the_node_i
     systemd.wait_for("READY=1");
 }
 
+/// Or a mount of the volume could wait for the daemon, while that waits for the mount's dirty pages.
+#[test]
+fn the_daemon_locks_its_code_and_stays_out_of_writeback_if_it_may() {
+    const CAP_SYS_RESOURCE: u64 = 1 << 24;
+    // PF_MEMALLOC_NOIO and PF_LOCAL_THROTTLE.
+    const IO_FLUSHER: u64 = 0x18_0000;
+    let unit = include_str!("../../../../packaging/twinvol@.service");
+    for line in ["AmbientCapabilities=CAP_SYS_RESOURCE", "LimitMEMLOCK=64M", "MemorySwapMax=0"] {
+        assert!(unit.lines().any(|it| it == line), "the unit lacks {line}");
+    }
+    let pair = depot().start();
+    let process = PathBuf::from(format!("/proc/{}", pair.a.pid().unwrap()));
+    let status = fs::read_to_string(process.join("status")).unwrap();
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap().trim();
+    assert_ne!(field("VmLck:"), "0 kB", "none of its code is locked");
+
+    // A container may withhold it even from root.
+    let may = u64::from_str_radix(field("CapEff:"), 16).unwrap() & CAP_SYS_RESOURCE != 0;
+    for thread in fs::read_dir(process.join("task")).unwrap().flatten() {
+        let Ok(stat) = fs::read_to_string(thread.path().join("stat")) else { continue };
+        let flags = stat.rsplit_once(") ").unwrap().1.split(' ').nth(6).unwrap();
+        assert_eq!(flags.parse::<u64>().unwrap() & IO_FLUSHER == IO_FLUSHER, may, "{stat}");
+    }
+}
+
 /// A node in a directory that, like /var/lib/twinvol, belongs to the service's user.
 fn node_in(home: &Path, name: &str, like: &Node) -> Node {
     chown(home, Some(NOBODY), Some(NOBODY)).unwrap();

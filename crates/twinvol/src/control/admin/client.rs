@@ -16,8 +16,8 @@ use crate::directory::keys::{PublicKey, SecretKey};
 use crate::directory::settings::HostPort;
 use crate::system::net::{Impatient, connect_by};
 
-/// A status with every generation and copy that a node can hold has about 80 KB.
-const MAX_RESPONSE_BYTES: u64 = 1 << 20;
+/// A status has about 80 KB, and 2 MB with the most copies of writes in flight that a node can hold.
+const MAX_RESPONSE_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Endpoint {
@@ -145,6 +145,27 @@ fn defuse(value: &mut Value) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::report::CopyReport;
+
+    #[test]
+    fn a_status_has_room_for_the_most_copies_of_writes_in_flight() {
+        let copy = CopyReport {
+            id: "0".repeat(16),
+            node: "n".repeat(64),
+            changed_blocks: 1 << 30,
+            uri: "u".repeat(256),
+            created_unix_seconds: 1 << 32,
+            complete: true,
+            unreadable_blocks: 0,
+            partial: false,
+            replica: false,
+            in_flight: true,
+            on_one_disk: false,
+        };
+        // Each is listed twice, the second time more briefly.
+        let bytes = 2 * serde_json::to_vec(&vec![copy; 4096]).unwrap().len();
+        assert!((bytes as u64) < MAX_RESPONSE_BYTES, "{bytes}");
+    }
 
     #[test]
     fn a_node_cannot_move_the_operators_cursor() {

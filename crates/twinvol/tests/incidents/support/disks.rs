@@ -118,6 +118,17 @@ impl Mount {
         Mount::new(image.path())
     }
 
+    pub(crate) fn small_btrfs(size_bytes: u64) -> Mount {
+        let image = tempfile::NamedTempFile::with_prefix("twinvol-image-").unwrap();
+        image.as_file().set_len(size_bytes).unwrap();
+        // It looks at the file behind every loop mount, and gives up at one that a killed test has left.
+        let hidden = "mount --bind /dev/null /proc/$$/mounts; exec mkfs.btrfs -q $0";
+        tool("unshare", &["--mount", "sh", "-ec", hidden, text(image.path())]);
+        let mount_point = TempDir::with_prefix("twinvol-mount-").unwrap();
+        tool("mount", &["-o", "loop", text(image.path()), text(mount_point.path())]);
+        Mount { mount_point }
+    }
+
     pub(crate) fn join(&self, name: &str) -> PathBuf {
         self.mount_point.path().join(name)
     }

@@ -1,0 +1,121 @@
+//! No turn does work in proportion to the volume, a copy or a client's queue. The slices are small
+//! here, and work is counted in lookups, so a turn that walks all of one stands out on any machine.
+
+use twinvol_mirror::{CopyId, Export, Notice, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::{heal_until_both_versions_are_whole, millis, noticed, promote};
+
+const BLOCKS: u32 = 4096;
+
+/// Its blocks are `stride` apart, and all hold data.
+fn large_pair(stride: u32) -> Pair {
+    let blocks = Vec::from_iter((0..BLOCKS).map(|index| index * stride));
+    let mut setup = Setup::new(1, Layout { volume_blocks: BLOCKS * stride, blocks });
+    setup.config.slice_blocks = 64;
+    setup.config.store = twinvol_store::Tuning { batch_entries: 64, ..Default::default() };
+    let mut pair = Pair::level_with(setup);
+    write_all(&mut pair);
+    pair
+}
+
+fn write_all(pair: &mut Pair) {
+    for some in pair.layout().blocks.clone().chunks(64) {
+        let writes = Vec::from_iter(some.iter().map(|&block| pair.begin_write(A, block)));
+        writes.into_iter().for_each(|write| _ = pair.wait_for(write).unwrap());
+    }
+}
+
+fn make_copy(pair: &mut Pair) -> CopyId {
+    pair.split_writing(A, &[0], &[0]);
+    heal_until_both_versions_are_whole(pair);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    copy
+}
+
+#[track_caller]
+fn assert_short_turns(pair: &mut Pair, what: impl FnOnce(&mut Pair)) {
+    assert_turns_under(pair, BLOCKS, what);
+}
+
+#[track_caller]
+fn assert_turns_under(pair: &mut Pair, most: u32, what: impl FnOnce(&mut Pair)) {
+    pair.run_for(millis(2000));
+    pair.take_longest_turn();
+    what(pair);
+    pair.run_for(millis(2000));
+    let lookups = pair.take_longest_turn();
+    assert!((1..most.into()).contains(&lookups), "one turn made {lookups} lookups");
+}
+
+fn trim_beside_copies(side: Side, pieces: usize, meanwhile: impl FnOnce(&mut Pair)) {
+    let mut pair = large_pair(1);
+    (0..3).for_each(|_| _ = make_copy(&mut pair));
+    assert_short_turns(&mut pair, |pair| {
+        // Neither end is that of a block.
+        let cells = Vec::from_iter(1..pair.layout().cells() - 1);
+        let pieces = cells.chunks(cells.len().div_ceil(pieces));
+        let trims = Vec::from_iter(pieces.map(|it| pair.start_zero(side, it[0]..it[0] + it.len())));
+        meanwhile(pair);
+        trims.into_iter().for_each(|trim| _ = pair.wait_for(trim).unwrap());
+    });
+    assert_eq!([1, BLOCKS / 2, BLOCKS - 1].map(|block| pair.read(side, block)), [0; 3]);
+    pair.heal_and_settle();
+}
+
+#[test]
+fn one_long_trim_beside_copies_goes_in_pieces() {
+    Side::BOTH.into_iter().for_each(|side| trim_beside_copies(side, 1, |_| {}));
+}
+
+#[test]
+fn so_does_a_queue_of_short_ones() {
+    Side::BOTH.into_iter().for_each(|side| trim_beside_copies(side, 256, |_| {}));
+}
+
+#[test]
+fn a_long_trim_that_is_cut_half_way_is_answered_once_all_of_it_is_done() {
+    for side in Side::BOTH {
+        trim_beside_copies(side, 1, |pair| {
+            pair.run_for(millis(30));
+            pair.cut_link();
+        });
+    }
+}
+
+#[test]
+fn a_queue_of_requests_for_extents_takes_many_turns() {
+    let mut pair = large_pair(1);
+    // Each looks at a whole leaf of the map, which here is all of it.
+    assert_turns_under(&mut pair, 4 * BLOCKS, |pair| {
+        let cells = 0..pair.layout().block(255).end;
+        let asked =
+            Vec::from_iter((0..64).map(|_| pair.start_extents(A, Export::Volume, cells.clone())));
+        asked.into_iter().for_each(|request| _ = pair.wait_for(request).unwrap());
+    });
+}
+
+#[test]
+fn a_copy_that_differs_everywhere_is_promoted_without_a_walk() {
+    let mut pair = large_pair(256);
+    let copy = make_copy(&mut pair);
+    write_all(&mut pair);
+    assert_short_turns(&mut pair, |pair| _ = promote(pair, A, copy, false).unwrap());
+    assert_eq!(crate::copies(&pair, A).last().unwrap().changed_blocks, u64::from(BLOCKS));
+}
+
+#[test]
+fn a_copy_that_differs_everywhere_gives_way_a_slice_at_a_time() {
+    let mut pair = large_pair(256);
+    make_copy(&mut pair);
+    write_all(&mut pair);
+    make_copy(&mut pair);
+    pair.separate();
+    pair.limit_disk(B, Some(0));
+    assert_short_turns(&mut pair, |pair| {
+        pair.layout().blocks.clone().into_iter().for_each(|block| _ = pair.write(B, block));
+    });
+    assert!(noticed(&mut pair, |notice| matches!(notice, Notice::SurroundingsGivenUp { .. })));
+}

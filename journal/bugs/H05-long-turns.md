@@ -1,0 +1,36 @@
+# H5: One turn of the event loop lasts up to 70 s
+
+Status: fixed
+Found by: the review of fd06d48; the single long trim also by an independent tester of the core.
+
+## How it showed
+
+A node stood still, lost its link, and could outlast its watchdog: for 70 s when a large copy gave way on a full disk, for 5 to 15 s under trims, for 3 to 5 s under a queue of requests for block status, and for 3 s in `promote`.
+
+## Cause
+
+Each of these walked a whole map, or a whole queue, in one step.
+
+## Fix
+
+| What | Now |
+|---|---|
+| A copy gives way | One slice each time that room is short (`Record::ShrinkWithin`) |
+| A queue of trims | A commit takes no more once it has changed 65,536 entries, counted in every version |
+| One long trim | It goes in pieces, one after the other, of 1 GiB divided by the number of versions. The last has the reply |
+| Freed slots | They are reclaimed 4,096 at a time |
+| Block status | Two requests in a turn |
+| `promote`, and any switch with void marks | The store keeps, for each version, the set of blocks in which it differs from the home. `MarkDifferences` joins two sets |
+
+Operations on whole sets of blocks still grow with the volume, as they do in every switch. A set has at most 128 MiB for 4 TiB.
+`MarkDifferences` also looks up each block in which both versions differ from the home. There are such blocks only while the last switch is still being folded, as in a second `promote` just after a first.
+
+## Tests
+
+The simulator's `short_turns.rs` counts the lookups of each turn, with small slices. Each of its six tests was seen to fail with its fix taken out. The slicing of freed slots makes no lookups, and has no test.
+The model of the store now checks `MarkDifferences` too, through restarts. The original cases need a forged map of terabytes. They passed with the first two rows, the fourth and the fifth; they were not run again, and the third and the last row were not run at that size.
+
+## Cost
+
+A long trim takes a commit for each piece, and one that fails may have been done in part. `client_writes_total` still counts it once.
+Each version beside the volume takes up to one more bit of memory for each block, a write that first differs from a copy updates that, and a start works it out. None of this was measured.
