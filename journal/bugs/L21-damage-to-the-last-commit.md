@@ -1,0 +1,32 @@
+# L21: Damage to the last commit drops all of it in silence
+
+Status: fixed
+Found by: the review of fd06d48.
+
+## How it showed
+
+After `kill -9`, one damaged byte made all 64 acknowledged blocks of the last commit read as their older version. Health was OK.
+
+## Cause
+
+Nothing on the data disk says whether the last commit's sync finished, so recovery took damage to its data for a torn write.
+
+## Fix
+
+Every reply now waits for the memo (R2), so the memo's file also gets the hash of the last durable commit. If the ring has that commit, recovery keeps it and all before it. Blocks that lack their data are marked as lost, which
+raises `BLOCKS_LOST`, and are fetched from the peer if it has them. `export` of a stopped node does the same.
+
+If the memo has gone too, or was failing, a torn commit and a damaged one leave the same bytes on every disk, and a torn one must be dropped. `attach` does not pass the hash on; it drops the commit, and the node then finds that it lacks its stamp, and says so.
+
+## Tests
+
+`damage::damage_to_the_last_commit_costs_only_that_block_and_is_reported`, which first shows that the store alone would drop the commit, and the store's `a_last_commit_that_is_known_to_be_durable_loses_only_its_damaged_block`, which checks both outcomes.
+The original case passes.
+
+## Cost
+
+About ten more bytes in the memo's file, whose format is new in this version anyway.
+
+## Attempts that failed
+
+Keeping a commit whenever the memo's stamp needs it was considered and not built. An outdated node's stamp names writes that it never had, so a torn switch would have been kept.
