@@ -26,10 +26,6 @@ The three original cases pass.
 
 Each copy reserves up to 34 bytes, in the two checkpoint files together, for each block in which it differs and for each free slot. An export on a disk that fills up fails.
 
-## Changed tests
-
-The story `no-space-without-cause` shows its known failure with about one seed in a hundred, and the new reservations moved those. It is not fixed, so it now starts at a seed from which it shows again.
-
 ## What is left
 
 If the file system is already full when the copies are made, nothing more can be reserved, however much is free inside `blocks`. The standing reserve covers about one copy on a store of up to 290 GiB, and 100 million entries beyond that.
