@@ -33,3 +33,7 @@ To call that last pair diverged needs one line. But the half-filled volume could
 ## Cost
 
 None. The JSON has two more fields.
+
+## Changed tests
+
+After an `accept` on a linked, half-filled node that is not following, the oracle no longer expects its writes in its volume. It still expects them in some version on its disk. The story `half-filled-beside-a-promotion` plays that.

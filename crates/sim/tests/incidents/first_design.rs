@@ -77,11 +77,10 @@ fn f2_the_original_disk_that_is_put_back_after_a_restore_keeps_its_later_sale() 
 
         pair.restore(&original);
         pair.start(A);
-        assert_eq!(heals_into_divergence(&mut pair), pair_writes);
+        // Even if the pair has not written: see `reused_numbers`.
+        assert!(heals_into_divergence(&mut pair));
         assert_eq!((pair.read(A, 1), pair.read(A, 2), pair.read(B, 3)), (first, second, third));
-        if pair_writes {
-            pair.resolve(B, false).unwrap();
-        }
+        pair.resolve(if pair_writes { B } else { A }, false).unwrap();
         pair.heal_and_settle();
         assert!(is_kept(&mut pair, B, 2, second));
     }
@@ -195,6 +194,8 @@ fn f7_a_backup_from_a_one_sided_split_is_only_old_after_any_number_of_flaps() {
             pair.write(B, 20);
         }
         let sales = volume(&mut pair, A);
+        // A whole machine that goes back to its lone writes needs an operator: see `reused_numbers`.
+        pair.set_memo_goes_too(restored == B);
         pair.restore(&backup);
         pair.start(restored);
         assert_eq!(volume(&mut pair, restored), sales, "it catches up before it answers");

@@ -215,7 +215,11 @@ fn without_its_first_write(standing: &[u8]) -> Bytes {
 #[test]
 fn f4_nor_does_one_that_has_been_talked_into_following() {
     for seller in [A, B] {
-        let disks = Depot::after_a_sale(seller);
+        let mut disks = Depot::after_a_sale(seller);
+        // A seller that has never begun to send the sale would know the claim to be false.
+        let mut sending = Depot::start(disks.clone(), 4);
+        sending.meet(&mut |_, message| Some(message).filter(|it| it.len() < BLOCK_BYTES));
+        disks[seller] = sending.disks[seller].clone();
         // What the peer would say if it had fetched the sale, and then written alone.
         let (mut rehearsal, mut claims) = (Depot::start(disks.clone(), 2), Vec::new());
         rehearsal.meet(&mut |_, message| Some(message));
