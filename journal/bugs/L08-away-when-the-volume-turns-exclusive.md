@@ -23,3 +23,7 @@ While `access` is `auto`, every client that opens for writing is put in the memo
 
 On an `auto` volume, each opening for writing and each clean leave saves the memo, and the first read waits for that. It was not measured.
 A remote client that left uncleanly at any time before the volume turned exclusive is fenced then, and its address needs `hold --unfence`.
+
+## What the simulator still shows
+
+In one of 40,000 seeds of `--holds`, a client is fenced without need: it makes the file system while the other node's client writes, and its node is killed before it has noted that. It costs no write.

@@ -75,6 +75,12 @@ impl Cache {
             || self.lacks_any(versions, peer.tip, &may_be_earlier)
     }
 
+    /// Forgets whatever `tip` lacks.
+    pub(crate) fn go_back_to(&mut self, versions: &Versions, tip: &Tip) {
+        let has = versions.history().any_has([tip]);
+        self.version = self.version.stamps().filter(|&it| has(it)).collect();
+    }
+
     /// Takes in what the holders have written. True if that could not be told again after a crash.
     pub(crate) fn follow(&mut self, served: &Served) -> bool {
         let is_news = served.is_linked && !self.was_linked;
