@@ -12,6 +12,8 @@ use crate::record::{
 const EIO: u32 = 5;
 /// A hang that is shorter costs no error.
 const DISK_TIMEOUT: Time = 5_000_000;
+/// A node takes no longer to notice a cut.
+const NOTICING_TIME: Time = 1_000_000;
 /// For the first save of the memo once its disk is back.
 const SAVING_TIME: Time = 2_000_000;
 
@@ -76,6 +78,8 @@ impl Judge<'_> {
             Some("held up, and overtaken by the peer")
         } else if self.closed_after(request, |read| self.came_over_the_link(read, request)) {
             Some("closed, after reading through the peer")
+        } else if self.closed_after(request, |read| self.was_in_flight(read, request)) {
+            Some("closed, after reading a write in flight")
         } else {
             None
         }
@@ -155,6 +159,27 @@ impl Judge<'_> {
         let answered = self.answered.get(&request.connection).map_or(&[][..], Vec::as_slice);
         answered.iter().all(|other| other.start < request.end)
             && answered.iter().any(|other| matches!(other.action, Action::Read(_)) && such(other))
+    }
+
+    /// It read a block that was being written as the nodes parted, and they have met since. If the
+    /// peer lacks that write, it leaves the volume, and after a rollback it may have been a sale.
+    fn was_in_flight(&self, read: &Request, failed: &Request) -> bool {
+        let (timeline, node) = (self.timeline, read.node);
+        let Some(met) = timeline.last(failed.end, |what| may_meet(what, node)) else {
+            return false;
+        };
+        let mut partings = self.round.events.iter().filter(|event| {
+            (parts(event.what, node) || stops(event.what, node) || event.what == What::Pause(node))
+                && event.start < read.end.min(met.end)
+        });
+        partings.any(|event| {
+            read.blocks().flat_map(|block| self.writes.to_block(block)).any(|write| {
+                // One that its client gave up on may also have been sent into the cut link.
+                let unheard = write.acknowledged.map_or(NOTICING_TIME, |_| 0);
+                write.start < read.end.min(event.end + unheard)
+                    && write.acknowledged.unwrap_or(write.end) > event.start
+            })
+        })
     }
 
     /// The node may have been behind, and then lost its peer. What the client saw is not here.

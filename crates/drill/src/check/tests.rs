@@ -436,6 +436,20 @@ fn a_write_that_sat_through_a_stall_fails_rather_than_land_late() {
 }
 
 #[test]
+fn a_connection_that_has_read_a_write_in_flight_may_be_closed_at_the_meeting() {
+    let cut = story().write(B, 1, 1).then(What::Cut).answer(0);
+    let closed = |story: Story| story.request(A, 2, READ, Outcome::Lost);
+    closed(cut.clone().read(A, 1, 1).then(What::Heal)).breaks(&[]);
+    // Each of these is closed for nothing.
+    let another_block = cut.clone().read(A, 2, OLD).then(What::Heal);
+    let never_met = cut.read(A, 1, 1);
+    let never_in_flight = story().write(B, 1, 1).then(What::Cut).read(A, 1, 1).then(What::Heal);
+    for story in [another_block, never_met, never_in_flight] {
+        closed(story).breaks(&[NoUnexplainedErrors]);
+    }
+}
+
+#[test]
 fn a_connection_is_closed_rather_than_see_a_block_go_back() {
     let linked = story().then(What::Cut).write(A, 1, 1).then(What::Heal);
     let cut = linked.clone().read(B, 1, 1).then(What::Cut);
@@ -461,11 +475,12 @@ fn only_a_write_that_nobody_was_told_of_may_vanish() {
     let vanished = over(story().read(B, 1, OLD), OLD);
     vanished.clone().keeps(NeverGoesBack);
     vanished.read(B, 1, 1).breaks(&[NeverGoesBack]);
-    // It takes no acknowledged write with it, and is no reason to close the connection.
+    // It takes no acknowledged write with it.
     let acknowledged = story().write(A, 1, 7).read(B, 1, 7);
     over(acknowledged.clone(), 7).keeps(NeverGoesBack);
     over(acknowledged, OLD).breaks(&[NeverGoesBack]);
-    over(story(), 1).request(B, 1, READ, Outcome::Lost).breaks(&[NoUnexplainedErrors]);
+    // The node cannot tell it from a sale that a rollback has hidden, so it may close the connection.
+    over(story(), 1).request(B, 1, READ, Outcome::Lost).breaks(&[]);
 }
 
 #[test]
