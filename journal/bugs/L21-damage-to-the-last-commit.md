@@ -27,6 +27,14 @@ The original case passes.
 
 About ten more bytes in the memo's file, whose format is new in this version anyway.
 
+A snapshot that was taken in the middle of a commit, and is restored while the memo names exactly that commit, now gives lost blocks where it gave an outdated disk. They are fetched from the peer if it has them.
+
+## Changed tests
+
+The simulator's `restore` now tells the oracle of such blocks, as damage. It does so only for pages that were on their way to the disk when the backup was taken, and only if the memo names their commit as durable.
+Two runs leave those bytes on every disk: the snapshot, and a crash after the commit, whose pages then went back to their old contents. The second needs the commit's sound blocks kept, so the first cannot be asked to drop them.
+An unreadable block after an ordinary power loss still fails, and so does any wrong read.
+
 ## Attempts that failed
 
 Keeping a commit whenever the memo's stamp needs it was considered and not built. An outdated node's stamp names writes that it never had, so a torn switch would have been kept.
