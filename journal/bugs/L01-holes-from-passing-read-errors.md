@@ -15,7 +15,7 @@ Holes were asked for again once, milliseconds after the reads had failed. No cou
 
 - Each node reads its holes again, in all its versions, with or without a link (`Reader::poll_holes`). The pause doubles from 0.25 s to ten minutes, and starts anew when either node's count changes. A hole that stays one is not logged again.
 - The pulse carries the sender's holes. They count in its `peer_unmirrored_blocks` and in the other node's `unmirrored_blocks`, also after a cut or a restart.
-- A switch, by a resync or a `resolve`, waits 20 s for the replica's holes, and longer while a pass is mending them. A flap does not restart that wait.
+- A switch, by a resync or a `resolve`, waits 20 s for the replica's holes, and then until a whole pass has mended none. Only time with a link counts, and a flap does not restart the wait. A `resolve` that comes later, or a holder that leaves later, brings one more pass. A pass asks for 32 blocks at a time.
 - While the peer has a hole in its volume, `empty` is refused, and a full disk keeps its replica.
 - A copy of writes in flight keeps the record of its holes. The simulator found that it had dropped it.
 
@@ -31,6 +31,10 @@ Every kind of random schedule now has read errors that pass. With the fixes take
 ## Cost
 
 A resync or a `resolve` that meets real damage takes 20 s longer. A block that neither disk will ever read counts as on one disk until it is written again, and until then the other node cannot be emptied, and fails writes on a full disk sooner than give up its replica. The pulse of protocol 13 has two more numbers. Speed was not measured.
+
+## Attempts that failed
+
+The wait first went by the clock. An independent tester showed that a cut of 22 s used it up, so that the node switched to holes which its peer could read. `a_cut_does_not_use_up_the_wait_for_holes` and `a_resolve_that_comes_long_after_that_wait_asks_for_them_once_more` fail on that form.
 
 ## Changed tests
 

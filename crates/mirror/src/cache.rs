@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Stamp, Tip};
+use crate::history::{Generation, Stamp, Tip};
 use crate::versions::{PeerView, Versions};
 
 /// Later stamps stand for these, but their generations may yet go with a disk that fails.
@@ -42,7 +42,18 @@ impl Cache {
         let (history, us) = (versions.history(), Some(&versions.ledger().identity.node));
         // The first generation only founds the volume.
         let mut news = history.beyond(tip, &self.version).filter(|(id, _)| id.depth > 0);
-        news.any(|(id, _)| history.get(id).is_none_or(|it| it.writer.as_ref() != us))
+        news.any(|(id, counts)| {
+            // The holders' own lone generations are noted with their first write.
+            let is_unnoted = |it: &Generation| it.node.as_ref() == us && *counts.start() == 1;
+            history.get(id).is_none_or(|it| it.writer.as_ref() != us || is_unnoted(it))
+        })
+    }
+
+    /// Whether this node has begun to write alone since the cache last followed the volume.
+    pub(crate) fn lacks_lone_generation(&self, versions: &Versions, tip: &Tip) -> bool {
+        let us = Some(&versions.ledger().identity.node);
+        let new = tip.stamps().filter(|it| self.version.count_of(it.generation) == 0);
+        new.filter_map(|it| versions.history().get(it.generation)).any(|it| it.node.as_ref() == us)
     }
 
     /// Whether `tip` has writes beyond the cache that are `among` these.
