@@ -263,7 +263,7 @@ fn a_key_that_is_untrusted_while_the_daemon_starts_is_not_linked_with() {
     let pair = Servers::start(depot());
     pair.b.stop();
     pair.fit_new_disk(B);
-    pair.data_disk(B).hang_in_flush(0, twinvol_rig::PATIENCE);
+    pair.data_disk(B).set_health(Health::HangsAfterFlushes(0));
     pair.b.spawn();
     assert!(pair.data_disk(B).wait_until_hung(twinvol_rig::PATIENCE));
     pair.b.run("untrust", &[pair.key(A)]).ok();
