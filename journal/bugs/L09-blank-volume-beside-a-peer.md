@@ -24,10 +24,12 @@ A half-filled node adopted its blank volume in the same way.
 Otherwise the command needs `--blank`, and `--blank` is refused where no blank volume would begin. Each refusal comes before anything is printed as accepted, and names the next step.
 Two half-filled nodes may still start blank, since neither has a volume. Their partial replicas are kept.
 
+The refusal at first left no way forward for a half-filled node with writes of its own, beside a peer that had gone back. The simulator found that, and it was mended with R11.
+
 ## Tests
 
 - With real daemons, in `as_shown.rs`: `accept_starts_no_blank_volume_beside_a_peer_that_has_the_data` and `a_yes_to_a_loss_starts_no_blank_volume_and_without_its_flag_nothing_does`. Both fail with the binary of fd06d48.
-- Simulated, in `as_shown.rs`: `no_blank_volume_is_begun_beside_a_peer_with_an_old_disk` and the three `nor_` tests after it. They use the new commands, so they were not run without the fix.
+- Simulated, in `as_shown.rs`: `no_blank_volume_is_begun_beside_a_peer_with_an_old_disk` and the three `nor_` tests after it. All four fail if the refusal is taken out.
 
 Both original cases pass.
 

@@ -15,6 +15,8 @@ The offline path read the store, and looked at neither its ledger nor the memo.
 
 `check_stopped` in `cli/export.rs` runs before any block is read. The command fails, and leaves the old file, in these cases:
 
+`--salvage` also puts zeros for blocks that cannot be read.
+
 | The stopped node | With `--salvage` |
 |---|---|
 | Has an empty or half-filled disk | It still fails, since that volume is blank. The message names the partial replica, if there is one |
@@ -29,7 +31,8 @@ A stopped node that never heard of its peer's later writes cannot know of them, 
 
 In `export.rs`: `a_stopped_node_that_is_empty_or_half_filled_exports_no_volume`, `a_stopped_node_that_is_behind_exports_only_as_a_salvage` and
 `so_does_one_whose_disk_is_outdated_or_may_be_until_that_is_accepted`. All three fail with the binary of fd06d48.
-`writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_exporting` guards against false refusals. The three original cases pass.
+`writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_exporting` guards against false refusals. Two of the three original cases pass as they are.
+The third did too, until the blocks that a partial replica lacks became unreadable (R10). One of its preparatory steps exports such a replica from a running node, and now needs `--zero-unreadable`. With that it passes.
 
 ## Cost
 

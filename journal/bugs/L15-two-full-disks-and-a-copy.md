@@ -29,3 +29,8 @@ To refuse would fail the sales of every cut in which the second disk fills, alth
 
 On the first node a full disk now fails writes, where it used to give up a copy's surroundings. While linked, its clients are served through the second; in a cut they get ENOSPC until somebody makes room.
 What the second node has given up is not fetched again, so those blocks stay on one disk until the copy is released, and `COPY_UNREADABLE` says so.
+
+## Changed tests
+
+For one landing, the linked half of `of_two_full_disks_one_keeps_the_whole_copy` did not demand that anything was given up. It had failed because a full leader did not leave the writes to the second node.
+That is mended, and the test demands it again, and also that a sale then succeeds.

@@ -23,7 +23,7 @@ A node can still come to run in the bare directory, if it never had the mount an
 
 ## Tests
 
-The five tests in `missing_mount.rs`, which all fail with the binary of fd06d48. The last one checks the order of the runbook's steps, and follows them after sales in a cut.
+The five tests in `missing_mount.rs`, which all fail with the binary of fd06d48. The last one checks the order of the runbook's steps, and follows them after sales in a cut; with that binary it fails only because there is no note to delete.
 The original case can no longer run to its end, since the node refuses the start with which it begins.
 
 ## Cost

@@ -7,7 +7,7 @@ use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
 
 use crate::{
-    diverged_pair, exclusive, filled_pair, heal_until_both_versions_are_whole, millis, wins,
+    copies, diverged_pair, exclusive, filled_pair, heal_until_both_versions_are_whole, millis, wins,
 };
 
 fn preview(pair: &mut Pair, side: Side) -> Result<Acceptance, Refusal> {
@@ -234,6 +234,10 @@ fn a_yes_to_a_winner_is_no_yes_to_its_older_self() {
             pair.command(A, Command::Accept).unwrap();
         }
         pair.heal_until(State::Diverged);
+        // Then nothing but the `accept` tells the two apart.
+        for copy in copies(&pair, B).into_iter().filter(|_| accepts) {
+            pair.command(B, Command::Release(copy.id)).unwrap();
+        }
         let answer = pair.command(B, Command::ResolveExactly(wins(A, false), shown));
         assert_eq!(answer.map(drop), Err(Refusal::AnotherDivergence));
     }
