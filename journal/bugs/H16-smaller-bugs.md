@@ -60,4 +60,15 @@ A daemon that crashes or is killed beside such a disk keeps the new disk's files
 For the README: If a disk that was replaced with `attach` still hangs, and the daemon then crashes or is killed, it does not start again until that device is removed or the machine is rebooted. A clean restart works.
 
 The stories in `crates/sim/stories` that still have a `known` line. `no_story_fails_unless_it_is_listed_with_that_lesser_failure` plays each, and fails CI both if one shows anything else and if it stops failing.
-None loses a write or gives a wrong read.
+None loses a write or gives a wrong read. Four of the fifteen have gone with other fixes. No fix was tried for the eleven that are left:
+
+| Stories | What happens |
+|---|---|
+| `overtaken-without-cause` | A disk comes back within milliseconds of counting as hung, and a held-up write is refused because of its own first try. A cure must loosen the rule against late writes, which guards sales |
+| `disk-failed-without-cause`, `no-space-without-cause` | A disk fails or fills just as the peer promotes a copy, so the peer cannot stand in, and a request gets an error |
+| `another-false-divergence`, `divergence-after-both-disks-go-back`, `divergence-after-two-decisions-and-a-restore` | Two or more restores end in a divergence that needs no operator |
+| `outdated-after-promotions` | After two promotions, a node that is merely behind passes for an old disk |
+| `needless-copy`, `sends-too-many-blocks` | An interrupted decision costs one more copy, or sends some blocks again |
+| `holds-after-it-has-left`, `damage-reported-as-a-disk-fails` | The oracle's mistakes. It looks at a node between `attach` and its next turn, and it forgets damage that an abandoned write is still reading |
+
+For the README: In rare orders of faults, such as several restores, or a disk that fails during a `promote`, a request may get a needless error, or the pair a needless copy or divergence. Nothing is lost: repeat the request, or follow `status`.

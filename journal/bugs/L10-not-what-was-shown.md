@@ -28,6 +28,7 @@ A client that was named and has since gone does not stop the command. With `--ye
 
 An independent tester found that the name came back once the older side was accepted. It now has a number in it that each `accept` of an old disk draws anew, and the names of the copies that were made
 since the common version, which show a side that went back with its memo. `a_yes_to_a_winner_is_no_yes_to_its_older_self` fails without that.
+If an operator releases that new copy while the question is still open, a side that went back with its memo has its old name again.
 
 ## Tests
 
