@@ -161,8 +161,8 @@ impl Judge<'_> {
             && answered.iter().any(|other| matches!(other.action, Action::Read(_)) && such(other))
     }
 
-    /// It read a block that was being written as the nodes parted, and they have met since. If the
-    /// peer lacks that write, it leaves the volume, and after a rollback it may have been a sale.
+    /// It read a block of a write that was cut off for good as the nodes parted, and they have met
+    /// since. That write may leave the volume, and after a rollback it could have been a sale.
     fn was_in_flight(&self, read: &Request, failed: &Request) -> bool {
         let (timeline, node) = (self.timeline, read.node);
         let Some(met) = timeline.last(failed.end, |what| may_meet(what, node)) else {
@@ -175,9 +175,9 @@ impl Judge<'_> {
         partings.any(|event| {
             read.blocks().flat_map(|block| self.writes.to_block(block)).any(|write| {
                 // One that its client gave up on may also have been sent into the cut link.
-                let unheard = write.acknowledged.map_or(NOTICING_TIME, |_| 0);
-                write.start < read.end.min(event.end + unheard)
-                    && write.acknowledged.unwrap_or(write.end) > event.start
+                write.acknowledged.is_none()
+                    && write.start < read.end.min(event.end + NOTICING_TIME)
+                    && write.end > event.start
             })
         })
     }

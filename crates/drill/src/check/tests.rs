@@ -437,14 +437,16 @@ fn a_write_that_sat_through_a_stall_fails_rather_than_land_late() {
 
 #[test]
 fn a_connection_that_has_read_a_write_in_flight_may_be_closed_at_the_meeting() {
-    let cut = story().write(B, 1, 1).then(What::Cut).answer(0);
+    let cut = story().request(B, 1, WRITE, Outcome::Lost).then(What::Kill(B)).answer(0);
     let closed = |story: Story| story.request(A, 2, READ, Outcome::Lost);
-    closed(cut.clone().read(A, 1, 1).then(What::Heal)).breaks(&[]);
+    closed(cut.clone().read(A, 1, 1).then(What::Start(B))).breaks(&[]);
     // Each of these is closed for nothing.
-    let another_block = cut.clone().read(A, 2, OLD).then(What::Heal);
+    let another_block = cut.clone().read(A, 2, OLD).then(What::Start(B));
     let never_met = cut.read(A, 1, 1);
     let never_in_flight = story().write(B, 1, 1).then(What::Cut).read(A, 1, 1).then(What::Heal);
-    for story in [another_block, never_met, never_in_flight] {
+    let made_again =
+        story().write(B, 1, 1).then(What::Cut).answer(0).read(A, 1, 1).then(What::Heal);
+    for story in [another_block, never_met, never_in_flight, made_again] {
         closed(story).breaks(&[NoUnexplainedErrors]);
     }
 }
