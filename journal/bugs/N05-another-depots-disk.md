@@ -19,6 +19,8 @@ The memo lists the lineages of the last four volumes that its node has had. A st
 
 `a_spare_disk_that_was_used_later_at_another_depot_does_not_outrank_the_memo`, with real processes.
 
+It fails on fd06d48. The original case now passes, and both nodes report the loss of 500 blocks.
+
 ## Cost
 
 The memo has one more field.

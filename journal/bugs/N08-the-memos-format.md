@@ -19,6 +19,8 @@ The memo begins with its format, now 2. A start refuses any other before it chan
 
 `a_memo_of_an_older_format_is_refused_and_left_as_it_is`, with a real process.
 
+On fd06d48, whose format that is, the node starts. In the original case both nodes now refuse to start, and the memo is kept.
+
 ## Cost
 
 The memo's format changes. An older one is not read.

@@ -28,6 +28,8 @@ A rollback of writes that were acknowledged during that alarm can go unnoticed. 
 - Real processes: `a_data_disk_that_goes_back_by_one_lone_sale_is_a_loss_even_after_a_power_loss`, `a_holder_is_not_served_from_a_data_disk_that_went_back_by_one_mirrored_sale`, `the_memo_finds_out_a_rollback_of_the_data_alone`.
 - The file: `memos_that_are_written_during_a_sync_spare_that_one_and_the_last_that_is_durable`.
 
+The first three of the simulator's and the one on a pause were seen to fail with the wait taken out, and the first two incidents on fd06d48. The others guard against harm from the fix, and were not seen to fail. Both original cases now pass.
+
 ## Cost
 
 Speed: each batch of replies waits for one more write and sync, on the disk of the node's directory, after those of the data. A node has one more thread.

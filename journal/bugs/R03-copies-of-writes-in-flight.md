@@ -23,6 +23,8 @@ Such a copy was in neither the hello nor the memo.
 - Simulator: `the_listing_says_whether_such_a_copy_is_on_one_disk_arriving_or_lost`, `hundreds_of_such_copies_do_not_slow_a_turn`, and `sales_go_on_past_the_limits_on_such_copies_and_health_warns_well_before`, which runs with a limit of 16.
 - Real processes: `a_copy_of_writes_in_flight_outlasts_its_disk_and_fleet_release_spares_it_unless_asked`.
 
+The simulator's three were seen to fail with their fixes taken out, and the incident on fd06d48. The original case now passes. The tester's storm of 500 flaps was not run again.
+
 ## Cost
 
 The limit falls from 4,096 such copies to 512. A disk that goes before such a copy is mirrored raises a loss, even if its writes were never acknowledged. A merge that makes one moves its few blocks.

@@ -24,6 +24,8 @@ Whoever overwrites the memo and the three files of the store one by one, without
 
 `a_backup_that_is_copied_over_the_old_files_is_recognised`, `so_is_one_that_is_copied_without_its_times` and `so_is_one_of_which_only_the_files_that_differ_are_copied`, with real processes.
 
+All three fail on fd06d48. The original case now passes.
+
 ## Cost
 
 A `chown`, `chmod` or relabelling of the files counts as a copy. The next start then reads the store in full, and without the peer it needs one `accept`. A store has one more file.

@@ -26,6 +26,8 @@ Such a node still serves nothing until an operator decides. To serve it through 
 `a_restored_loser_says_that_it_serves_nothing_and_resolve_names_the_old_disk` and `after_both_disks_are_restored_the_advice_names_the_node_to_accept_on`, with real processes.
 In the simulator, `a_half_filled_node_whose_sale_the_restored_peer_lacks_is_filled_afresh_after_an_accept` and the story `half-filled-beside-a-restored-peer`.
 
+The two incidents fail on fd06d48, and the simulator's test with its fix taken out. Both original cases now pass.
+
 ## Attempts that failed
 
 To call that last pair diverged needs one line. But the half-filled volume could then win, or become a copy that passes for whole, with zeros in place of the data. The oracle objected, rightly.

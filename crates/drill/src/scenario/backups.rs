@@ -31,7 +31,9 @@ pub(super) fn split_backup(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.settle_under_load(true)?;
     stage.linger(100..200);
     stage.kill(cast.victim)?;
-    put_back(stage, cast.victim, backup, stage.one_in(2))?;
+    // In place, the writer's machine cannot tell whether it has used its write numbers twice, and
+    // needs an operator. `rollback` plays that.
+    put_back(stage, cast.victim, backup, stage.one_in(2) || cast.victim == cast.writer)?;
     cast.begin(stage);
     stage.start_and_await(cast.victim)?;
     stage.read_back(cast.victim)
