@@ -25,7 +25,7 @@ See the table.
 ## Tests
 
 The four incidents in `strangers.rs` fail on fd06d48. `guide::the_readmes_example_opens_the_volume_to_no_other_user` fails with the old README. `a_node_cannot_crash_the_table_with_a_long_holder` was not run without its fix.
-The four original cases pass.
+The four original cases pass. An independent tester found that `init` still followed a link whose name ended in a slash; that is fixed, and is in the test of root's commands.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # L21: Damage to the last commit drops all of it in silence
 
-Status: fixed
+Status: open
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -38,3 +38,12 @@ An unreadable block after an ordinary power loss still fails, and so does any wr
 ## Attempts that failed
 
 Keeping a commit whenever the memo's stamp needs it was considered and not built. An outdated node's stamp names writes that it never had, so a torn switch would have been kept.
+
+## What is left
+
+An independent tester found that the fix covers only a node's own clients' writes. No reply waits for the standby's memo, so that does not name its last commit, and damage there still drops the commit unreported.
+The standby then says `WAS_DOWN`, and the writes are on the other disk. If that node outlived it, both may say `WRITES_LOST` although nothing is lost.
+A fix is to have the standby's confirmation wait for its memo too, which puts another sync into every mirrored write. It was not tried. `damage::so_does_damage_to_the_standbys_last_commit` is expected to fail.
+
+For the README: If a node without clients crashes within 0.1 s of a write, and that write's data is then damaged on its disk, it starts without its last writes and does not report the damage.
+They come back from the other node; until then it serves older data if it is alone, and says `WAS_DOWN`, and afterwards the pair may report a loss that is none.

@@ -17,7 +17,7 @@ A start checks the data before it writes anything (`store/src/slots/check.rs`).
 
 - A file that ends before its last slot is refused.
 - Files that are copies are read in full, in the order of their slots.
-- So are any in which one of 64 sampled slots holds only zeros, which no slot in use does. That catches a copy of a whole device, whose files do not look like copies.
+- So are any in which a sample of 256 slots has one with only zeros, which no slot in use does, or four with the wrong checksum. That catches a copy of a whole device, whose files do not look like copies.
 - Up to 4,096 blocks without their data are marked as lost, which raises the alarm and has them fetched from the peer. With more, the start is refused, and the message says how to go on.
 
 A gap in files that have not moved, which the sample misses, is ordinary damage: it is never served, and a read, `verify` or the scrub mends it.
@@ -25,13 +25,17 @@ A gap in files that have not moved, which the sample misses, is ordinary damage:
 ## Tests
 
 `copied_files::a_file_that_lacks_much_of_its_data_is_refused_whatever_its_length` and `copied_files::a_copy_that_lacks_a_few_blocks_gets_them_from_the_peer_unasked` use real processes, and fail on fd06d48. The original case passes.
+`copied_files::so_is_one_that_has_other_data_in_its_place_and_does_not_look_like_a_copy` was added for the attempt below, and was not run without the fix.
 
 ## Cost
 
-Every start reads 64 more blocks. A start on copied files reads all their data first, which takes about as long as the copy did, and the node serves nothing meanwhile. With `attach`, its clients go on through the peer.
+A disk that has lost more than 16 MiB of its data in place no longer starts, even without its peer; `export --zero-unreadable` saves the rest.
+Every start walks the map once more, and reads 256 more blocks. A start on copied files reads all their data first, which takes about as long as the copy did, and the node serves nothing meanwhile. With `attach`, its clients go on through the peer.
 That repeats at each start until the node has met its peer. It was not measured on a large store.
 
 ## Attempts that failed
+
+The sample first looked only for zeros. An independent tester passed it with an unfinished `dd` onto a used disk.
 
 Comparing hashes at the meeting was considered and not built. It would not cover divergence copies, nor a node whose peer is gone.
 

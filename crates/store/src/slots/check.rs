@@ -1,15 +1,17 @@
 //! A copy of `blocks` that stopped half way may have its full length, and a history that claims every
 //! write. Only reading the slots shows what it lacks, and the scrub would take weeks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Slots;
 use super::read::read_now;
 use crate::disk::{Disk, File, Op};
-use crate::{BLOCK_BYTES, Block, Contents, OpenError};
+use crate::{BLOCK_BYTES, Block, Contents, OpenError, Slot, checksum};
 
 /// Read at every start, since a copy of a whole device does not show as one.
-const SAMPLES: u32 = 64;
+const SAMPLES: usize = 64;
+/// The slots in each. So many with the wrong data are no flipped bits.
+const SAMPLE_SLOTS: usize = 4;
 /// 16 MiB. So much is mended from the peer a block at a time, like any damage. More calls for a refill.
 const MAX_MISSING_BLOCKS: usize = 4096;
 /// The map is walked once for each 64 GiB of slots, so that they can be read in order, with 192 MiB.
@@ -24,15 +26,8 @@ pub(crate) fn missing_data(
     is_copied: bool,
 ) -> Result<Vec<Block>, OpenError> {
     let lost = BTreeSet::from_iter(contents.lost_entries().map(|entry| entry.slot));
-    // A block of zeros is never given a slot.
-    let mut shows_a_gap = || {
-        slots.sample(SAMPLES).filter(|slot| !lost.contains(slot)).any(|slot| {
-            let read = Op::Read { file: File::Blocks, offset: slot.offset(), bytes: BLOCK_BYTES };
-            disk.run(read).is_ok_and(|data| data.iter().all(|&byte| byte == 0))
-        })
-    };
     let mut missing = Vec::new();
-    if !is_copied && !shows_a_gap() {
+    if !is_copied && !shows_a_gap(disk, contents, slots, &lost) {
         return Ok(missing);
     }
     for first in (0..slots.cold.start).step_by(WINDOW_SLOTS as usize) {
@@ -53,4 +48,34 @@ pub(crate) fn missing_data(
         }
     }
     Ok(missing)
+}
+
+/// A gap holds zeros, which are never given a slot, or whatever the disk had there before.
+fn shows_a_gap(
+    disk: &mut dyn Disk,
+    contents: &Contents,
+    slots: &Slots,
+    lost: &BTreeSet<Slot>,
+) -> bool {
+    const SIEVE: usize = 1 << 16;
+    let sample = BTreeSet::from_iter(slots.sample(SAMPLES, SAMPLE_SLOTS));
+    // It spares nearly all of a billion entries the search.
+    let mut sieve = vec![false; SIEVE];
+    sample.iter().for_each(|&slot| sieve[slot as usize % SIEVE] = true);
+    let mut expected = BTreeMap::new();
+    contents.visit_entries(|block, entry| {
+        let slot = entry.slot.index();
+        if sieve[slot as usize % SIEVE] && sample.contains(&slot) && !lost.contains(&entry.slot) {
+            expected.insert(entry.slot, (block, entry.checksum));
+        }
+    });
+    let mut wrong = 0;
+    expected.into_iter().any(|(slot, (block, sum))| {
+        let read = Op::Read { file: File::Blocks, offset: slot.offset(), bytes: BLOCK_BYTES };
+        disk.run(read).is_ok_and(|data| {
+            let is_wrong = checksum(block, &data) != sum;
+            wrong += usize::from(is_wrong);
+            wrong == SAMPLE_SLOTS || (is_wrong && data.iter().all(|&byte| byte == 0))
+        })
+    })
 }

@@ -56,6 +56,16 @@ fn a_file_that_lacks_much_of_its_data_is_refused_whatever_its_length() {
     }
 }
 
+/// As when `dd` of the whole device, onto one that has been used, stops half way.
+#[test]
+fn so_is_one_that_has_other_data_in_its_place_and_does_not_look_like_a_copy() {
+    let (pair, _, path) = stopped_with(8192);
+    let file = File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&vec![0xdd; 24 << 20], 20 * MIB).unwrap();
+    pair.b.try_start().expect_err("it passed for a mirror");
+    assert_mentions(&pair.b.log_tail(1), "did not finish");
+}
+
 #[test]
 fn a_copy_that_lacks_a_few_blocks_gets_them_from_the_peer_unasked() {
     let (pair, record, path) = stopped_with(2000);

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::os::unix::fs::{chown, lchown, symlink};
+use std::os::unix::fs::{MetadataExt, chown, lchown, symlink};
 use std::path::Path;
 
 use socket2::{Domain, Socket, Type};
@@ -136,4 +136,8 @@ fn root_neither_makes_nor_gives_away_a_file_through_a_link_of_the_nodes_user() {
     plant(dir, roots.path());
     node.try_init().refused();
     assert_eq!(fs::read_dir(roots.path()).unwrap().count(), 1, "root made a node");
+
+    fs::remove_file(secret).unwrap();
+    Node::new(Settings { dir: dir.join(""), ..node.settings.clone() }).try_init().refused();
+    assert_eq!(roots.path().metadata().unwrap().uid(), 0, "root gave its directory away");
 }

@@ -22,7 +22,8 @@ pub(crate) fn take_for_new(directory: &Path, data: &Path) -> Result<()> {
     if !geteuid().is_root() {
         return Ok(());
     }
-    let directory = absolute(directory)?;
+    // Without a trailing slash, before which a link is followed whatever the flags say.
+    let directory = PathBuf::from_iter(absolute(directory)?.components());
     let holder = directory.ancestors().skip(1).find_map(|ancestor| ancestor.metadata().ok());
     if let Some(holder) = holder.filter(|holder| holder.uid() != 0) {
         if !directory.exists() {
