@@ -26,4 +26,4 @@ A remote client that left uncleanly at any time before the volume turned exclusi
 
 ## What the simulator still shows
 
-In one of 40,000 seeds of `--holds`, a client is fenced without need: it makes the file system while the other node's client writes, and its node is killed before it has noted that. It costs no write.
+In about one of 20,000 seeds of `--holds`, a client is fenced without need: it makes the file system while the other node's client writes, and its node is killed before it has noted that. It costs no write.
