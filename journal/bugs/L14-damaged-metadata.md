@@ -20,7 +20,7 @@ The start reports what it mended, and a damaged superblock too: in the log, in `
 
 A store of format 3 is refused untouched. The message and the guide give the way forward, which was run with the binary of fd06d48: the old version runs the refused store again, exports it, and the new one imports that.
 
-The fuzzer forges frames of both kinds again, and fails if it finds none of either.
+The fuzzer forges frames of both kinds again, and fails if it finds none of either. It was run on 3,000 random inputs, without coverage guidance.
 
 ## Tests
 
