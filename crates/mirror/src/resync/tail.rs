@@ -55,6 +55,14 @@ impl Tail {
         }
     }
 
+    /// Without the resync, writes take this long on average. If that is more than their usual slowest,
+    /// the disks or the link have changed, and nudging would take too long.
+    pub(super) fn probed(&mut self, mean: Duration) {
+        if self.usual.is_some_and(|usual| usual < mean) {
+            (self.usual, self.ceiling, self.debt) = (Some(mean * 2), None, 0);
+        }
+    }
+
     /// For a write beside a resync.
     pub(super) fn judge(&mut self, latency: Duration) {
         let is_slow = self.usual.is_some_and(|usual| latency > NEVER_SLOW.max(usual * 2));
