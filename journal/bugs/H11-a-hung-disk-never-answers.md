@@ -13,7 +13,7 @@ The node said `failed` and `DISK_HUNG`, but a write had no answer after 45 s. Th
 
 ## Fix
 
-A hung disk is treated like a failed one: the node serves through its peer if it can, and otherwise gives EIO. It still takes the disk back as soon as that answers.
+A hung disk is treated like a failed one: the node serves through its peer if it can, and otherwise gives EIO. It still takes the disk back as soon as that answers. The log says that the disk hangs, also when there is no link to lose.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # H13: Under memory pressure the mount stands still for up to 37 s
 
-Status: fixed
+Status: open
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -18,9 +18,10 @@ The daemon sets `PR_SET_IO_FLUSHER`, and locks its code as it is used. The unit 
 ## Tests
 
 `service::the_daemon_locks_its_code_and_stays_out_of_writeback_if_it_may` fails on fd06d48. It checks the flag on every thread only where root has `CAP_SYS_RESOURCE`, which the machine that it was written on withholds.
-So it has not been seen to check the flag, and no test covers giving the capability up.
+In a guest under systemd the flag was set on every thread, 13 MiB were locked, and the capability was given up.
 
-The original case needs a guest. With the flag, and all of the code locked, the device stood still for 3.4 and 2.6 s there, on a disk throttled to 3 MB/s. It was not run again with the code locked only as it is used.
+The original case is blind: its monitor stands still too, and it passed a run in which the watchdog killed the daemon. With a monitor that is locked in memory, an independent tester saw the device stand still for 48 and 16 s at 86e9e04.
+That was under software emulation, on a busy host. The watchdog fired in the one run without the fix, and in none of five with it.
 
 ## Cost
 
@@ -30,3 +31,12 @@ Up to 13 MiB stay in memory. A daemon that lacks the capability runs as before.
 ## Attempts that failed
 
 Locking all of the code at the start made an idle node too large.
+
+## What is left
+
+The flag keeps the kernel's reclaim from starting I/O for the daemon, but not the daemon out of reclaim. Its stacks showed it there, once for new memory of its own and once for a socket's buffers.
+A pool that is faulted in and locked beforehand might cure the first, and has not been tried. `footprint::a_busy_node_asks_the_kernel_for_no_new_memory` shows that cause, and is expected to fail. The stall itself needs the kernel's NBD client.
+
+In one run such a stall seems to have passed for a hung disk, on a node that was alone by then. Since [H11](H11-a-hung-disk-never-answers.md) that gives errors, and ext4 went read-only.
+
+For the README: If the server runs out of memory while the kernel's NBD client uses the volume, the mount can stand still for tens of seconds, and may get errors. Limit the applications' memory, as with `MemoryMax=`, so that some stays free.

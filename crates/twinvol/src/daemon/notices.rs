@@ -122,6 +122,7 @@ pub(super) fn describe(notice: &Notice) -> String {
              by itself"
         ),
         Notice::DiskHasRoom => "the disk has room again".into(),
+        Notice::DiskHung => "ERROR: the disk has stopped answering; requests fail until it does, unless the other node can serve them".into(),
         Notice::DiskAttached => "attached the disk".into(),
         Notice::DiskFailed { error } => format!(
             "ERROR: the disk has failed ({error}); repair or replace it, then run `twinvol attach`"
