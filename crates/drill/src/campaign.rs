@@ -39,7 +39,7 @@ pub struct Plan {
     /// Then go on with the power scenarios until there have been this many power losses
     #[arg(long, default_value_t = 0)]
     pub power_losses: u64,
-    /// Cuts in the `flaps` scenario
+    /// Cuts in the scenarios `flaps` and `diverged-flaps`
     #[arg(long, default_value_t = 40)]
     pub flaps: u32,
     /// Play only the scenarios with these names
@@ -130,13 +130,14 @@ impl Campaign<'_> {
     fn run_pair(&self, pair: u64, mut rng: Rng) -> Result<()> {
         let mut number = 0;
         let mut next = self.draw(&mut rng);
-        while next.is_some() {
-            let depot = Depot::new(self.plan, rng.u64(..))?;
+        while let Some(first) = next {
+            let depot = Depot::new(self.plan, rng.u64(..), first.exclusive)?;
             let mut last: Option<Round> = None;
+            let mut used = false;
             loop {
                 let diverged = matches!(last, Some(Round { ending: Ending::Diverged { .. }, .. }));
-                let scenario = match next {
-                    _ if last.is_none() => &scenario::FILL,
+                let scenario = match next.filter(|next| !(used && next.own_pair)) {
+                    _ if last.is_none() && !first.exclusive => &scenario::FILL,
                     Some(scenario) => scenario,
                     None if diverged => &scenario::CALM,
                     None => break,
@@ -147,8 +148,9 @@ impl Campaign<'_> {
                 last = self.play_and_check(&depot, scenario, last.as_ref(), &name, rng.fork())?;
                 if last.is_none() || next.is_some_and(|next| next.name == scenario.name) {
                     next = self.draw(&mut rng);
+                    used = true;
                 }
-                if last.is_none() {
+                if last.is_none() || scenario.own_pair {
                     break;
                 }
             }
@@ -241,6 +243,11 @@ fn play(
         stage.resolve_at_rest(last)?;
     }
     let alarms = stage.alarms()?;
+    if scenario.exclusive {
+        (scenario.play)(stage, cast).inspect_err(|_| stage.abandon())?;
+        NODES.into_iter().try_for_each(|node| stage.audit(node).map(drop))?;
+        return Ok(Ending::Inspected);
+    }
     let done = &AtomicBool::new(false);
     thread::scope(|scope| {
         let _stop = RaiseOnDrop(done);

@@ -48,7 +48,7 @@ pub(crate) struct Backup {
 }
 
 impl Depot {
-    pub(crate) fn new(plan: &Plan, salt: u64) -> Result<Depot> {
+    pub(crate) fn new(plan: &Plan, salt: u64, exclusive: bool) -> Result<Depot> {
         let scratch = TempDir::with_prefix("twinvol-drill-")?;
         let mount_point = |side: Side| scratch.path().join(side.name());
         let disks = [Disk::new(&mount_point(Side::A))?, Disk::new(&mount_point(Side::B))?];
@@ -62,6 +62,9 @@ impl Depot {
         }
         if plan.auto_merge {
             builder = builder.config("auto_merge = true");
+        }
+        if exclusive {
+            builder = builder.config("access = 'exclusive'");
         }
         let pair = builder.init();
         let area = Area::new(plan.area_mib, volume_bytes, salt)?;

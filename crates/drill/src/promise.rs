@@ -69,6 +69,13 @@ promises! {
     InFlightKept: "a copy of writes in flight is logged, and stays",
     CountsCopies: "\"nothing on one disk only\" holds for copies too",
     SalesBeforeFetch: "a fetch never makes a sale fail",
+    OutlastsDamage: "read errors and damaged files cost no sale",
+    OneWholeCopy: "two full disks leave a copy whole on one of them",
+    NoStaleHolder: "a holder never writes over sales that it has not seen",
+    ActsAsShown: "a command does what it showed, or nothing",
+    NoBlankBesideData: "accept starts no blank volume beside a disk with data",
+    HonestExport: "export passes off no old or blank image",
+    AdviceLeadsOut: "status says which disk is the old one",
 }
 
 impl fmt::Display for Promise {

@@ -197,6 +197,8 @@ pub enum Ending {
     Diverged {
         images: [Image; 2],
     },
+    /// The area was not used, and the scenario's own inspections are all that there is.
+    Inspected,
 }
 
 /// A divergence copy that was read back.

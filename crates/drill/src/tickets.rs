@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, sleep};
@@ -145,6 +146,20 @@ impl<'a> Tickets<'a> {
         })
     }
 
+    /// The first bytes of every sector of every ticket.
+    pub(crate) fn mark(&self) -> [u8; 4] {
+        self.counter.stamp.0.to_le_bytes()
+    }
+
+    /// Sells at least `count`, and waits for the last replies.
+    pub(crate) fn sell(&self, node: Node, count: usize) -> Result<()> {
+        let (goal, what) = (self.sold() + count, format!("node {node} to sell {count} tickets"));
+        self.during(|| {
+            self.sell_on(node, true);
+            self.stage.insist(Promise::StaysWritable, &what, || (self.sold() >= goal).then_some(()))
+        })
+    }
+
     pub(crate) fn sell_one(&self, node: Node, client: &mut Client) -> nbd::Result<()> {
         let counter = &self.counter;
         let ticket = counter.next.fetch_add(1, Relaxed);
@@ -241,7 +256,17 @@ impl<'a> Tickets<'a> {
         if !output.succeeded() {
             return Err(Stuck(Promise::CopyKeepsLoser, format!("{output:?}")).into());
         }
-        let (image, mut block) = (File::open(&path)?, [0; BLOCK_BYTES as usize]);
+        self.in_image(&path)
+    }
+
+    /// How many sales are not among those `found`.
+    pub(crate) fn lacking(&self, found: &[bool]) -> usize {
+        self.counter.sales().iter().filter(|sale| !found[sale.ticket as usize]).count()
+    }
+
+    pub(crate) fn in_image(&self, path: &Path) -> Result<Vec<bool>> {
+        let counter = &self.counter;
+        let (image, mut block) = (File::open(path)?, [0; BLOCK_BYTES as usize]);
         let found = (0..counter.next.load(Relaxed)).map(|ticket| {
             image.read_exact_at(&mut block, counter.offset(ticket))?;
             Ok(block[..] == counter.data(ticket))

@@ -148,13 +148,19 @@ impl Node {
     /// Starts the daemon without waiting for it.
     #[track_caller]
     pub fn spawn(&self) {
+        self.spawn_with(&[]);
+    }
+
+    /// As [`spawn`](Self::spawn), with these variables in its environment.
+    #[track_caller]
+    pub fn spawn_with(&self, environment: &[(&str, PathBuf)]) {
         assert!(!self.is_running(), "{} is already running", self.settings.name);
         let log = || {
             let file = File::options().create(true).append(true).open(&self.settings.log);
             file.expect("the log can be opened")
         };
         let mut command = self.twinvol("serve");
-        command.stdout(log()).stderr(log());
+        command.envs(environment.iter().cloned()).stdout(log()).stderr(log());
         *self.daemon() = Some(Process::spawn(command));
     }
 

@@ -22,7 +22,7 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
     }
     let resolved = timeline.first_resolve() != NEVER;
     match &round.ending {
-        Ending::Abandoned => {}
+        Ending::Abandoned | Ending::Inspected => {}
         Ending::Diverged { .. } => check_verdict(round, timeline, writes, true, tally),
         Ending::Level { images, new_copies } => {
             check_verdict(round, timeline, writes, resolved, tally);

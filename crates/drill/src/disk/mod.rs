@@ -61,6 +61,17 @@ impl Disk {
         self.device.with(|drive| drive.health = health);
     }
 
+    /// During `work`, the sectors that begin with `mark` cannot be read. The file system's own are
+    /// spared, or it would give up for good. Returns how many reads failed.
+    pub fn fail_reads(&self, mark: [u8; 4], work: impl FnOnce()) -> u64 {
+        self.device.with(|drive| drive.unreadable = Some(mark));
+        work();
+        self.device.with(|drive| {
+            drive.unreadable = None;
+            std::mem::take(&mut drive.failed_reads)
+        })
+    }
+
     /// Hangs the disk in the flush after the next `flushes`, or at `limit` if it does not come.
     pub fn hang_in_flush(&self, flushes: u32, limit: Duration) {
         self.set_health(Health::HangsAfterFlushes(flushes));

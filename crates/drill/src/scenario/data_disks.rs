@@ -3,12 +3,12 @@
 use anyhow::{Context, Result};
 
 use super::backups::find_on_both;
-use super::{Cast, check_answers_nothing, recover};
+use super::{Cast, await_two_disks, check_answers_nothing, diverge, recover, separate};
 use crate::disk::{Disk, Health, Platter};
 use crate::promise::Promise;
 use crate::record::{NEVER, NODES, Node, State, What, peer};
-use crate::stage::Stage;
-use crate::tickets::Tickets;
+use crate::stage::{Stage, Stuck, connect};
+use crate::tickets::{Sale, Tickets};
 
 const CRITICAL: Option<i32> = Some(2);
 
@@ -120,7 +120,7 @@ fn sell_alone_and_stop(
     Ok((backup, partial))
 }
 
-fn exchange_disk(stage: &Stage, node: Node, backup: Option<Platter>) -> Result<()> {
+pub(super) fn exchange_disk(stage: &Stage, node: Node, backup: Option<Platter>) -> Result<()> {
     stage.recorder.event(What::SetBack(node), || {
         let Some(backup) = backup else {
             stage.reach("data disks replaced, in a directory that survived");
@@ -158,4 +158,138 @@ fn check_reported(stage: &Stage, writer: Node, logged_before: [usize; 2]) -> Res
         counted = counted.min(blocks.unwrap_or(u64::MAX));
     }
     Ok(counted)
+}
+
+/// A node sells alone, and its data disk goes back by only the last few sales.
+pub(super) fn short_rollback(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    stage.move_data(victim, true)?;
+    let logged = [losses_logged(stage, 0)?, losses_logged(stage, 1)?];
+    separate(stage)?;
+    tickets.sell(victim, 200)?;
+    let mut client = stage.client(victim)?;
+    let mut sell = |count| (0..count).try_for_each(|_| tickets.sell_one(victim, &mut client));
+    sell(5)?;
+    let backup = stage.depot.data_disk(victim).as_ref().map(Disk::backup);
+    let taken = stage.recorder.now();
+    sell(1 + stage.below(8))?;
+    if stage.one_in(2) {
+        stage.cut_power(&[victim])?;
+    } else {
+        stage.kill(victim)?;
+    }
+    let gone = tickets.take(victim, taken + 1..NEVER);
+    exchange_disk(stage, victim, backup)?;
+    stage.start_and_await(victim)?;
+    check_answers_nothing(stage, victim, "a disk that lacks its last sales");
+    stage.heal();
+    let counted = check_reported(stage, victim, logged)?;
+    stage.recorder.inspect(Promise::ReportsLoss, counted >= gone.len() as u64, || {
+        format!("{} sales are gone, but the loss is given as {counted} blocks", gone.len())
+    });
+    stage.accept_losses(victim)?;
+    await_two_disks(stage)?;
+    find_on_both(tickets, Promise::NothingLost)
+}
+
+/// Both data disks go, and the day's sales with them. The loss may not be given as a smaller one.
+pub(super) fn both_restored(stage: &Stage, cast: &Cast) -> Result<()> {
+    let tickets = &Tickets::new(stage);
+    let gone = lose_both(stage, cast, tickets, stage.one_in(2))?;
+    accept_as_advised(stage, cast.victim)?;
+    let missing = tickets.missing(cast.victim, &gone)?;
+    for node in NODES {
+        let log = stage.audit(node)?;
+        // No number means that the node cannot know.
+        let counted: Option<u64> = log.events("loss").map(|loss| loss["blocks"].as_u64()).sum();
+        stage.recorder.inspect(Promise::ReportsLoss, counted.is_none_or(|n| n >= missing), || {
+            format!("{missing} sales are gone, but node {node} has logged {counted:?} blocks")
+        });
+    }
+    find_on_both(tickets, Promise::NothingLost)
+}
+
+/// One data disk is blank and the other restored, and `accept` is first run on the blank one.
+pub(super) fn accept_blank(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (blank, tickets) = (peer(cast.victim), &Tickets::new(stage));
+    lose_both(stage, cast, tickets, false)?;
+    let output = stage.depot.node(blank).run("accept", &["--yes"]);
+    if output.code != Some(1) {
+        return Err(Stuck(Promise::NoBlankBesideData, format!("{output:?}")).into());
+    }
+    stage.recorder.inspect(Promise::NoBlankBesideData, true, String::new);
+    accept_as_advised(stage, cast.victim)?;
+    find_on_both(tickets, Promise::NothingLost)
+}
+
+/// Leaves the nodes linked: the victim on last night's backup, and the other on a blank disk or an
+/// `older` backup. Returns the sales since that night.
+fn lose_both(stage: &Stage, cast: &Cast, tickets: &Tickets, older: bool) -> Result<Vec<Sale>> {
+    let (victim, other) = (cast.victim, peer(cast.victim));
+    NODES.into_iter().try_for_each(|node| stage.move_data(node, true))?;
+    await_two_disks(stage)?;
+    let back_up = |node| stage.depot.data_disk(node).as_ref().map(Disk::backup);
+    let older = back_up(other).filter(|_| older);
+    tickets.sell(cast.writer, 200)?;
+    stage.linger(300..400);
+    let (backup, taken) = (back_up(victim), stage.recorder.now());
+    tickets.sell(cast.writer, 2000)?;
+    stage.linger(1200..1500);
+    separate(stage)?;
+    tickets.sell_one(cast.writer, &mut stage.client(cast.writer)?)?;
+    stage.linger(1200..1500);
+    NODES.into_iter().try_for_each(|node| stage.kill(node))?;
+    exchange_disk(stage, victim, backup)?;
+    exchange_disk(stage, other, older)?;
+    stage.reach("pairs that lost both data disks");
+    stage.end_faults()?;
+    for node in NODES {
+        stage.await_status(node, "it is linked", |sample| sample.linked)?;
+    }
+    // Until a node has given up looking for a better peer, it refuses whatever it is asked.
+    stage.linger(2500..3000);
+    Ok(tickets.take(cast.writer, taken..NEVER))
+}
+
+/// Does as the runbook says: `accept` on the node with the later backup, and then for the loss.
+fn accept_as_advised(stage: &Stage, restored: Node) -> Result<()> {
+    stage.order(restored, "accept", &["--yes"], Promise::Settles)?;
+    await_two_disks(stage)?;
+    for node in NODES {
+        if stage.losses(node).is_some_and(|losses| !losses.is_empty()) {
+            stage.accept_losses(node)?;
+        }
+    }
+    Ok(())
+}
+
+/// The loser of a `resolve` is restored from before it. The operator knows only what `status` says.
+pub(super) fn restored_loser(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (loser, tickets) = (cast.victim, &Tickets::new(stage));
+    stage.move_data(loser, true)?;
+    await_two_disks(stage)?;
+    diverge(stage, tickets)?;
+    let backup = stage.depot.data_disk(loser).as_ref().map(Disk::backup);
+    stage.choose(peer(loser))?;
+    tickets.sell(loser, 200)?;
+    await_two_disks(stage)?;
+    stage.linger(1200..1500);
+    stage.kill(loser)?;
+    exchange_disk(stage, loser, backup)?;
+    stage.start_and_await(loser)?;
+    if stage.settle()?[0].state == State::Diverged {
+        stage.reach("restored losers that diverged again");
+        let is_old = |node: &Node| stage.findings(*node).is_some_and(|f| f.contains("OLD_DISK"));
+        let old: Vec<Node> = NODES.into_iter().filter(is_old).collect();
+        let read = connect(stage.depot, loser).and_then(|mut client| client.read(0, 512));
+        if old != [loser] {
+            let text = format!("OLD_DISK is said by {old:?}; a read gives {:?}", read.map(drop));
+            return Err(Stuck(Promise::AdviceLeadsOut, text).into());
+        }
+        stage.choose(peer(loser))?;
+    }
+    stage.recorder.inspect(Promise::AdviceLeadsOut, true, String::new);
+    await_two_disks(stage)?;
+    tickets.sell(loser, 4)?;
+    find_on_both(tickets, Promise::RolledBack)
 }

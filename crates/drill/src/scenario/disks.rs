@@ -1,9 +1,10 @@
 //! Disks that are old, empty, failing, full or damaged.
 
 use anyhow::Result;
+use twinvol_rig::nbd;
 
 use super::backups::find_on_both;
-use super::{Cast, await_meeting, calm, recover};
+use super::{Cast, await_meeting, await_two_disks, calm, diverge, recover, separate};
 use crate::disk::Health;
 use crate::promise::Promise;
 use crate::record::{NODES, Node, State, What, peer};
@@ -316,4 +317,71 @@ pub(super) fn full_disk(stage: &Stage, cast: &Cast) -> Result<()> {
 pub(super) fn flipped_bits(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.flip_bits(cast.victim)?;
     calm(stage, cast)
+}
+
+/// A pair's disks are of one size, so they fill together. They may not both give up a copy's blocks.
+pub(super) fn both_full(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (winner, spare) = (cast.writer, stage.depot.area.spare());
+    let tickets = &Tickets::new(stage);
+    tickets.sell(winner, 4000)?;
+    diverge(stage, tickets)?;
+    let losers = tickets.in_volume(peer(winner))?;
+    let copy = stage.choose(winner)?;
+    await_two_disks(stage)?;
+
+    // Once the volume has moved on, the copy's old blocks take room of their own.
+    let (mut client, chunk) = (stage.client(winner)?, vec![1; CHUNK_BYTES as usize]);
+    let mut offsets = (spare.start..spare.end - u64::from(CHUNK_BYTES)).step_by(chunk.len());
+    offsets.by_ref().take(losers.len() / 256 + 1).try_for_each(|at| client.write(at, &chunk))?;
+    for node in NODES {
+        stage.recorder.event(What::DiskFault(node), || stage.depot.disks[node].fill())?;
+    }
+    let refusal = offsets.find_map(|at| client.write(at, &chunk).err());
+    let answered = matches!(refusal, Some(nbd::Error::Failed(_)));
+    stage.recorder.inspect(Promise::NoUnexplainedErrors, answered, || {
+        format!("on two full disks, the writes ended with {refusal:?}")
+    });
+    stage.reach("pairs with both disks full");
+    stage.linger(500..1500);
+    for node in NODES {
+        stage.recorder.event(What::DiskBack(node), || stage.depot.disks[node].make_room())?;
+    }
+    await_two_disks(stage)?;
+    let lacks = |node| {
+        let found = tickets.in_copy(node, &copy)?;
+        anyhow::Ok(losers.iter().zip(found).filter(|&(&had, has)| had && !has).count())
+    };
+    let lacking = [lacks(0)?, lacks(1)?];
+    stage.recorder.inspect(Promise::OneWholeCopy, lacking.contains(&0), || {
+        format!("copy {copy} lacks {lacking:?} of the loser's tickets on the two nodes")
+    });
+    // The end of a round expects each copy to be whole on both.
+    stage.release_all()
+}
+
+/// `fstrim` runs in a cut, beside a copy. Trimmed blocks need no room, so the peer must catch up.
+pub(super) fn large_trim(stage: &Stage, cast: &Cast) -> Result<()> {
+    const ROOM_BYTES: u64 = 300 << 20;
+    const CHUNKS: u64 = 512;
+    const TRIM_BYTES: u32 = 1 << 30;
+    let (source, target) = (cast.writer, peer(cast.writer));
+    let tickets = &Tickets::new(stage);
+    let start = stage.depot.area.spare().end - u64::from(TRIM_BYTES);
+    // The volume holds more than the room that is left.
+    let (mut client, chunk) = (stage.client(source)?, vec![1; CHUNK_BYTES as usize]);
+    (1..=CHUNKS).try_for_each(|n| client.write(start - (n << 20), &chunk))?;
+    client.disconnect()?;
+    diverge(stage, tickets)?;
+    stage.choose(stage.below(2))?;
+    await_two_disks(stage)?;
+    let disk = &stage.depot.disks[target];
+    stage.recorder.event(What::DiskFault(target), || disk.fill_leaving(ROOM_BYTES))?;
+    separate(stage)?;
+    let trimmed = stage.client(source)?.trim(start, TRIM_BYTES);
+    stage.recorder.inspect(Promise::StaysWritable, trimmed.is_ok(), || format!("{trimmed:?}"));
+    tickets.sell(source, 40)?;
+    stage.heal();
+    await_two_disks(stage)?;
+    stage.recorder.event(What::DiskBack(target), || disk.make_room())?;
+    find_on_both(tickets, Promise::NothingLost)
 }

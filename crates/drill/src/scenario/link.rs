@@ -1,12 +1,20 @@
 //! Faults of the link, and flaps.
 
-use anyhow::Result;
+use std::time::Instant;
 
-use super::{Cast, SLOWLY, await_meeting, into_resync, recover, rewrite};
+use anyhow::Result;
+use twinvol_rig::PATIENCE;
+use twinvol_rig::nbd::Request;
+
+use super::backups::find_on_both;
+use super::{Cast, SLOWLY, await_meeting, await_two_disks, into_resync, recover, rewrite};
 use crate::area::bytes;
 use crate::promise::Promise;
-use crate::record::{Freshness, State, peer};
-use crate::stage::Stage;
+use crate::record::{Freshness, NODES, Node, Sample, State, What, peer};
+use crate::stage::{Stage, Stuck};
+use crate::tickets::Tickets;
+
+const TRICKLE_SALES: usize = 4096;
 
 pub(super) fn cut(stage: &Stage, cast: &Cast) -> Result<()> {
     cast.begin(stage);
@@ -112,4 +120,69 @@ pub(super) fn flap_resync(stage: &Stage, cast: &Cast) -> Result<()> {
         || format!("{sent} bytes arrived through {CUTS} cuts, for {area} that had changed"),
     );
     Ok(())
+}
+
+/// The link is never silent, but would need minutes for these sales. That is worse than a cut.
+pub(super) fn trickle(stage: &Stage, cast: &Cast) -> Result<()> {
+    let tickets = &Tickets::new(stage);
+    stage.narrow_link([100, 150][stage.below(2)]);
+    let (mut client, began) = (stage.client(cast.writer)?, Instant::now());
+    let mut sale = Ok(());
+    while sale.is_ok() && tickets.sold() < TRICKLE_SALES && began.elapsed() < PATIENCE {
+        sale = tickets.sell_one(cast.writer, &mut client);
+    }
+    stage.recorder.inspect(Promise::StaysWritable, tickets.sold() == TRICKLE_SALES, || {
+        format!("{} sales in {:?}, and the last gave {sale:?}", tickets.sold(), began.elapsed())
+    });
+    heal_and_find(stage, cast.writer, tickets)
+}
+
+/// The same with three sellers, who have four sales each under way.
+pub(super) fn trickle_queue(stage: &Stage, cast: &Cast) -> Result<()> {
+    let tickets = &Tickets::new(stage);
+    stage.narrow_link([100, 150][stage.below(2)]);
+    tickets.sell(cast.writer, TRICKLE_SALES)?;
+    heal_and_find(stage, cast.writer, tickets)
+}
+
+fn heal_and_find(stage: &Stage, seller: Node, tickets: &Tickets) -> Result<()> {
+    stage.heal();
+    await_two_disks(stage)?;
+    stage.kill(seller)?;
+    tickets.find_all(peer(seller), Promise::NothingLost)
+}
+
+/// The first cut catches a deep queue, and both nodes sell in every cut. They must still meet.
+pub(super) fn diverged_flaps(stage: &Stage, cast: &Cast) -> Result<()> {
+    const DEPTH: u64 = 1000;
+    let (tickets, end) = (&Tickets::new(stage), stage.depot.area.spare().end);
+    stage.recorder.event(What::Unrecorded, || ());
+    let mut sellers = [stage.client(0)?, stage.client(1)?];
+    let mut queues = [stage.client(cast.writer)?, stage.client(cast.writer)?];
+    stage.cut_both_ways();
+    for n in 0..2 * DEPTH {
+        let write = Request::Write { offset: end - (n + 1) * 4096, data: &[1; 4096], fua: false };
+        queues[usize::from(n >= DEPTH)].halves().0.send(n, write)?;
+    }
+    for queue in &mut queues {
+        (0..DEPTH).try_for_each(|_| queue.halves().1.receive().map(drop))?;
+    }
+    for flap in 0..cast.flaps {
+        if flap > 0 {
+            stage.cut_both_ways();
+        }
+        for node in NODES {
+            let sale = tickets.sell_one(node, &mut sellers[node]);
+            sale.map_err(|error| Stuck(Promise::StaysWritable, format!("flap {flap}: {error}")))?;
+        }
+        stage.heal();
+        stage.reach("flaps while diverged");
+        for node in NODES {
+            let met = |sample: &Sample| sample.linked && sample.state == State::Diverged;
+            stage.await_status(node, &format!("it has met its peer after flap {flap}"), met)?;
+        }
+    }
+    stage.settle_under_load(true)?;
+    await_two_disks(stage)?;
+    find_on_both(tickets, Promise::CopyKeepsLoser)
 }

@@ -4,22 +4,27 @@
 //! This file lists the scenarios, and has the steps that several of them share.
 
 mod backups;
+mod commands;
+mod damage;
 mod data_disks;
 mod decisions;
 mod disks;
+mod holders;
 mod late;
 mod link;
 mod power;
 mod processes;
+mod suspend;
 
 use std::time::Duration;
 
 use anyhow::Result;
 
 use crate::promise::Promise;
-use crate::record::{NODES, Node, State, peer};
+use crate::record::{NODES, Node, State, What, peer};
 use crate::recorder::Kind;
 use crate::stage::{Condition, Stage};
+use crate::tickets::Tickets;
 
 /// For `twinvol resync`: the area then takes a few seconds.
 const SLOWLY: &str = "--limit=8MiB";
@@ -30,6 +35,10 @@ pub(crate) struct Scenario {
     pub(crate) loses_power: bool,
     /// Too slow for `make test`.
     pub(crate) long: bool,
+    /// It gets a new pair, which no other scenario uses afterwards.
+    pub(crate) own_pair: bool,
+    /// The recorded clients use both nodes, so they stay away, and the scenario does all the checking.
+    pub(crate) exclusive: bool,
 }
 
 /// Who does what in this round.
@@ -42,7 +51,7 @@ pub(crate) struct Cast {
 }
 
 const fn scenario(name: &'static str, play: fn(&Stage, &Cast) -> Result<()>) -> Scenario {
-    Scenario { name, play, loses_power: false, long: false }
+    Scenario { name, play, loses_power: false, long: false, own_pair: false, exclusive: false }
 }
 
 impl Scenario {
@@ -52,6 +61,14 @@ impl Scenario {
 
     const fn long(self) -> Scenario {
         Scenario { long: true, ..self }
+    }
+
+    const fn own_pair(self) -> Scenario {
+        Scenario { own_pair: true, ..self }
+    }
+
+    const fn exclusive(self) -> Scenario {
+        Scenario { exclusive: true, ..self.own_pair() }
     }
 }
 
@@ -103,6 +120,25 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("lone-copy", decisions::lone_copy).long(),
     scenario("fetch-fills", disks::fetch_fills).long(),
     scenario("only-disk", disks::only_disk),
+    scenario("read-errors", damage::read_errors).long().own_pair(),
+    scenario("cut-short", damage::cut_short).long().own_pair(),
+    scenario("copied-over", damage::copied_over).long().own_pair(),
+    scenario("damaged-metadata", damage::damaged_metadata).long().own_pair(),
+    scenario("short-rollback", data_disks::short_rollback).long().own_pair(),
+    scenario("both-restored", data_disks::both_restored).long().own_pair(),
+    scenario("accept-blank", data_disks::accept_blank).long().own_pair(),
+    scenario("both-full", disks::both_full).long().own_pair(),
+    scenario("large-trim", disks::large_trim).long().own_pair(),
+    scenario("trickle", link::trickle).long().own_pair(),
+    scenario("trickle-queue", link::trickle_queue).long().own_pair(),
+    scenario("diverged-flaps", link::diverged_flaps).long().own_pair(),
+    scenario("suspend", suspend::suspend).long().own_pair(),
+    scenario("restored-loser", data_disks::restored_loser).long().own_pair(),
+    scenario("export-stopped", commands::export_stopped).long().own_pair(),
+    scenario("late-resolve", commands::late_resolve).long().own_pair(),
+    scenario("late-accept", commands::late_accept).long().own_pair(),
+    scenario("empty-under-holder", holders::empty).long().exclusive(),
+    scenario("accept-under-holder", holders::accept).long().exclusive(),
 ];
 
 impl Cast {
@@ -153,6 +189,28 @@ fn recover(stage: &Stage, nodes: &[Node]) -> Result<()> {
 
 fn await_meeting(stage: &Stage, node: Node) -> Result<()> {
     stage.await_state(node, &[State::Resyncing, State::Connected, State::Diverged]).map(drop)
+}
+
+/// Cuts the link, and waits until both nodes have noticed.
+fn separate(stage: &Stage) -> Result<()> {
+    stage.cut();
+    let notices = |node| stage.await_status(node, "the link is down", |sample| !sample.linked);
+    NODES.into_iter().try_for_each(|node| notices(node).map(drop))
+}
+
+/// Waits until both nodes say that either disk may die.
+fn await_two_disks(stage: &Stage) -> Result<()> {
+    stage.settle()?;
+    NODES.into_iter().try_for_each(|node| stage.await_mirrored(node).map(drop))
+}
+
+/// Both nodes sell in a cut, and then fetch each other's version.
+fn diverge(stage: &Stage, tickets: &Tickets) -> Result<()> {
+    stage.recorder.event(What::Unrecorded, || ());
+    separate(stage)?;
+    NODES.into_iter().try_for_each(|node| tickets.sell(node, 40))?;
+    stage.heal();
+    await_two_disks(stage)
 }
 
 /// The node has just started without its peer, on `what`, which it can know to be old.

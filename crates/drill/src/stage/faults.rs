@@ -1,5 +1,7 @@
 //! Faults of the link, of a process and of a disk. Each goes into the record.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use twinvol_rig::Side;
 
@@ -13,8 +15,15 @@ use crate::record::{NODES, Node, State, What};
 /// The link.
 impl Stage<'_> {
     pub(crate) fn cut(&self) {
+        self.cut_from(self.one_in(3).then(|| Side::BOTH[self.below(2)]));
+    }
+
+    pub(crate) fn cut_both_ways(&self) {
+        self.cut_from(None);
+    }
+
+    fn cut_from(&self, sender: Option<Side>) {
         let link = self.depot.pair.link();
-        let sender = self.one_in(3).then(|| Side::BOTH[self.below(2)]);
         self.reach(if sender.is_some() { "cuts, one way" } else { "cuts, both ways" });
         self.recorder.event(What::Cut, || sender.map_or_else(|| link.cut(), |s| link.cut_from(s)));
         self.link_whole.set(false);
@@ -24,6 +33,12 @@ impl Stage<'_> {
         let percent = self.rng.borrow_mut().u8(1..40);
         self.reach("lossy links");
         self.recorder.event(What::Lossy, || self.depot.pair.link().lose(percent));
+        self.link_whole.set(false);
+    }
+
+    pub(crate) fn narrow_link(&self, kilobytes_per_second: u32) {
+        self.reach("narrow links");
+        self.recorder.event(What::Lossy, || self.depot.pair.link().narrow(kilobytes_per_second));
         self.link_whole.set(false);
     }
 
@@ -45,7 +60,11 @@ impl Stage<'_> {
     }
 
     pub(crate) fn start(&self, node: Node) {
-        self.recorder.event(What::Start(node), || self.depot.node(node).spawn());
+        self.start_with(node, &[]);
+    }
+
+    pub(crate) fn start_with(&self, node: Node, environment: &[(&str, PathBuf)]) {
+        self.recorder.event(What::Start(node), || self.depot.node(node).spawn_with(environment));
         self.conditions[node].set(Condition::Up);
     }
 

@@ -241,6 +241,15 @@ impl Stage<'_> {
         Ok(())
     }
 
+    /// Resolves a divergence that only tickets have made. Returns the loser's copy.
+    pub(crate) fn choose(&self, winner: Node) -> Result<String> {
+        let event = What::Resolve { loser: Some(peer(winner)), disconnects: false };
+        self.recorder.event(event, || self.resolve(winner, false, "--keep-clients", false))?;
+        self.settle()?;
+        let none = || Stuck(Promise::CopyKeepsLoser, "the loser lists no copy".into()).into();
+        self.copy_ids(peer(winner))?.pop().ok_or_else(none)
+    }
+
     /// Says whether it was a merge. That may be refused if one of the disks `went_back`, since
     /// nothing then shows which side wrote which block.
     fn resolve(&self, winner: Node, merge: bool, clients: &str, went_back: bool) -> Result<bool> {

@@ -1,0 +1,154 @@
+//! Reads that fail for a while, files that are damaged, and copies that were badly made.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
+
+use super::backups::find_on_both;
+use super::{Cast, await_two_disks, check_answers_nothing, separate};
+use crate::area::bytes;
+use crate::promise::Promise;
+use crate::record::{Node, What, peer};
+use crate::stage::Stage;
+use crate::tickets::Tickets;
+
+const BLOCK_BYTES: usize = 4096;
+/// `data/blocks` begins with two superblocks and the commit ring. See `docs/architecture.md`.
+const RING: std::ops::Range<usize> = 2..2050;
+
+/// The only disk with some sales cannot read them while its peer fetches them, and then can again.
+pub(super) fn read_errors(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (source, tickets) = (cast.writer, &Tickets::new(stage));
+    stage.recorder.event(What::Unrecorded, || ());
+    separate(stage)?;
+    tickets.sell(source, 1000)?;
+    if cast.both_write {
+        tickets.sell(peer(source), 4)?;
+    }
+    stage.recorder.event(What::DiskFault(source), || ());
+    let mut met = Ok(());
+    let failed = stage.depot.disks[source].fail_reads(tickets.mark(), || {
+        stage.heal();
+        met = super::await_meeting(stage, peer(source));
+        stage.linger(2000..4000);
+    });
+    met?;
+    stage.reached.borrow_mut().reach("reads that a disk failed for a while", failed);
+    stage.recorder.event(What::DiskBack(source), || ());
+    find_without(stage, source, tickets)
+}
+
+/// Takes the pair at its word that the disk of `node` may die.
+fn find_without(stage: &Stage, node: Node, tickets: &Tickets) -> Result<()> {
+    await_two_disks(stage)?;
+    stage.kill(node)?;
+    stage.read_back(peer(node))?;
+    tickets.find_all(peer(node), Promise::OutlastsDamage)
+}
+
+/// `data/` is moved with a copy that stops part of the way, and that may have its full length.
+pub(super) fn cut_short(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    let (data, process) = (stage.depot.data_dir(victim), stage.depot.node(victim));
+    tickets.sell(cast.writer, 2000)?;
+    await_two_disks(stage)?;
+    // A start checks the data of the last commits anyway, unless the node had come to rest.
+    stage.linger(400..600);
+    stage.kill(victim)?;
+    stage.recorder.event(What::SetBack(victim), || {
+        stage.depot.copy_data_in(victim)?;
+        let blocks = File::options().write(true).open(data.join("blocks"))?;
+        let length = blocks.metadata()?.len();
+        let arrived = stage.below(bytes(stage.depot.area.sectors()) as usize / BLOCK_BYTES);
+        blocks.set_len(((RING.end + arrived) * BLOCK_BYTES) as u64)?;
+        if !stage.one_in(3) {
+            blocks.set_len(length)?;
+        }
+        anyhow::Ok(blocks.sync_all()?)
+    })?;
+    stage.start(victim);
+    let decided = || process.try_status().is_some() || process.exit_status().is_some();
+    let refused = twinvol_rig::within(twinvol_rig::PATIENCE, decided) && !process.is_running();
+    if refused {
+        stage.reach("unfinished copies that were refused");
+        process.kill();
+        fs::read_dir(&data)?.try_for_each(|file| fs::remove_file(file?.path()))?;
+        stage.start_and_await(victim)?;
+    } else {
+        stage.reach("unfinished copies that a node started on");
+    }
+    find_without(stage, peer(victim), tickets)
+}
+
+/// A node's whole directory is restored over the files that are there, which keep their inodes.
+pub(super) fn copied_over(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    let (dir, tape) = (&stage.depot.node(victim).settings.dir, TempDir::new()?);
+    stage.kill(victim)?;
+    copy_over(dir, tape.path())?;
+    stage.start_and_await(victim)?;
+    await_two_disks(stage)?;
+    tickets.sell(victim, 200)?;
+    await_two_disks(stage)?;
+    stage.kill(victim)?;
+    stage.cut();
+    stage.recorder.event(What::SetBack(victim), || copy_over(tape.path(), dir))?;
+    stage.depot.expected_logs().rolled_back(victim);
+    stage.start_and_await(victim)?;
+    check_answers_nothing(stage, victim, "files that were copied over the old ones");
+    stage.heal();
+    await_two_disks(stage)?;
+    find_on_both(tickets, Promise::CopiedBackup)
+}
+
+fn copy_over(from: &Path, to: &Path) -> Result<()> {
+    let mut copy = Command::new("cp");
+    let output = copy.args(["-a", "--sparse=always"]).arg(from.join(".")).arg(to).output()?;
+    ensure!(output.status.success(), "cannot copy the directory: {output:?}");
+    Ok(())
+}
+
+/// One bit flips in the commit ring or the checkpoints of the only disk that has some sales.
+pub(super) fn damaged_metadata(stage: &Stage, cast: &Cast) -> Result<()> {
+    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    let data = stage.depot.data_dir(victim);
+    separate(stage)?;
+    tickets.sell(victim, 1000)?;
+    stage.linger(300..600);
+    stage.kill(victim)?;
+    stage.recorder.event(What::DiskFault(victim), || {
+        if stage.one_in(2) {
+            stage.reach("commit rings with a flipped bit");
+            return flip_bit(stage, &data.join("blocks"), RING);
+        }
+        // Either may be the current one.
+        stage.reach("checkpoints with a flipped bit");
+        ["checkpoint-a", "checkpoint-b"]
+            .iter()
+            .try_for_each(|name| flip_bit(stage, &data.join(name), 0..1))
+    })?;
+    stage.start_and_await(victim)?;
+    tickets.find_all(victim, Promise::OutlastsDamage)?;
+    stage.heal();
+    find_without(stage, victim, tickets)
+}
+
+/// In one of the last few of those blocks that are in use, if any is.
+fn flip_bit(stage: &Stage, path: &Path, blocks: std::ops::Range<usize>) -> Result<()> {
+    let file = File::options().read(true).write(true).open(path);
+    let file = file.with_context(|| path.display().to_string())?;
+    let in_use = |block: usize| {
+        let (offset, mut head) = ((block * BLOCK_BYTES) as u64, [0; 32]);
+        file.read_exact_at(&mut head, offset).ok()?;
+        (head != [0; 32]).then_some((offset, head))
+    };
+    let last: Vec<_> = blocks.rev().filter_map(in_use).take(40).collect();
+    let Some((offset, mut head)) = stage.rng.borrow_mut().choice(last) else { return Ok(()) };
+    head[stage.below(head.len())] ^= 1 << stage.below(8);
+    file.write_all_at(&head, offset)?;
+    Ok(file.sync_all()?)
+}
