@@ -29,6 +29,9 @@ A run in which the machine lost power at the moment of the backup leaves the sam
 
 - `losses::a_day_of_mirrored_sales_is_not_reported_as_the_one_block_that_was_written_alone`, with real processes.
 - In the simulator: `a_loss_is_not_understated_if_the_other_disk_went_back_too`, `a_loss_is_not_understated_if_its_writer_went_on_unheard` and `a_loss_keeps_its_size_while_the_other_disk_is_current`.
+- The oracle checks every reported size (see R13).
+
+With the two conditions on a size taken out, the first three tests fail, and so does the oracle. Both original cases now give the size as unknown.
 
 ## Cost
 
@@ -39,3 +42,5 @@ A size now counts from the last common volume, and not from what a replica had f
 
 - `room::its_node_still_knows_what_is_lost_if_the_peers_disk_then_dies` wanted a size of at least 100 after the peer's whole machine had gone. No such number is a bound, so it now wants that peer's loss, of unknown size.
 - `memo::accepting_a_loss_on_the_survivor_clears_it_on_a_writer_that_remembers_less` lets the size be unknown, since that writer's memo has not counted its last write. A number must still be at least 3.
+- `failover::writes_that_went_with_a_diverged_peers_disk_...` and `failover::a_source_that_burns_down_in_mid_resync_...` replace a whole server, and wanted the survivor's count as the size. They now want it unknown. The first also wants the time.
+  The second still checks the count, in `WRITES_OUT_OF_REACH` and as the partial copy's unreadable blocks.

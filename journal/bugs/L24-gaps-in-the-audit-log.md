@@ -1,0 +1,35 @@
+# L24: the audit log misses decisions, a release's asker, a loss, or its return
+
+Status: fixed
+Found by: the review of fd06d48.
+
+## How it showed
+
+1. Decisions that were made while the data disk hung never reached the log.
+2. A release could be logged with no asker, which made CI fail now and then.
+3. A node whose disk failed as it found a loss never logged it.
+4. Writes that came back after an `accept` were never logged as found.
+
+## Cause
+
+1. Entries went to the log in order, and one ahead of them waited for a commit that never came.
+2. Only the asked node remembered the asker, and it could die before its commit.
+3. The entry waited for its commit, while the loss went on in the memo alone.
+4. An `accept` kept only the names of the writes.
+
+## Fix
+
+While the disk is out, every entry whose change is in the memo goes to the log at once. Both nodes remember a release with its asker until the other has confirmed it.
+The memo keeps the last 8 accepted losses, and logs `found` when a meeting shows their writes. An `accept` of an old disk logs `found` for the lost writes that this disk has, and does not give them up.
+
+## Tests
+
+With real processes: `losses::decisions_that_are_made_while_the_disk_hangs_are_logged`, `losses::a_loss_that_is_found_as_the_disk_fails_is_logged` and `audit::a_release_that_the_asked_node_loses_with_its_power_says_who_asked_wherever_it_is_logged`.
+In the simulator: `writes_that_come_back_after_an_accept_are_logged_as_found_and_can_be_lost_again` and `accepting_an_old_disk_does_not_give_up_the_lost_writes_that_it_brings_back`.
+All but the release's were seen to fail without their fix. That one failed 5 of 5 times in the review, and was not reverted here.
+
+The original cases pass. That of the hung disk passed until L17 was fixed; it now stops at its `attach` of an unmounted directory, which is refused.
+
+## Cost
+
+A new list in the memo and the hello. The return of a loss is not logged once 8 later ones have been accepted.
