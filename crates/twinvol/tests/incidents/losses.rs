@@ -344,11 +344,12 @@ fn a_loss_that_is_found_as_the_disk_fails_is_logged() {
 #[test]
 fn decisions_that_are_made_while_the_disk_hangs_are_logged() {
     let pair = Servers::start(depot().config("access = 'exclusive'\ndisk_timeout = '2s'"));
-    Record::written(&pair.b, 0..10);
+    let mut holder = pair.b.client();
+    holder.write(0, b"sale").unwrap();
     pair.separate();
     wait_for_rest(&pair.b);
     pair.data_disk(B).set_health(Health::Hung);
-    assert!(pair.b.client().write(0, b"sale").is_err());
+    assert!(holder.write(0, b"next").is_err());
     pair.b.wait_for("failed");
     pair.b.run("hold", &["--take", "--yes"]).ok();
     let log = pair.b.settings.dir.join("audit.log");
