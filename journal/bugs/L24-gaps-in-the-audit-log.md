@@ -26,7 +26,8 @@ The memo keeps the last 8 accepted losses, and logs `found` when a meeting shows
 
 With real processes: `losses::decisions_that_are_made_while_the_disk_hangs_are_logged`, `losses::a_loss_that_is_found_as_the_disk_fails_is_logged` and `audit::a_release_that_the_asked_node_loses_with_its_power_says_who_asked_wherever_it_is_logged`.
 In the simulator: `writes_that_come_back_after_an_accept_are_logged_as_found_and_can_be_lost_again` and `accepting_an_old_disk_does_not_give_up_the_lost_writes_that_it_brings_back`.
-All but the release's were seen to fail without their fix. That one failed 5 of 5 times in the review, and was not reverted here.
+The release's failed 5 of 5 times in the review, and was not reverted here. **The hung disk's also passes without its fix,** for a reason that was not found, so it does not yet guard that fix.
+The other three were seen to fail without theirs.
 
 The original cases pass. That of the hung disk passed until L17 was fixed; it now stops at its `attach` of an unmounted directory, which is refused.
 

@@ -29,7 +29,7 @@ Each mistake has its story. With the conditions on a loss's size taken out of th
 
 `vary` was run four times on the stories that have no known failure, as fixes came in. It had 6 grave failures in 40,000, 19 in 80,000, 21 in 100,000 and then 3 in 60,000.
 About 25 were shrunk and read, one or more of each kind. Those of the product are in L23, L24, L25 and R10, but for one: a restored replica made a lost copy whole, and the peer did not fetch the rest until the next meeting.
-The nodes now meet again at once (`a-restored-replica-fills-a-lost-copy`). The others were the oracle's. Not every failure of the first three runs was read or replayed, so a longer run may well find more.
+The nodes now meet again at once (`a-restored-replica-fills-a-lost-copy`, which still shows the known false divergence after two restores). The others were the oracle's. Not every failure of the first three runs was read or replayed, so a longer run may well find more.
 
 ## Cost
 
