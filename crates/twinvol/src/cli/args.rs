@@ -69,7 +69,7 @@ pub(super) enum Command {
     /// A client takes the hold when it opens the volume. The read-only export, NAME.ro, always opens
     /// and takes nothing. A planned move needs no command: unmount and disconnect on one node, and
     /// mount on the other. A client that loses the hold by this command is disconnected and fenced,
-    /// so that it can never write there again, even if it reconnects by itself.
+    /// so that it cannot write there until --unfence, even if it reconnects by itself.
     Hold(Hold),
     /// Show when and where each side wrote, what overlaps, and the ways to decide
     ///
@@ -92,7 +92,7 @@ pub(super) enum Command {
     Resolve(Resolve),
     /// List the copies, oldest first, and the other node's replica while it is away
     ///
-    /// Each is on both nodes. A divergence copy is a whole volume. A copy of writes in flight holds
+    /// Each goes to both nodes. A divergence copy is a whole volume. A copy of writes in flight holds
     /// only their blocks, and raises no alarm. Each stays until it is released.
     Copies {
         #[command(flatten)]
