@@ -13,22 +13,23 @@ A node that had been down reported a loss only if its peer's machine was new.
 
 ## Fix
 
-It also does if the peer lacks writes that the two once had, and the peer's memo does not know that (`restored_machine`).
+It also does if the peer lacks writes that the two once had, and the peer's memo does not know that (`restored_machine`). That holds whether the peer's data disk is restored too, older, or new.
 
 A backup that has all that the two ever shared still raises nothing. In one run that machine sells after its backup and is restored, and in the other it is switched off then, or moved. Every disk has the same bytes, and the second needs no operator.
 
 ## Tests
 
-`a_restored_server_beside_a_node_that_was_down_is_a_loss` was seen to fail without the fix. The original case passes.
+`a_restored_server_beside_a_node_that_was_down_is_a_loss` was seen to fail without the fix, as were `so_is_a_restored_memo_beside_a_new_data_disk` and `a_loss_that_was_accepted_long_ago_does_not_explain_a_restored_server`. The original case passes.
 `a_restored_data_disk_beside_a_node_that_was_down_is_no_loss_if_its_memo_misses_nothing` and `a_promotion_whose_copy_is_released_does_not_pass_for_a_restored_server` guard against false alarms.
 
 ## Cost
 
-Such a restore needs an `accept`, even if nothing was sold meanwhile.
+Such a restore needs an `accept`, even if nothing was sold meanwhile. So may a replaced data disk, if both nodes crashed within a second of a write, since the memo then lags as a restored one would.
 
 ## Attempts that failed
 
 At first a promotion whose copy had been released passed for a restore. The simulator found that.
+An independent tester then found that it missed a restored memo beside an empty or older data disk, and that any deep enough loss from the past silenced it.
 
 ## Changed tests
 

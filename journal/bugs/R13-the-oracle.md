@@ -43,8 +43,10 @@ a replica need not show what is in a copy of writes in flight; a false divergenc
 These also let more pass. Each has a story, in which the pair did all that it could:
 
 - A restored disk's note counts only once a node has read it and saved its memo (`a-note-that-*`, `a-backup-from-before-the-first-note`).
-- An `accept` of a reported loss covers, for a memo that is restored later, every acknowledged write that the accepting node lacks (`a-restored-memo-*`). That is wider than the product, which matches names.
+- An `accept` of a reported loss covers, for a memo that is restored later, every acknowledged write that neither disk has, or that only a disk which has just been put back has (`a-restored-memo-*`). That is wider than the product, which matches names.
 - A node that has been current after a restore or a loss need not serve what is in neither volume. The audit still looks for it on the disks (`a-merge-with-*`, `a-merge-goes-on-*`).
 - A disk that was never filled gives up its writes through the peer at an `accept` (`a-disk-that-was-never-filled-*`).
+
+An independent check found several rules wider than their arguments, and they have not been narrowed: `accepted_at` counts an `accept` when it is sent, `has_read_doubt` is never cleared, and any loss excuses the holes of a copy of writes in flight. The oracle does not check a loss's time.
 
 The known `no-space-without-cause` stopped showing after a change of timing, and was replaced by a neighbour that shows it.
