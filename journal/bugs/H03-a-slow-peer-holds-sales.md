@@ -38,6 +38,8 @@ The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s
 - A limit on each write's age split a healthy pair that had 31 MiB queued. It also left a narrow link as slow as before.
 - Crediting only a node's own requests made it leave a sound link behind another client's queue, and a node that was behind then served old data. An independent tester found that. `nor_does_a_wait_behind_the_other_nodes_queue` fails on it.
 - Crediting the time in which the node's own disk was busy let a steady stream of sales wait 20 s on a narrow link. The same tester found that. `sales_that_keep_coming_do_not_wait_ever_longer_on_a_narrow_link` fails on it.
+- Adding up both directions let heavy traffic inwards excuse a narrow way out, and sales waited up to 36 s. And a node's share of the fair delay was diluted by the peer's writes, so that it left a sound link.
+  A second independent tester found both. `a_node_is_not_slowed_in_its_own_eyes_by_the_peers_many_writes` fails on the second, and `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` guards against the first.
 
 ## Changed tests
 

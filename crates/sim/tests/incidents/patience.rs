@@ -154,6 +154,35 @@ fn nor_does_a_wait_behind_the_other_nodes_queue() {
 }
 
 #[test]
+fn a_node_is_not_slowed_in_its_own_eyes_by_the_peers_many_writes() {
+    for side in Side::BOTH {
+        let mut setup = roomy_on_a_link_of_100_mbit();
+        (setup.link_latency, setup.disk_latency) = (millis(4), [Duration::from_micros(50); 2]);
+        let mut pair = Pair::level_with(setup);
+        let mut sale = pair.begin_write(side, 0);
+        for tick in 0..10_000 {
+            pair.start_zero(side.peer(), (tick % 700 + 1) * 3..(tick % 700 + 2) * 3);
+            if pair.run_until(millis(2), |world| world.take_outcome(sale).is_some()) {
+                sale = pair.begin_write(side, 0);
+            }
+        }
+        assert_eq!(pair.status(side).counters.separations_total, 0, "{side}");
+    }
+}
+
+#[test]
+fn heavy_traffic_inwards_does_not_excuse_a_narrow_way_out() {
+    let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
+    pair.narrow_towards(B, millis(100));
+    let (began, sale) = (pair.now(), pair.start_write(A, 600 * 3..750 * 3));
+    while pair.take_outcome(sale).is_none() {
+        assert!(pair.now() < began + LONGEST_WAIT);
+        pair.start_write(B, 0..384);
+        pair.run_for(millis(100));
+    }
+}
+
+#[test]
 fn sales_that_keep_coming_do_not_wait_ever_longer_on_a_narrow_link() {
     for side in Side::BOTH {
         let mut pair = Pair::level_with(Setup { disk_latency: [millis(2); 2], ..exclusive(9) });
