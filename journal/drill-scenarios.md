@@ -9,31 +9,34 @@ Each gets a pair of its own, since some leave a volume exclusive, a loss standin
 
 ## Results
 
-All runs had `--area-mib 16`, on a machine with a load of about 35. fd06d48 was a release build, and the fixed code a debug build, at three points near the end of the fixes. Every run of each scenario in its present form is counted.
+All runs had `--area-mib 16`, on a machine with a load of about 35. fd06d48 was a release build, and the fixed code a debug build, at four points near the end of the fixes. Every run of each scenario in its present form is counted.
 
 | Scenario | Bug | Fails on fd06d48 | How | Passes on the fixed code |
 |---|---|---|---|---|
-| `read-errors` | L1 | 4 of 4 | With nothing said to be on one disk, the peer lacks the sales, or gives EIO | 7 of 7 |
-| `empty-under-holder` | L4 | 4 of 4 | The old cache replaces the sale on both nodes | 7 of 7 |
-| `accept-under-holder` | L5 | 4 of 4 | The same | 7 of 7 |
-| `accept-blank` | L9 | 4 of 4 | `accept` on the blank node exits 0 | 7 of 7 |
-| `late-resolve` | L10 | 4 of 4 | It decides a divergence that it never showed | 7 of 7 |
-| `late-accept` | L10 | 4 of 4 | It clears a loss that it never showed | 7 of 7 |
-| `export-stopped` | L11 | 4 of 4 | It exports a node that lacks 1,000 sales | 7 of 7 |
-| `suspend` | L13 | 5 of 5 | It reads old data, or carries out the old write | 5 of 5 |
-| `damaged-metadata` | L14 | 4 of 4 | The node with the lone sales does not start | 7 of 7 |
-| `both-full` | L15 | 4 of 4 | The copy lacks 4,000 tickets on both nodes | 7 of 7 |
-| `both-restored` | R1 | 4 of 4 | 2,000 lost sales are logged as 1 block | 7 of 7 |
-| `short-rollback` | R2 | 4 of 4 | The node answers alone, and no loss is reported | 7 of 7 |
-| `cut-short` | R7 | 10 of 10 | The node passes for a mirror, and then gives EIO | 13 of 13 |
-| `copied-over` | R8 | 4 of 4 | The node answers alone from the old files | 7 of 7 |
-| `restored-loser` | R11 | 5 of 5 | Reads give EIO, and nobody says `OLD_DISK` | 5 of 5 |
-| `large-trim` | H8 | 2 of 2 | The peer never catches up | 5 of 5 |
-| `trickle-queue` | H3 | 2 of 2 | 4,096 sales take over a minute | 5 of 5 |
+| `read-errors` | L1 | 4 of 4 | With nothing said to be on one disk, the peer lacks the sales, or gives EIO | 8 of 8 |
+| `empty-under-holder` | L4 | 4 of 4 | The old cache replaces the sale on both nodes | 8 of 8 |
+| `accept-under-holder` | L5 | 4 of 4 | The same | 8 of 8 |
+| `accept-blank` | L9 | 4 of 4 | `accept` on the blank node exits 0 | 8 of 8 |
+| `late-resolve` | L10 | 4 of 4 | It decides a divergence that it never showed | 8 of 8 |
+| `late-accept` | L10 | 4 of 4 | It clears a loss that it never showed | 8 of 8 |
+| `export-stopped` | L11 | 4 of 4 | It exports a node that lacks 1,000 sales | 8 of 8 |
+| `suspend` | L13 | 5 of 5 | It reads old data, or carries out the old write | 6 of 6 |
+| `damaged-metadata` | L14 | 4 of 4 | The node with the lone sales does not start | 8 of 8 |
+| `both-full` | L15 | 4 of 4 | The copy lacks 4,000 tickets on both nodes | 8 of 8 |
+| `both-restored` | R1 | 4 of 4 | 2,000 lost sales are logged as 1 block | 8 of 8 |
+| `short-rollback` | R2 | 4 of 4 | The node answers alone, and no loss is reported | 8 of 8 |
+| `cut-short` | R7 | 10 of 10 | The node passes for a mirror, and then gives EIO | 14 of 14 |
+| `copied-over` | R8 | 4 of 4 | The node answers alone from the old files | 8 of 8 |
+| `restored-loser` | R11 | 5 of 5 | Reads give EIO, and nobody says `OLD_DISK` | 6 of 6 |
+| `large-trim` | H8 | 2 of 2 | The peer never catches up | 6 of 6 |
+| `trickle-queue` | H3 | 2 of 2 | 4,096 sales take over a minute | 6 of 6 |
 | `trickle` | H3 | 1 of 1 | 1,423 sales in a minute | **5 of 7** |
-| `diverged-flaps` | H7 | Not shown | It needs hundreds of flaps, by `--flaps`, and the default is 40 | Not shown |
+| `diverged-flaps` | H7 | 1 of 1, with `--flaps 600` | After flap 557 the nodes do not meet within a minute | 3 of 3 with 40 flaps; **not run to 600** |
 
 Two were made harder after they had passed on fd06d48. `large-trim` now fills the volume with more than the peer has room for. `cut-short` lets the node come to rest before it is killed; without that it failed only 1 of 4.
+
+`diverged-flaps` shows H7 only with hundreds of flaps, which took 22 minutes; the default is 40. The run of 600 on the fixed code was stopped after 487, short of where fd06d48 failed.
+By then no meeting had outlasted the link timeout, where about 200 had on fd06d48. Its flaps took longer, and the node said 34 times that its peer was too slow, since flaps count towards that.
 
 ## `trickle` still fails at times
 
