@@ -45,5 +45,5 @@ Format: the memo's file grows from 128 to 256 KiB.
 - `a_rollback_that_passes_for_a_crash_leaves_the_last_sale_in_a_copy` and the test after it had a second variant, in which the seller loses power. That no longer passes for a crash, since the seller's memo names the sale.
   `a_rollback_that_hides_the_peers_last_sale_does_not_pass_for_a_crash` plays both, and demands the sale in a volume or an ordinary copy on both nodes.
 - `a_block_that_its_holder_once_failed_to_read_still_reaches_the_peers_copy` needed a read error to hit one of two blocks, which chance decided. Both sides now write the same block, so there is only that one. Its assertions are unchanged.
-- The story `no-space-without-cause` shows its known failure with about one seed in a hundred, and the new timing moved those. It now starts at a seed from which three of 64 show it.
+- The story `no-space-without-cause` shows its known failure with about one seed in a hundred, and the new timing moved those. It has since been varied, and 40 of its 64 seeds show it.
 - `a_merge_never_makes_a_node_wait_for_a_block_that_it_wrote_itself` needed chance to leave a confirmation on the link at a reply, which is now rare. It keeps its 160 seeds, and has 40 more in which the confirmation is blocked.

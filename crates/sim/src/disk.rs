@@ -196,6 +196,14 @@ impl SimDisk {
         }
     }
 
+    /// The pages that a power loss could yet take.
+    pub(crate) fn unsynced_pages(&self) -> impl Iterator<Item = Bytes> {
+        self.files.iter().flat_map(|file| &file.unsynced).filter_map(|(_, change)| match change {
+            Change::Page(_, page) => Some(page.clone()),
+            Change::Grow(_) => None,
+        })
+    }
+
     /// Keeps, drops or tears each unsynced page.
     pub(crate) fn lose_power(&mut self, rng: &mut Rng) {
         // Percentages. Losing very little is what finds a missing check.

@@ -21,8 +21,11 @@ fn stories_in(folder: &str) -> Vec<PathBuf> {
 #[test]
 fn every_open_story_still_shows_a_grave_failure() {
     for path in stories_in("stories/open") {
-        let story: Story = std::fs::read_to_string(&path).unwrap().parse().unwrap();
-        let is_grave = story.run(2).failures.iter().any(|(_, it)| it.grade == Grade::Grave);
+        let text = std::fs::read_to_string(&path).unwrap();
+        let kind = text.lines().next().and_then(|line| line.strip_prefix("# grave: "));
+        let kind = kind.expect("its first line names the failure");
+        let failures = text.parse::<Story>().unwrap().run(2).failures;
+        let is_grave = failures.iter().any(|(_, it)| it.grade == Grade::Grave && it.kind == kind);
         assert!(is_grave, "{} no longer fails; if it is fixed, move it up", path.display());
     }
 }
