@@ -1,6 +1,6 @@
 # H3: A bad link or a slow peer holds a write for as long as it lasts
 
-Status: fixed
+Status: open
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -44,3 +44,11 @@ The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s
 ## Changed tests
 
 In the simulator, a reset on a link that takes more than 10 ms for a block now loses all that was under way, as the sender's buffers would. No random schedule has so slow a link.
+
+## What is left
+
+A client with one write in flight, on a link of 100 to 150 kB/s, waits 28 to 42 ms for each. That can pass for a fair peer, so it gets 24 to 36 writes a second with health OK. The drill's new `trickle` found it, and fails in 2 of 7 runs.
+A smaller allowance would also leave a sound link with a round trip of 15 ms. Comparing the wait with the link's idle round trip might tell the two apart, and has not been tried.
+`a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link` is expected to fail.
+
+For the README: A client that writes one block at a time over a link that has narrowed to about 100 kB/s may get only 25 to 35 writes a second, while health says OK. Nothing is lost; stop the other node until the link is repaired.

@@ -174,12 +174,28 @@ fn a_node_is_not_slowed_in_its_own_eyes_by_the_peers_many_writes() {
 fn heavy_traffic_inwards_does_not_excuse_a_narrow_way_out() {
     let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
     pair.narrow_towards(B, millis(100));
-    let (began, sale) = (pair.now(), pair.start_write(A, 600 * 3..750 * 3));
-    while pair.take_outcome(sale).is_none() {
-        assert!(pair.now() < began + LONGEST_WAIT);
-        pair.start_write(B, 0..384);
+    let (began, sales) = (pair.now(), Vec::from_iter((600..750).map(|it| pair.begin_write(A, it))));
+    while pair.take_outcome(sales[149]).is_none() {
+        assert!(pair.now() < began + LONGEST_WAIT, "a sale is still waiting");
+        pair.start_write(B, 0..480);
         pair.run_for(millis(100));
+        // Or else the peer would give up first.
+        pair.close_connection(B);
     }
+}
+
+/// H3, of which this is still open: the wait of each write passes for a fair one.
+#[test]
+#[should_panic = "it makes few sales"]
+fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link() {
+    let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(10) });
+    pair.set_link_time_per_block(millis(20));
+    let (end, mut sales) = (pair.now() + millis(20_000), 0);
+    while pair.now() < end && sales < 1500 {
+        pair.write(A, sales % 32);
+        sales += 1;
+    }
+    assert!(sales >= 1500, "it makes few sales: {sales}");
 }
 
 #[test]

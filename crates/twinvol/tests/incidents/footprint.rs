@@ -48,7 +48,6 @@ fn flapping_does_not_grow_the_status_the_files_or_memory() {
 #[test]
 fn a_node_is_small_again_after_a_heavy_load_a_restart_and_a_resync() {
     let pair = depot().size_bytes(4 * TIB).start();
-    // Large enough to be given huge pages.
     let mut record = Record::written(&pair.a, scattered(70_000));
     pair.b.kill();
     record.write(&pair.a, scattered(30_000));
