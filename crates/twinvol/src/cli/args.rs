@@ -92,8 +92,8 @@ pub(super) enum Command {
     Resolve(Resolve),
     /// List the copies, oldest first, and the other node's replica while it is away
     ///
-    /// Each goes to both nodes. A divergence copy is a whole volume. A copy of writes in flight holds
-    /// only their blocks, and raises no alarm. Each stays until it is released.
+    /// Each goes to both nodes. A divergence copy is a whole volume. A copy of writes in flight
+    /// holds only their blocks, and raises no alarm. Each stays until it is released.
     Copies {
         #[command(flatten)]
         node: Node,
