@@ -1,7 +1,7 @@
 # N32: a long trim is acknowledged without its first pieces after a `resolve`
 
 Status: fixed
-Found by: the simulator (7004111 `--switches`).
+Found by: the simulator (7004111 `--switches`, and the ordinary 411417).
 
 ## How it showed
 
@@ -17,7 +17,7 @@ When the loser switches, each of its unfinished trims begins again (`Writes::res
 
 ## Tests
 
-Without the fix, the story `a-long-trim-loses-a-decision` fails with all 64 seeds, and `a-long-trim-loses-a-merge` with 20. With it, neither fails. The original seed passes.
+Without the fix, the story `a-long-trim-loses-a-decision` fails with all 64 seeds, and `a-long-trim-loses-a-merge` with 23. With it, neither fails, nor did any of 12,000 neighbours of these and of the story of N31. The original seeds pass.
 
 ## Cost
 
