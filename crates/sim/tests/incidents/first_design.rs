@@ -77,12 +77,12 @@ fn f2_the_original_disk_that_is_put_back_after_a_restore_keeps_its_later_sale() 
 
         pair.restore(&original);
         pair.start(A);
-        // Even if the pair has not written: see `reused_numbers`.
-        assert!(heals_into_divergence(&mut pair));
-        assert_eq!((pair.read(B, 1), pair.read(B, 3)), (first, third));
-        pair.resolve(if pair_writes { B } else { A }, false).unwrap();
+        assert_eq!(heals_into_divergence(&mut pair), pair_writes);
+        assert_eq!((pair.read(A, 1), pair.read(A, 2), pair.read(B, 3)), (first, second, third));
+        if pair_writes {
+            pair.resolve(B, false).unwrap();
+        }
         pair.heal_and_settle();
-        assert_eq!((pair.read(A, 1), pair.read(A, 3)), (first, third));
         assert!(is_kept(&mut pair, B, 2, second));
     }
 }
