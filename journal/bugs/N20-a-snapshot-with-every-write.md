@@ -22,3 +22,7 @@ The memo names the oldest of the lone generations that were last closed. A store
 ## Cost
 
 The memo has one more field, under the unreleased format 2, and is saved when a feed closes a generation. Nothing waits for that save, so a crash in that moment, followed by such a rollback, can still need a `resolve`. Speed was not measured.
+
+## Changed tests
+
+`no_number_of_crashes_evicts_a_doubt_copy` demanded a node without problems straight after a power cycle. It passed only if its reads happened to outlast the meeting, since until then the node rightly says that it was down. It had failed so once before, and did again with this fix. It now waits for `connected`, and its assertions are unchanged.
