@@ -7,6 +7,28 @@ or the daemon. The checks of the first design, with the old numbers above 36, ar
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
 Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
 
+## After the fixes of the bugs
+
+These runs used release builds and new seeds, side by side on a 32-core virtual machine at loads of 30 to 45. **No run with real processes lost an acknowledged write unreported.** The [index of bugs](bugs/README.md) has what they found.
+One fix, e070f99, came after e6ef57f.
+
+| Commit | Run | Result |
+|---|---|---|
+| e6ef57f | An independent harness with a checker of its own, seed 7013 | 191 episodes, 228,815 acknowledged writes and 576,287 reads. Two episodes failed: N22 and N37. It does not check B6, B10, B12, B13, O1, O2, O5 or O29, and is not part of the project |
+| e6ef57f | The drill, one pass, seed 270106 | 96 rounds, 125,718 acknowledged writes, 49 power losses. **One round failed:** `trickle`, which is the open part of H3 |
+| e6ef57f | The database drill, seed 270107 | 60 rounds, 43,594 sales, none lost. **Two rounds failed.** One is N35. In the other, the link timed out just after a short cut had healed, while the drill was running `verify`, which it does not repeat |
+| 4f0aba3 | The storm: 100 pairs, 40 flaps in 150 s, seed 270108 | Every promise held, over 899,823 writes. It missed the p99 in resyncs (3.4 times, on a busy machine) and the limit of 6 threads (8). A few nodes missed the limits on idle CPU and on growth of memory |
+| e6ef57f | The simulator, from seed 27,000,000 | No grave failure in 60,000 ordinary schedules, 15,000 with `--restores`, 15,000 with `--holds` and 8,000 with `--swarm`; 13 had lesser ones. Two of 20,000 variations of the stories were grave, and 271 lesser. See N36 |
+
+The planted bugs and the fuzzers have not been run on the final formats.
+
+The changes to tests, to the oracle and to the drills were checked independently, from their diffs. These are still wider than their arguments:
+
+- The oracle's `lone_backup`, `outlived`, `has_read_doubt` and `is_reported_lost`, its handling of an `accept` that is refused, and its changes in c152d61 and 78519f9.
+- The drill's excuse for closing a reader of a write in flight. One such read excuses any later close of that connection.
+
+The changes to tests in e070f99 and 7bb9bc9 have not been checked.
+
 ## The five rules for the edges
 
 Both drills were brought up to the rules without reading the product or the simulator. They catch 2b84136 in every new scenario; the figures, and each

@@ -44,6 +44,7 @@ The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s
 ## Changed tests
 
 In the simulator, a reset on a link that takes more than 10 ms for a block now loses all that was under way, as the sender's buffers would. No random schedule has so slow a link.
+The first form of `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` passed without its fix, since the peer gave up first. It was written again with the same bound, and now fails without it.
 
 ## What is left
 

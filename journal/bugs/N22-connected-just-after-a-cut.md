@@ -9,7 +9,7 @@ One node hears that the link has gone, and acknowledges a write alone. The other
 
 ## Cause
 
-A node writes alone 0.2 s after a reset, or as soon as it finds the link silent, and does not wait until its peer must have noticed too.
+A node writes alone within 0.2 s of a reset, or as soon as it finds the link silent, and does not wait until its peer must have noticed too.
 
 ## What is left
 
