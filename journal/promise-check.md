@@ -19,6 +19,7 @@ One fix, e070f99, came after e6ef57f.
 | e6ef57f | The database drill, seed 270107 | 60 rounds, 43,594 sales, none lost. **Two rounds failed.** One is N35. In the other, the link timed out just after a short cut had healed, while the drill was running `verify`, which it does not repeat |
 | 4f0aba3 | The storm: 100 pairs, 40 flaps in 150 s, seed 270108 | Every promise held, over 899,823 writes. It missed the p99 in resyncs (3.4 times, on a busy machine) and the limit of 6 threads (8). A few nodes missed the limits on idle CPU and on growth of memory |
 | e6ef57f | The simulator, from seed 27,000,000 | No grave failure in 60,000 ordinary schedules, 15,000 with `--restores`, 15,000 with `--holds` and 8,000 with `--swarm`; 13 had lesser ones. Two of 20,000 variations of the stories were grave, and 271 lesser. See N36 |
+| 4f0aba3 | The simulator, from seed 28,000,000 | **One grave failure in 100,000 ordinary schedules, and four in 40,000 with `--restores`.** None in 30,000 with `--holds` or 15,000 with `--swarm`; 19 had only lesser ones. See N36 |
 
 The planted bugs and the fuzzers have not been run on the final formats.
 

@@ -23,6 +23,7 @@ The drill's disk asks the kernel to abort a request after 180 s, which takes Lin
 ## Tests
 
 A planted endless loop failed by name after 360 s. With the deadline of `.ci/run` set to one minute, the run ended and listed that test's process.
+A drill that was killed with its children ended by itself after 193 s.
 
 ## Cost
 
