@@ -6,7 +6,8 @@ use super::timeline::{Timeline, reunites, stops};
 use super::writes::Writes;
 use crate::promise::{Promise, Tally};
 use crate::record::{
-    Action, Connection, Denial, NEVER, Node, Outcome, Request, Round, State, Time, What, peer,
+    Action, Connection, Denial, Event, NEVER, Node, Outcome, Request, Round, State, Time, What,
+    peer,
 };
 
 const EIO: u32 = 5;
@@ -171,6 +172,7 @@ impl Judge<'_> {
         let mut partings = self.round.events.iter().filter(|event| {
             (parts(event.what, node) || stops(event.what, node) || event.what == What::Pause(node))
                 && event.start < read.end.min(met.end)
+                && !self.outlasted_meeting(read, event)
         });
         partings.any(|event| {
             read.blocks().flat_map(|block| self.writes.to_block(block)).any(|write| {
@@ -179,6 +181,16 @@ impl Judge<'_> {
                     && write.start < read.end.min(event.end + NOTICING_TIME)
                     && write.end > event.start
             })
+        })
+    }
+
+    /// The pair has been level since both, and the connection was still answered then.
+    fn outlasted_meeting(&self, read: &Request, parting: &Event) -> bool {
+        let met = self.timeline.next(parting.end, |what| may_meet(what, read.node));
+        met.is_some_and(|met| {
+            let noticed = read.end.max(met.end).max(parting.end + NOTICING_TIME);
+            let level = self.timeline.connected_after(read.node, noticed);
+            self.answered[&read.connection].iter().any(|later| later.start > level)
         })
     }
 

@@ -442,11 +442,14 @@ fn a_connection_that_has_read_a_write_in_flight_may_be_closed_at_the_meeting() {
     closed(cut.clone().read(A, 1, 1).then(What::Start(B))).breaks(&[]);
     // Each of these is closed for nothing.
     let another_block = cut.clone().read(A, 2, OLD).then(What::Start(B));
+    let mut long_ago = cut.clone().read(A, 1, 1).then(What::Start(B));
+    long_ago.now += 2_000_000;
+    let long_ago = long_ago.says(A, State::Connected).read(A, 2, OLD);
     let never_met = cut.read(A, 1, 1);
     let never_in_flight = story().write(B, 1, 1).then(What::Cut).read(A, 1, 1).then(What::Heal);
     let made_again =
         story().write(B, 1, 1).then(What::Cut).answer(0).read(A, 1, 1).then(What::Heal);
-    for story in [another_block, never_met, never_in_flight, made_again] {
+    for story in [another_block, long_ago, never_met, never_in_flight, made_again] {
         closed(story).breaks(&[NoUnexplainedErrors]);
     }
 }

@@ -85,6 +85,8 @@ pub(super) struct Write {
     /// The last link that its node held while it was open.
     pub(super) link: Option<LinkId>,
     pub(super) acknowledged: bool,
+    /// The world's time then, in whole seconds.
+    pub(super) acknowledged_at: u64,
     /// It was open when its node lost a link.
     pub(super) interrupted: bool,
     /// What its volume may have held when it was applied.
@@ -146,6 +148,7 @@ impl Writes {
             over: [NEVER; 2],
             link: None,
             acknowledged: false,
+            acknowledged_at: 0,
             interrupted: false,
             beneath: Pieces::default(),
             overtaken_by: Vec::new(),
