@@ -1,0 +1,23 @@
+# N42: four more failures that were the oracle's mistakes
+
+Status: not a bug
+Found by: the simulator (27015783, 28054357, 27004214 `--holds` and 42001023 `--restores`), mostly as part of N36.
+
+## How it showed
+
+A restored node was current without an acknowledged write, a copy read older data, a client was fenced for no reason, and a block was unreadable after a power loss.
+
+## Changed tests
+
+- **An `accept` that was refused** (`accept-on-a-failed-disk-beside-a-restored-peer`, `two-accepts-beside-a-restored-peer`). A machine was rolled back to just before a mirrored sale, and the other disk, which had that sale as a write in flight, failed.
+  That is excuse 6: a power loss at the moment of the backup leaves the same bytes. The oracle let it pass until somebody asked for `accept`, and from then on let pass what that gave up *in place of* the writes in flight. It now lets both pass, each under its own unchanged conditions.
+  It also let a refused `accept` give up writes. It now takes that back at the refusal, which is stricter. It does not if another `accept`, a restore or a decision came between the command and its answer.
+- **The check of one replica was applied to the next** (`a-copy-reads-old-data-after-two-promotions`). A node's replica became a copy, and a new replica of the peer's promoted volume began and ended before `status` had shown its feed. The oracle asked it for a write that the promotion had taken out of that volume, and that two copies still held.
+  What a replica must hold now belongs to the name under which it is listed, and follows it if it is renamed. The first replica and its copy are checked as before. The second is checked as it would have been had `status` shown its feed.
+- **A client that is new within one turn** (`loses-the-hold-without-cause`, `a-client-that-was-never-let-in-is-new`). A holder's connection dropped, a new client opened and wrote, and the holder was fenced, as it must be. The new client had the name of one that had just left cleanly, or had gone before it was let in, so `status` never showed that it was new.
+  The oracle looked for holders that were away when such a client asked. It now looks when the client is let in, as it does for every other new client.
+- **A power loss in the first start after a restore** (`a-power-loss-in-the-first-start-of-a-snapshot`). The rule of [N33](N33-three-mistakes-of-the-oracle.md) for a snapshot's pages that were not yet durable was applied after `lose_power`, and not after `lose_power_while_starting`. It is now applied after both.
+
+## Tests
+
+Each of those stories failed before its correction. They now pass, and so do 4,000 neighbours of the first story in each item.
