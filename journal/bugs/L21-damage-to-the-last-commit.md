@@ -1,6 +1,6 @@
 # L21: Damage to the last commit drops all of it in silence
 
-Status: open
+Status: fixed
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -39,11 +39,23 @@ An unreadable block after an ordinary power loss still fails, and so does any wr
 
 Keeping a commit whenever the memo's stamp needs it was considered and not built. An outdated node's stamp names writes that it never had, so a torn switch would have been kept.
 
-## What is left
+## The standby
 
-An independent tester found that the fix covers only a node's own clients' writes. No reply waits for the standby's memo, so that does not name its last commit, and damage there still drops the commit unreported.
-The standby then says `WAS_DOWN`, and the writes are on the other disk. If that node outlived it, both may say `WRITES_LOST` although nothing is lost.
-A fix is to have the standby's confirmation wait for its memo too, which puts another sync into every mirrored write. It was not tried. `damage::so_does_damage_to_the_standbys_last_commit` is expected to fail.
+An independent tester found that the first fix covered only a node's own clients' writes. No reply waited for the standby's memo, so damage to its last commit still dropped that commit unreported.
 
-For the README: If a node without clients crashes within 0.1 s of a write, and that write's data is then damaged on its disk, it starts without its last writes and does not report the damage.
-They come back from the other node; until then it serves older data if it is alone, and says `WAS_DOWN`, and afterwards the pair may report a loss that is none.
+A node now says twice how far it has come with a feed: when its disk has a write, and when its memo has been saved after both disks had it. Only the second *confirms* the write. The reply waits for that, and so do the base and the tail, so a cut between the two leaves the write in doubt like any other.
+Both nodes begin their saves on the first message, so the two syncs overlap. A memo that is late holds up the confirmation once for half a second, as it does a reply, and damage to a commit that was confirmed during `MEMO_LATE` still looks like a torn write.
+
+Every acknowledged write of a level pair is now in both nodes' stamps. That also fixes [N35](N35-a-false-loss-after-a-data-restore.md), and keeps a sale from passing for a write in flight when only the seller's machine is restored ([R9](R09-reused-write-numbers.md)).
+
+**Tests.** `damage::so_does_damage_to_the_standbys_last_commit` was expected to fail, and now passes. `the_two_memos_are_saved_at_the_same_time` holds the overlap.
+
+**Cost.** The protocol is 14, with two more small messages for each batch. The standby syncs its memo for each batch, where it did once a second, and a slow disk under that memo now slows the other node's sales.
+A write through the follower takes two round trips where it took one, and a fair peer may therefore add 40 ms to it. A write on the leader still takes one. The speed was not measured.
+
+**Changed tests.**
+
+- `a_mirrored_write_costs_one_round_trip_on_either_node` demanded what is now that cost. `..._on_the_leader_and_two_on_the_follower` takes its place, and times both.
+- Two tests asserted that chance had brought about their case, and the new saves moved the simulator's random delays. `a_pair_comes_to_rest_when_a_copy_is_released_while_it_is_being_replicated` now takes, for each of its 40 moments, the first seed whose copy is still on its way.
+  `a_damaged_block_is_not_read_from_a_winner_that_has_yet_to_merge` makes its 600 reads, and goes on reading until the merge is over. What both check is unchanged.
+- The excuse for a snapshot from the middle of a commit, above, was applied after `lose_power`, and now is after `lose_power_while_starting` too, under the same conditions (seed 41000127 with `--restores`).

@@ -15,7 +15,8 @@
 //!
 //! Until the switch, the leader sends a write only once it is durable there. So a replica is never
 //! ahead of its source, and a crash of the source leaves nothing in it to account for. After the
-//! switch both disks work at once, and a write through either node costs one round trip and one sync.
+//! switch both disks work at once. Each node says when its disk has a write, then saves its memo, and
+//! then confirms the write. The reply waits for both memos.
 
 mod inbound;
 mod outbound;
@@ -27,6 +28,7 @@ use twinvol_store::{BlockSet, VersionId};
 
 pub(crate) use self::inbound::Inbound;
 pub(crate) use self::outbound::Outbound;
+pub(crate) use self::syncing::OnPeer;
 use crate::versions::Versions;
 
 /// At most so many of `blocks` hold data, since what was trimmed needs no room. Single blocks are as a

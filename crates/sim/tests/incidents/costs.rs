@@ -1,5 +1,7 @@
 //! What a write costs, and who waits for whom. Simulated time does not depend on the machine.
 
+use std::time::Duration;
+
 use twinvol_mirror::State;
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
@@ -46,17 +48,37 @@ fn writes_that_arrive_together_share_a_sync() {
     assert!(syncs(&pair, A) - before <= 4, "{} syncs", syncs(&pair, A) - before);
 }
 
+/// The link is so slow that nothing else counts. Its delays vary, so this takes the mean.
 #[test]
-fn a_mirrored_write_costs_one_round_trip_on_either_node() {
+fn a_mirrored_write_costs_one_round_trip_on_the_leader_and_two_on_the_follower() {
+    let mut setup = Setup::new(1, Layout::dense(32));
+    (setup.link_latency, setup.disk_latency) = (millis(4), [Duration::from_micros(50); 2]);
+    let mut pair = Pair::level_with(setup);
+    let mut crossings = Side::BOTH.map(|side| {
+        let mut time = Duration::ZERO;
+        for _ in 0..200 {
+            pair.run_for(millis(50));
+            let began = pair.now();
+            pair.write(side, 1);
+            time += pair.now() - began;
+        }
+        time.div_duration_f64(200 * millis(4))
+    });
+    crossings.sort_by(f64::total_cmp);
+    assert!(crossings[0] < 3.5 && crossings[1] < 5.5, "{crossings:?}");
+    assert!(pair.both_are(State::Connected));
+}
+
+#[test]
+fn the_two_memos_are_saved_at_the_same_time() {
     for side in Side::BOTH {
         let mut pair = roomy_pair();
-        let write = pair.begin_write(side, 1);
-        pair.until(|world| !world.node(side.peer()).unwrap().is_at_rest());
-        // The write has crossed once, and nothing more may go that way.
-        pair.block_towards(side.peer(), true);
-        pair.run_for(millis(100));
-        assert!(pair.take_outcome(write).is_some_and(|outcome| outcome.is_ok()));
-        assert!(pair.both_are(State::Connected));
+        pair.run_for(millis(3000));
+        Side::BOTH.into_iter().for_each(|side| pair.hang_memo(side, true));
+        let began = pair.now();
+        pair.write(side, 1);
+        // Each holds it up for half a second.
+        assert!((millis(500)..millis(600)).contains(&(pair.now() - began)));
     }
 }
 

@@ -109,7 +109,7 @@ fn release_needs_the_link_and_an_interrupted_one_is_finished() {
 
 #[test]
 fn a_pair_comes_to_rest_when_a_copy_is_released_while_it_is_being_replicated() {
-    for seed in 0..40 {
+    let while_replicating = |seed, delay| {
         let mut setup = Setup::new(seed, Layout::dense(4));
         setup.link_latency = millis(5);
         let mut pair = Pair::level_with(setup);
@@ -120,8 +120,14 @@ fn a_pair_comes_to_rest_when_a_copy_is_released_while_it_is_being_replicated() {
         pair.empty_disk(A);
         pair.start(A);
         until_notice(&mut pair, A, is_switch);
-        pair.run_for(millis(seed / 2));
-        assert!(!only_copy(&pair, A).complete);
+        pair.run_for(delay);
+        (!only_copy(&pair, A).complete).then_some((pair, copy))
+    };
+    for seed in 0..40 {
+        // The link's delays vary, and now and then the copy has arrived by that time.
+        let mut tries = (seed..400).step_by(40);
+        let (mut pair, copy) =
+            tries.find_map(|it| while_replicating(it, millis(seed / 2))).unwrap();
         pair.begin_write(B, 1);
         pair.start_command(Side::BOTH[usize::from(seed % 2 == 0)], Command::Release(copy));
         pair.heal_until(State::Connected);
@@ -421,9 +427,11 @@ fn a_damaged_block_is_not_read_from_a_winner_that_has_yet_to_merge() {
         pair.run_for(millis(21_000));
         assert_eq!(pair.status(B).missing_blocks + pair.status(A).missing_blocks, 0);
         pair.set_disk_latency(A, millis(5));
-        for step in 0..600 {
+        for step in 0..6000 {
             if step == 200 {
                 pair.start_command(A, Command::Resolve(wins(B, true)));
+            } else if step >= 600 && pair.state(A) != Some(State::Diverged) {
+                break;
             }
             let cells = pair.layout().block(1);
             pair.start_read(A, Export::Volume, cells);
