@@ -59,3 +59,4 @@ A write through the follower takes two round trips where it took one, and a fair
 - Two tests asserted that chance had brought about their case, and the new saves moved the simulator's random delays. `a_pair_comes_to_rest_when_a_copy_is_released_while_it_is_being_replicated` now takes, for each of its 40 moments, the first seed whose copy is still on its way.
   `a_damaged_block_is_not_read_from_a_winner_that_has_yet_to_merge` makes its 600 reads, and goes on reading until the merge is over. What both check is unchanged.
 - The excuse for a snapshot from the middle of a commit, above, was applied after `lose_power`, and now is after `lose_power_while_starting` too, under the same conditions (seed 41000127 with `--restores`).
+- Three tests in `rollbacks.rs` share a sale that `b` has, and of which it never hears that `a` has it too. They asserted that `a` acknowledged it as mirrored, which it no longer can, and now assert that it did so alone. The faults and all that is demanded afterwards are unchanged.

@@ -31,7 +31,7 @@ fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
         wait_for_rest(&pair.b);
         pair.link().cut();
     });
-    assert_eq!(pair.a.count("changed_blocks"), 0, "the sale was acknowledged alone");
+    assert_eq!(pair.a.count("changed_blocks"), 1, "`b` has confirmed it, so it has heard");
     pair.a.kill();
     pair.b.wait_for("separated");
     LastSale { pair, snapshot, before, after }
