@@ -1,6 +1,6 @@
 # H10: Sales fail on a disk that has room: during an export, with copies, on btrfs
 
-Status: open
+Status: fixed
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -10,26 +10,28 @@ On a separated node, overwrites failed with ENOSPC during a long export. With ei
 ## Cause
 
 An export's frozen image kept every block that was overwritten. The checkpoints' reserve counted slots, though each copy has an entry of its own for each later write. Btrfs needs new space for every overwrite.
+And if `blocks` had taken the whole disk before the copies were made, nothing more could be reserved, however much was free inside it.
 
 ## Fix
 
 - A frozen image that holds slots is the first thing that a full disk drops. The export fails, and says why.
 - The reserve covers the entries that the versions have, and one more in each for every free slot. It is topped up when a copy is made, or a trim adds entries.
+- If the file system refuses that, free slots are given back to it (`slots/give_back.rs`). They are recorded first, punched out once that commit is durable, and never used again; `status` counts neither them nor, as it used to, the ring as room.
+  Another program may take what comes free, so the store stops after twice what it lacks, unless writes are failing anyway. It keeps 8 MiB for overwrites.
 - New files are marked `NOCOW`. The guide says to use ext4 or XFS, since that does not help ZFS, or btrfs with snapshots.
 
 ## Tests
 
 `full_disk::an_export_gives_way_to_sales` and `full_disk::a_btrfs_disk_that_has_been_full_takes_writes_again` fail on fd06d48. The store's `a_checkpoint_stays_within_its_reserve_however_many_copies_there_are` fails without its fix.
+`full_disk::a_disk_that_had_been_full_before_its_copies_were_made_takes_overwrites` was the expected failure, and is unchanged. `such_a_disk_takes_the_room_that_it_shows_after_a_restart` and `so_does_one_with_xfs` fill such a disk to the brim.
+The store's `copies_get_room_for_their_entries_from_free_slots_wherever_a_crash_falls` also checks that no slot is punched before it is recorded, or written after. These four fail without the fix.
+`slots_are_not_given_back_for_ever_if_that_makes_no_room` holds the bound. The simulator's disk has holes now, so its full disks take this path too.
 The three original cases pass.
 
 ## Cost
 
 Each copy reserves up to 34 bytes, in the two checkpoint files together, for each block in which it differs and for each free slot. An export on a disk that fills up fails.
 
-## What is left
-
-If the file system is already full when the copies are made, nothing more can be reserved, however much is free inside `blocks`. The standing reserve covers about one copy on a store of up to 290 GiB, and 100 million entries beyond that.
-A fix has to give free slots back to the file system, which the store cannot do yet. `full_disk::a_disk_that_had_been_full_before_its_copies_were_made_takes_overwrites` is expected to fail.
-
-For the README: If a data disk has once been filled completely, and divergence copies are made after that, heavy writing can make every write on that node fail with "no space" although `status` shows room.
-Nothing is lost; enlarge the file system, or release the copies.
+The store's format is 5, for one more set. Format 4 is opened as it is and gets the new number, so the older program then refuses it.
+Room that went to the checkpoints stays with them. A crash between the record and the holes wastes up to 8 MiB, and a copy of the store that fills its holes wastes them all.
+Each hole holds up the file's writes for a moment, which was not measured. A file system that cannot punch holes, or whose snapshots keep the space, gains nothing.

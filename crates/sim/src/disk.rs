@@ -42,6 +42,8 @@ struct SimFile {
     has_dropped: bool,
     /// A read that covers one of these fails as a whole, until the page is written again.
     unreadable: BTreeSet<usize>,
+    /// Pages that were punched out, and take no room until they are written again.
+    holes: BTreeSet<usize>,
 }
 
 /// A point in the order in which operations complete.
@@ -82,7 +84,7 @@ impl SimDisk {
     }
 
     pub(crate) fn pages(&self) -> usize {
-        self.files.iter().map(|file| file.visible.len()).sum()
+        self.files.iter().map(|file| file.visible.len() - file.holes.len()).sum()
     }
 
     pub(crate) fn room_pages(&self) -> Option<usize> {
@@ -140,6 +142,12 @@ impl SimDisk {
                 let grown = self.grow(file, first + parts.len());
                 let length = self.files[file as usize].visible.len();
                 for (index, page) in (first..length).zip(parts) {
+                    let is_full = self.room_pages() == Some(0);
+                    let holes = &mut self.files[file as usize].holes;
+                    if is_full && holes.contains(&index) {
+                        return Err(DiskError::NoSpace);
+                    }
+                    holes.remove(&index);
                     self.change(file, Change::Page(index, page));
                 }
                 grown?;
@@ -152,6 +160,12 @@ impl SimDisk {
                 }
             }
             Op::Reserve { file, offset, bytes } => self.grow(file, pages(offset + bytes))?,
+            Op::Punch { offset, bytes } => {
+                for index in pages(offset)..pages(offset + bytes) {
+                    self.change(File::Blocks, Change::Page(index, Bytes::from_static(&ZEROS)));
+                    self.files[File::Blocks as usize].holes.insert(index);
+                }
+            }
         }
         Ok(Bytes::new())
     }

@@ -47,6 +47,9 @@ pub enum Op {
     /// `fallocate`: the file covers this range afterwards, and what it held is unchanged. A range of
     /// `blocks` holds nothing yet. A driver that cannot reserve need only extend that file.
     Reserve { file: File, offset: u64, bytes: u64 },
+    /// Punches a hole in `blocks`, whose length stays. The range holds nothing that is needed. A
+    /// driver that cannot do it says [`DiskError::NoSpace`].
+    Punch { offset: u64, bytes: u64 },
 }
 
 /// Names an outstanding [`Op`].

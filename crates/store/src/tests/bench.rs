@@ -83,6 +83,9 @@ impl Disk for MemoryDisk {
                 self.cover(file, offset, data.len()).copy_from_slice(&data);
             }
             Op::Reserve { file, offset, bytes } => _ = self.cover(file, offset + bytes, 0),
+            Op::Punch { offset, bytes } => {
+                self.cover(File::Blocks, offset, usize::try_from(bytes).unwrap()).fill(0);
+            }
             Op::Sync { .. } => {}
         }
         Ok(Bytes::new())

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::bench::{Bench, FIRST, MemoryDisk, data};
-use crate::disk::{Disk, DiskError, File, Op};
-use crate::{Mark, Record, Room, Store, Tuning};
+use crate::disk::{Disk, DiskError, File, Op, Outcome};
+use crate::{BLOCK_BYTES, Mark, Record, Room, Set, Store, Tuning};
 
 /// Enough to wrap the ring, grow the file and make a snapshot.
 const WRITES: u32 = 70;
@@ -179,5 +179,123 @@ fn a_checkpoint_stays_within_its_reserve_however_many_copies_there_are() {
     let snapshots = store.totals().snapshots;
     while store.totals().snapshots < snapshots + 3 {
         write(&mut store, 10_000..18_192);
+    }
+}
+
+/// A disk of just the size that the files have now, which only a hole makes room on.
+struct Brimful {
+    disk: MemoryDisk,
+    room: usize,
+    holes: BTreeSet<usize>,
+    can_punch: bool,
+    /// Another program takes all the room at once.
+    is_robbed: bool,
+}
+
+impl Brimful {
+    /// With 2,000 free slots, and then 16 copies.
+    fn with_store() -> (Brimful, Store) {
+        let mut bench = Bench::new();
+        bench.store = Brimful::start(&mut bench.disk);
+        (0..2000).for_each(|block| bench.write(block, 1));
+        bench.store.log(Record::Zero {
+            version: FIRST,
+            blocks: (0..2000).into(),
+            mark: Mark::Common,
+        });
+        bench.rest();
+        let mut store = bench.store;
+        let holes = BTreeSet::new();
+        let disk = Brimful { disk: bench.disk, room: 0, holes, can_punch: true, is_robbed: false };
+        (0..16).for_each(|_| _ = store.branch(FIRST));
+        (disk, store)
+    }
+
+    fn start(disk: &mut MemoryDisk) -> Store {
+        let tuning = Tuning { snapshot_frame_bytes: 64 << 10, ..Tuning::tiny() };
+        crate::recover(disk).unwrap().start(disk, tuning).unwrap()
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        let blocks = |offset: u64, bytes: u64| {
+            let at = |bytes| usize::try_from(bytes).unwrap() / BLOCK_BYTES;
+            at(offset)..at(offset + bytes)
+        };
+        let (file, covered) = match &op {
+            Op::Write { file, offset, parts } => {
+                (*file, blocks(*offset, parts.concat().len() as u64))
+            }
+            &Op::Reserve { file, offset, bytes } => (file, blocks(offset, bytes)),
+            Op::Punch { .. } if !self.can_punch => return Err(DiskError::NoSpace),
+            &Op::Punch { offset, bytes } => {
+                let recovered = crate::recover(&mut self.disk).unwrap();
+                for slot in blocks(offset, bytes) {
+                    let recorded = recovered.contents.set(Set::GivenBack);
+                    assert!(recorded.contains(slot.try_into().unwrap()), "a start would use it");
+                    self.room += usize::from(self.holes.insert(slot) && !self.is_robbed);
+                }
+                return self.disk.run(op);
+            }
+            _ => return self.disk.run(op),
+        };
+        let is_on_hole = file == File::Blocks && self.holes.range(covered.clone()).next().is_some();
+        assert!(!is_on_hole, "a slot that was given back is used");
+        let growth = covered.end.saturating_sub(self.disk.file(file).len() / BLOCK_BYTES);
+        self.room = self.room.checked_sub(growth).ok_or(DiskError::NoSpace)?;
+        self.disk.run(op)
+    }
+
+    fn pass(&mut self, store: &mut Store, now: &mut Duration, millis: u64) {
+        *now += Duration::from_millis(millis);
+        for (id, op) in store.poll(*now).collect::<Vec<_>>() {
+            store.complete(*now, id, self.run(op));
+        }
+    }
+
+    /// Returns whether all were written.
+    fn write(
+        &mut self,
+        store: &mut Store,
+        now: &mut Duration,
+        blocks: Range<u32>,
+        value: u32,
+    ) -> bool {
+        for block in blocks {
+            while store.room(1) != Room::Yes || (block % 8 == 0 && store.durable() < store.ticket())
+            {
+                if store.room(1) == Room::No {
+                    return false;
+                }
+                self.pass(store, now, 3);
+            }
+            store.write(FIRST, block, data(value), Mark::Common);
+        }
+        true
+    }
+}
+
+#[test]
+fn copies_get_room_for_their_entries_from_free_slots_wherever_a_crash_falls() {
+    for crash_after in (0..12).chain([100, 1000]) {
+        let ((mut disk, mut store), mut now) = (Brimful::with_store(), Duration::from_secs(60));
+        (0..=crash_after + 3).for_each(|_| disk.pass(&mut store, &mut now, 3));
+        store = Brimful::start(&mut disk.disk);
+        for value in 1..=6 {
+            assert!(disk.write(&mut store, &mut now, 0..1500, value), "no room in round {value}");
+        }
+        (0..100).for_each(|_| disk.pass(&mut store, &mut now, 3));
+        assert!(store.totals().snapshots > 0 && !disk.holes.is_empty());
+        assert_eq!(disk.disk.values(1500), [6; 1500]);
+    }
+}
+
+#[test]
+fn slots_are_not_given_back_for_ever_if_that_makes_no_room() {
+    for (can_punch, most) in [(true, 800), (false, 16)] {
+        let ((mut disk, mut store), mut now) = (Brimful::with_store(), Duration::from_secs(60));
+        (disk.can_punch, disk.is_robbed) = (can_punch, true);
+        (0..3000).for_each(|_| disk.pass(&mut store, &mut now, 100));
+        let given = store.contents().set(Set::GivenBack).len();
+        assert!((1..=most).contains(&given), "{given} slots");
     }
 }

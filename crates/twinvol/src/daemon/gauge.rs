@@ -79,7 +79,7 @@ impl Meter {
         since.is_some_and(|since| since.elapsed() > PATIENCE)
     }
 
-    /// Waits for a new reading, but not for long. `used_bytes` is what the store holds.
+    /// Waits for a new reading, but not for long. `used_bytes` is what of `blocks` is not free.
     pub(super) fn space(&self, used_bytes: u64) -> Option<Space> {
         if self.is_stuck() {
             return None;

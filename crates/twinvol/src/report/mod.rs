@@ -57,6 +57,9 @@ pub struct Report {
     #[serde(default)]
     pub damage: Damage,
     pub audit: AuditReport,
+    /// What of the length of the file `blocks` is neither data nor room.
+    #[serde(skip)]
+    pub overhead_bytes: u64,
     #[serde(skip)]
     pub requests: Requests,
     #[serde(skip)]

@@ -105,14 +105,8 @@ fn make_copies(pair: &Pair, count: usize) {
     }
 }
 
-/// Open bug H10: the file had taken the whole disk before the copies were made, so nothing can be
-/// reserved for their entries.
-#[test]
-#[should_panic = "Failed(28)"]
-fn a_disk_that_had_been_full_before_its_copies_were_made_takes_overwrites() {
-    wait_for_turn();
-    let disk = Mount::small(384 * MIB);
-    let pair = alone_on(&disk, |_| {});
+fn filled_and_then_given_copies(disk: &Mount) -> Pair {
+    let pair = alone_on(disk, |_| {});
     fill_and_trim(&pair.a);
     pair.a.client().trim(0, 1 << 30).unwrap();
     disk.fill();
@@ -120,9 +114,46 @@ fn a_disk_that_had_been_full_before_its_copies_were_made_takes_overwrites() {
     pair.wait_for("connected");
     make_copies(&pair, 12);
     pair.b.stop();
+    pair
+}
+
+/// The file has taken the whole disk, so the room for the copies' entries has to come out of it.
+#[test]
+fn a_disk_that_had_been_full_before_its_copies_were_made_takes_overwrites() {
+    wait_for_turn();
+    let disk = Mount::small(384 * MIB);
+    let pair = filled_and_then_given_copies(&disk);
     let (mut client, sale) = (pair.a.client(), vec![1; 1 << 20]);
     (1..250).for_each(|at| client.write(at * MIB, &sale).unwrap());
     assert_overwrites_go_on(&pair.a, 1500);
+}
+
+fn takes_the_room_that_it_shows_after_a_restart(disk: &Mount) {
+    let pair = filled_and_then_given_copies(disk);
+    pair.a.kill();
+    pair.a.start();
+    let (mut client, sale) = (pair.a.client(), vec![1; 1 << 20]);
+    let error = (1..).try_for_each(|at| client.write(at * MIB, &sale)).unwrap_err();
+    assert_eq!(error.errno(), Some(errno::ENOSPC), "{error}");
+    let room_bytes = pair.a.status()["space"]["room_bytes"].as_u64().unwrap();
+    // Outside the files, less is free than they grow by at a time.
+    let outside = rustix::fs::statvfs(disk.join("data")).unwrap();
+    let inside_bytes = room_bytes.saturating_sub(outside.f_bavail * outside.f_frsize);
+    assert!(inside_bytes < 2 * MIB, "it shows {inside_bytes} bytes of room in its files");
+    client.trim(MIB, 64 << 20).unwrap();
+    assert_overwrites_go_on(&pair.a, 200);
+}
+
+#[test]
+fn such_a_disk_takes_the_room_that_it_shows_after_a_restart() {
+    wait_for_turn();
+    takes_the_room_that_it_shows_after_a_restart(&Mount::small(384 * MIB));
+}
+
+#[test]
+fn so_does_one_with_xfs() {
+    wait_for_turn();
+    takes_the_room_that_it_shows_after_a_restart(&Mount::small_xfs(448 * MIB));
 }
 
 #[test]

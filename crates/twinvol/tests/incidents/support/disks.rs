@@ -118,6 +118,15 @@ impl Mount {
         Mount::new(image.path())
     }
 
+    pub(crate) fn small_xfs(size_bytes: u64) -> Mount {
+        let image = tempfile::NamedTempFile::with_prefix("twinvol-image-").unwrap();
+        image.as_file().set_len(size_bytes).unwrap();
+        tool("mkfs.xfs", &["-q", text(image.path())]);
+        let mount_point = TempDir::with_prefix("twinvol-mount-").unwrap();
+        tool("mount", &["-o", "loop", text(image.path()), text(mount_point.path())]);
+        Mount { mount_point }
+    }
+
     pub(crate) fn small_btrfs(size_bytes: u64) -> Mount {
         let image = tempfile::NamedTempFile::with_prefix("twinvol-image-").unwrap();
         image.as_file().set_len(size_bytes).unwrap();
