@@ -26,11 +26,16 @@ The memo keeps the last 8 accepted losses, and logs `found` when a meeting shows
 
 With real processes: `losses::decisions_that_are_made_while_the_disk_hangs_are_logged`, `losses::a_loss_that_is_found_as_the_disk_fails_is_logged` and `audit::a_release_that_the_asked_node_loses_with_its_power_says_who_asked_wherever_it_is_logged`.
 In the simulator: `writes_that_come_back_after_an_accept_are_logged_as_found_and_can_be_lost_again` and `accepting_an_old_disk_does_not_give_up_the_lost_writes_that_it_brings_back`.
-The release's failed 5 of 5 times in the review, and was not reverted here. **The hung disk's also passes without its fix,** for a reason that was not found, so it does not yet guard that fix.
-The other three were seen to fail without theirs.
+The release's failed 5 of 5 times in the review, and was not reverted here.
+The other four were seen to fail without theirs.
 
 The original cases pass. That of the hung disk passed until L17 was fixed; it now stops at its `attach` of an unmounted directory, which is refused.
 
 ## Cost
 
 A new list in the memo and the hello. The return of a loss is not logged once 8 later ones have been accepted.
+
+## Changed tests
+
+`decisions_that_are_made_while_the_disk_hangs_are_logged` passed without its fix. Its write on the hung disk had 4 bytes, and hung on reading the rest of its block, so no generation began and no entry waited.
+It now writes a whole block, and checks that the generation began. Nothing else in it has changed, and it fails without the sort in `Outbox::take`.

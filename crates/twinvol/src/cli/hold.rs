@@ -10,8 +10,9 @@ use crate::control::Query;
 use crate::control::client::{self, Connection};
 use crate::report::{access, summary};
 
-const FENCING: &str = "It is disconnected, and can never write there again. Whatever it has cached \
-                       but not written is lost, as in a power cut.";
+const FENCING: &str = "It is disconnected, and fenced: it cannot write there again, unless the fence is \
+                       lifted with `--unfence`. Whatever it has cached but not written is lost, as in a \
+                       power cut.";
 
 pub(super) fn run(args: &Hold) -> Result<()> {
     let directory = args.node.directory();

@@ -349,8 +349,10 @@ fn decisions_that_are_made_while_the_disk_hangs_are_logged() {
     pair.separate();
     wait_for_rest(&pair.b);
     pair.data_disk(B).set_health(Health::Hung);
-    assert!(holder.write(0, b"next").is_err());
+    // A whole block. Part of one would hang on reading the rest, before there is any entry.
+    assert!(holder.write(0, &[1; 4096]).is_err());
     pair.b.wait_for("failed");
+    assert_mentions(&pair.b.log(), "writing alone");
     pair.b.run("hold", &["--take", "--yes"]).ok();
     let log = pair.b.settings.dir.join("audit.log");
     twinvol_rig::wait_until("the log has the decision", || {
