@@ -33,7 +33,7 @@ Found by: the review of fd06d48.
 3. Each pulse says how much its node holds, and `empty` is refused if that would not fit on the emptied disk. Keeping a copy of writes in flight is right, and the help now says "divergence copies".
 4. `export` needs only `DIR/data`.
 5. The advice depends on whether the peer is linked, and on whose disk is out.
-7. A start takes over the lock and the Unix sockets of a process that has ended. A clean stop unlocks the new disk's files.
+7. A start takes over the lock and the Unix sockets of a process that has ended. The new disk's files are open only in the threads that write to them, which have a table of descriptors of their own (`disk/apart.rs`). So after a kill, too, their locks end exactly when those writes have.
 8. Nothing is reserved there, and `blocks` is only extended.
 9. It accepts 8 MiB.
 
@@ -44,7 +44,7 @@ Found by: the review of fd06d48.
 3. `a_volume_is_not_emptied_for_one_that_would_not_fit`
 4. `a_data_disk_is_exported_without_the_rest_of_its_directory`
 5. `a_diverged_node_whose_disk_is_out_is_not_told_to_bring_back_a_peer_that_is_there`
-7. `a_node_restarts_while_the_disk_that_was_replaced_still_hangs`
+7. `a_node_restarts_while_the_disk_that_was_replaced_still_hangs` and `so_does_one_that_was_killed`. `but_the_new_disk_stays_locked_until_the_killed_daemons_writes_to_it_have_ended` guards what the locks are for, and is meant to pass without the fix too
 8. `an_idle_node_whose_file_system_hangs_says_so_and_takes_a_new_disk`, whose file system has none
 9. `a_status_has_room_for_the_most_copies_of_writes_in_flight`
 
@@ -53,11 +53,9 @@ Each fails without its fix, though the last was not seen to. The original cases 
 ## Cost
 
 Protocol 13 has a time and a flag with each limit, and one more number in a pulse. `empty` counts all that the peer holds, so an export that is running there can make it refuse until that has ended.
+A daemon has one more idle thread, which starts those of such a disk. It needs `unshare(CLONE_FILES)`, which the service allows; where a container forbids that, only a clean stop frees the files.
 
 ## What is left
-
-A daemon that crashes or is killed beside such a disk keeps the new disk's files locked, and nothing shows whether its writes to them have ended. `hangs::so_does_one_that_was_killed` is expected to fail.
-For the README: If a disk that was replaced with `attach` still hangs, and the daemon then crashes or is killed, it does not start again until that device is removed or the machine is rebooted. A clean restart works.
 
 The stories in `crates/sim/stories` that still have a `known` line. `no_story_fails_unless_it_is_listed_with_that_lesser_failure` plays each, and fails CI both if one shows anything else and if it stops failing.
 None loses a write or gives a wrong read. Four of the fifteen have gone with other fixes. No fix was tried for the eleven that are left:

@@ -36,6 +36,8 @@ pub(super) struct NewDisk {
     /// Tells these files from any others, and from copies of them.
     pub(super) home: Option<u64>,
     pub(super) memo_shares_disk: bool,
+    /// An earlier attach has yet to end.
+    pub(super) another_hangs: bool,
 }
 
 impl Handle {
@@ -74,7 +76,15 @@ impl Handle {
         let is_latest = attempts().last().is_some_and(|it| Arc::ptr_eq(it, &attempt));
         ensure!(is_latest, "a later attach has taken this one's place; see `twinvol status`");
         let meter = gauge.meter.clone();
-        let disk = Box::new(NewDisk { store, files, gauge, home: config.home, memo_shares_disk });
+        let another_hangs = attempts().iter().filter(|it| Arc::strong_count(it) > 1).count() > 1;
+        let disk = Box::new(NewDisk {
+            store,
+            files,
+            gauge,
+            home: config.home,
+            memo_shares_disk,
+            another_hangs,
+        });
         self.call(|answer| Call::Attach(disk, answer)).wait()??;
         *self.meter.lock().expect("nothing panics with it") = meter;
         directory.note_mount();

@@ -7,10 +7,14 @@ use mio::{Registry, Waker};
 use twinvol_store::disk::{DiskError, Op, OpId, Outcome};
 
 use super::token;
-use crate::disk::{self, DiskEngine, Engine, Files};
+use crate::disk::{self, Apart, DiskEngine, Engine, Files};
 
 pub(super) struct Drive {
     choice: DiskEngine,
+    /// `None` if the system does not allow it.
+    apart: Option<Apart>,
+    /// An earlier disk may still hold one of this process's threads.
+    is_beside_hung_disk: bool,
     waker: Arc<Waker>,
     /// `None` once a failed disk has finished all that it was given.
     engine: Option<Box<dyn Engine>>,
@@ -23,19 +27,52 @@ pub(super) struct Drive {
 impl Drive {
     pub(super) fn new(
         choice: DiskEngine,
+        apart: Option<Apart>,
         files: Files,
         registry: &Registry,
         waker: Arc<Waker>,
     ) -> io::Result<Drive> {
-        let engine = Some(disk::engine(choice, files, registry, token::DISK, waker.clone())?);
-        Ok(Drive { choice, waker, engine, outstanding: 0, has_failed: false, refused: Vec::new() })
+        Ok(Drive {
+            engine: Some(disk::engine(choice, files, registry, token::DISK, waker.clone())?),
+            choice,
+            apart,
+            is_beside_hung_disk: false,
+            waker,
+            outstanding: 0,
+            has_failed: false,
+            refused: Vec::new(),
+        })
     }
 
-    /// To take this one's place. It delivers none of this one's outcomes.
-    pub(super) fn successor(&self, files: Files, registry: &Registry) -> io::Result<Drive> {
-        // All of a thread's rings share the kernel's workers, which a hung disk may hold for good.
-        let choice = if self.outstanding > 0 { DiskEngine::Threads } else { self.choice };
-        Drive::new(choice, files, registry, self.waker.clone())
+    /// To take this one's place. It delivers none of this one's outcomes. `another_hangs`: an attach
+    /// is stuck on a third.
+    pub(super) fn successor(
+        &self,
+        files: Files,
+        another_hangs: bool,
+        registry: &Registry,
+    ) -> io::Result<Drive> {
+        let (choice, apart, waker) = (self.choice, self.apart.clone(), self.waker.clone());
+        if self.outstanding == 0 && !self.is_beside_hung_disk && !another_hangs {
+            return Drive::new(choice, apart, files, registry, waker);
+        }
+        let engine = disk::engine_beside_hung_disk(
+            apart.as_ref(),
+            files,
+            registry,
+            token::DISK,
+            waker.clone(),
+        )?;
+        Ok(Drive {
+            engine: Some(engine),
+            choice,
+            apart,
+            is_beside_hung_disk: true,
+            waker,
+            outstanding: 0,
+            has_failed: false,
+            refused: Vec::new(),
+        })
     }
 
     /// From now on every operation fails, and the files are closed as soon as they are idle, so
@@ -78,11 +115,7 @@ impl Drive {
         self.engine.iter_mut().for_each(|engine| engine.shrink());
     }
 
-    /// On another thread, since closing a file may wait for its disk.
     pub(super) fn close(&mut self) {
-        if let Some(engine) = self.engine.take() {
-            let thread = std::thread::Builder::new().name("disk".into());
-            let _closed_here_if_refused = thread.spawn(move || drop(engine));
-        }
+        self.engine.take().into_iter().for_each(disk::close);
     }
 }

@@ -2,12 +2,17 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
-use mio::Waker;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token, Waker};
+use rustix::event::EventfdFlags;
 use twinvol_store::disk::{File, Op, OpId, Outcome};
 
+use super::apart::{Apart, DESCRIPTORS};
+use super::buffer::Pool;
 use super::job::Job;
 use super::syncs::Syncs;
 use super::{Engine, Files};
@@ -19,14 +24,30 @@ const UNPOISONED: &str = "nothing panics while it holds the queue";
 
 pub(super) struct Threads {
     shared: Arc<Shared>,
+    crew: Crew,
+    pool: Pool,
     queued: Vec<(OpId, Job)>,
     outstanding: usize,
     syncs: Syncs,
 }
 
-struct Shared {
+enum Crew {
+    Here(Arc<Tools>),
+    /// See [`Apart`]. Only one of those threads can start another.
+    Apart {
+        hires: mpsc::Sender<()>,
+        _bell: OwnedFd,
+    },
+}
+
+/// What the threads work with.
+struct Tools {
     files: Arc<Files>,
-    waker: Arc<Waker>,
+    wake: Box<dyn Fn() -> io::Result<()> + Send + Sync>,
+}
+
+#[derive(Default)]
+struct Shared {
     queue: Mutex<Queue>,
     work_arrived: Condvar,
 }
@@ -41,16 +62,47 @@ struct Queue {
 
 impl Threads {
     pub(super) fn new(files: Arc<Files>, waker: Arc<Waker>) -> io::Result<Threads> {
-        let (queue, work_arrived) = Default::default();
-        let shared = Arc::new(Shared { files, waker, queue, work_arrived });
-        shared.add_thread()?;
-        Ok(Threads { shared, queued: Vec::new(), outstanding: 0, syncs: Syncs::default() })
+        let (shared, pool) = (Arc::<Shared>::default(), files.pool.clone());
+        let tools = Arc::new(Tools { files, wake: Box::new(move || waker.wake()) });
+        shared.add_thread(&tools)?;
+        Ok(Threads::with(shared, Crew::Here(tools), pool))
+    }
+
+    /// The threads open the files for themselves, so the caller should close its own.
+    pub(super) fn apart(
+        apart: &Apart,
+        files: &Files,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Threads> {
+        let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        registry.register(&mut SourceFd(&bell.as_raw_fd()), token, Interest::READABLE)?;
+        let (shared, (hires, hired)) = (Arc::<Shared>::default(), mpsc::channel());
+        let theirs = shared.clone();
+        let hire = move |[files @ .., bell]: [OwnedFd; DESCRIPTORS]| {
+            let files = Arc::new(Files::from_descriptors(files));
+            let wake = move || Ok(rustix::io::write(&bell, &1u64.to_ne_bytes()).map(drop)?);
+            let tools = Arc::new(Tools { files, wake: Box::new(wake) });
+            for () in hired {
+                if theirs.lock().threads < MAX_THREADS {
+                    // If not even one can be had, the node sees a hung disk.
+                    let _ = theirs.add_thread(&tools);
+                }
+            }
+        };
+        let [blocks, a, b, spare] = files.descriptors();
+        apart.run([blocks, a, b, spare, bell.as_fd()], Box::new(hire))?;
+        Ok(Threads::with(shared, Crew::Apart { hires, _bell: bell }, files.pool.clone()))
+    }
+
+    fn with(shared: Arc<Shared>, crew: Crew, pool: Pool) -> Threads {
+        Threads { shared, crew, pool, queued: Vec::new(), outstanding: 0, syncs: Syncs::default() }
     }
 }
 
 impl Engine for Threads {
     fn queue(&mut self, id: OpId, op: Op) {
-        self.queued.push((id, self.syncs.job(id, op, &self.shared.files.pool)));
+        self.queued.push((id, self.syncs.job(id, op, &self.pool)));
     }
 
     fn submit(&mut self) -> bool {
@@ -66,7 +118,10 @@ impl Engine for Threads {
         (0..count.min(MAX_THREADS)).for_each(|_| self.shared.work_arrived.notify_one());
         if lacking > 0 {
             // If the system refuses another thread, those that exist do the work.
-            let _ = self.shared.add_thread();
+            match &self.crew {
+                Crew::Here(tools) => _ = self.shared.add_thread(tools),
+                Crew::Apart { hires, .. } => _ = hires.send(()),
+            }
         }
         false
     }
@@ -83,7 +138,7 @@ impl Engine for Threads {
     }
 
     fn shrink(&mut self) {
-        self.shared.files.pool.shrink();
+        self.pool.shrink();
     }
 }
 
@@ -91,8 +146,8 @@ impl Drop for Threads {
     fn drop(&mut self) {
         // The process may end before the threads have closed the files, and another disk that hangs
         // would then keep them open, and locked against the next daemon.
-        if self.outstanding == 0 {
-            File::ALL.into_iter().for_each(|file| _ = self.shared.files.get(file).unlock());
+        if let (Crew::Here(tools), 0) = (&self.crew, self.outstanding) {
+            File::ALL.into_iter().for_each(|file| _ = tools.files.get(file).unlock());
         }
         self.shared.lock().closed = true;
         self.shared.work_arrived.notify_all();
@@ -104,21 +159,21 @@ impl Shared {
         self.queue.lock().expect(UNPOISONED)
     }
 
-    fn add_thread(self: &Arc<Self>) -> io::Result<()> {
-        let shared = self.clone();
-        std::thread::Builder::new().name("disk".into()).spawn(move || shared.work())?;
+    fn add_thread(self: &Arc<Self>, tools: &Arc<Tools>) -> io::Result<()> {
+        let (shared, tools) = (self.clone(), tools.clone());
+        std::thread::Builder::new().name("disk".into()).spawn(move || shared.work(&tools))?;
         self.lock().threads += 1;
         Ok(())
     }
 
-    fn work(&self) {
+    fn work(&self, tools: &Tools) {
         while let Some((id, job)) = self.next_job() {
-            let outcome = self.files.finish(job);
+            let outcome = tools.files.finish(job);
             let mut queue = self.lock();
             queue.finished.push((id, outcome));
             if queue.finished.len() == 1 {
                 drop(queue);
-                self.waker.wake().expect("an eventfd takes every write");
+                (tools.wake)().expect("an eventfd takes every write");
             }
         }
     }

@@ -155,18 +155,27 @@ fn the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory() {
 }
 
 /// A frozen file system holds on to the threads that write to it, even through SIGKILL.
-fn restart_beside_a_replaced_disk(signal: Signal) {
-    struct Frozen(std::path::PathBuf);
-    impl Drop for Frozen {
-        fn drop(&mut self) {
-            run(tied_command("fsfreeze").arg("--unfreeze").arg(&self.0));
-        }
+struct Frozen(std::path::PathBuf);
+
+impl Frozen {
+    fn new(disk: &Mount) -> Frozen {
+        let frozen = Frozen(disk.join(""));
+        tool("fsfreeze", &["--freeze", text(&frozen.0)]);
+        frozen
     }
+}
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        run(tied_command("fsfreeze").arg("--unfreeze").arg(&self.0));
+    }
+}
+
+fn restart_beside_a_replaced_disk(signal: Signal) {
     wait_for_turn();
     let disk = Mount::small(256 * MIB);
     let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
-    let frozen = Frozen(disk.join(""));
-    tool("fsfreeze", &["--freeze", text(&frozen.0)]);
+    let _frozen = Frozen::new(&disk);
     let mut record = Record::written(&pair.a, 0..10);
     pair.a.wait_for("failed");
     fit_a_new_disk(&pair);
@@ -193,9 +202,32 @@ fn a_node_restarts_while_the_disk_that_was_replaced_still_hangs() {
     restart_beside_a_replaced_disk(Signal::TERM);
 }
 
-/// Open bug H16: a daemon that is killed cannot close the new disk's files, so they stay locked.
 #[test]
-#[should_panic = "no start: twinvol: earlier writes to"]
 fn so_does_one_that_was_killed() {
     restart_beside_a_replaced_disk(Signal::KILL);
+}
+
+#[test]
+fn but_the_new_disk_stays_locked_until_the_killed_daemons_writes_to_it_have_ended() {
+    wait_for_turn();
+    let [old, new] = [(); 2].map(|()| Mount::small(256 * MIB));
+    let pair = with_data_in(depot().config(IDLE), Side::A, &old.join("data"));
+    let _frozen = Frozen::new(&old);
+    let mut record = Record::written(&pair.a, 0..10);
+    pair.a.wait_for("failed");
+    fs::create_dir(new.join("data")).unwrap();
+    fs::remove_file(data_dir(&pair.a)).unwrap();
+    symlink(new.join("data"), data_dir(&pair.a)).unwrap();
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+
+    let frozen = Frozen::new(&new);
+    record.write(&pair.b, 0..10);
+    let pid = Pid::from_raw(pair.a.pid().unwrap().cast_signed()).unwrap();
+    kill_process(pid, Signal::KILL).unwrap();
+    pair.b.wait_until("the link is lost", PATIENCE, |status| status["linked"] == false);
+    let blocks = fs::File::open(new.join("data/blocks")).unwrap();
+    assert!(blocks.try_lock().is_err(), "a recovery could begin under a write");
+    drop(frozen);
+    wait_until("the write has ended", || blocks.try_lock().is_ok());
 }
