@@ -69,7 +69,9 @@ impl Comparison {
         let winner = winner.ok_or_else(|| Refusal::NoSuchNode(resolution.winner.clone()))?;
         if let Some(obstacle) = &self.obstacle {
             Err(obstacle.clone())
-        } else if resolution.merge && self.rule != Rule::BothWrote {
+        } else if resolution.merge
+            && (self.rule != Rule::BothWrote || self.sides.iter().any(|it| it.is_old_disk))
+        {
             Err(Refusal::CannotMerge)
         } else if let Some(reason) =
             self.exclusive.clone().filter(|_| resolution.merge && !resolution.force)

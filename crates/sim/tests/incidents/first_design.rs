@@ -78,6 +78,10 @@ fn f2_the_original_disk_that_is_put_back_after_a_restore_keeps_its_later_sale() 
         pair.restore(&original);
         pair.start(A);
         assert_eq!(heals_into_divergence(&mut pair), pair_writes);
+        if pair_writes {
+            crate::accept_restored(&mut pair, A);
+            pair.heal_until(State::Diverged);
+        }
         assert_eq!((pair.read(A, 1), pair.read(A, 2), pair.read(B, 3)), (first, second, third));
         if pair_writes {
             pair.resolve(B, false).unwrap();

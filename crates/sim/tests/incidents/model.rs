@@ -90,7 +90,9 @@ fn m2_a_merge_proves_nothing_about_a_generation_that_lost_blocks() {
         pair.command(A, Command::Release(copy)).unwrap();
         pair.restore(&backup);
         pair.start(loser);
-        heals_into_divergence(&mut pair);
+        if heals_into_divergence(&mut pair) {
+            crate::accept_restored(&mut pair, loser);
+        }
         assert!(is_kept(&mut pair, loser, 2, sale));
         pair.settle();
     }

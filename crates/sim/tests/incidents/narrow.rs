@@ -1,7 +1,7 @@
 //! Windows that random schedules seldom hit. Each was found by reading the core.
 
 use twinvol_mirror::RequestError::{Fenced, NoSpace};
-use twinvol_mirror::{Command, Export, State};
+use twinvol_mirror::{Command, Export, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -109,7 +109,8 @@ fn a_decision_closes_the_connections_whose_sales_it_gives_up() {
         let mut pair = outdated_and_diverged(filled_with(setup), side);
         let connection = pair.connection(side);
         pair.heal_until(State::Diverged);
-        pair.resolve_with(wins(side, auto_merge)).unwrap();
+        assert_eq!(pair.resolve_with(wins(side, true)), Err(Refusal::CannotMerge));
+        pair.resolve_with(wins(side, false)).unwrap();
         pair.heal_until(State::Connected);
         assert!(connection.is_some() && pair.connection(side) != connection, "{side} {auto_merge}");
     }
