@@ -25,8 +25,11 @@ pub(crate) struct Parts {
 }
 
 impl Parts {
-    pub(crate) fn new(versions: Versions) -> Result<Parts, OpenError> {
-        let hold = Hold::new(&versions, versions.load_hold()?);
+    pub(crate) fn new(mut versions: Versions) -> Result<Parts, OpenError> {
+        let mut hold = Hold::new(&versions, versions.load_hold()?);
+        if let Some(other) = versions.take_other_hold()? {
+            hold.keep_fences_of(&mut versions, other);
+        }
         let (out, reader, writes, reads, pacing) = Default::default();
         Ok(Parts { versions, out, reader, writes, reads, pacing, hold })
     }
