@@ -8,7 +8,7 @@ moves the write into `changed`. That covers writes which this node had applied. 
 those that the second node had forwarded and not yet heard back about, nor the case where the link
 returns before the write is acknowledged; each needed a path of its own. Putting all of them back in
 the queue is one path. It costs rewriting at most the clients' queue depth, once a cut. The price is
-that a write may take effect twice before its reply, as with any initiator's retry. Reads of those
+that a write may take effect twice before its reply, as with any initiator's retry (it no longer does: see N23). Reads of those
 blocks wait in between.
 
 **An old disk is compared by hash during the resync, not during the meeting.** Hashing 4 TB on both

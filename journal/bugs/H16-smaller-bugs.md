@@ -62,7 +62,6 @@ None loses a write or gives a wrong read. Four of the fifteen have gone with oth
 
 | Stories | What happens |
 |---|---|
-| `overtaken-without-cause` | A disk comes back within milliseconds of counting as hung, and a held-up write is refused because of its own first try. A cure must loosen the rule against late writes, which guards sales |
 | `disk-failed-without-cause`, `no-space-without-cause` | A disk fails or fills just as the peer promotes a copy, so the peer cannot stand in, and a request gets an error |
 | `another-false-divergence`, `divergence-after-both-disks-go-back`, `divergence-after-two-decisions-and-a-restore` | Two or more restores end in a divergence that needs no operator |
 | `outdated-after-promotions` | After two promotions, a node that is merely behind passes for an old disk |

@@ -1,6 +1,6 @@
 # N23: A write that a cut interrupts can take effect twice
 
-Status: open
+Status: fixed
 Found by: the list of promises of fd06d48, as its limit X20.
 
 ## How it showed
@@ -11,9 +11,39 @@ A follower's write reaches the leader, and the link is reset before its reply. A
 
 A write in flight is applied again after a cut, whether or not the peer has it already.
 
-## What is left
+## Fix
 
-The leader could remember which forwarded writes it has applied, and answer them without applying them again. It has not been tried.
-`a_write_that_a_cut_interrupts_takes_effect_once` is expected to fail.
+It is still applied again, since only that makes it count as written and brings it to both disks. But **where the volume has an earlier try, the next one writes what those blocks hold now** (`requests/tries.rs`, `Needs::to_keep`).
 
-For the README: On a shared volume where clients of both nodes write the same block, a write that a short cut interrupts can be applied a second time, over the other node's newer one. Keep each node to blocks of its own, or make the volume exclusive.
+- A volume has a try if its history has that try's stamp. So the answer follows the version through restarts, switches and restores, and is the same alone, as leader and as guest.
+- A node that never heard back does not know the stamp. So each node keeps a *receipt* for each of its peer's unanswered writes, in the commit that holds the write, and sends them in its hello (`versions/receipts.rs`).
+- A receipt names the write by a random number. A machine that is restored with its memory uses its tokens and stamps again, and a new write must never pass for one that has been applied. For the same reason a stamp that the peer has without a receipt does not count.
+- At each meeting, only the tries in the serving volume are kept. A follower's old volume can lose a try's data to a write through the peer, and keep its stamp.
+- A follower that is behind puts the newer data into its replica only. Its volume takes its own client's data, so that it is never a mix.
+- A write that has taken effect cannot land late, so it is not refused as `Overtaken`. That also ends the story `overtaken-without-cause` of H16.
+- An interrupted write keeps its place while it waits for a read.
+- A merged history has the writes in flight that gave way. So a decision waits until each node's interrupted writes are answered. The loser also finishes its long trims first, and begins no others meanwhile. They used to begin again after the switch (N32), which made their first pieces take effect twice.
+
+A block counts as still holding the write's own data if it has that data's checksum, as in a repair. So the usual second try reads nothing.
+
+## Tests
+
+`once.rs` among the simulator's incidents. Most of its tests run whole blocks, parts of blocks and trims: after a plain reset, with a restart of the leader, with the roles changed, through a node that is behind, as a guest, and alone on the follower. The first is the original case.
+
+## Changed tests
+
+- The oracle let a write that was still open cover any other. Now one that a node has shown stays under every write that begins there later (`Write::under`), unless a disk or a volume was replaced in between. That is stricter.
+- The oracle let a write fail for damage to its edges. It now lets an interrupted write fail for damage to any of its blocks, on the same terms (`Write::may_keep`). That is the cost below, and allows only an error.
+- `s10_ten_thousand_flaps_with_one_writer_stay_automatic_and_bounded` compared the follower's shown history at the end with that at flap 1,000. That number swings between 26 and 32 with the moment of the last switch, and `status` never shows more than 32, so the check could fail only by chance. It now demands that each node *remembers* at most the configured 32.
+
+## Cost
+
+Protocol 14. Each mirrored write has about 15 more bytes on the link and 25 to 50 in the peer's log, and each turn that sends writes draws one random number. The speed was not measured.
+The receipts are a new note, which an older store lacks and an older release ignores, so the store's format keeps its number.
+
+A second try that is mirrored fails with EIO if a block that has been written over the first cannot be read on either disk, or if over 32 MiB have been written into one piece of a trim. Made alone, it is only marked, and succeeds.
+While a `resolve` waits for the loser's long trim, writes that are queued behind another long trim wait too.
+
+## Attempts that failed
+
+Failing every write that may have been applied would give EIO for a hiccup. Judging by the blocks' data alone cannot tell a write that was overwritten from one that never arrived.

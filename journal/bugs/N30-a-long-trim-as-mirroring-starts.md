@@ -1,6 +1,6 @@
 # N30: a long trim is acknowledged as mirrored with its first pieces on one disk
 
-Status: open
+Status: fixed
 Found by: the simulator (312050 `--holds`, 7000403 `--switches`).
 
 ## How it showed
@@ -14,23 +14,19 @@ A piece that is done counts as answered, so the first pieces can be made alone a
 
 ## Fix
 
-None. Three were considered, and none was built:
-
-- To do the lone pieces again would zero blocks that another client may have read as zeros and then written. That is a worse wrong answer.
-- To hold the reply until the resync has brought them could hold it for as long as the resync is paused.
-- To start mirroring only once such a trim is over is safe, and is the likely fix. New long trims must wait meanwhile, or an `fstrim` would keep every sale on one disk.
-  A follower splits its own clients' trims, so the protocol must also tell the leader that more pieces will come, or that they will not.
+If the last piece is mirrored, every piece that was not mirrored in the same session is made again before the reply (`requests/pieces.rs`).
+That used to be unsafe, since it would zero what another client had written since. With [N23](N23-a-write-takes-effect-twice.md), a piece that has taken effect leaves such blocks as they are.
+It needs no word from a follower about its pieces, and delays neither the start of mirroring nor any sale.
 
 ## Tests
 
-`stories/open/a-long-trim-as-mirroring-starts.txt` fails with all of its 64 seeds.
+The story `a-long-trim-as-mirroring-starts` failed with all of its 64 seeds, and now with none. `a_long_trim_that_ends_mirrored_is_on_both_disks_and_spares_what_was_written_since` fails without the fix.
+The stories of two more seeds, 29013187 and 29062385, pass too.
 
 ## Cost
 
-None.
+Such a trim takes up to twice as long. It was not measured.
 
-## What is left
+## Attempts that failed
 
-All of it. `every_open_story_still_shows_a_grave_failure` expects that story to fail.
-
-For the README: A very long trim or write of zeros that begins just before a resync or a divergence can be acknowledged while its first part is on one disk only. `status` counts those blocks, and they are at risk only if that disk dies before the peer has fetched them.
+Two other cures were considered. To hold the reply until the resync has brought the first pieces could hold it for as long as the resync is paused. To start mirroring only once the trim is over would keep sales on one disk meanwhile.

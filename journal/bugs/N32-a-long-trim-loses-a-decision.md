@@ -15,6 +15,8 @@ A long trim is done in pieces. A decision waits for the writes that have been ap
 
 When the loser switches, each of its unfinished trims begins again (`Writes::restart_trims`), so that all of it comes after the decision. A merge that no operator asked for has no overlap, keeps every piece, and restarts nothing.
 
+That has since been replaced: the loser waits until its long trims are over, so that no piece takes effect twice ([N23](N23-a-write-takes-effect-twice.md)).
+
 ## Tests
 
 Without the fix, the story `a-long-trim-loses-a-decision` fails with all 64 seeds, and `a-long-trim-loses-a-merge` with 23. With it, neither fails, nor did any of 12,000 neighbours of these and of the story of N31. The original seeds pass.

@@ -8,6 +8,11 @@ use twinvol_store::{BLOCK_BYTES, Mark, Record, Store, VersionId, offset_of};
 
 use crate::api::MAX_REQUEST_BYTES;
 
+/// A write that is applied again may keep every other block.
+const MAX_PIECES: usize = 2 * (MAX_REQUEST_BYTES / BLOCK_BYTES) + 5;
+#[expect(clippy::cast_possible_truncation, reason = "a block is small")]
+const ZERO_BLOCK: u32 = BLOCK_BYTES as u32;
+
 /// The blocks that a range of bytes touches. The range is inside the volume.
 pub(crate) fn blocks_of(offset: u64, length: u64) -> Range<u32> {
     let number = |block| u32::try_from(block).expect("the range was checked");
@@ -36,6 +41,15 @@ pub(crate) enum Body {
 pub(crate) struct Change {
     first_block: u32,
     pieces: Vec<Body>,
+}
+
+/// What a change has besides its write's data.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Data {
+    Own,
+    Edges,
+    /// See [`Span::keeping`].
+    Kept,
 }
 
 impl Body {
@@ -133,6 +147,29 @@ impl Span {
         }
         Change { first_block, pieces }
     }
+
+    /// The same, but it leaves the `kept` blocks as they are. Its edges are among them.
+    pub(crate) fn keeping(&self, kept: &[(u32, Option<Bytes>)]) -> Change {
+        let (mut pieces, mut done) = (Vec::with_capacity(1 + kept.len()), 0);
+        for (block, data) in kept {
+            let part = self.part_in(*block).0;
+            if part.start > done {
+                pieces.push(self.body.slice(done..part.start));
+            }
+            pieces.push(data.clone().map_or(Body::Zeros(ZERO_BLOCK), Body::Data));
+            done = part.end;
+        }
+        if done < self.body.length() {
+            pieces.push(self.body.slice(done..self.body.length()));
+        }
+        Change { first_block: self.blocks().start, pieces }
+    }
+
+    /// Its data for a block that it covers whole.
+    pub(crate) fn data_for(&self, block: u32) -> Option<&[u8]> {
+        let Body::Data(data) = &self.body else { return None };
+        Some(&data[self.part_in(block).0]).filter(|part| part.len() == BLOCK_BYTES)
+    }
 }
 
 impl Change {
@@ -141,7 +178,7 @@ impl Change {
     }
 
     pub(crate) fn is_valid(&self, volume_blocks: u32) -> bool {
-        (1..=3).contains(&self.pieces.len())
+        (1..=MAX_PIECES).contains(&self.pieces.len())
             && self
                 .pieces
                 .iter()

@@ -1,10 +1,15 @@
 //! A write's *edges*: the blocks, at most two, that it covers only in part. The store takes only
 //! whole blocks, so what they hold now has to be found first.
+//!
+//! So has what newer writes have put in place of one that is applied again.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use twinvol_store::{Block, Entry, Place};
+use twinvol_store::{Block, Entry, Place, checksum};
 
-use crate::change::Span;
+use crate::api::MAX_REQUEST_BLOCKS;
+use crate::change::{Body, Span};
 use crate::versions::Versions;
 
 pub(super) enum Edges {
@@ -14,16 +19,56 @@ pub(super) enum Edges {
     Damaged,
 }
 
+/// The blocks whose present data goes into a write's change.
+pub(super) enum Needs {
+    Edges,
+    /// It has taken effect, and must leave these as they are: its edges, and those that no longer
+    /// have its data.
+    Kept(Vec<u32>),
+    /// So much has been written where it trimmed that no message could hold it.
+    TooMuch,
+}
+
+impl Needs {
+    pub(super) fn to_keep(span: &Span, versions: &Versions) -> Needs {
+        let (contents, volume) = (versions.contents(), versions.volume());
+        if let Body::Zeros(_) = span.body {
+            let data = contents.slots_in(volume, span.blocks());
+            if data.len() > MAX_REQUEST_BLOCKS {
+                return Needs::TooMuch;
+            }
+            let blocks = BTreeSet::from_iter(data.iter().map(|it| it.0).chain(span.edges()));
+            return Needs::Kept(blocks.into_iter().collect());
+        }
+        let is_unchanged = |block| match (contents.place(volume, block), span.data_for(block)) {
+            (Place::Slot(entry), Some(data)) => entry.checksum == checksum(block, data),
+            _ => false,
+        };
+        Needs::Kept(span.blocks().filter(|&block| !is_unchanged(block)).collect())
+    }
+
+    pub(super) fn slots(&self, span: &Span) -> usize {
+        match self {
+            Needs::Kept(blocks) => span.slots_needed().max(blocks.len()),
+            Needs::Edges | Needs::TooMuch => span.slots_needed(),
+        }
+    }
+}
+
 impl Edges {
     /// A block that was read `earlier` counts only if no write has replaced it since.
-    pub(super) fn of(span: &Span, earlier: &[Block], versions: &Versions) -> Edges {
+    pub(super) fn of(
+        blocks: impl Iterator<Item = u32>,
+        earlier: &BTreeMap<u32, Block>,
+        versions: &Versions,
+    ) -> Edges {
         let (mut known, mut on_disk) = (Vec::new(), Vec::new());
-        for block in span.edges() {
+        for block in blocks {
             match versions.contents().place(versions.volume(), block) {
                 Place::Zero => known.push((block, None)),
                 Place::Unknown => return Edges::Damaged,
                 Place::Slot(entry) => {
-                    match earlier.iter().find(|read| read.number == block && read.entry == entry) {
+                    match earlier.get(&block).filter(|read| read.entry == entry) {
                         Some(Block { data: None, .. }) => return Edges::Damaged,
                         Some(read) => known.push((block, read.data.clone())),
                         None => match versions.store().unwritten_data(entry) {

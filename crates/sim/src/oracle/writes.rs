@@ -89,10 +89,16 @@ pub(super) struct Write {
     pub(super) acknowledged_at: u64,
     /// It was open when its node lost a link.
     pub(super) interrupted: bool,
+    /// It is a trim that was open on a guest, so its first pieces may be made again.
+    pub(super) was_in_pieces: bool,
     /// What its volume may have held when it was applied.
     pub(super) beneath: Pieces,
     /// The peer's writes that it must not replace, since it would be landing late.
     pub(super) overtaken_by: Vec<WriteId>,
+    /// The cells in which a read has shown it, each with that read's node and beginning.
+    pub(super) seen: Vec<(usize, Side, Tick)>,
+    /// Pieces of writes that began on top of it after that. It takes effect once, so it never covers them.
+    pub(super) under: Pieces,
 }
 
 impl Write {
@@ -112,6 +118,13 @@ impl Write {
     pub(super) fn edges(&self) -> impl Iterator<Item = usize> + use<> {
         let ends = [self.cells.start, self.cells.end];
         ends.into_iter().filter(|end| end % CELLS != 0).map(|end| end / CELLS)
+    }
+
+    /// The blocks in which it may write what the volume holds already: its edges, and all of them if it
+    /// may be applied again, since it must then leave what has been written over its first try.
+    pub(super) fn may_keep(&self) -> impl Iterator<Item = usize> + use<> {
+        let is_again = self.interrupted || self.was_in_pieces;
+        self.edges().chain(blocks_of(&self.cells).filter(move |_| is_again))
     }
 }
 
@@ -150,8 +163,11 @@ impl Writes {
             acknowledged: false,
             acknowledged_at: 0,
             interrupted: false,
+            was_in_pieces: false,
             beneath: Pieces::default(),
             overtaken_by: Vec::new(),
+            seen: Vec::new(),
+            under: Pieces::default(),
         });
     }
 
@@ -195,7 +211,8 @@ impl Writes {
     pub(super) fn may_cover(&self, new: WriteId, old: WriteId, cell: usize) -> bool {
         let (top, bottom) = (&self[new], &self[old]);
         let is_late = top.overtaken_by.contains(&old) || bottom.began > top.awaited_until;
-        new == old || (top.beneath.contains(bottom.piece(cell)) && !is_late)
+        let piece = bottom.piece(cell);
+        new == old || (top.beneath.contains(piece) && !is_late && !top.under.contains(piece))
     }
 
     /// For a message.

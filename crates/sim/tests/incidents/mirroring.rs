@@ -211,19 +211,3 @@ fn a_node_that_says_connected_has_every_acknowledged_write() {
     let is_old = pair.read(B, 1) != sale && pair.state(B) == Some(State::Connected);
     assert!(!is_old, "it says connected, and reads old data");
 }
-
-/// N23, which is still open.
-#[test]
-#[should_panic = "it took effect twice"]
-fn a_write_that_a_cut_interrupts_takes_effect_once() {
-    let mut pair = Pair::level(1);
-    pair.block_towards(B, true);
-    let interrupted = pair.begin_write(B, 1);
-    only_a_has_parted(&mut pair);
-    let first = pair.read(A, 1);
-    pair.write(A, 1);
-    pair.heal_link();
-    let write = pair.wait_for(interrupted).map(|it| it[0]);
-    pair.heal_until(State::Connected);
-    assert!(write != Ok(first) || pair.read(A, 1) != first, "it took effect twice");
-}

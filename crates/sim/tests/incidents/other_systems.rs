@@ -146,15 +146,13 @@ fn s10_ten_thousand_flaps_with_one_writer_stay_automatic_and_bounded() {
         assert_ne!(pair.state(A), Some(State::Diverged));
         pair.take_notices();
         if flap == 1000 {
-            early = Some(
-                Side::BOTH.map(|side| (pair.status(side).history.len(), pair.disk_blocks(side))),
-            );
+            early = Some(Side::BOTH.map(|side| pair.disk_blocks(side)));
         }
     }
     pair.heal_and_settle();
     for side in Side::BOTH {
-        let (history, disk_blocks) = early.unwrap()[side];
-        assert!(pair.status(side).history.len() <= history + 1);
+        let disk_blocks = early.unwrap()[side];
+        assert!(pair.status(side).remembered_generations <= 32);
         assert!(pair.disk_blocks(side) <= disk_blocks + 16, "{side}'s files keep growing");
     }
     assert!(blocks_copied(&pair) <= 2 * 10_000, "more was copied than written");

@@ -1,0 +1,56 @@
+//! A long trim is done in pieces, and answered after the last.
+//!
+//! If that one is mirrored, the reply says that all of the trim is on both disks. So the pieces that
+//! were made alone, or with an earlier peer, are then made again. They have taken effect, and so leave
+//! whatever has been written over them since: see `tries`.
+
+use super::tries::Tries;
+use crate::change::Span;
+use crate::history::Tip;
+
+struct Done {
+    span: Span,
+    stamp: Tip,
+    /// The session, if it was.
+    mirrored_in: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Pieces {
+    /// What comes after the piece that is under way.
+    rest: Option<Span>,
+    done: Vec<Done>,
+}
+
+impl Pieces {
+    /// Leaves at most so many blocks of a trim in `span`.
+    pub(super) fn split(&mut self, span: &mut Span, blocks: u32) {
+        if self.rest.is_none() {
+            self.rest = span.split_trim(blocks);
+        }
+    }
+
+    pub(super) fn has_begun(&self) -> bool {
+        self.rest.is_some() || !self.done.is_empty()
+    }
+
+    /// `span` is done. Returns the next piece, unless it is time for the reply.
+    pub(super) fn next(
+        &mut self,
+        span: &Span,
+        stamp: &Tip,
+        mirrored_in: Option<u64>,
+    ) -> Option<(Span, Tries)> {
+        if !self.has_begun() {
+            return None;
+        }
+        self.done.push(Done { span: span.clone(), stamp: stamp.clone(), mirrored_in });
+        if let Some(rest) = self.rest.take() {
+            return Some((rest, Tries::default()));
+        }
+        let session = mirrored_in?;
+        let place = self.done.iter().position(|it| it.mirrored_in != Some(session))?;
+        let Done { span, stamp, .. } = self.done.remove(place);
+        Some((span, Tries::of(stamp)))
+    }
+}

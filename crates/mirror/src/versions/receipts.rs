@@ -1,0 +1,98 @@
+//! *Receipts*: which of the peer's clients' latest writes this node has applied, and under which stamp.
+//!
+//! Each is in the commit that holds its write, and goes into the next hello. So the peer learns what
+//! became of the writes that a cut left unanswered, even if this node has restarted since.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use twinvol_store::{Record, Store};
+
+use super::notes::RECEIPTS;
+use super::state::Versions;
+use crate::history::Stamp;
+use crate::wire::Label;
+
+/// Twice as many as the daemon admits requests.
+pub(crate) const MAX_RECEIPTS: usize = 1 << 14;
+/// The note grows until it has so many more than twice those that are needed.
+const SLACK: usize = 256;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub(crate) id: u64,
+    pub(crate) stamp: Stamp,
+}
+
+#[derive(Default)]
+pub(super) struct Receipts {
+    /// Oldest first, each with its write's [`Label::number`], or 0 if it is of an earlier session.
+    needed: VecDeque<(u64, Receipt)>,
+    /// How many of the last the note lacks, and how many it has in all.
+    unsaved: usize,
+    saved: usize,
+}
+
+impl Receipts {
+    pub(super) fn from_bytes(mut bytes: &[u8]) -> Option<Receipts> {
+        let mut receipts = Receipts::default();
+        while !bytes.is_empty() {
+            let receipt;
+            (receipt, bytes) = postcard::take_from_bytes(bytes).ok()?;
+            receipts.push(0, receipt);
+            receipts.saved += 1;
+        }
+        Some(receipts)
+    }
+
+    fn push(&mut self, number: u64, receipt: Receipt) {
+        if self.needed.len() == MAX_RECEIPTS {
+            self.needed.pop_front();
+        }
+        self.needed.push_back((number, receipt));
+    }
+
+    pub(super) fn flush(&mut self, store: &mut Store) {
+        let unsaved = std::mem::take(&mut self.unsaved).min(self.needed.len());
+        if unsaved == 0 {
+            return;
+        }
+        let encode = |from: usize| {
+            let add = |bytes, (_, receipt): &(u64, Receipt)| {
+                postcard::to_extend(receipt, bytes).expect("writing to memory cannot fail")
+            };
+            self.needed.range(from..).fold(Vec::new(), add).into()
+        };
+        self.saved += unsaved;
+        store.log_lazily(if self.saved > 2 * self.needed.len() + SLACK {
+            self.saved = self.needed.len();
+            Record::Note { key: RECEIPTS, bytes: encode(0) }
+        } else {
+            Record::Append { key: RECEIPTS, bytes: encode(self.needed.len() - unsaved) }
+        });
+    }
+}
+
+impl Versions {
+    /// For [`Label::id`].
+    pub(crate) fn random_u64(&mut self) -> u64 {
+        (self.entropy)()
+    }
+
+    /// The peer's write has just been applied, to the volume or the replica.
+    pub(crate) fn keep_receipt(&mut self, label: Label, stamp: Stamp) {
+        let receipts = &mut self.receipts;
+        while receipts.needed.pop_front_if(|(number, _)| *number < label.oldest).is_some() {}
+        receipts.push(label.number, Receipt { id: label.id, stamp });
+        receipts.unsaved += 1;
+    }
+
+    /// A session begins. Its first write will show that the peer has read these.
+    pub(crate) fn expire_receipts(&mut self) {
+        self.receipts.needed.iter_mut().for_each(|(number, _)| *number = 0);
+    }
+
+    pub(crate) fn receipts(&self) -> impl Iterator<Item = Receipt> {
+        self.receipts.needed.iter().map(|&(_, receipt)| receipt)
+    }
+}
