@@ -139,25 +139,21 @@ fn a_guests_write_takes_effect_once() {
     is_overwritten_on_the_peer(with_guest, B, Pair::power_cycle);
 }
 
-/// The leader has acknowledged the newer write, and the follower has both. It has only not heard that
-/// the leader's disk has the first.
+/// The leader has acknowledged the newer write, and the follower has both. It has only not had the
+/// leader's last word on the first.
 #[test]
 fn so_does_one_that_the_follower_then_applies_alone() {
     for (is_trim, first, second) in SHAPES {
-        let at_the_right_moment = |moment| {
-            let mut pair = filled_pair(7);
-            pair.set_disk_latency(A, millis(50));
-            let interrupted = begin(&mut pair, B, is_trim, first.clone());
-            pair.run_for(millis(5));
-            let newer = pair.start_write(A, second.clone());
-            pair.run_for(millis(moment));
-            pair.block_towards(B, true);
-            pair.wait_for(newer).unwrap();
-            let is_right =
-                pair.state(A) == Some(State::Connected) && pair.take_outcome(interrupted).is_none();
-            is_right.then_some((pair, interrupted))
-        };
-        let (mut pair, interrupted) = (0..300).step_by(10).find_map(at_the_right_moment).unwrap();
+        let mut pair = filled_pair(7);
+        pair.hang_memo(A, true);
+        let interrupted = begin(&mut pair, B, is_trim, first);
+        pair.run_for(millis(20));
+        let newer = pair.start_write(A, second);
+        pair.run_for(millis(100));
+        pair.block_towards(B, true);
+        pair.hang_memo(A, false);
+        pair.wait_for(newer).unwrap();
+        assert_eq!((pair.state(A), pair.take_outcome(interrupted)), (Some(State::Connected), None));
         let image = read(&mut pair, A);
         pair.cut_link();
         pair.wait_for(interrupted).unwrap();
