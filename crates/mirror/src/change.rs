@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinvol_store::{BLOCK_BYTES, Mark, Record, Store, VersionId, offset_of};
+use twinvol_store::{BLOCK_BYTES, Mark, Record, Store, VersionId, checksum, offset_of};
 
 use crate::api::MAX_REQUEST_BYTES;
 
@@ -17,6 +17,11 @@ const ZERO_BLOCK: u32 = BLOCK_BYTES as u32;
 pub(crate) fn blocks_of(offset: u64, length: u64) -> Range<u32> {
     let number = |block| u32::try_from(block).expect("the range was checked");
     number(offset / BLOCK_BYTES as u64)..number((offset + length).div_ceil(BLOCK_BYTES as u64))
+}
+
+/// Two chains that differ before the same `hash` still do after it.
+pub(crate) fn chained(before: u32, hash: u32) -> u32 {
+    (before.rotate_left(13) ^ hash).wrapping_mul(0x9e37_79b1)
 }
 
 pub(crate) fn overlap(a: &Range<u32>, b: &Range<u32>) -> bool {
@@ -209,6 +214,15 @@ impl Change {
 
     pub(crate) fn data_blocks(&self) -> usize {
         self.pieces.iter().map(|piece| piece.data_bytes() / BLOCK_BYTES).sum()
+    }
+
+    /// Of where it goes, and of its data.
+    pub(crate) fn hash(&self) -> u32 {
+        let hash = |piece: &Body| match piece {
+            Body::Data(data) => checksum(self.first_block, data),
+            Body::Zeros(length) => checksum(self.first_block, &length.to_le_bytes()),
+        };
+        self.pieces.iter().map(hash).fold(0, chained)
     }
 
     /// The caller has found room for [`Self::data_blocks`].

@@ -1,0 +1,243 @@
+//! Write numbers that were used twice, by a machine that was restored with its memory.
+//!
+//! All else takes two equal stamps for one write. So before a meeting concludes anything, the last
+//! writes that both nodes have by their numbers are compared by their [trails](super::trails). They are
+//! *disputed* if those differ, or if this disk has never sent them and no trail shows them to be the same.
+//! The node that numbered them then numbers them anew, and the pair is diverged.
+//!
+//! The memo keeps a digest with its stamp, so that the same holds for writes that have gone with a disk.
+
+use serde::{Deserialize, Serialize};
+use twinvol_store::{Set, SetOp};
+
+use super::progress::blocks_of;
+use super::state::Versions;
+use super::trails::{Digest, MAX_TRAILS, Trail};
+use super::writing::Author;
+use crate::history::{GenerationId, Stamp, Tip};
+
+/// What a node has, for that comparison. It is in the hello.
+pub(crate) struct Evidence {
+    pub(crate) node: String,
+    pub(crate) tip: Tip,
+    /// The writes of all its versions.
+    pub(crate) has: Tip,
+    /// Those that it has only heard of.
+    pub(crate) misses: Tip,
+    pub(crate) trails: Vec<Trail>,
+    /// Its disk has sent no write of its own lone generations from this one on.
+    pub(crate) unsent_since: Option<GenerationId>,
+}
+
+/// In the memo: a write of its stamp that had been sent to nobody.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Unsent {
+    pub(super) write: Stamp,
+    pub(super) digest: Option<Digest>,
+}
+
+impl Evidence {
+    fn trail(&self, generation: GenerationId) -> Option<&Trail> {
+        self.trails.iter().find(|it| it.generation == generation)
+    }
+}
+
+impl Unsent {
+    fn agrees(&self, trail: Option<&Trail>) -> Option<bool> {
+        Some(trail?.digest(self.write.count)? == self.digest?)
+    }
+
+    /// A name for that write which no version has.
+    fn renamed(&self) -> Stamp {
+        let GenerationId { depth, random } = self.write.generation;
+        let random = !random ^ u64::from(u32::from_le_bytes(self.digest.unwrap_or_default()));
+        Stamp { generation: GenerationId { depth, random }, ..self.write }
+    }
+}
+
+impl Versions {
+    /// For the hello. Of mirrored writes, only those in doubt can be of a second life.
+    pub(crate) fn trails_to_tell(&self) -> Vec<Trail> {
+        let to_tell = |trail: &Trail| {
+            let doubt = self.progress.doubt.iter().map(|it| it.stamp);
+            let first =
+                doubt.filter(|it| it.generation == trail.generation).map(|it| it.count).min();
+            trail.since(if trail.is_lone { 0 } else { first.map_or(u64::MAX, |it| it - 1) })
+        };
+        self.trails.newest_first().take(MAX_TRAILS).map(to_tell).collect()
+    }
+
+    /// For the start of a feed, since the hello may be older than the volume's last lone writes.
+    pub(crate) fn lone_trails_of_tip(&self) -> impl Iterator<Item = &Trail> {
+        self.tip().stamps().filter_map(|it| self.trails.get(it.generation)).filter(|it| it.is_lone)
+    }
+
+    pub(crate) fn unsent_since(&self) -> Option<GenerationId> {
+        self.unsent_generations().map(|it| it.generation).min()
+    }
+
+    /// The peer's volume is being fetched, and has these writes.
+    pub(crate) fn take_trail(&mut self, trail: Trail) {
+        if !self.has_numbered(&self.ledger.identity.node, trail.generation) {
+            self.trails.insert(&mut self.store, trail);
+        }
+    }
+
+    /// From a hello that is not disputed. This disk may be new, or may never get more than to hear of them.
+    pub(crate) fn hear_of_trails(&mut self, peer: &Evidence) {
+        for trail in peer.trails.iter().filter(|it| it.is_lone) {
+            let goes_on = |known: &Trail| {
+                trail.last() > known.last() && trail.agrees(known, known.last()) != Some(false)
+            };
+            if self.trails.get(trail.generation).is_none_or(goes_on) {
+                self.take_trail(trail.clone());
+            }
+        }
+    }
+
+    /// No write from the peer reaches a restored machine, so its second life has only those of its own clients.
+    fn has_numbered(&self, node: &str, generation: GenerationId) -> bool {
+        let author =
+            self.history.get(generation).and_then(|it| it.node.as_ref().or(it.writer.as_ref()));
+        author.is_some_and(|it| it == node)
+    }
+
+    fn evidence(&self) -> Evidence {
+        let copies = self.catalogue.copies().iter().flat_map(|copy| &copy.listing.tip);
+        let others = copies.chain(self.replica_tip()).flat_map(Tip::stamps);
+        Evidence {
+            node: self.ledger.identity.node.clone(),
+            tip: self.tip().clone(),
+            has: self.tip().stamps().chain(others).collect(),
+            misses: self.missed_writes(),
+            trails: self.trails.newest_first().cloned().collect(),
+            unsent_since: self.unsent_since(),
+        }
+    }
+
+    /// The oldest of the last writes that `node` has numbered, and for which `witness` may have others.
+    /// Each stands for all that came before it, since a generation's ID is drawn with its first write.
+    fn disputed(&self, node: &Evidence, witness: &Evidence) -> Option<Stamp> {
+        let agrees = |Stamp { generation, count }| {
+            node.trail(generation)?.agrees(witness.trail(generation)?, count)
+        };
+        let is_unsent = |Stamp { generation, .. }| {
+            node.unsent_since.is_some_and(|it| generation >= it)
+                && self.history.get(generation).is_some_and(|it| it.node.is_some())
+        };
+        let [had, heard] =
+            [&witness.has, &witness.misses].map(|it| self.history.common(&node.tip, it));
+        let had = had.stamps().filter(|&it| !agrees(it).unwrap_or(it.count == 1 || !is_unsent(it)));
+        had.chain(heard.stamps().filter(|&it| agrees(it) == Some(false)))
+            .filter(|it| self.has_numbered(&node.node, it.generation))
+            .min_by_key(|it| it.generation)
+    }
+
+    /// The peer is about to number its writes anew, so its hello says nothing true of them.
+    pub(crate) fn disputes(&self, peer: &Evidence) -> bool {
+        self.disputed(peer, &self.evidence()).is_some()
+    }
+
+    /// At a meeting. True if this node has given up some numbers, so that its hello is void.
+    pub(crate) fn leave_reused_numbers(&mut self, peer: &Evidence) -> bool {
+        let has_renamed = self.check_unsent_against_peer(peer);
+        if let Some(write) = self.disputed(&self.evidence(), peer) {
+            self.renumber(write, &peer.tip);
+            return true;
+        }
+        // It is a backup, so the numbers that come next may be taken.
+        let is_known = |Stamp { generation, count }| {
+            self.history.has(&peer.has, Stamp { generation, count: 1 })
+                || self.history.has(&peer.misses, Stamp { generation, count: count + 1 })
+        };
+        if self.unsent_generations().any(is_known) {
+            self.close_lone_generations();
+        }
+        has_renamed
+    }
+
+    /// One new write stands for the volume's writes in the generation of `disputed`, and all later ones.
+    fn renumber(&mut self, disputed: Stamp, peers_tip: &Tip) {
+        let generation = self.history.get(disputed.generation).expect("it names its author");
+        let (first, is_lone) = (Stamp { count: 1, ..disputed }, generation.node.is_some());
+        let has = |stamp, write| self.history.has(&Tip::from_iter([stamp]), write);
+        // The mirrored writes that the peer has confirmed are those of the first life.
+        let marks_hold = !self.history.has(self.base(), if is_lone { first } else { disputed });
+        let parents: Tip = (self.tip().stamps().filter(|&it| !has(it, first)))
+            .chain(generation.parents.stamps())
+            .chain(self.base().stamps().filter(|_| marks_hold))
+            .collect();
+        let mut stamp = match self.lacks_stamp {
+            true => self.history.lacking(self.tip(), &self.memo.stamp),
+            false => Tip::default(),
+        };
+        // It lacks what it wrote in its first life, or else is only a backup. Either way it is old.
+        if self.history.has(peers_tip, disputed) {
+            stamp = stamp.union(peers_tip);
+        }
+
+        self.interrupt();
+        let doubt = blocks_of(&std::mem::take(&mut self.progress.doubt));
+        self.edit(Set::Changed(self.volume()), SetOp::Union, doubt);
+        self.assign(Set::Unsent, Set::Changed(self.volume()));
+        let tip = self.begin_with_one_write(parents.clone(), Author::Alone);
+        if !marks_hold {
+            self.progress.base = tip.clone();
+            self.progress.base_before_promotion = Some(parents);
+        }
+        self.progress.told = self.progress.base.clone();
+        self.trails.remove(&mut self.store, disputed.generation);
+        self.progress.tip = tip;
+        // If the disk fails before this commit, those writes must be missed under their new name.
+        self.restamp_on_peer(stamp.union(self.tip()));
+        self.has_renumbered = true;
+        self.save_progress();
+    }
+
+    /// True once after that.
+    pub(crate) fn take_renumbered(&mut self) -> bool {
+        std::mem::take(&mut self.has_renumbered)
+    }
+
+    /// What the memo keeps beside `stamp`.
+    pub(super) fn unsent_in(&self, stamp: &Tip) -> Vec<Unsent> {
+        let since = self.unsent_since();
+        let unsent = |write: Stamp| {
+            if !self.history.has(self.tip(), write) {
+                return self.memo.added.unsent.iter().find(|it| it.write == write).copied();
+            }
+            let is_ours =
+                self.history.get(write.generation)?.node.as_ref()? == &self.ledger.identity.node;
+            let digest = self.trails.get(write.generation).and_then(|it| it.digest(write.count));
+            (is_ours && write.generation >= since?).then_some(Unsent { write, digest })
+        };
+        stamp.stamps().filter_map(unsent).collect()
+    }
+
+    /// A store has been opened, and may have another life's writes under the numbers that a memo names.
+    pub(super) fn check_unsent_against_disk(&mut self, unsent: &[Unsent]) {
+        for it in unsent {
+            if it.agrees(self.trails.get(it.write.generation)) == Some(false) {
+                self.miss(it);
+            }
+        }
+    }
+
+    /// The same for the peer's disk, which is about to stand in for this one.
+    fn check_unsent_against_peer(&mut self, peer: &Evidence) -> bool {
+        let mut unsent = self.unsent_in(&self.memo.stamp);
+        unsent.retain(|it| {
+            !self.history.has(self.tip(), it.write) && self.history.has(&peer.has, it.write)
+        });
+        self.memo.added.unsent.retain(|it| unsent.iter().all(|other| other.write != it.write));
+        unsent.retain(|it| {
+            !it.agrees(peer.trail(it.write.generation)).unwrap_or(it.write.count == 1)
+        });
+        unsent.iter().for_each(|it| self.miss(it));
+        !unsent.is_empty()
+    }
+
+    fn miss(&mut self, unsent: &Unsent) {
+        self.restamp_on_peer(self.memo.stamp.stamps().chain([unsent.renamed()]).collect());
+    }
+}
