@@ -6,7 +6,10 @@ use twinvol_mirror::{Problem, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, World, failure};
 
-use crate::{doubt_copies, filled_pair, has_problem, heal_until_both_versions_are_whole, millis};
+use crate::{
+    doubt_copies, filled_pair, has_problem, heal_until_both_versions_are_whole,
+    heals_into_divergence, millis,
+};
 
 fn roomy(seed: u64, blocks: u32) -> Setup {
     let mut setup = Setup { reserve_blocks: Some(0), ..Setup::new(seed, Layout::dense(blocks)) };
@@ -56,9 +59,8 @@ fn one_writer_does_not_diverge_however_many_writes_are_in_flight_at_a_cut() {
     pair.heal_until(State::Connected);
 }
 
-/// N3, which is still open: the writes in doubt of two sessions add up.
+/// The writes in doubt of two sessions add up.
 #[test]
-#[should_panic = "one writer has diverged"]
 fn nor_if_two_cuts_in_a_row_each_catch_that_many() {
     let mut pair = Pair::level_with(roomy(2, 32));
     pair.block_towards(B, true);
@@ -77,6 +79,42 @@ fn nor_if_two_cuts_in_a_row_each_catch_that_many() {
     let is_diverged = |world: &mut World| world.both_are(State::Diverged);
     let (diverged, _) = failure::judge(|| pair.run_until(millis(5000), is_diverged));
     assert!(!diverged.expect("nothing graver happens"), "one writer has diverged");
+}
+
+/// The follower's client sends 2,000 writes in each of five sessions, and none gets its answer. The
+/// resync is paused, so no switch ends the doubt.
+fn five_cuts_each_catch_two_thousand() -> Pair {
+    let mut pair = Pair::level_with(roomy(2, 32));
+    pair.write(B, 0);
+    pair.limit_resync(Some(0));
+    for _ in 0..5 {
+        pair.block_towards(B, true);
+        (0..2000).for_each(|it| _ = pair.start_zero(B, it % 32 * 3..(it % 32 + 1) * 3));
+        pair.run_for(millis(300));
+        pair.power_cycle(B);
+        pair.heal_link();
+        pair.until(|world| world.both_are(State::Resyncing));
+    }
+    pair
+}
+
+#[test]
+fn nor_after_any_number_of_such_cuts() {
+    let mut pair = five_cuts_each_catch_two_thousand();
+    pair.separate();
+    pair.write(B, 1);
+    pair.limit_resync(None);
+    assert!(!heals_into_divergence(&mut pair), "one writer has diverged");
+}
+
+#[test]
+fn a_paused_resync_then_holds_no_write_for_good() {
+    let mut pair = five_cuts_each_catch_two_thousand();
+    let (began, sale) = (pair.now(), pair.write(B, 1));
+    assert!(pair.now() < began + millis(8000));
+    pair.limit_resync(None);
+    assert!(!heals_into_divergence(&mut pair), "one writer has diverged");
+    assert_eq!(pair.read(A, 1), sale);
 }
 
 #[test]
