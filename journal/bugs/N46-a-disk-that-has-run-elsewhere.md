@@ -1,0 +1,26 @@
+# N46: A backup that was started on a spare machine outranks the node's memo
+
+Status: fixed
+Found by: an independent tester of the operator's tools.
+
+## How it showed
+
+A node's data disk died. Its backup was started on a spare machine, to look at it, and that disk was put into the node. With a clone of the disk, the node served yesterday's data and sold on it.
+With any kind of backup it forgot its fences, and a fenced client overwrote the other node's sales. Its intact audit log was also called broken.
+
+## Cause
+
+The store's note had the later number, so it won. The mend in [N5](N05-another-depots-disk.md) kept only the memo's stamps, and only if the files were other ones.
+
+## Fix
+
+The memo lists the first and last number in each of its last 16 runs. A note with a later number wins only if it has the run of the directory's memo, up to that memo's number, or if that memo is older than all its runs.
+Otherwise the two have parted, and nothing shows which is this node's past. The directory's memo then stands, together with the note's stamps, open losses and fences. The store's anchor in the audit log is dropped, as with a new disk.
+
+## Tests
+
+`nor_does_a_clone_of_its_disk_and_the_fences_and_the_log_stay_as_they_were`, with real processes, fails without the fix. The tester's two cases pass. The fixture test of the notes reads a memo of each format.
+
+## Cost
+
+The memo has format 3, and is up to 200 bytes longer. One of format 2 is read. A backup that is started more than 16 times elsewhere, or whose memo has format 2, is judged as it was before.
