@@ -22,8 +22,8 @@ A loss has a size only if the writer's own extent has all of its writes, and som
 Each data disk notes when its volume last had every acknowledged write. A loss gives the later of the two disks' times as `since_unix_seconds`, in `status`, the prompt and the audit log.
 Both nodes work out the writer, the size and the time from the same two hellos. The metric `unaccepted_loss_bytes` counts a loss of unknown size as the whole volume, where it counted it as nothing.
 
-One limit is left. A machine is restored to the middle of its lone sales, and its data disk is then lost too, before its peer has heard of any of them. The size then covers only what that memo knew.
-A run in which the machine lost power at the moment of the backup leaves the same bytes on every disk, and in that run the size is right. That is R1a, which is open.
+One case was left. A machine is restored to the middle of its lone sales, and its data disk is then lost too, before its peer has heard of any of them. The size then covers only what that memo knew.
+A run in which the machine lost power at the moment of the backup leaves the same bytes on every disk, and in that run the size is right. That is [R1a](R01a-a-size-from-a-restored-memo.md), after which the size is also unknown if its writer has restarted.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # R1a: the size of a loss is too small if the writer's memo is itself a backup
 
-Status: open
+Status: fixed
 Found by: an independent tester of the fix for R1.
 
 ## How it showed
@@ -9,22 +9,28 @@ Server b was down, and a sold alone. a's system was backed up after 3 of those s
 
 ## Cause
 
-A size comes from the writer's memo. Nothing shows that this memo is a backup: a run in which a stopped at that moment, and lost only its data disk, leaves the same bytes.
+A size came from the writer's memo. Nothing shows that this memo is a backup: a run in which a stopped at that moment, and lost only its data disk, leaves the same bytes.
 
 ## Fix
 
-None yet.
+No count that has been read from a disk gives a size. An extent is *unbroken* only in the memory of a process that has seen the pair level, and has run ever since. The hello says so, and both nodes give the size as unknown otherwise.
+
+Nothing less will do. In one run a node sells 3 blocks alone, is backed up, sells 3,000 more, and is rebuilt from the backup with a new data disk. In the other it loses its data disk at the moment of the backup. Every disk has the same bytes, whether the peer was down or cut off.
+The same holds if the restored node sells on, and its disk fails later.
+
+A machine that is restored with its memory takes that flag back with it. The size is then that of what went with its disk. Its first life's unheard writes went with the machine, which is a limit in the guarantees.
 
 ## Tests
 
-`losses::a_loss_is_not_understated_if_the_writers_memo_is_a_backup`, in the simulator, is expected to fail.
+`losses::a_loss_is_not_understated_if_the_writers_memo_is_a_backup` was expected to fail, and now passes. `nor_is_it_if_that_backup_has_run` was seen to fail without the fix. Both are in the simulator.
 
 ## Cost
 
-None.
+Most losses are now of unknown size, and count as the whole volume in `unaccepted_loss_bytes`. One has a size if the disk fails under a daemon that keeps running, and is replaced with `attach` or given up with `accept`. The time since which writes are missing is still given. The hello has one more flag.
 
-## What is left
+## Changed tests
 
-"Unknown" would be true in both runs. To give it whenever the survivor has been down needs that fact in the hello, so that both nodes say the same. That was not tried. A survivor that was only cut off has the same gap, and closing that too would leave almost no loss with a size.
+Each of these wanted a size in the second of the two runs.
 
-For the README: if a server's own directory is restored from a backup that was taken while it sold alone, a reported loss counts only the sales up to that backup. After such a restore, take the size as unknown, and go by the time since which writes are missing.
+- `a_loss_keeps_its_size_while_the_other_disk_is_current` replaces the disk with `attach`, and still wants exactly 3.
+- `memo::a_loss_outlasts_the_next_disk_...` and `memo::a_late_memo_...` restart the writer, and now want exactly "unknown". All else in them is unchanged.

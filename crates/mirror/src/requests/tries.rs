@@ -37,6 +37,10 @@ impl Tries {
         (self.id, self.stamp) = (Some(id), None);
     }
 
+    pub(super) fn id(&self) -> Option<u64> {
+        self.id
+    }
+
     pub(super) fn applied(&mut self, stamp: Option<Stamp>) {
         self.stamp = stamp;
     }

@@ -17,6 +17,10 @@ pub(crate) struct Extent {
     pub(crate) tip: Tip,
     pub(crate) base: Tip,
     pub(crate) blocks: u64,
+    /// One process has seen every write of its node since the pair was level. No disk can keep that: it may
+    /// be a backup, after which the node sold on.
+    #[serde(skip)]
+    pub(crate) is_unbroken: bool,
 }
 
 impl Versions {
@@ -33,6 +37,7 @@ impl Versions {
             base: self.progress.base.clone(),
             // The memo's count is rounded up, for the writes that come before it is saved again.
             blocks: blocks.max(self.memo.one_disk_blocks),
+            is_unbroken: self.has_been_level,
         }
     }
 
@@ -43,12 +48,15 @@ impl Versions {
         extent: &Extent,
         survives: impl Fn(&Tip) -> bool,
     ) -> Option<u64> {
-        let holds = self.history.contains(&extent.tip, gone) && survives(&extent.base);
+        let holds = extent.is_unbroken
+            && self.history.contains(&extent.tip, gone)
+            && survives(&extent.base);
         holds.then(|| extent.blocks.clamp(1, self.volume_blocks.into()))
     }
 
     /// The volume has every write that either node has acknowledged so far.
     pub(super) fn note_level(&mut self) {
+        self.has_been_level = true;
         let now = Some(self.unix_time().as_secs());
         if std::mem::replace(&mut self.ledger.level_unix_seconds, now) != now {
             self.save_ledger();

@@ -5,16 +5,22 @@
 //! *disputed* if those differ, or if this disk has never sent them and no trail shows them to be the same.
 //! The node that numbered them then numbers them anew, and the pair is diverged.
 //!
-//! The memo keeps a digest with its stamp, so that the same holds for writes that have gone with a disk.
+//! The memo keeps a digest with its stamp and with the peer's, so that the same holds for writes that have gone with a disk.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Set, SetOp};
 
+use super::notes::{self, TAKEN_BACK};
 use super::progress::blocks_of;
 use super::state::Versions;
 use super::trails::{Digest, MAX_TRAILS, Trail};
 use super::writing::Author;
 use crate::history::{GenerationId, Stamp, Tip};
+
+/// The peer writes in two lone generations at most, and its second life in one of its last.
+const MAX_HEARD: usize = 4;
 
 /// What a node has, for that comparison. It is in the hello.
 pub(crate) struct Evidence {
@@ -29,7 +35,7 @@ pub(crate) struct Evidence {
     pub(crate) unsent_since: Option<GenerationId>,
 }
 
-/// In the memo: a write of its stamp that had been sent to nobody.
+/// In the memo: a lone write of either node that had been sent to nobody.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Unsent {
     pub(super) write: Stamp,
@@ -92,6 +98,43 @@ impl Versions {
             if self.trails.get(trail.generation).is_none_or(goes_on) {
                 self.take_trail(trail.clone());
             }
+        }
+        let mut heard = std::mem::take(&mut self.memo.added.heard);
+        heard.retain(|it| !self.nowhere(&Tip::from_iter([it.write]), &[]).is_empty());
+        for it in heard {
+            match it.agrees(peer.trail(it.write.generation)) {
+                Some(false) => self.hear_peers_stamp(&Tip::from_iter([it.renamed()]), 1),
+                Some(true) | None => self.memo.added.heard.push(it),
+            }
+        }
+        self.hear_of_digests(peer.trails.iter().filter(|it| peer.tip.count_of(it.generation) > 0));
+    }
+
+    /// Of those of `writes` that this node has made alone.
+    pub(crate) fn digests_of(&self, writes: &Tip) -> Vec<Trail> {
+        let digest = |Stamp { generation, count }| {
+            let trail = self.trails.get(generation).filter(|it| it.is_lone)?;
+            Some(Trail { first: count, digests: [trail.digest(count)?].into(), ..*trail })
+        };
+        writes.stamps().filter_map(digest).collect()
+    }
+
+    /// This node may have no disk to keep more of the peer's lone writes than their numbers.
+    pub(crate) fn hear_of_digests<'a>(&mut self, trails: impl Iterator<Item = &'a Trail>) {
+        for trail in trails.filter(|it| it.is_lone) {
+            let write = Stamp { generation: trail.generation, count: trail.last() };
+            let heard = &self.memo.added.heard;
+            if self.history.has(self.tip(), write)
+                || heard.iter().any(|it| {
+                    it.write.generation == write.generation && it.write.count >= write.count
+                })
+            {
+                continue;
+            }
+            let heard = &mut self.memo.added.heard;
+            heard.retain(|it| it.write.generation != write.generation);
+            heard.push(Unsent { write, digest: trail.digest(write.count) });
+            heard.drain(..heard.len().saturating_sub(MAX_HEARD));
         }
     }
 
@@ -197,6 +240,24 @@ impl Versions {
     /// True once after that.
     pub(crate) fn take_renumbered(&mut self) -> bool {
         std::mem::take(&mut self.has_renumbered)
+    }
+
+    /// See [`Hello::made_again`](crate::wire::Hello::made_again).
+    pub(crate) fn taken_back(&self) -> Vec<u64> {
+        notes::load_or_default(self.contents(), TAKEN_BACK).unwrap_or_default()
+    }
+
+    /// The peer's word on `generation`, unless it has never heard of a write that it sent there. Another
+    /// life of it may have acknowledged that.
+    pub(crate) fn checked_made_again(
+        &self,
+        generation: GenerationId,
+        ids: &[u64],
+        peers_tip: &Tip,
+    ) -> Option<GenerationId> {
+        let (has, ids) = (self.history.any_has([peers_tip]), BTreeSet::from_iter(ids));
+        let mut receipts = self.receipts().filter(|it| it.stamp.generation == generation);
+        receipts.all(|it| has(it.stamp) || ids.contains(&it.id)).then_some(generation)
     }
 
     /// What the memo keeps beside `stamp`.
