@@ -60,7 +60,32 @@ impl Versions {
         let now = Some(self.unix_time().as_secs());
         if std::mem::replace(&mut self.ledger.level_unix_seconds, now) != now {
             self.save_ledger();
+            self.save_memo_soon();
         }
+    }
+
+    /// A time before which none of the writes that the memo names, and the volume lacks, was acknowledged.
+    /// The pair may have been level since without them: with a loss, or while this memo was elsewhere.
+    pub(crate) fn missed_since(&self) -> Option<u64> {
+        let added = &self.memo.added;
+        let own = self.is_outdated().then(|| added.level_unix_seconds.unwrap_or(0));
+        own.into_iter().chain(added.watched_since).min()
+    }
+
+    /// From its hello, for the writes of its stamp.
+    pub(crate) fn hear_peers_time(&mut self, peer: &PeerView) {
+        if !self.history.contains(self.tip(), peer.stamp) {
+            self.watch_since(if peer.has_stamp {
+                peer.level_unix_seconds
+            } else {
+                peer.missed_since
+            });
+        }
+    }
+
+    pub(super) fn watch_since(&mut self, time: Option<u64>) {
+        let since = &mut self.memo.added.watched_since;
+        *since = since.iter().copied().chain([time.unwrap_or(0)]).min();
     }
 
     /// A time before which none of the writes that are `gone` was acknowledged. The surviving volumes
@@ -69,7 +94,9 @@ impl Versions {
         // An old memo can bring up writes that a decision left behind before that.
         let known = self.history.beyond(gone, kept).filter_map(|it| self.history.get(it.0));
         let lone = known.filter(|it| it.node.is_some()).map(|it| it.began_unix_seconds);
-        level.map(|level| lone.fold(level, u64::min))
+        level
+            .map(|level| lone.chain(self.missed_since()).fold(level, u64::min))
+            .filter(|&it| it > 0)
     }
 
     /// One loss for each node whose disk had some of the writes that are `gone`.
@@ -96,6 +123,7 @@ impl Versions {
             likeliest.map(|side| side.0)
         };
         let level = self.ledger.level_unix_seconds.max(peer.level_unix_seconds);
+        let level = level.map(|level| peer.missed_since.map_or(level, |it| it.min(level)));
         let loss_of = |&(name, _, extent, _): &(&str, _, &Extent, _)| {
             let writes = Tip::from_iter(gone.stamps().filter(|&it| owner(it) == Some(name)));
             let loss = Loss {

@@ -1,4 +1,4 @@
-# N42: four more failures that were the oracle's mistakes
+# N42: more failures that were the oracle's mistakes
 
 Status: not a bug
 Found by: the simulator (27015783, 28054357, 27004214 `--holds` and 42001023 `--restores`), mostly as part of N36.
@@ -17,6 +17,8 @@ A restored node was current without an acknowledged write, a copy read older dat
 - **A client that is new within one turn** (`loses-the-hold-without-cause`, `a-client-that-was-never-let-in-is-new`). A holder's connection dropped, a new client opened and wrote, and the holder was fenced, as it must be. The new client had the name of one that had just left cleanly, or had gone before it was let in, so `status` never showed that it was new.
   The oracle looked for holders that were away when such a client asked. It now looks when the client is let in, as it does for every other new client.
 - **A power loss in the first start after a restore** (`a-power-loss-in-the-first-start-of-a-snapshot`). The rule of [N33](N33-three-mistakes-of-the-oracle.md) for a snapshot's pages that were not yet durable was applied after `lose_power`, and not after `lose_power_while_starting`. It is now applied after both.
+- **A write that was given up, and then gives way** (`a-write-that-was-given-up-gives-way`). An operator gave up a failed disk, which came back with a write that passed for one in flight. That was kept in a copy on both nodes, and the operator released the copy.
+  The oracle did not count a write that had been given up as being in that copy, and so missed it after the release. It now leaves such a write out only while the disk is out, as it does everywhere else. The fix of L21 has since taken that story out of this corner.
 
 ## Tests
 
