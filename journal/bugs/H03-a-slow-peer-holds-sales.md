@@ -28,7 +28,7 @@ The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s
 - A pair that would have limped on with both disks now writes to one, for up to 30 s after the fault has ended. If both nodes have writers, that is a divergence.
 - A node that cannot serve alone now fails requests that its peer leaves unanswered for 6.4 s.
 - Each new try holds the clients up for the limit again, so sales run at about 80 to 90% of the node's own speed.
-- The peer learns that it was left only when the bytes that were already under way have arrived. Until then it may say `connected`.
+- The peer learns that it was left only when the bytes that were already under way have arrived. It stops saying `connected` before that, since N22.
 - A peer whose disk takes less than 4 MiB/s is left if a backlog of several seconds builds up, even if this node's disk is as slow.
 - An empty node still waits without a bound, since it must catch up before it answers.
 

@@ -1,6 +1,6 @@
 # N34: a node that starts beside a peer that stays away serves alone
 
-Status: open
+Status: fixed
 Found by: the simulator (415190 `--swarm`).
 
 ## How it showed
@@ -14,18 +14,17 @@ It says `separated`, and a write there makes a divergence, so nothing is lost. B
 
 ## Fix
 
-None was built. A resting node would have to take links, and end its rest for a peer whose hello shows that it has started since. That changes the protocol, and must not let a slow peer hold up sales at each try.
+A node that has started, has woken to find its link gone, or has had its disk fail, return or be replaced, *calls* its peer until they have met. The call is a signal on each authenticated connection, before either is chosen as the link.
+A resting node goes on dialling and listening, and a call ends its rest. A peer that was merely left does not call, so it costs no meeting and no wait.
+
+The first try after a call has the usual limit. If the peer is still slow and calls again, each further try within a rest gets two link timeouts, which is 1.4 s.
 
 ## Tests
 
-`stories/open/a-start-beside-a-resting-peer.txt` fails with 54 of its 64 seeds.
+The story `a-start-beside-a-resting-peer` is the original case, and now passes with all 64 seeds. `a_node_that_starts_beside_a_resting_peer_catches_up_before_it_answers` adds an empty disk, and
+`a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers` has real processes. `a_slow_peer_that_keeps_restarting_holds_up_sales_only_briefly` bounds the cost.
 
 ## Cost
 
-None.
-
-## What is left
-
-All of it. `every_open_story_still_shows_a_grave_failure` expects that story to fail.
-
-For the README: While a node reports `PEER_SLOW`, it stays away from its peer for up to 30 s at a time. If the peer is restarted then, it serves its own, older data as in a cut, so wait for `connected` before you start its clients.
+Protocol 14 has one more signal. A slow peer that restarts holds up sales once more for the limit, and for 1.4 s at each restart after that.
+If it is still so slow that it is left again before its switch, it serves its old volume and says that it is behind, as after any cut in a resync.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use twinvol_mirror::RequestError::{Fenced, Held};
-use twinvol_mirror::{Command, LosersClients, Notice, Problem, Refusal, Resolution, State, Whose};
+use twinvol_mirror::{
+    Command, LosersClients, Notice, Problem, Refusal, Resolution, Rule, State, Whose,
+};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup, World};
 
@@ -364,7 +366,14 @@ fn a_restart_after_an_empty_disk_has_been_met_is_no_loss() {
 
 #[test]
 fn nor_is_another_empty_disk_whose_node_remembers_that_it_wrote_nothing() {
-    let mut pair = filling(10);
+    let mut pair = Pair::level(10);
+    pair.write(A, 1);
+    pair.empty_disk(B);
+    pair.start(B);
+    // B has nothing to remember before its own verdict.
+    let rule = |world: &World, side| world.node(side).unwrap().status().rule;
+    pair.until(|world| Side::BOTH.iter().all(|&side| rule(world, side) == Some(Rule::EmptyDisk)));
+    pair.separate();
     pair.kill(A);
     pair.empty_disk(B);
     pair.heal_and_settle();

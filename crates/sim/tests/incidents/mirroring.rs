@@ -200,9 +200,7 @@ fn only_a_has_parted(pair: &mut Pair) {
     pair.until(|world| world.state(A) == Some(State::Separated));
 }
 
-/// N22, which is still open.
 #[test]
-#[should_panic = "it says connected, and reads old data"]
 fn a_node_that_says_connected_has_every_acknowledged_write() {
     let mut pair = Pair::level(1);
     pair.block_towards(B, true);

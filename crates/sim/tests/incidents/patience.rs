@@ -70,6 +70,45 @@ fn a_node_goes_on_alone_beside_a_peer_whose_disk_limps() {
     });
 }
 
+/// A sells until it has just begun to rest from B, whose disk limps.
+fn resting_pair(seed: u64) -> Pair {
+    let mut pair = filled_pair(seed);
+    pair.set_disk_latency(B, millis(400));
+    while !pair.node(A).unwrap().is_resting() {
+        pair.write(A, 0);
+    }
+    pair
+}
+
+#[test]
+fn a_node_that_starts_beside_a_resting_peer_catches_up_before_it_answers() {
+    for (seed, is_empty) in [(1, false), (2, true)] {
+        let mut pair = resting_pair(seed);
+        let sale = pair.write(A, 1);
+        pair.kill(B);
+        pair.set_disk_latency(B, millis(1));
+        if is_empty {
+            pair.empty_disk(B);
+        }
+        pair.start(B);
+        let began = pair.now();
+        assert_eq!(pair.read(B, 1), sale);
+        pair.heal_until(State::Connected);
+        assert!(pair.now() < began + millis(2000), "{:?}", pair.now() - began);
+    }
+}
+
+#[test]
+fn a_slow_peer_that_keeps_restarting_holds_up_sales_only_briefly() {
+    let mut pair = resting_pair(4);
+    let sales = Vec::from_iter((0..8).map(|_| {
+        pair.kill(B);
+        pair.start(B);
+        sell(&mut pair, A, 1, millis(8000))
+    }));
+    assert!(sales[2..].iter().all(|&it| it > 400), "{sales:?}");
+}
+
 #[test]
 fn one_long_write_over_a_link_that_trickles_is_answered_in_time() {
     for side in Side::BOTH {

@@ -84,6 +84,33 @@ fn a_node_goes_on_alone_beside_a_narrow_link_and_says_why() {
 }
 
 #[test]
+fn a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers() {
+    let pair = depot().cuttable().start();
+    let mut record = Record::default();
+    let load = Load::start(&pair.a, &record, 0..2000);
+    pair.link().narrow(100);
+    wait_for_problem(&pair.a, "so slow that it held up this node's clients");
+    load.assert_advancing();
+    load.finish(&mut record);
+    pair.b.kill();
+    pair.link().heal();
+    pair.b.start();
+    record.assert_on(&pair.b);
+    pair.assert_level(&record);
+}
+
+/// A lease lasts for a link timeout, and a write gives its peer only two sevenths of that to come back.
+#[test]
+fn a_peer_that_stops_cleanly_gives_its_lease_back() {
+    let pair = depot().config("link_timeout = '5s'").start();
+    let mut record = Record::written(&pair.a, 0..10);
+    pair.b.stop();
+    let began = std::time::Instant::now();
+    record.write(&pair.a, 0..1);
+    assert!(began.elapsed().as_millis() < 3700, "{:?}", began.elapsed());
+}
+
+#[test]
 fn a_node_that_thaws_or_restarts_catches_up_before_it_answers() {
     let pair = depot().start();
     let mut record = Record::written(&pair.a, 0..500);

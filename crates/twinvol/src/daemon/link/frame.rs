@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! byte 0      0..=2: a piece of a message in that lane; plus 0x80 on its last piece
-//!             0x10: ready, 0x11: confirm (see `rendezvous`); these are empty
+//!             0x10: ready, 0x11: confirm, 0x14: call (see `rendezvous`); these are empty
 //!             0x12: the proof of a new key (see `key_proof`); 0x13, empty: it has been noted
 //! bytes 1..4  the length of what follows, big-endian; at most 64 KiB
 //! ```
@@ -27,6 +27,7 @@ pub enum Signal {
     Ready = 0x10,
     Confirm = 0x11,
     KeyNoted = 0x13,
+    Call = 0x14,
 }
 
 impl Signal {
@@ -90,6 +91,12 @@ impl Outbox {
         for lane in [Lane::Control, Lane::Writes] {
             while out.len() < enough && self.lanes[lane as usize].take_frame(lane as u8, out) {}
         }
+    }
+
+    /// Like [`Self::take`], for a link that is about to be reset.
+    pub fn take_control(&mut self, out: &mut Vec<u8>, enough: usize) {
+        let lane = Lane::Control;
+        while out.len() < enough && self.lanes[lane as usize].take_frame(lane as u8, out) {}
     }
 
     /// Adds one frame of resync, unless something more urgent is waiting.
@@ -179,7 +186,7 @@ impl Inbox {
 
     /// Returns whether the frame is more than a signal.
     fn begin_frame(&mut self) -> Result<bool, FrameError> {
-        let signals = [Signal::Ready, Signal::Confirm, Signal::KeyNoted];
+        let signals = [Signal::Ready, Signal::Confirm, Signal::KeyNoted, Signal::Call];
         if let Some(signal) = signals.into_iter().find(|signal| signal.frame() == self.header) {
             self.received.push_back(Received::Signal(signal));
             self.header_filled = 0;

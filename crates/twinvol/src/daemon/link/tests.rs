@@ -62,7 +62,7 @@ impl End {
         });
         self.link.send();
         self.link.send_bulk();
-        let made = self.link.connect(self.now, true, self.poll.registry(), &mut scratch);
+        let made = self.link.connect(self.now, Wish::Wanted, self.poll.registry(), &mut scratch);
         if let Some(Event::LinkUp(id)) = made {
             self.up = Some(id);
             self.links_made += 1;
