@@ -1,6 +1,6 @@
 # N37: Health is OK on the node that alone has some blocks
 
-Status: open
+Status: fixed
 Found by: the independent check of the promises, at e6ef57f.
 
 ## How it showed
@@ -11,6 +11,14 @@ While a restored peer's holes were being mended, the sound node said `connected`
 
 Since L1 the peer's holes count in `unmirrored_blocks`, but no problem is raised from them.
 
-## What is left
+## Fix
 
-A warning while that count is above zero on a connected pair. It has not been tried. `a_connected_node_that_alone_has_some_blocks_says_so` is expected to fail.
+A linked node warns with `PEER_BLOCKS_LOST` while it counts any such holes, and the shipped alert `TwinvolNeedsAttention` covers that. Without a link it warns already.
+
+## Tests
+
+`a_connected_node_that_alone_has_some_blocks_says_so` failed without the fix, as it was expected to, and now passes.
+
+## Cost
+
+Health has one more identifier.
