@@ -1,6 +1,6 @@
 # H3: A bad link or a slow peer holds a write for as long as it lasts
 
-Status: open
+Status: fixed
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -17,11 +17,19 @@ The node gives up on its peer (`node/patience.rs`) when one request has waited f
 The time that a link of 4 MiB/s needs for all that it has carried does not count, and each pulse says how much has arrived.
 The account outlives a link, so flaps and meetings count too. From the second time in a row the node takes no link for 10, 20 and then 30 s, and health says `PEER_SLOW`. `docs/guarantees.md` has the rule in full.
 
+That missed a client with one write in flight on a link of 100 to 150 kB/s. It waits 28 to 42 ms for each, which can pass for a fair peer, and the drill's `trickle` failed in 2 of 7 runs.
+So a node whose link carries little now sends a probe right behind a block, and then a bare one (`node/width.rs`). The peer answers both at once, without its disk.
+A second counts as narrow if the first kind took a third of it, half as long again as the second kind, and 10 ms more for each block. After about three such seconds, a fair peer adds only two commits' time to a write,
+and the node rests and says `PEER_SLOW` from the first time that it gives up. The peer is told too, since its small writes come back as whole blocks.
+
 ## Tests
 
 The simulator's `patience.rs` has a link that trickles, a narrow one, a peer that limps, a node that is behind and one without a disk. It also has what must not split a pair: 93 MiB at once on 100 Mbit/s, and two slow disks.
 `a_node_goes_on_alone_beside_a_narrow_link_and_says_why` has real processes.
 The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s the longest wait is now 3.6 s, and 3,700 of 5,000 writes a second are made.
+
+`a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link` failed without the probes, as it was expected to. `so_does_either_node_with_slower_disks_or_two_writes_or_small_ones` varies it,
+and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_link` has what must not split. The drill's `trickle` passed all of its first 4 runs.
 
 ## Cost
 
@@ -30,6 +38,8 @@ The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s
 - Each new try holds the clients up for the limit again, so sales run at about 80 to 90% of the node's own speed.
 - The peer learns that it was left only when the bytes that were already under way have arrived. It stops saying `connected` before that, since N22.
 - A peer whose disk takes less than 4 MiB/s is left if a backlog of several seconds builds up, even if this node's disk is as slow.
+- Protocol 14 has two more messages. A pair that writes less than 400 kB/s makes up to two small round trips more for each write, which no write waits for.
+- A link so distant that it adds more than the fair 20 ms to a steady writer is left, as it was before the probes.
 - An empty node still waits without a bound, since it must catch up before it answers.
 
 ## Attempts that failed
@@ -45,11 +55,3 @@ The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s
 
 In the simulator, a reset on a link that takes more than 10 ms for a block now loses all that was under way, as the sender's buffers would. No random schedule has so slow a link.
 The first form of `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` passed without its fix, since the peer gave up first. It was written again with the same bound, and now fails without it.
-
-## What is left
-
-A client with one write in flight, on a link of 100 to 150 kB/s, waits 28 to 42 ms for each. That can pass for a fair peer, so it gets 24 to 36 writes a second with health OK. The drill's new `trickle` found it, and fails in 2 of 7 runs.
-A smaller allowance would also leave a sound link with a round trip of 15 ms. Comparing the wait with the link's idle round trip might tell the two apart, and has not been tried.
-`a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link` is expected to fail.
-
-For the README: A client that writes one block at a time over a link that has narrowed to about 100 kB/s may get only 25 to 35 writes a second, while health says OK. Nothing is lost; stop the other node until the link is repaired.

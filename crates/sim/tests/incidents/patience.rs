@@ -223,9 +223,8 @@ fn heavy_traffic_inwards_does_not_excuse_a_narrow_way_out() {
     }
 }
 
-/// H3, of which this is still open: the wait of each write passes for a fair one.
+/// The wait of each write would pass for a fair one.
 #[test]
-#[should_panic = "it makes few sales"]
 fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link() {
     let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(10) });
     pair.set_link_time_per_block(millis(20));
@@ -235,6 +234,54 @@ fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link() {
         sales += 1;
     }
     assert!(sales >= 1500, "it makes few sales: {sales}");
+    assert!(has_problem(&pair, A, Problem::PeerSlow));
+}
+
+/// Keeps `depth` writes of so many cells under way without a pause, until that ends the link.
+fn splits_within(time: Duration, pair: &mut Pair, side: Side, depth: usize, cells: usize) -> bool {
+    let (end, mut open) = (pair.now() + time, VecDeque::new());
+    for sale in (0..32).cycle() {
+        open.push_back(pair.start_write(side, sale * 3..sale * 3 + cells));
+        if open.len() == depth {
+            pair.wait_for(open.pop_front().unwrap()).unwrap();
+        }
+        if pair.now() >= end || pair.status(side).counters.separations_total > 0 {
+            break;
+        }
+    }
+    pair.now() < end
+}
+
+#[test]
+fn so_does_either_node_with_slower_disks_or_two_writes_or_small_ones() {
+    for (disk, depth, cells) in [(3, 1, 3), (4, 2, 3), (1, 1, 1)] {
+        for side in Side::BOTH {
+            let setup = Setup::new(11, Layout::dense(32));
+            let mut pair = Pair::level_with(Setup { disk_latency: [millis(disk) / 2; 2], ..setup });
+            pair.set_link_time_per_block(millis(27));
+            let case = format!("{side}, {disk}, {depth}, {cells}");
+            assert!(splits_within(millis(25_000), &mut pair, side, depth, cells), "{case}");
+            assert!(has_problem(&pair, side, Problem::PeerSlow), "{case}");
+        }
+    }
+}
+
+/// Each makes a write wait about as long as the narrow link does.
+#[test]
+fn a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_link() {
+    let usual = |seed| Setup { disk_latency: [millis(1); 2], ..exclusive(seed) };
+    for (side, depth) in [(A, 1), (B, 1), (A, 2)] {
+        let setups = [
+            Setup { link_latency: millis(6), ..usual(1) },
+            Setup { burst: millis(4), ..usual(2) },
+            Setup { disk_latency: [millis(3), millis(10)], ..usual(3) },
+            Setup { disk_latency: [millis(20); 2], link_time_per_block: millis(20), ..usual(4) },
+        ];
+        for setup in setups {
+            let (seed, mut pair) = (setup.seed, Pair::level_with(setup));
+            assert!(!splits_within(millis(30_000), &mut pair, side, depth, 3), "{seed}, {side}");
+        }
+    }
 }
 
 #[test]
