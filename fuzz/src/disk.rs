@@ -70,7 +70,7 @@ impl Disk for MemoryDisk {
                 self.extend(file, offset);
             }
             Op::Reserve { file, offset, bytes } => self.extend(file, offset + bytes),
-            Op::Sync { .. } | Op::Punch { .. } => {}
+            Op::Sync { .. } | Op::Refill { .. } | Op::Punch { .. } => {}
         }
         Ok(Bytes::new())
     }

@@ -49,6 +49,7 @@ impl StoreFiles {
                 self.0[file as usize].write_all_at(&parts.concat(), offset)?
             }
             Op::Sync { file } => self.0[file as usize].sync_data()?,
+            Op::Refill { .. } => {}
             Op::Punch { .. } => return Err(std::io::ErrorKind::StorageFull.into()),
             Op::Reserve { file, offset, bytes } => {
                 let flags = rustix::fs::FallocateFlags::empty();

@@ -160,6 +160,7 @@ impl SimDisk {
                 }
             }
             Op::Reserve { file, offset, bytes } => self.grow(file, pages(offset + bytes))?,
+            Op::Refill { .. } => unreachable!("this disk reports no holes"),
             Op::Punch { offset, bytes } => {
                 for index in pages(offset)..pages(offset + bytes) {
                     self.change(File::Blocks, Change::Page(index, Bytes::from_static(&ZEROS)));

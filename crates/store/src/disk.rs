@@ -13,6 +13,8 @@
 //! Every offset and length is a multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES), so direct I/O
 //! works. Aligning memory is the driver's business.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 /// The store's files. The driver creates all three, empty, before the store is formatted.
@@ -47,6 +49,8 @@ pub enum Op {
     /// `fallocate`: the file covers this range afterwards, and what it held is unchanged. A range of
     /// `blocks` holds nothing yet. A driver that cannot reserve need only extend that file.
     Reserve { file: File, offset: u64, bytes: u64 },
+    /// Reserves a range inside the file, which may hold data. A driver that cannot does nothing.
+    Refill { file: File, offset: u64, bytes: u64 },
     /// Punches a hole in `blocks`, whose length stays. The range holds nothing that is needed. A
     /// driver that cannot do it says [`DiskError::NoSpace`].
     Punch { offset: u64, bytes: u64 },
@@ -72,4 +76,9 @@ pub enum DiskError {
 pub trait Disk {
     fn length(&mut self, file: File) -> Result<u64, DiskError>;
     fn run(&mut self, op: Op) -> Outcome;
+
+    /// The bytes for which the file may have no space reserved, in order, as far as that is known.
+    fn holes(&mut self, _: File) -> Vec<Range<u64>> {
+        Vec::new()
+    }
 }

@@ -23,6 +23,7 @@ pub(crate) enum Purpose {
     Journal,
     Snapshot,
     Growth,
+    Refill,
     Punch,
     Warm(Range<u32>),
     /// The read's blocks with these indexes.
@@ -103,7 +104,7 @@ impl Io {
             Op::Write { parts, .. } => {
                 self.written_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
             }
-            Op::Read { .. } | Op::Reserve { .. } | Op::Punch { .. } => {}
+            Op::Read { .. } | Op::Reserve { .. } | Op::Refill { .. } | Op::Punch { .. } => {}
         }
         let kept = match op {
             Op::Write { file: File::Blocks, .. } => Some(Kept::Write(op.clone())),

@@ -50,7 +50,7 @@ impl Disk for MemoryDisk {
                 self.range(file, offset, data.len()).copy_from_slice(&data);
             }
             Op::Reserve { file, offset, bytes } => _ = self.range(file, offset + bytes, 0),
-            Op::Sync { .. } | Op::Punch { .. } => {}
+            Op::Sync { .. } | Op::Refill { .. } | Op::Punch { .. } => {}
         }
         Ok(Bytes::new())
     }

@@ -86,7 +86,7 @@ impl Disk for MemoryDisk {
             Op::Punch { offset, bytes } => {
                 self.cover(File::Blocks, offset, usize::try_from(bytes).unwrap()).fill(0);
             }
-            Op::Sync { .. } => {}
+            Op::Sync { .. } | Op::Refill { .. } => {}
         }
         Ok(Bytes::new())
     }

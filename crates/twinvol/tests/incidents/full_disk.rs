@@ -1,7 +1,9 @@
 //! A full disk refuses writes, loses nothing, and recovers once there is room.
 
 use std::io::{Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use twinvol_rig::nbd::errno;
 use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until};
@@ -288,7 +290,47 @@ fn the_first_write_after_room_is_made_succeeds() {
     record.assert_on(&pair.a);
 }
 
-/// Copying a store, as a restore does, leaves holes where it had only reserved space.
+/// As a copy does, such as a restore, where there are zeros or space was only reserved.
+fn dig_holes(data: &Path) {
+    for file in ["blocks", "checkpoint-a", "checkpoint-b"].map(|name| data.join(name)) {
+        let copy = file.with_extension("copy");
+        tool("cp", &["--sparse=always", text(&file), text(&copy)]);
+        std::fs::rename(copy, file).unwrap();
+    }
+}
+
+fn wait_until_reserved(data: &Path) {
+    wait_until("the files have no holes", || {
+        let mut files = std::fs::read_dir(data).unwrap().map(|it| it.unwrap().metadata().unwrap());
+        files.all(|file| !file.is_file() || file.blocks() * 512 >= file.len())
+    });
+}
+
+#[test]
+fn a_store_that_was_copied_with_holes_reserves_its_space_again() {
+    wait_for_turn();
+    let disk = Mount::small(128 * MIB);
+    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..3000)));
+    pair.a.stop();
+    dig_holes(&disk.join("data"));
+    // Too little for all the holes, so the rest has to wait until there is room.
+    std::fs::write(disk.join("little"), vec![1; 1 << 20]).unwrap();
+    disk.fill();
+    std::fs::remove_file(disk.join("little")).unwrap();
+    pair.a.start();
+    disk.make_room();
+    wait_until_reserved(&disk.join("data"));
+
+    pair.b.start();
+    pair.wait_for("connected");
+    pair.b.stop();
+    disk.fill();
+    let mut record = Record::default();
+    (0..100).for_each(|_| record.write(&pair.a, 0..500));
+    record.assert_on(&pair.a);
+}
+
+/// A start would fill the holes if it could, so they are made while the node rests.
 #[test]
 fn a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins() {
     wait_for_turn();
@@ -296,8 +338,12 @@ fn a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins() {
     let pair = depot().dir(Side::A, disk.join("a")).start();
     let mut record = Record::written(&pair.a, 0..3000);
     pair.a.stop();
-    tool("fallocate", &["--dig-holes", text(&disk.join("a/data/blocks"))]);
     pair.a.start();
+    pair.wait_for("connected");
+    wait_for_rest(&pair.a);
+    assert!(pair.a.pause());
+    tool("fallocate", &["--dig-holes", text(&disk.join("a/data/blocks"))]);
+    pair.a.resume();
     pair.wait_for("connected");
 
     disk.fill();
