@@ -26,6 +26,8 @@ const RECENT_WRITES: usize = 1024;
 pub(super) enum Judgement {
     Apply,
     Ask,
+    /// Until its client is known to be there.
+    Wait,
     Refuse,
 }
 

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_rig::nbd::{Client, Error};
+use twinvol_rig::nbd::{Client, Error, Request};
 use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side};
 
 use crate::support::*;
@@ -120,6 +120,93 @@ fn writes_abandoned_in_a_pause_too_short_to_separate_do_not_land_late() {
         pair.assert_level(&stale.sent);
     }
     assert_eq!(pair.a.count("separations_total"), 0);
+}
+
+/// More than a socket takes from a client of a node that reads nothing.
+const BACKLOG: Range<u64> = 0..8192;
+/// The first are in the node's socket, and the others in the client's own kernel.
+const REWRITTEN: [u64; 5] = [0, 20, 40, 100, 200];
+
+/// Sends until nothing more is taken, and ends the connection. That end waits behind the data.
+fn die_with_a_backlog(mut client: Client, sent: &mut Record, blocks: Range<u64>) {
+    client.set_timeout(Duration::from_millis(200)).unwrap();
+    assert!(matches!(sent.send(&mut client, blocks), Err(Error::TimedOut)));
+    client.hang_up();
+}
+
+/// A client of `heir` rewrites some blocks, and then `wake` lets the dead client's node go on.
+#[track_caller]
+fn rewrite(pair: &Pair, mut heir: Client, mut sent: Record, blocks: &[u64], wake: impl FnOnce()) {
+    let mut newer = Record::default();
+    newer.send(&mut heir, blocks.iter().copied()).unwrap();
+    wake();
+    newer.receive(&mut heir, blocks.len()).unwrap();
+    heir.disconnect().unwrap();
+    for node in pair.nodes() {
+        node.wait_until("the closed connections are gone", PATIENCE, |it| it["clients"] == 0);
+    }
+    sent.add(newer);
+    pair.assert_level(&sent);
+}
+
+#[test]
+fn the_tcp_backlog_of_a_client_that_died_in_a_pause_does_not_land_late() {
+    for side in Side::BOTH {
+        for heirs in Side::BOTH {
+            let pair = depot().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+            let (victim, mut sent) = (pair.node(side), Record::default());
+            let (client, heir) = (victim.client(), pair.node(heirs).client());
+            assert!(victim.pause());
+            die_with_a_backlog(client, &mut sent, BACKLOG);
+            rewrite(&pair, heir, sent, &REWRITTEN, || victim.resume());
+        }
+    }
+}
+
+#[test]
+fn a_forwarded_write_is_not_awaited_by_a_client_that_died_behind_a_tcp_backlog() {
+    for side in Side::BOTH {
+        let pair = depot().cuttable().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+        let (victim, mut sent) = (pair.node(side), Record::default());
+        let (client, heir) = (victim.client(), pair.node(side.other()).client());
+        // Its first writes fill its quota, and wait for the link. So the rest is not read.
+        pair.link().cut();
+        die_with_a_backlog(client, &mut sent, BACKLOG);
+        rewrite(&pair, heir, sent, &[0, 500, 1030, 1100], || pair.link().heal());
+    }
+}
+
+#[test]
+fn the_tcp_backlog_of_a_client_that_died_behind_a_hung_disk_does_not_land_late() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let depot = depot().dir(Side::A, disk.join("node")).nbd_over_tcp();
+    let pair = depot.config(NEVER_GIVE_UP).start();
+    let (client, heir, mut sent) = (pair.a.client(), pair.a.client(), Record::default());
+    let hang = disk.hang();
+    die_with_a_backlog(client, &mut sent, BACKLOG);
+    rewrite(&pair, heir, sent, &[0, 1030, 1060, 1100], || drop(hang));
+}
+
+#[test]
+fn a_tcp_backlog_that_is_still_awaited_is_written_though_it_fills_the_quota() {
+    let pair = depot().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+    for victim in pair.nodes() {
+        let (mut client, mut other) = (victim.client(), victim.client());
+        let mut sent = Record::default();
+        assert!(victim.pause());
+        // It goes first, so nearly all of the backlog must wait until its client has been seen.
+        let all = Request::Trim { offset: 0, length: (BACKLOG.end * BLOCK).try_into().unwrap() };
+        other.halves().0.send(0, all).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| sent.send(&mut client, 0..3000).unwrap());
+            std::thread::sleep(Duration::from_millis(200));
+            victim.resume();
+        });
+        assert!(other.halves().1.receive().unwrap().result.is_ok());
+        sent.receive(&mut client, 3000).unwrap();
+        pair.assert_level(&sent.part(100..3000));
+    }
 }
 
 #[test]

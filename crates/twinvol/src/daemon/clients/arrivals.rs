@@ -11,9 +11,9 @@ use std::time::Duration;
 /// A socket that has not been seen empty for this long is asked how much it holds.
 const OLD: Duration = Duration::from_millis(100);
 /// This much, unread, may have closed a TCP window. More then waits in the client's own kernel.
-const WINDOW_BYTES: usize = 32 << 10;
+pub(super) const WINDOW_BYTES: usize = 32 << 10;
 /// That is at most twice Linux's largest default send buffer...
-const SEND_BUFFER_BYTES: usize = 8 << 20;
+pub(super) const SEND_BUFFER_BYTES: usize = 8 << 20;
 /// ...and it follows within this time of the window's opening.
 const FOLLOWS_WITHIN: Duration = Duration::from_millis(50);
 

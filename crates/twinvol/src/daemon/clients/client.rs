@@ -4,7 +4,7 @@
 //! or its input ends without `NBD_CMD_DISC`. libnbd sends that command, shuts down only its sending
 //! half, and waits, so such a client is served to the end. Over TCP that looks the same as a close,
 //! until a reply is refused. So there it counts as gone too, once there has been no reply to try for
-//! as long as it takes the peer to go on alone.
+//! as long as it takes the peer to go on alone. Nor is an end seen while it waits behind data: that is in `presence`.
 //!
 //! A client leaves *cleanly*, and so gives up the hold, if it sent `NBD_CMD_DISC` and all its writes
 //! were answered. QEMU and the kernel close the socket straight after that command.
@@ -20,6 +20,7 @@ use twinvol_nbd::{Command, Connection, Event, Request, TlsPolicy};
 
 use super::arrivals::Arrivals;
 use super::exports;
+use super::presence::{Input, Presence};
 use super::quota::{Load, MODEST, Quota};
 use crate::system::net::Stream;
 
@@ -27,6 +28,8 @@ use crate::system::net::Stream;
 const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
 /// A client makes progress whenever it has moved this much. A trickle does not count.
 const PROGRESS_BYTES: usize = 1 << 20;
+/// The most that is read past the quota. It leaves room there for the largest request.
+const MOST_AHEAD_BYTES: usize = 30 << 20;
 const WRITES_PER_TURN: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,6 +80,9 @@ pub(super) struct Client {
     phase: Phase,
     input: BytesMut,
     arrivals: Arrivals,
+    presence: Presence,
+    /// `input` has more than the quota allowed.
+    has_read_ahead: bool,
     /// The dates of the last read's bytes, and of the first byte of the next request.
     read_sent_after: Duration,
     request_sent_after: Duration,
@@ -122,6 +128,8 @@ impl Client {
             phase: Phase::Reading,
             input: BytesMut::new(),
             arrivals: Arrivals::new(is_tcp),
+            presence: Presence::default(),
+            has_read_ahead: false,
             read_sent_after: Duration::ZERO,
             request_sent_after: Duration::ZERO,
             input_ended: false,
@@ -141,6 +149,7 @@ impl Client {
         // The first event also reports what came before the socket was watched.
         if self.export.is_some() && !self.stream.is_readable() {
             self.arrivals.was_empty(quiet);
+            self.presence.was_empty(quiet);
         }
         self.stream.note_readiness(event);
     }
@@ -229,6 +238,7 @@ impl Client {
     }
 
     fn read(&mut self, now: Duration, scratch: &mut [u8]) -> io::Result<()> {
+        self.has_read_ahead = false;
         self.read_sent_after = self.arrivals.before_read(now, || self.stream.unread_bytes())?;
         if self.input.is_empty() && self.nbd.is_between_requests() {
             self.request_sent_after = self.read_sent_after;
@@ -254,6 +264,7 @@ impl Client {
             count => count?,
         };
         self.moved_bytes += count;
+        self.presence.has_read(count);
         Ok(count)
     }
 
@@ -284,6 +295,56 @@ impl Client {
         Ok(!self.asked_to_disconnect)
     }
 
+    /// For a client that is not known to have gone: tells the node if it may have, or no longer.
+    pub(super) fn check_presence(
+        &mut self,
+        now: Duration,
+        node: &mut Node,
+        quota: &mut Quota,
+        scratch: &mut [u8],
+    ) -> io::Result<()> {
+        if !self.is_tcp || self.export != Some(Export::Volume) || !self.is_writable {
+            return Ok(());
+        }
+        if self.phase == Phase::Closing && !self.reached_disconnect && self.is_awaited_by(node) {
+            return Err(io::Error::other("it is too late to see if it is still there"));
+        }
+        let input = match self.stream.is_readable() && !self.reached_disconnect {
+            _ if self.input_ended || self.stream.input_ends() => Input::Ended,
+            true => Input::Unread,
+            false => Input::Empty,
+        };
+        let (before, is_whole) =
+            (self.presence.last_seen(), || self.nbd.ends_between_requests(&self.input));
+        self.presence.look(now, input, || self.stream.unread_bytes(), is_whole)?;
+        let (client, last_seen) = (self.serial, self.presence.last_seen());
+        if last_seen != before {
+            node.handle(now, twinvol_mirror::Event::ClientUnseen { client, last_seen });
+        }
+        // Its writes may fill its quota, and wait for the very end that lies behind them.
+        if self.is_waiting() && self.is_awaited_by(node) {
+            while self.presence.needs_input() && self.stream.is_readable() && !self.input_ended {
+                let more = Load::bytes(scratch.len());
+                if self.input.len() > MOST_AHEAD_BYTES || !quota.could_hold(more) {
+                    return Err(io::Error::other("there is no room to see if it is still there"));
+                }
+                // These bytes keep the date of the last read, which is the earlier.
+                self.read_once(scratch)?;
+                self.has_read_ahead = true;
+                self.charge(quota);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_unseen(&self) -> bool {
+        self.presence.last_seen().is_some()
+    }
+
+    pub(super) fn is_awaited_by(&self, node: &Node) -> bool {
+        self.is_unseen() && node.waits_to_see(self.serial)
+    }
+
     /// If it may have closed without our seeing that: the last time that it was surely there, or
     /// would have been found out.
     pub(super) fn in_doubt_since(&self) -> Option<Duration> {
@@ -302,8 +363,8 @@ impl Client {
     }
 
     fn charge(&mut self, quota: &mut Quota) {
-        let last_requests = if self.input_ended { self.input.len() } else { 0 };
-        let bytes = self.reserved_bytes + last_requests + self.nbd.output().remaining();
+        let ahead = if self.input_ended || self.has_read_ahead { self.input.len() } else { 0 };
+        let bytes = self.reserved_bytes + ahead + self.nbd.output().remaining();
         quota.exchange(Load::bytes(self.charged_bytes), Load::bytes(bytes));
         self.charged_bytes = bytes;
     }
@@ -312,6 +373,7 @@ impl Client {
         self.charge(quota);
         if self.has_unsent() {
             self.last_sent = now;
+            self.presence.has_replied(now);
             if self.submitted == Load::NONE && !self.stream.is_readable() {
                 self.arrivals.all_answered();
             }
