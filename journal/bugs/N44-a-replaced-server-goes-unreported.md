@@ -24,10 +24,12 @@ It took a's stamp for an explanation if b itself had written that off. And it to
 Only what the machine itself lists as lost or given up explains that. The peer judges by the hello, whatever the state of the disks, records the loss, and meets again, so the loss is durable before the machine hears its standing.
 Only a new loss of that node's, of unknown size, stands for it.
 
+The same tester then found that one restore silenced the report of the next, if no write was mirrored between them, since the finding had the same name. That name now includes the time at which the pair was last level.
+
 ## Tests
 
 In the simulator's `losses.rs`: `a_restored_server_is_a_loss_wherever_the_first_meeting_is_cut_short`, `so_is_one_whose_disk_is_out_at_that_meeting`, `so_is_one_whose_backup_was_taken_during_a_divergence` and
-`a_small_loss_of_the_other_node_does_not_hide_that_of_a_replaced_server`. Each fails without the fix. The tester's cases, with real processes, now all report the loss on both nodes.
+`a_small_loss_of_the_other_node_does_not_hide_that_of_a_replaced_server`; for the second restore, `a_restore_that_cost_nothing_does_not_explain_the_next`. Each fails without the fix. The tester's cases, with real processes, now all report the loss on both nodes.
 
 ## Cost
 

@@ -17,9 +17,13 @@ A node was outdated only by its own memo, or as a follower. In a divergence it i
 A node applies the rule of [N44](N44-a-replaced-server-goes-unreported.md) to itself. If it has gone back, and the verdict is a divergence, it takes the peer's version into its stamp. It then serves nothing until an operator runs `resolve` or `accept`, just as if its data disk alone had been restored.
 A merge is refused whenever one side is an old disk.
 
+The finding goes into the memo at once, and the node serves nothing from then until a verdict or an `accept`. A copy that the peer has made of its replica counts as evidence too. The first form of the fix lacked both, and the same tester showed that it forgot the finding if the meeting was cut short.
+
+The independent promise check found a related fault after 4,096 generations: the sound node passed for the old one too, since the restored node could not prove that it had their common version. A node now counts as having gone back only if no forgotten generation could hide the write (`History::surely_lacked`).
+
 ## Tests
 
-`a_server_that_is_restored_into_a_divergence_serves_nothing_until_an_operator_decides` fails without the fix. The tester's two cases pass.
+`a_server_that_is_restored_into_a_divergence_serves_nothing_until_an_operator_decides` and `nor_does_it_serve_if_that_meeting_is_cut_short_or_the_peer_was_down` fail without the fix, and so does the new check of `a_backup_from_beyond_the_history_is_left_to_an_operator`. The tester's three cases pass.
 
 ## Cost
 
@@ -31,3 +35,5 @@ Five tests restore a whole machine into a divergence, and then read its volume t
 `a_backup_of_lone_writes_that_the_pair_then_lost_is_not_overwritten`, `f2`, `m2`, `a_backup_from_beyond_the_history_is_left_to_an_operator` and `an_original_disk_that_replaces_its_backup_after_more_sales_keeps_its_last_one`.
 
 `a_decision_closes_the_connections_whose_sales_it_gives_up` merged with a restored disk in two of its four cases, against promise G14. It now demands that refusal in all four, and the same closing after a plain `resolve`.
+
+In `lying_peer.rs`, the honest meeting that follows a lie may now end early, if the liar finds by it that it has gone back. The test then demands that finding, and the same verdict as before from the next meeting.

@@ -14,7 +14,7 @@ The store's note had the later number, so it won. The mend in [N5](N05-another-d
 
 ## Fix
 
-The memo lists the first and last number in each of its last 16 runs. A note with a later number wins only if it has the run of the directory's memo, up to that memo's number, or if that memo is older than all its runs.
+The memo lists the first and last number in each of its last 16 runs. A note with a later number wins only if it has the run of the directory's memo, up to that memo's number.
 Otherwise the two have parted, and nothing shows which is this node's past. The directory's memo then stands, together with the note's stamps, open losses and fences. The store's anchor in the audit log is dropped, as with a new disk.
 
 ## Tests
@@ -23,4 +23,8 @@ Otherwise the two have parted, and nothing shows which is this node's past. The 
 
 ## Cost
 
-The memo has format 3, and is up to 200 bytes longer. One of format 2 is read. A backup that is started more than 16 times elsewhere, or whose memo has format 2, is judged as it was before.
+The memo has format 3, and is up to 200 bytes longer. One of format 2 is read. A memo that is restored from over 16 starts ago, beside its node's current data disk, now counts as parted. Its old losses and fences then come back, and the node may serve nothing until it has met its peer.
+
+## Attempts that failed
+
+At first a memo that was older than all of the note's runs counted as its ancestor. The same tester showed that a backup from before the upgrade, or one that was started 17 times, then still won.

@@ -3,39 +3,39 @@
 //! and the peer's replica of it.
 //!
 //! Both nodes find it from the hellos. The meeting itself ends that evidence, so the peer makes its
-//! finding durable before it gives its standing, and the machine acts only after that.
+//! finding durable before it gives its standing, and the machine changes its stamp only
+//! after that.
 
 use super::accepting::{LossNews, WriteOff, given_up_writes};
+use super::catalogue::Listing;
 use super::losses::id_of;
 use super::memo::{LossId, NotedLoss};
 use super::settling::PeerView;
 use super::state::Versions;
-use crate::history::{Stamp, Tip};
+use crate::history::Tip;
+
+/// A machine that has been level with its peer since can go back anew, though nothing was written.
+fn name(disk_id: u64, peers_level_unix_seconds: Option<u64>) -> u64 {
+    disk_id.wrapping_add(peers_level_unix_seconds.unwrap_or(0))
+}
 
 impl Versions {
-    /// Names the machine of disk `disk_id` by each of the versions that it `had`, and does not `know` of.
+    /// Names a `machine` by each of the versions that it `had`, and does not `know` of.
     fn forgotten<'a>(
         &self,
-        disk_id: u64,
+        machine: u64,
         had: impl Iterator<Item = &'a Tip>,
         knows: &Tip,
     ) -> Vec<LossId> {
-        // What a lost write came after may have been forgotten with its disk.
-        let knows = self.history.unfolded(knows);
-        let unknown = knows.stamps().rfind(|it| self.history.get(it.generation).is_none());
-        let is_forgotten = |write: &Stamp| {
-            knows.count_of(write.generation) < write.count
-                && unknown.is_none_or(|it| it.generation.depth <= write.generation.depth)
-        };
-        let last = had.filter_map(|tip| tip.stamps().rfind(is_forgotten));
-        last.map(|it| (disk_id ^ it.generation.random, it.count)).collect()
+        let last = had.filter_map(|tip| self.history.surely_lacked(knows, tip));
+        last.map(|it| (machine ^ it.generation.random, it.count)).collect()
     }
 
     /// The same, but only what is news. A machine that `knows` all that it lacks as lost or given up
     /// has its memo. It may forget that once those writes are found, so this node remembers.
     fn newly_forgotten<'a>(
         &mut self,
-        disk_id: u64,
+        machine: u64,
         had: impl Iterator<Item = &'a Tip> + Clone,
         knows: &Tip,
         lost: &Tip,
@@ -43,8 +43,8 @@ impl Versions {
     ) -> Vec<LossId> {
         let given_up = given_up_writes(write_offs, &self.history);
         let with_losses = knows.union(lost).union(&given_up);
-        let unexplained = self.forgotten(disk_id, had.clone(), &with_losses);
-        let mut ids = self.forgotten(disk_id, had, knows);
+        let unexplained = self.forgotten(machine, had.clone(), &with_losses);
+        let mut ids = self.forgotten(machine, had, knows);
         ids.retain(|&id| !self.is_accounted_for(id));
         if unexplained.is_empty() {
             self.set_written_off(std::mem::take(&mut ids), true);
@@ -72,7 +72,8 @@ impl Versions {
         // A loss that this node has heard of is from before the two last met.
         let lost = its_news.open.iter().chain(&its_news.accepted).flat_map(|it| it.writes.stamps());
         let lost = lost.filter(|&it| !self.is_accounted_for(id_of(it))).collect();
-        self.newly_forgotten(disk_id, had.iter(), &knows, &lost, &its_news.write_offs)
+        let machine = name(disk_id, self.ledger.level_unix_seconds);
+        self.newly_forgotten(machine, had.iter(), &knows, &lost, &its_news.write_offs)
     }
 
     /// If this node `was_down`, it cannot know what went with the peer's old machine. That is a loss,
@@ -103,25 +104,47 @@ impl Versions {
         self.set_written_off(vec![(disk_id, 0)], true);
     }
 
-    /// Names this node's own machine, if the peer has just shown it to be a backup. An operator who has
-    /// accepted copied files knows that.
-    pub(crate) fn restored_here(&mut self, peer: &PeerView) -> Vec<LossId> {
-        let had = [peer.has_seen].into_iter().chain(peer.replica);
-        let knows = self.whole_versions().chain([&self.memo.stamp, self.seen_on_peer()]);
+    /// Notes whether the peer shows this node's own machine to be a backup. It then serves nothing until
+    /// a verdict, or an `accept`. An operator who has accepted copied files knows that already.
+    /// True if that is news.
+    pub(crate) fn find_if_restored<'a>(
+        &mut self,
+        peer: &PeerView<'a>,
+        its_copies: impl Iterator<Item = &'a Listing>,
+    ) -> bool {
+        // The peer may have made a copy of its replica at a meeting that was cut short.
+        let is_news = |it: &&Listing| {
+            it.node == self.ledger.identity.node
+                && self.catalogue.get(it.id).is_none()
+                && !self.released().contains(&it.id)
+        };
+        let copies = its_copies.filter(is_news).filter_map(|it| it.tip.as_ref());
+        let had = Vec::from_iter(copies.chain(peer.replica).chain([peer.has_seen]));
+        let noted = self.memo.copies.iter().flat_map(|it| &it.tip);
+        let knows =
+            self.whole_versions().chain(noted).chain([&self.memo.stamp, self.seen_on_peer()]);
         let knows = knows.fold(Tip::default(), |all, it| all.union(it));
         let LossNews { open, accepted, write_offs } = self.loss_news();
         let lost = open.iter().chain(&accepted).flat_map(|it| it.writes.stamps()).collect();
         // The peer names this machine too, for its loss.
-        let mut ids = self.newly_forgotten(!self.ledger.disk_id, had, &knows, &lost, &write_offs);
-        if self.ledger.was_restored {
-            self.set_written_off(std::mem::take(&mut ids), true);
+        let machine = name(!self.ledger.disk_id, peer.level_unix_seconds);
+        let ids = self.newly_forgotten(machine, had.into_iter(), &knows, &lost, &write_offs);
+        if ids.is_empty() || self.ledger.empty {
+            return false;
         }
-        ids
+        self.set_written_off(ids, true);
+        !self.ledger.was_restored && !std::mem::replace(&mut self.memo.added.is_restored, true)
     }
 
-    /// It is then one side of a divergence. Like an old disk, it serves nothing until an operator decides.
-    pub(crate) fn be_outdated(&mut self, machine: Vec<LossId>, peers_tip: &Tip) {
+    /// True once after that.
+    pub(crate) fn take_restored(&mut self) -> bool {
+        let was = std::mem::take(&mut self.memo.added.is_restored);
+        was.then(|| self.save_memo());
+        was
+    }
+
+    /// It is one side of a divergence. Like an old disk, it serves nothing until an operator decides.
+    pub(crate) fn be_outdated(&mut self, peers_tip: &Tip) {
         self.restamp(self.memo.stamp.union(peers_tip));
-        self.set_written_off(machine, true);
     }
 }

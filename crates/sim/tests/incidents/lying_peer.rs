@@ -171,6 +171,11 @@ impl Depot {
             assert_eq!(self.ask(seller, read.clone()), Reply::Data(vec![vec![SALE].into()]));
             self = Depot::start(self.disks, seed);
             self.meet(&mut |_, message| Some(message));
+            // A replica of what it only claimed shows the liar to have gone back, which ends a meeting.
+            if self.verdicts[seller].is_none() {
+                assert!(self.nodes[seller.peer()].status().outdated);
+                self.meet(&mut |_, message| Some(message));
+            }
             assert!(matches!(self.verdicts[seller], Some(Rule::BothWrote | Rule::OldDiskWrote)));
         }
     }
