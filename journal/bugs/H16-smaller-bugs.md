@@ -1,6 +1,6 @@
 # H16: smaller bugs
 
-Status: open
+Status: fixed
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -55,17 +55,36 @@ Each fails without its fix, though the last was not seen to. The original cases 
 Protocol 13 has a time and a flag with each limit, and one more number in a pulse. `empty` counts all that the peer holds, so an export that is running there can make it refuse until that has ended.
 A daemon has one more idle thread, which starts those of such a disk. It needs `unshare(CLONE_FILES)`, which the service allows; where a container forbids that, only a clean stop frees the files.
 
-## What is left
+A meeting after an interrupted decision takes one more round and one commit.
 
-The stories in `crates/sim/stories` that still have a `known` line. `no_story_fails_unless_it_is_listed_with_that_lesser_failure` plays each, and fails CI both if one shows anything else and if it stops failing.
-None loses a write or gives a wrong read. Four of the fifteen have gone with other fixes. No fix was tried for the eleven that are left:
+## The simulator's stories
 
-| Stories | What happens |
+No story of this list has a `known` line any more. Four went with other fixes. Four showed mistakes of the core, and failed until each was fixed:
+
+| Story | Cause | Fix |
+|---|---|---|
+| `overtaken-without-cause` | A held-up write was refused as late because of its own first try | A write that has taken effect is never late ([N23](N23-a-write-takes-effect-twice.md)) |
+| `outdated-after-promotions` | The winner of an interrupted decision promoted the loser's version and then its own, and so had seen the loser with writes that it now lacked | After a promotion, that is no sign of an old disk if the peer has them in a whole copy of its own volume |
+| `needless-copy` | At a meeting the replica became the peer's copy. The peer released that, and a crash brought the replica back | The nodes meet again, which waits for that commit |
+| `sends-too-many-blocks` | After an interrupted merge, the replica was extended during the meeting. By the hello the peer's marks proved nothing, so every block with data was listed, and after another cut was sent | The nodes meet again, and the marks hold |
+
+The others were mistakes of the simulator.
+
+| Stories | Why the core is right |
 |---|---|
-| `disk-failed-without-cause`, `no-space-without-cause` | A disk fails or fills just as the peer promotes a copy, so the peer cannot stand in, and a request gets an error |
-| `another-false-divergence`, `divergence-after-both-disks-go-back`, `divergence-after-two-decisions-and-a-restore` | Two or more restores end in a divergence that needs no operator |
-| `outdated-after-promotions` | After two promotions, a node that is merely behind passes for an old disk |
-| `needless-copy`, `sends-too-many-blocks` | An interrupted decision costs one more copy, or sends some blocks again |
-| `holds-after-it-has-left`, `damage-reported-as-a-disk-fails` | The oracle's mistakes. It looks at a node between `attach` and its next turn, and it forgets damage that an abandoned write is still reading |
+| `disk-failed-without-cause`, `no-space-without-cause` | The peer has promoted a copy, so its volume lacks writes that this node's clients were told of, and cannot stand in. That is the documented limit of a diverged node whose disk fails |
+| `another-false-divergence`, `divergence-after-both-disks-go-back`, `divergence-after-two-decisions-and-a-restore` | Each volume has an acknowledged write that the other lacks, so promise 4 forbids overwriting either. The oracle took two disks that had each been level for two that had been level together |
+| `a-restored-replica-fills-a-lost-copy`, `an-unanswered-write-comes-back-with-a-backup` | The same, but one write was never answered. A run in which its reply went out just before the power failed leaves the same bytes, and must diverge |
+| `holds-after-it-has-left` | The simulator attached a disk before the node had been told that the process had ended |
+| `damage-reported-as-a-disk-fails` | The sector was unreadable. The oracle had forgotten that, because the block was overwritten while an abandoned write was still reading it |
 
-For the README: In rare orders of faults, such as several restores, or a disk that fails during a `promote`, a request may get a needless error, or the pair a needless copy or divergence. Nothing is lost: repeat the request, or follow `status`.
+Of 9,000 neighbours of these stories, one became `an-unanswered-write-comes-back-with-a-backup`, and one shows what is left of [N54](N54-a-guests-unanswered-write.md).
+
+## Changed tests
+
+Each of these lets pass only an error, a notice or a divergence, and none a lost write or a wrong read.
+
+- A promotion leaves both nodes `on_its_own`, as a cut does, until the pair is level.
+- After a replaced disk, a piece that both disks have settled still counts as one side's news if only that side is known to have it acknowledged, or if both disks have gone back to before it was settled (`settled_twice`).
+- A report of damage is accepted for one link timeout after the block was overwritten.
+- Before `attach`, a node gets a second turn if the first has left it news.

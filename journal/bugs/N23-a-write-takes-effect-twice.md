@@ -29,6 +29,8 @@ A block counts as still holding the write's own data if it has that data's check
 ## Tests
 
 `once.rs` among the simulator's incidents. Most of its tests run whole blocks, parts of blocks and trims: after a plain reset, with a restart of the leader, with the roles changed, through a node that is behind, as a guest, and alone on the follower. The first is the original case.
+Each of those fails without the fix, and so does the random seed 44000242, now that the oracle looks for it. `a_try_that_only_the_followers_old_volume_has_does_not_count` fails if every try is kept at a meeting.
+The test of a long trim on the loser of a merge was not run on the old code. No test restores a machine with its memory in the middle of a session, since the simulator cannot.
 
 ## Changed tests
 

@@ -5,8 +5,8 @@ use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
 
 use crate::{
-    blocks_copied, copies, diverged_pair, filled_pair, is_kept, millis, only_copy, paused_resync,
-    volume,
+    blocks_copied, copies, diverged_pair, filled_pair, heals_into_divergence, is_kept, millis,
+    only_copy, paused_resync, volume,
 };
 
 /// B's disk is broken, and B has written block 1 through A. Returns that write.
@@ -148,4 +148,53 @@ fn a_connection_stays_open_when_a_hung_disk_comes_back_and_lacks_nothing() {
     pair.hang_disk(A, false);
     pair.heal_until(State::Connected);
     assert_eq!(pair.read(A, 1), read);
+}
+
+/// B's disk has failed, and its client's write goes to A, unless `fault` prevents it. B then restarts
+/// with a working disk, and sells alone.
+fn diverges_after_a_guests_unanswered_write(fault: fn(&mut Pair)) -> bool {
+    let mut pair = filled_pair(11);
+    pair.break_disk(B);
+    assert!(pair.try_read(B, Export::Volume, 0).is_ok());
+    pair.until(|world| world.state(B) == Some(State::Failed));
+    pair.run_for(millis(1500));
+    fault(&mut pair);
+    pair.cut_link();
+    pair.lose_power(B);
+    pair.hang_memo(B, false);
+    pair.fail_memo(B, false);
+    pair.fail_disk(B, None);
+    pair.start(B);
+    pair.run_for(millis(3000));
+    pair.write(B, 2);
+    heals_into_divergence(&mut pair)
+}
+
+#[test]
+fn a_write_that_fails_for_want_of_the_memo_makes_no_divergence() {
+    let faults: [fn(&mut Pair); 2] = [
+        |pair| {
+            pair.hang_memo(B, true);
+            assert_eq!(pair.try_write(B, 1), Err(RequestError::DiskFailed));
+        },
+        |pair| {
+            pair.fail_memo(B, true);
+            assert_eq!(pair.try_write(B, 1), Err(RequestError::DiskFailed));
+        },
+    ];
+    for fault in faults {
+        assert!(!diverges_after_a_guests_unanswered_write(fault), "one writer has diverged");
+    }
+}
+
+/// What is left of N54.
+#[test]
+#[should_panic = "one writer has diverged"]
+fn nor_does_a_guests_first_write_if_the_power_fails_before_its_reply() {
+    let diverges = diverges_after_a_guests_unanswered_write(|pair| {
+        pair.block_towards(B, true);
+        pair.begin_write(B, 1);
+        pair.run_for(millis(100));
+    });
+    assert!(!diverges, "one writer has diverged");
 }

@@ -187,8 +187,8 @@ fn an_interrupted_write_that_never_arrived_lands_on_the_peers_earlier_one() {
 /// leader's version of their block, without the second.
 #[test]
 fn a_try_that_only_the_followers_old_volume_has_does_not_count() {
-    for micros in (0..3000).step_by(50) {
-        let mut pair = filled_pair(9);
+    for moment in 0..30 {
+        let mut pair = Pair::level(9);
         pair.limit_resync(Some(0));
         pair.hang_disk(A, true);
         let writes = [pair.start_write(B, 3..4), pair.start_write(B, 4..5)];
@@ -198,9 +198,10 @@ fn a_try_that_only_the_followers_old_volume_has_does_not_count() {
         pair.hang_disk(A, false);
         pair.start(A);
         pair.write(A, 9);
+        pair.narrow_towards(B, millis(5));
         pair.pause(B, false);
         until_notice(&mut pair, B, |it| *it == Notice::Mirroring);
-        pair.run_for(std::time::Duration::from_micros(micros));
+        pair.run_for(millis(moment));
         pair.cut_link();
         let writes = writes.map(|write| pair.wait_for(write).unwrap()[0]);
         pair.use_client(B, 1);
