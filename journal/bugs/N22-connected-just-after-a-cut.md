@@ -22,13 +22,14 @@ No write is made alone until the lease that was granted is over. A node that sta
 Two things end the wait early: a goodbye, which a node sends whenever it drops a link, and a new meeting. A reset or a refused connection does not.
 A firewall rule or a middlebox can give either to one node while the other hears nothing, and the bytes are the same as when the peer is killed.
 
-A node grants no more once a request is within a link timeout of giving up on the peer, so the bounds of H3 stand. Once it has given up, it takes no link until the last lease is over.
+A node grants no more once a request is within a link timeout of giving up on the peer, so the bounds of H3 stand. If it gives up for the sum of its waits, it keeps the link until the last lease is over, which is up to 0.7 s more.
 The daemon gives a report only from a turn that began after it was asked for. It puts reports off for up to half a link timeout after a lease has run out, by when the link has as a rule answered or been lost.
 
 ## Tests
 
 `a_node_that_says_connected_has_every_acknowledged_write` is the original case, and now passes. The simulator's `leases.rs` has a link that is backed up, a pause, a start, a round trip longer than a lease, and the stalls.
-`a_peer_that_stops_cleanly_gives_its_lease_back` has real processes. In every schedule, the oracle now objects to a node that says `connected`, or reads as such, after its peer has acknowledged a write alone.
+`a_node_is_not_connected_once_its_peer_has_sold_alone` and `a_peer_that_stops_cleanly_gives_its_lease_back` have real processes. In every schedule, the oracle now objects to a node that says `connected`, or reads as such, after its peer has acknowledged a write alone.
+Each was seen to fail with the writer's wait, the lease's end or the goodbye taken out, but for the test of the silent cut, which only bounds the cost. No test shows the late answer of `status`, which needs a pause in the middle of a turn.
 
 ## Cost
 
@@ -41,6 +42,7 @@ The daemon gives a report only from a turn that began after it was asked for. It
 ## Attempts that failed
 
 At first a node that had given up on its peer met it again while its writes still waited for the lease, and they were held for a second limit. `a_node_goes_on_alone_beside_a_link_that_trickles` found that.
+Next it stayed without a link for that time. A peer whose disk hung then made its own write alone, and failed it. The simulator found that (43001897, and 43100867 `--swarm`), and the stories `a-hung-peer-is-left-under-its-lease` and `a-hung-follower-is-left-under-its-lease` failed with all their seeds.
 
 ## Changed tests
 

@@ -22,7 +22,7 @@ The first try after a call has the usual limit. If the peer is still slow and ca
 ## Tests
 
 The story `a-start-beside-a-resting-peer` is the original case, and now passes with all 64 seeds. `a_node_that_starts_beside_a_resting_peer_catches_up_before_it_answers` adds an empty disk, and
-`a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers` has real processes. `a_slow_peer_that_keeps_restarting_holds_up_sales_only_briefly` bounds the cost.
+`a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers` has real processes. `a_slow_peer_that_keeps_restarting_holds_up_sales_only_briefly` bounds the cost. The first two were seen to fail without the call, and the last without the shorter limit.
 
 ## Cost
 

@@ -99,6 +99,17 @@ fn a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers() {
     pair.assert_level(&record);
 }
 
+/// The restart makes one node let go of the link long before the other finds it silent.
+#[test]
+fn a_node_is_not_connected_once_its_peer_has_sold_alone() {
+    let pair = depot().cuttable().config("link_timeout = '4s'\npeer_search = '0s'").start();
+    pair.link().cut();
+    pair.a.kill();
+    pair.a.start();
+    Record::written(&pair.a, 0..1);
+    assert_eq!(pair.b.state(), "separated");
+}
+
 /// A lease lasts for a link timeout, and a write gives its peer only two sevenths of that to come back.
 #[test]
 fn a_peer_that_stops_cleanly_gives_its_lease_back() {
