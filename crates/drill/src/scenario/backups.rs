@@ -3,6 +3,10 @@
 //! The record's rules do not hold on a disk that goes back in time and then serves alone, so most
 //! clients here sell tickets beside the area instead. The rule is that every ticket can be found.
 
+use std::collections::BTreeMap;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
 use anyhow::Result;
 
 use super::link::flaps;
@@ -15,28 +19,64 @@ use crate::tickets::{Sale, Tickets};
 
 /// How long before a power loss a node may still take an acknowledged write for one in flight.
 const LAST_MOMENT: Time = 250_000;
+/// A node has the digests of at least so many of the last lone writes.
+const DIGESTS_KEPT: u64 = 4096;
 
 /// A backup from the middle of a one-sided split comes back many flaps later, with the link up. It
 /// has nothing that the peer lacks, and is never alone, so all the record's rules hold.
 pub(super) fn split_backup(stage: &Stage, cast: &Cast) -> Result<()> {
     let cast = Cast { both_write: false, flaps: cast.flaps.min(28), ..*cast };
     cast.begin(stage);
-    stage.cut();
-    stage.probe(cast.writer)?;
-    stage.linger(0..200);
-    let backup = stage.depot.disks[cast.victim].backup();
-    flaps(stage, &cast)?;
+    let (backup, lone_writes) = counting_lone_writes(stage, cast.writer, || {
+        stage.cut();
+        stage.probe(cast.writer)?;
+        stage.linger(0..200);
+        let backup = stage.depot.disks[cast.victim].backup();
+        flaps(stage, &cast).map(|()| backup)
+    })?;
     // Or the last writes would go with the disk, or be made alone by both nodes.
     stage.load.write_on(cast.writer, false);
     stage.settle_under_load(true)?;
     stage.linger(100..200);
     stage.kill(cast.victim)?;
-    // In place, the writer's machine cannot tell whether it has used its write numbers twice, and
-    // needs an operator. `rollback` plays that.
-    put_back(stage, cast.victim, backup, stage.one_in(2) || cast.victim == cast.writer)?;
+    // Without the digests, the writer cannot tell whether it has used its write numbers twice, and
+    // needs an operator.
+    if cast.victim == cast.writer && lone_writes > DIGESTS_KEPT {
+        stage.reach("backups whose digests may be gone, and that were not restored");
+    } else {
+        put_back(stage, cast.victim, backup, stage.one_in(2))?;
+    }
     cast.begin(stage);
     stage.start_and_await(cast.victim)?;
     stage.read_back(cast.victim)
+}
+
+/// `status` shows only the latest generations, so it is asked all along.
+fn counting_lone_writes<T>(
+    stage: &Stage,
+    node: Node,
+    play: impl FnOnce() -> Result<T>,
+) -> Result<(T, u64)> {
+    let lone = || {
+        let history = stage.depot.node(node).status()["history"].take();
+        let lone = history.as_array().into_iter().flatten().filter(|it| !it["node"].is_null());
+        Vec::from_iter(lone.map(|it| (it["id"].to_string(), it["writes"].as_u64().unwrap_or(0))))
+    };
+    let (before, (running, ended)) = (lone(), mpsc::channel::<()>());
+    std::thread::scope(|scope| {
+        let counter = scope.spawn(move || {
+            let mut writes = BTreeMap::new();
+            while ended.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
+                writes.extend(lone());
+            }
+            writes.extend(lone());
+            before.iter().for_each(|(id, _)| _ = writes.remove(id));
+            writes.into_values().sum()
+        });
+        let result = play();
+        drop(running);
+        Ok((result?, counter.join().expect("the node is running")))
+    })
 }
 
 fn put_back(stage: &Stage, node: Node, backup: Platter, by_copying: bool) -> Result<()> {
