@@ -19,6 +19,8 @@ A restored node was current without an acknowledged write, a copy read older dat
 - **A power loss in the first start after a restore** (`a-power-loss-in-the-first-start-of-a-snapshot`). The rule of [N33](N33-three-mistakes-of-the-oracle.md) for a snapshot's pages that were not yet durable was applied after `lose_power`, and not after `lose_power_while_starting`. It is now applied after both.
 - **A write that was given up, and then gives way** (`a-write-that-was-given-up-gives-way`). An operator gave up a failed disk, which came back with a write that passed for one in flight. That was kept in a copy on both nodes, and the operator released the copy.
   The oracle did not count a write that had been given up as being in that copy, and so missed it after the release. It now leaves such a write out only while the disk is out, as it does everywhere else. The fix of L21 has since taken that story out of this corner.
+- **The peer's disk goes during an `empty`** (`the-peers-disk-goes-during-empty`). At the answer, the oracle made the peer's disk owe what the emptied one had owed, unless that disk had been replaced. It forgot the replacement once the new disk had a link, and so asked an empty disk for every write. Both nodes reported the loss.
+  It now remembers the replacement until the answer. A peer's disk that was not replaced owes what it did.
 
 ## Tests
 
