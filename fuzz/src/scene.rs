@@ -44,6 +44,10 @@ fn write(pair: &mut Pair, on: bool, blocks: impl Iterator<Item = u8>) {
     }
 }
 
+fn wait_out_the_lease(pair: &mut Pair) {
+    (0..4).for_each(|_| pair.act(Action::Wait { milliseconds: 250 }));
+}
+
 fn expect(pair: &Pair, state: State) -> [MemoryDisk; 2] {
     assert_eq!(pair.nodes.each_ref().map(|node| node.state()), [state; 2]);
     pair.disks.clone()
@@ -57,7 +61,7 @@ fn play() -> [[MemoryDisk; 2]; 13] {
     let level = expect(&pair, State::Connected);
 
     pair.act(Action::Cut);
-    pair.act(Action::Wait { milliseconds: 250 });
+    wait_out_the_lease(&mut pair);
     write(&mut pair, false, (4..24).step_by(3));
     pair.act(Action::Zero { on: false, block: 26, length: 9000 });
     let one_wrote = expect(&pair, State::Separated);
@@ -69,7 +73,7 @@ fn play() -> [[MemoryDisk; 2]; 13] {
 
     pair.restart(0);
     pair.restart(1);
-    pair.act(Action::Wait { milliseconds: 250 });
+    wait_out_the_lease(&mut pair);
     write(&mut pair, true, (0..30).step_by(2));
     let both_wrote = expect(&pair, State::Separated);
     pair.run_briefly();
@@ -92,7 +96,7 @@ fn play() -> [[MemoryDisk; 2]; 13] {
     }
     let in_flight = expect(&pair, State::Connected);
     pair.restart(0);
-    pair.act(Action::Wait { milliseconds: 250 });
+    wait_out_the_lease(&mut pair);
     write(&mut pair, true, 8..9);
     pair.run_briefly();
     assert_eq!(pair.nodes[0].doubt_copies().len(), 1);

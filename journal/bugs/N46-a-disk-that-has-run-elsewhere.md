@@ -27,4 +27,5 @@ The memo has format 3, and is up to 200 bytes longer. One of format 2 is read. A
 
 ## Attempts that failed
 
-At first a memo that was older than all of the note's runs counted as its ancestor. The same tester showed that a backup from before the upgrade, or one that was started 17 times, then still won.
+At first a memo that was older than all of the note's runs counted as its ancestor. The same tester showed that a backup from before the upgrade, or one that was started 17 times, then still won. A second tester showed the same of any note with runs beside a memo of format 2.
+`a_note_wins_only_if_it_shows_that_it_comes_from_the_memo` has these cases.
