@@ -27,4 +27,5 @@ A copy on a disk that has no room for its holes is no better off until there is 
 
 ## Changed tests
 
-`a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins` dug its holes while the node was stopped, and the start would now fill them. It digs the same holes in the paused node, after that start. All that follows is unchanged, and it still requires the refused write.
+`a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins` and `clients_see_nothing_of_a_disk_too_full_to_record_anything_that_is_replaced` dug their holes while the node was stopped, and the start would now fill them.
+They dig the same holes in the paused node, after that start. All that follows is unchanged, and both still require the node to fail.

@@ -24,6 +24,19 @@ pub(crate) fn with_data_in(depot: Builder, side: Side, place: &Path) -> Pair {
     pair
 }
 
+/// As a copy has where there are zeros. A start would fill them if it could, so they are made after it.
+pub(crate) fn restart_with_holes(pair: &Pair, side: Side) {
+    let node = pair.node(side);
+    node.stop();
+    node.start();
+    pair.wait_for("connected");
+    wait_for_rest(node);
+    assert!(node.pause());
+    tool("fallocate", &["--dig-holes", text(&data_dir(node).join("blocks"))]);
+    node.resume();
+    pair.wait_for("connected");
+}
+
 /// Both nodes say that new writes are on one disk only, and both go on selling.
 #[track_caller]
 fn assert_served_through_peer(pair: &Pair, victim: Side, loads: &[Load; 2]) {
@@ -98,11 +111,7 @@ fn clients_see_nothing_of_a_disk_too_full_to_record_anything_that_is_replaced() 
         let disk = Mount::small(512 * MIB);
         let pair = with_data_in(depot(), victim, &disk.join("data"));
         let record = Record::written(&pair.a, 0..3000);
-        // Copying a store, as a restore does, leaves holes where it had only reserved space.
-        pair.node(victim).stop();
-        tool("fallocate", &["--dig-holes", text(&disk.join("data/blocks"))]);
-        pair.node(victim).start();
-        pair.wait_for("connected");
+        restart_with_holes(&pair, victim);
 
         let loads = sell_on_both(&pair, &record, 20_000);
         disk.fill();

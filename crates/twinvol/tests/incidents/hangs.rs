@@ -9,7 +9,7 @@ use mio::{Poll, Token, Waker};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use twinvol::disk::{DiskEngine, Files, engine};
-use twinvol_rig::{Node, PATIENCE, Pair, Process, Side, run, tied_command, wait_until};
+use twinvol_rig::{Builder, Node, PATIENCE, Pair, Process, Side, run, tied_command, wait_until};
 use twinvol_store::disk::{Disk, File, Op, OpId};
 
 use crate::failed_disk::{put_data_in, with_data_in};
@@ -171,10 +171,10 @@ impl Drop for Frozen {
     }
 }
 
-fn restart_beside_a_replaced_disk(signal: Signal) {
+fn restart_beside_a_replaced_disk(depot: Builder, signal: Signal) {
     wait_for_turn();
     let disk = Mount::small(256 * MIB);
-    let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
+    let pair = with_data_in(depot.config(IDLE), Side::A, &disk.join("data"));
     let _frozen = Frozen::new(&disk);
     let mut record = Record::written(&pair.a, 0..10);
     pair.a.wait_for("failed");
@@ -199,12 +199,19 @@ fn restart_beside_a_replaced_disk(signal: Signal) {
 
 #[test]
 fn a_node_restarts_while_the_disk_that_was_replaced_still_hangs() {
-    restart_beside_a_replaced_disk(Signal::TERM);
+    restart_beside_a_replaced_disk(depot(), Signal::TERM);
 }
 
 #[test]
 fn so_does_one_that_was_killed() {
-    restart_beside_a_replaced_disk(Signal::KILL);
+    restart_beside_a_replaced_disk(depot(), Signal::KILL);
+}
+
+/// Open bug N65: the process that cannot end keeps its port.
+#[test]
+#[should_panic = "no start: twinvol: cannot listen on"]
+fn and_one_that_serves_over_tcp() {
+    restart_beside_a_replaced_disk(depot().nbd_over_tcp(), Signal::KILL);
 }
 
 #[test]
