@@ -1,6 +1,6 @@
 # H13: Under memory pressure the mount stands still for up to 37 s
 
-Status: open
+Status: fixed
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -10,33 +10,48 @@ With the kernel's NBD client on the node's own machine and 40 MiB of memory left
 ## Cause
 
 The daemon waited for the page cache, to reclaim memory or to read its own code again, while the page cache waited for the daemon.
+`PR_SET_IO_FLUSHER` keeps the kernel's reclaim from starting I/O for the daemon, but not the daemon out of reclaim. Its stacks showed it there for new memory of its own, and for a socket's buffers.
 
 ## Fix
 
 The daemon sets `PR_SET_IO_FLUSHER`, and locks its code as it is used. The unit allows both, and forbids swapping. The daemon gives the capability up at once, since that would also override quotas.
 
+While a service has a writing client on its own machine, it also has a *lifeline* (`system/lifeline.rs`):
+
+- The allocator holds a pool that is faulted in beforehand, and gives nothing back.
+- The event loop, the disk's threads and the memo's have the lowest real-time priority. The kernel lets such threads allocate below the mark at which all others must reclaim.
+  So that it starves nobody, the loop then never spins, and sleeps for 0.5 ms after 10 ms without a sleep.
+
 ## Tests
 
 `service::the_daemon_locks_its_code_and_stays_out_of_writeback_if_it_may` fails on fd06d48. It checks the flag on every thread only where root has `CAP_SYS_RESOURCE`, which the machine that it was written on withholds.
-In a guest under systemd the flag was set on every thread, 13 MiB were locked, and the capability was given up.
+`a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_client_has_gone` and `the_threads_of_a_write_may_use_the_kernels_reserve_while_there_is_a_client_on_this_machine` fail without the lifeline.
 
-The original case is blind: its monitor stands still too, and it passed a run in which the watchdog killed the daemon. With a monitor that is locked in memory, an independent tester saw the device stand still for 48 and 16 s at 86e9e04.
-That was under software emulation, on a busy host. The watchdog fired in the one run without the fix, and in none of five with it.
+The stall itself needs the kernel's NBD client, so it was run by hand: two Debian 12 guests (Linux 6.1) under systemd and software emulation, 1.5 GiB, a data disk throttled to 3 MB/s, buffered writes, and a program that takes all but 40 MiB.
+A monitor that is locked in memory timed how long the device had requests and completed none. The throttle alone gives stalls of 3 to 7 s. The host's load was 30 to 300.
+
+| The daemon | Longest stall of each run, s | Seen in reclaim |
+|---|---|---|
+| 1a0547d | 53.1. An independent tester saw 48 and 16 at 86e9e04 | Yes |
+| A pool alone | 68.3, 20.8 | Yes, in `tcp_sendmsg` |
+| The priority alone | 6.7, 5.0, 14.9. The last came as the run ended, with the daemon waiting for events | No |
+| Both, with a pool of 96 MiB | 3.7, 5.8, 3.5, 8.8, 5.3 | No |
+| Both, as they are now | 3.4, 2.6, 3.6, 6.0, without one page fault | No |
+
+The original case cannot judge this. Its monitor is an ordinary program, which the pressure stops too, and it counts its own pause. It passed the run with 53 s, and reported up to 44 s in runs whose device never stood still for 9.
+The kernel's reserve is a share of `vm.min_free_kbytes`, so it is finite. Real hardware and newer kernels were not tried.
 
 ## Cost
 
-The service starts with `CAP_SYS_RESOURCE`, and may call `capset`. That raised its exposure in `systemd-analyze security` past the package's limit. The unit now states `PrivateMounts=yes`, which its other settings already implied, and the limit is unchanged.
-Up to 13 MiB stay in memory. A daemon that lacks the capability runs as before.
+The service starts with `CAP_SYS_RESOURCE`, may call `capset`, and may take real-time priority 1. Its exposure in `systemd-analyze security` is now 2.0, which is the package's limit.
+Up to 13 MiB of code stay in memory. With a client on its own machine a service holds about 192 MiB, even when idle, and gives none back until that client has gone.
+Its event loop then does without `busy_poll`, and loses up to 5% of a saturated core. Neither was measured.
+A daemon that systemd did not start has no lifeline, and one that is refused the priority has only the pool.
 
 ## Attempts that failed
 
-Locking all of the code at the start made an idle node too large.
+Locking all of the code at the start made an idle node too large. A pool alone only moved the wait into the sockets.
 
-## What is left
+## Changed tests
 
-The flag keeps the kernel's reclaim from starting I/O for the daemon, but not the daemon out of reclaim. Its stacks showed it there, once for new memory of its own and once for a socket's buffers.
-A pool that is faulted in and locked beforehand might cure the first, and has not been tried. `footprint::a_busy_node_asks_the_kernel_for_no_new_memory` shows that cause, and is expected to fail. The stall itself needs the kernel's NBD client.
-
-In one run such a stall seems to have passed for a hung disk, on a node that was alone by then. Since [H11](H11-a-hung-disk-never-answers.md) that gives errors, and ext4 went read-only.
-
-For the README: If the server runs out of memory while the kernel's NBD client uses the volume, the mount can stand still for tens of seconds, and may get errors. Limit the applications' memory, as with `MemoryMax=`, so that some stays free.
+`footprint::a_busy_node_asks_the_kernel_for_no_new_memory` was the expected failure. Its successor in `service.rs` makes the same two writes, and allows no fault either. It runs the daemon as systemd does, and first waits for the pool, which comes within a second of the client.

@@ -55,21 +55,3 @@ fn a_node_is_small_again_after_a_heavy_load_a_restart_and_a_resync() {
     pair.assert_level(&record);
     pair.nodes().into_iter().for_each(|node| assert_shrinks_to(node, IDLE_BYTES));
 }
-
-/// H13, which is still open. On a machine that is short of memory, each such page can wait for seconds.
-#[test]
-#[should_panic = "faulted in new pages"]
-fn a_busy_node_asks_the_kernel_for_no_new_memory() {
-    let pair = depot().start();
-    let minor_faults = || {
-        let stat =
-            std::fs::read_to_string(format!("/proc/{}/stat", pair.a.pid().unwrap())).unwrap();
-        stat.rsplit_once(") ").unwrap().1.split(' ').nth(7).unwrap().parse::<u64>().unwrap()
-    };
-    let mut client = pair.a.client();
-    client.write(0, &[1; 4096]).unwrap();
-    let before = minor_faults();
-    client.write(0, &vec![2; 32 << 20]).unwrap();
-    let faults = minor_faults() - before;
-    assert_eq!(faults, 0, "the daemon faulted in new pages");
-}

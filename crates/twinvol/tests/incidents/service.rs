@@ -184,6 +184,70 @@ fn the_daemon_locks_its_code_and_stays_out_of_writeback_if_it_may() {
     }
 }
 
+/// A field of `stat`, by its number in proc(5).
+fn stat_field(task: &Path, number: usize) -> Option<u64> {
+    let stat = fs::read_to_string(task.join("stat")).ok()?;
+    stat.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.parse().ok()
+}
+
+fn anonymous_bytes(process: &Path) -> u64 {
+    let status = fs::read_to_string(process.join("status")).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+    kib.unwrap().trim().parse::<u64>().unwrap() << 10
+}
+
+/// On a machine that is short of memory, each new page can wait for seconds.
+#[test]
+fn a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_client_has_gone() {
+    const MINOR_FAULTS: usize = 10;
+    let (pair, systemd) = (depot().init(), Systemd::new());
+    let daemon = Process::spawn(systemd.serve(&pair.a));
+    pair.b.start();
+    pair.b.wait_for("connected");
+    let process = PathBuf::from(format!("/proc/{}", daemon.id()));
+    let mut client = pair.a.client();
+    wait_until("it has its pool", || anonymous_bytes(&process) > 128 * MIB);
+    client.write(0, &[1; 4096]).unwrap();
+    let before = stat_field(&process, MINOR_FAULTS).unwrap();
+    client.write(0, &vec![2; 32 << 20]).unwrap();
+    let faults = stat_field(&process, MINOR_FAULTS).unwrap() - before;
+    assert_eq!(faults, 0, "the daemon faulted in new pages");
+
+    client.disconnect().unwrap();
+    wait_until("it is small", || anonymous_bytes(&process) < 16 * MIB);
+}
+
+#[test]
+fn the_threads_of_a_write_may_use_the_kernels_reserve_while_there_is_a_client_on_this_machine() {
+    const PRIORITY: usize = 40;
+    let unit = include_str!("../../../../packaging/twinvol@.service");
+    assert!(unit.contains("\nLimitRTPRIO=1\n") && !unit.contains("RestrictRealtime"));
+    // A container may withhold it even from root.
+    let may = twinvol_rig::run(Command::new("chrt").args(["--rr", "1", "true"])).succeeded();
+    let (pair, systemd) = (depot().init(), Systemd::new());
+    let daemon = Process::spawn(systemd.serve(&pair.a));
+    pair.b.start();
+    pair.b.wait_for("connected");
+    let real_time_threads = || {
+        let tasks = fs::read_dir(format!("/proc/{}/task", daemon.id())).unwrap().flatten();
+        let tasks = tasks.map(|task| task.path()).filter(|it| stat_field(it, PRIORITY) == Some(1));
+        String::from_iter(tasks.filter_map(|task| fs::read_to_string(task.join("comm")).ok()))
+    };
+    assert_eq!(real_time_threads(), "");
+
+    let mut client = pair.a.client();
+    wait_until("they have the priority", || {
+        client.write(0, &[1; 4096]).unwrap();
+        let names = real_time_threads();
+        let has = |name| names.contains(name);
+        !may || (["twinvol\n", "memo\n", "memo-sync\n"].into_iter().all(has)
+            && (has("iou-wrk") || has("disk")))
+    });
+    assert!(!real_time_threads().contains("control"));
+    client.disconnect().unwrap();
+    wait_until("they have given it up", || real_time_threads().is_empty());
+}
+
 /// A node in a directory that, like /var/lib/twinvol, belongs to the service's user.
 fn node_in(home: &Path, name: &str, like: &Node) -> Node {
     chown(home, Some(NOBODY), Some(NOBODY)).unwrap();

@@ -47,6 +47,10 @@ impl Supervisor {
         })
     }
 
+    pub(crate) fn is_there(&self) -> bool {
+        self.socket.is_some()
+    }
+
     /// Not ready yet: the watchdog is not running, and the unit allows any time for this.
     pub(crate) fn recovering(&self) {
         let _only_for_show = self.send("STATUS=opening the store");

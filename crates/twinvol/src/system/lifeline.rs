@@ -1,0 +1,130 @@
+//! What keeps a node going when its own machine runs out of memory.
+//!
+//! A client on this machine may be the kernel, which can free its dirty pages only through this
+//! process. If the process then has to wait for memory, neither gets on. So while there is such a client:
+//!
+//! - the allocator holds a pool that the kernel has already given it, and gives nothing back;
+//! - the threads that a write passes through have the lowest real-time priority. Sockets take kernel
+//!   memory that no pool can supply, and only such threads may use the kernel's own reserve.
+
+use std::time::{Duration, Instant};
+
+use mimalloc::sys::{mi_option_purge_delay, mi_option_remap_threshold, mi_option_t};
+use nix::libc;
+
+/// So many blocks of so many KiB. With the rest of the chunks that they lie in, that is about 192 MiB.
+/// The first is for the largest request.
+const POOL: [(usize, usize); 5] = [(1, 33 << 10), (48, 1 << 10), (64, 256), (256, 64), (4096, 4)];
+/// The map takes 12 MiB of the pool for so much data.
+const REFILL_AFTER_BYTES: u64 = 4 << 30;
+/// The allocator gives nothing back, and takes even the largest blocks from what it has.
+const OPTIONS: [(mi_option_t, libc::c_long); 2] =
+    [(mi_option_purge_delay, -1), (mi_option_remap_threshold, 0)];
+/// A real-time thread that never sleeps starves the kernel's workers on its core.
+const LONGEST_RUN: Duration = Duration::from_millis(10);
+const REST: Duration = Duration::from_micros(500);
+
+pub(crate) struct Lifeline {
+    /// What the store held when the pool was last filled.
+    filled_at_bytes: u64,
+    usual_options: [(mi_option_t, libc::c_long); 2],
+    is_real_time: bool,
+    rested: Instant,
+}
+
+impl Lifeline {
+    /// For the event loop, as are all its methods.
+    pub(crate) fn new(used_bytes: u64) -> Lifeline {
+        let usual_options = OPTIONS.map(|(option, _)| (option, mimalloc::option_get(option)));
+        OPTIONS.into_iter().for_each(|(option, value)| mimalloc::option_set(option, value));
+        let is_real_time = schedule(libc::SCHED_RR, 1);
+        fill_pool();
+        Lifeline {
+            filled_at_bytes: used_bytes,
+            usual_options,
+            is_real_time,
+            rested: Instant::now(),
+        }
+    }
+
+    pub(crate) fn is_real_time(&self) -> bool {
+        self.is_real_time
+    }
+
+    /// A new disk may have brought threads that the event loop did not start.
+    pub(crate) fn cover_new_threads(&self) {
+        schedule(libc::SCHED_RR, 1);
+    }
+
+    pub(crate) fn suit_store_of(&mut self, used_bytes: u64) {
+        if used_bytes >= self.filled_at_bytes + REFILL_AFTER_BYTES {
+            self.filled_at_bytes = used_bytes;
+            fill_pool();
+        }
+    }
+
+    /// Between two turns. `slept` is for how long the loop has just slept anyway.
+    pub(crate) fn give_way(&mut self, slept: Duration) {
+        if slept < REST && self.is_real_time {
+            if self.rested.elapsed() < LONGEST_RUN {
+                return;
+            }
+            std::thread::sleep(REST);
+        }
+        self.rested = Instant::now();
+    }
+}
+
+impl Drop for Lifeline {
+    fn drop(&mut self) {
+        if self.is_real_time {
+            schedule(libc::SCHED_OTHER, 0);
+        }
+        self.usual_options
+            .into_iter()
+            .for_each(|(option, value)| mimalloc::option_set(option, value));
+        // The allocator gives back only what is freed from now on.
+        drop(std::hint::black_box(blocks(3)));
+    }
+}
+
+fn blocks(pools: usize) -> Vec<Vec<u8>> {
+    let of_size = |(count, kib)| (0..pools * count).map(move |_| Vec::with_capacity(kib << 10));
+    POOL.into_iter().flat_map(of_size).collect()
+}
+
+/// The unit forbids swapping, so it need not be locked.
+fn fill_pool() {
+    /// The allocator takes its memory in such chunks, the lowest first, and each for one kind of size.
+    const CHUNK_BYTES: usize = 32 << 20;
+    let pool = blocks(1);
+    let ends = pool.iter().flat_map(|it| [0, it.capacity() - 1].map(|at| it.as_ptr().addr() + at));
+    for chunk in std::collections::BTreeSet::from_iter(ends.map(|end| end / CHUNK_BYTES)) {
+        let start = std::ptr::without_provenance_mut(chunk * CHUNK_BYTES);
+        #[allow(unsafe_code)]
+        // SAFETY: populating changes no memory, and fails for a range that is not mapped.
+        let _ = unsafe { libc::madvise(start, CHUNK_BYTES, libc::MADV_POPULATE_WRITE) };
+    }
+    drop(pool);
+    mimalloc::collect(true);
+}
+
+/// The event loop first, so that the threads which it starts from now on inherit it. Returns whether
+/// that was allowed.
+fn schedule(policy: libc::c_int, priority: libc::c_int) -> bool {
+    let parameters = libc::sched_param { sched_priority: priority };
+    #[allow(unsafe_code)]
+    // SAFETY: it only reads `parameters`.
+    let set = |thread| unsafe { libc::sched_setscheduler(thread, policy, &parameters) } == 0;
+    let is_allowed = set(0);
+    for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        let name = std::fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
+        let takes_writes = ["iou-wrk", "disk", "memo"].iter().any(|it| name.starts_with(it));
+        if let Ok(id) = thread.file_name().to_string_lossy().parse()
+            && (takes_writes || policy == libc::SCHED_OTHER)
+        {
+            set(id);
+        }
+    }
+    is_allowed
+}
