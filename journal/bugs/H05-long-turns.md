@@ -23,14 +23,16 @@ Each of these walked a whole map, or a whole queue, in one step.
 | `promote`, and any switch with void marks | The store keeps, for each version, the set of blocks in which it differs from the home. `MarkDifferences` joins two sets |
 
 Operations on whole sets of blocks still grow with the volume, as they do in every switch. A set has at most 128 MiB for 4 TiB.
-`MarkDifferences` also looks up each block in which both versions differ from the home. There are such blocks only while the last switch is still being folded, as in a second `promote` just after a first.
+`MarkDifferences` also looks up each block in which both versions differ from the home. There are such blocks only while the last switch is still being folded, as in a second `promote` just after a first, which took 0.44 s on a map of 512 GiB.
+So while over 65,536 blocks are unfolded, `promote` is refused and the loser of a `resolve` waits. The marks of a peer's trim were another such turn: see [N60](N60-a-peers-fstrim-stalls-a-node.md).
 
 ## Tests
 
-The simulator's `short_turns.rs` counts the lookups of each turn, with small slices. Each of its six tests was seen to fail with its fix taken out. The slicing of freed slots makes no lookups, and has no test.
-The model of the store now checks `MarkDifferences` too, through restarts. The original cases need a forged map of terabytes. They passed with the first two rows, the fourth and the fifth; they were not run again, and the third and the last row were not run at that size.
+The simulator's `short_turns.rs` counts the lookups of each turn, with small slices. Each of its tests was seen to fail with its fix taken out. The slicing of freed slots makes no lookups, and has no test.
+The model of the store now checks `MarkDifferences` too, through restarts. The wait of `resolve` has no test.
 
 ## Cost
 
+A second `promote` or `resolve` has to wait until the first is folded, which took 200 s for 512 GiB of differences.
 A long trim takes a commit for each piece, and one that fails may have been done in part. `client_writes_total` still counts it once.
 Each version beside the volume takes up to one more bit of memory for each block, a write that first differs from a copy updates that, and a start works it out. None of this was measured.

@@ -87,6 +87,21 @@ fn a_replica_is_given_up_before_a_sale_fails() {
     }
 }
 
+/// The smallest frames, which the other tests have, can make a snapshot alone outgrow its reserve.
+#[test]
+fn however_the_journal_stands_when_the_disk_fills() {
+    for seed in 1..=40 {
+        let mut setup = Setup::new(seed, Layout::dense(400));
+        setup.config.store.snapshot_frame_bytes = 4096;
+        let mut pair = Pair::level_with(setup);
+        pair.split_writing(B, &Vec::from_iter(0..100), &[100]);
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.limit_disk(A, Some(0));
+        let sales = sell_out(&mut pair, A).len();
+        assert!(sales >= 100, "{sales} sales with seed {seed}");
+    }
+}
+
 #[test]
 fn its_node_still_knows_what_is_lost_if_the_peers_disk_then_dies() {
     for side in Side::BOTH {

@@ -1,7 +1,7 @@
 //! No turn does work in proportion to the volume, a copy or a client's queue. The slices are small
 //! here, and work is counted in lookups, so a turn that walks all of one stands out on any machine.
 
-use twinvol_mirror::{CopyId, Export, Notice, State};
+use twinvol_mirror::{CopyId, Export, Notice, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -104,6 +104,36 @@ fn a_copy_that_differs_everywhere_is_promoted_without_a_walk() {
     write_all(&mut pair);
     assert_short_turns(&mut pair, |pair| _ = promote(pair, A, copy, false).unwrap());
     assert_eq!(crate::copies(&pair, A).last().unwrap().changed_blocks, u64::from(BLOCKS));
+}
+
+#[test]
+fn nor_is_there_one_for_a_second_such_copy_straight_after_it() {
+    let mut pair = large_pair(256);
+    let copies = [(); 2].map(|()| make_copy(&mut pair));
+    write_all(&mut pair);
+    pair.separate();
+    // So that the first is answered before much of it has been folded.
+    pair.set_disk_latency(A, std::time::Duration::from_micros(1));
+    assert_short_turns(&mut pair, |pair| {
+        promote(pair, A, copies[0], false).unwrap();
+        let second = promote(pair, A, copies[1], false);
+        assert_eq!(second, Err(Refusal::StillSwitching));
+        pair.run_for(millis(2000));
+        promote(pair, A, copies[1], false).unwrap();
+    });
+}
+
+#[test]
+fn the_marks_of_a_long_trim_reach_a_replica_without_a_lookup_for_each_block() {
+    let blocks = Vec::from_iter(0..4 * BLOCKS);
+    let mut pair = Pair::level_with(Setup::new(1, Layout { volume_blocks: 4 * BLOCKS, blocks }));
+    pair.split_writing(A, &[0], &[1]);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.separate();
+    let cells = pair.layout().block(2).start..pair.layout().cells();
+    let trim = pair.start_zero(B, cells);
+    pair.wait_for(trim).unwrap();
+    assert_short_turns(&mut pair, heal_until_both_versions_are_whole);
 }
 
 #[test]

@@ -115,6 +115,36 @@ fn a_snapshot_whose_sync_finds_no_room_is_not_made_again_at_once() {
     assert_eq!(refusals, 3 * (4 + 1) + 1);
 }
 
+#[test]
+fn writes_wait_for_the_snapshot_that_replaces_a_full_journal_but_not_for_long() {
+    for (frame_millis, fails) in [(0, false), (2000, true)] {
+        let Bench { mut disk, mut store, mut now } = Bench::new();
+        let (mut under_way, mut first_no, mut refused_at) = (Vec::new(), None, None);
+        for value in 1..=3000 {
+            match store.room(1) {
+                Room::Yes => store.write(FIRST, value % BLOCKS, data(value), Mark::Alone),
+                Room::Later => {}
+                Room::No => first_no = first_no.or(Some(now)),
+            }
+            now += Duration::from_millis(1);
+            for (id, op) in store.poll(now).collect::<Vec<_>>() {
+                let is_frame = matches!(op, Op::Write { file: File::CheckpointB, .. });
+                let delay = Duration::from_millis(if is_frame { frame_millis } else { 0 });
+                under_way.push((now + delay, id, op));
+            }
+            for (_, id, op) in under_way.extract_if(.., |(due, ..)| *due <= now) {
+                let is_first_journal = store.totals().snapshots == 0
+                    && matches!(op, Op::Write { file: File::CheckpointA, .. });
+                refused_at = refused_at.or(is_first_journal.then_some(now));
+                let outcome = if is_first_journal { Err(DiskError::NoSpace) } else { disk.run(op) };
+                store.complete(now, id, outcome);
+            }
+        }
+        let waited = first_no.map(|at| (at - refused_at.unwrap()).as_secs());
+        assert_eq!(waited, fails.then_some(1));
+    }
+}
+
 /// A small append may fit where a snapshot does not, and a large snapshot outlasts the journal's pause.
 #[test]
 fn a_slow_snapshot_that_finds_no_room_pauses_though_the_journal_finds_some() {

@@ -8,7 +8,7 @@ use std::path::Path;
 use twinvol_rig::nbd::errno;
 use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until};
 
-use crate::failed_disk::with_data_in;
+use crate::failed_disk::{restart_with_holes, with_data_in};
 use crate::support::*;
 
 #[test]
@@ -248,6 +248,27 @@ fn a_target_with_no_room_for_a_replica_keeps_its_volume_until_an_operator_emptie
 }
 
 #[test]
+fn a_volume_is_emptied_only_if_the_other_then_fits() {
+    wait_for_turn();
+    let disk = Mount::small(70 * MIB);
+    let pair = with_data_in(depot().cuttable(), Side::B, &disk.join("data"));
+    Record::written(&pair.a, 0..7000);
+    pair.separate();
+    let mut record = Record::written(&pair.a, 0..11_500);
+    pair.link().heal();
+    let empty = || {
+        wait_for_problem(&pair.b, "twinvol empty");
+        pair.b.wait_until("it is a guest", PATIENCE, |it| it["serving_through_peer"] == true);
+        pair.b.run("empty", &["--yes"])
+    };
+    // It takes less than is free, but not in whole steps of growth.
+    wait_until("it is refused", || empty().refused().contains("would not fit"));
+    record.trim(&pair.a, 8500..11_500);
+    wait_until("it is emptied", || empty().succeeded());
+    pair.assert_level(&record);
+}
+
+#[test]
 fn a_loser_too_full_to_take_the_winners_blocks_keeps_its_own() {
     wait_for_turn();
     let disk = Mount::small(512 * MIB);
@@ -330,21 +351,13 @@ fn a_store_that_was_copied_with_holes_reserves_its_space_again() {
     record.assert_on(&pair.a);
 }
 
-/// A start would fill the holes if it could, so they are made while the node rests.
 #[test]
 fn a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins() {
     wait_for_turn();
     let disk = Mount::small(512 * MIB);
     let pair = depot().dir(Side::A, disk.join("a")).start();
     let mut record = Record::written(&pair.a, 0..3000);
-    pair.a.stop();
-    pair.a.start();
-    pair.wait_for("connected");
-    wait_for_rest(&pair.a);
-    assert!(pair.a.pause());
-    tool("fallocate", &["--dig-holes", text(&disk.join("a/data/blocks"))]);
-    pair.a.resume();
-    pair.wait_for("connected");
+    restart_with_holes(&pair, Side::A);
 
     disk.fill();
     record.write(&pair.b, 3000..10_000);
