@@ -1,0 +1,72 @@
+//! A node that wakes from a pause looks for its peer, whatever its link was doing when that began.
+
+use twinvol_mirror::{Export, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Pair, WriteId};
+
+use crate::{filled_pair, heals_into_divergence, is_switch, millis, until_notice};
+
+/// `side` is paused, with a read of block 1 and a write in its sockets. Its peer has sold `sale` there.
+#[track_caller]
+fn wakes_to_the_newest(pair: &mut Pair, side: Side, sale: WriteId) {
+    pair.run_for(millis(2000));
+    let cells = pair.layout().block(1);
+    let (read, write) = (pair.start_read(side, Export::Volume, cells), pair.begin_write(side, 9));
+    pair.pause(side, false);
+    assert_eq!(pair.wait_for(read).unwrap()[0], sale);
+    _ = pair.wait_for(write);
+    assert!(!heals_into_divergence(pair));
+    assert_eq!(pair.read(side, 1), sale);
+}
+
+#[test]
+fn a_node_that_had_no_link_when_it_was_paused_looks_for_its_peer() {
+    for (side, restarts) in [(A, false), (A, true), (B, false), (B, true)] {
+        let mut pair = filled_pair(1);
+        pair.read(side, 1);
+        if restarts {
+            pair.kill(side.peer())
+        } else {
+            pair.cut_link()
+        }
+        pair.run_for(millis(5000));
+        pair.pause(side, true);
+        pair.heal_link();
+        pair.start(side.peer());
+        let sale = pair.write(side.peer(), 1);
+        wakes_to_the_newest(&mut pair, side, sale);
+    }
+}
+
+/// The leader still has its marks, and so looks like a node whose peer is behind it.
+#[test]
+fn so_does_a_resyncs_leader_that_has_not_heard_of_its_followers_switch() {
+    for (side, is_cut_first) in [(A, false), (A, true), (B, false), (B, true)] {
+        let mut pair = filled_pair(2);
+        pair.split_writing(side, &[1, 2, 3], &[]);
+        pair.heal_link();
+        until_notice(&mut pair, side.peer(), is_switch);
+        if is_cut_first {
+            pair.cut_link();
+            pair.run_for(millis(5000));
+        }
+        pair.pause(side, true);
+        assert!(pair.status(side).changed_blocks > 0);
+        pair.heal_link();
+        let sale = pair.write(side.peer(), 1);
+        wakes_to_the_newest(&mut pair, side, sale);
+    }
+}
+
+#[test]
+fn a_node_that_has_sold_since_the_cut_has_nothing_to_wait_for_when_it_wakes() {
+    let mut pair = filled_pair(3);
+    pair.split_writing(A, &[1], &[]);
+    pair.pause(A, true);
+    pair.run_for(millis(3000));
+    pair.pause(A, false);
+    let woke = pair.now();
+    pair.write(A, 2);
+    assert!(pair.now() < woke + millis(500));
+    pair.heal_until(State::Connected);
+}
