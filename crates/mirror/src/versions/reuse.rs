@@ -53,7 +53,7 @@ impl Unsent {
         Some(trail?.digest(self.write.count)? == self.digest?)
     }
 
-    /// A name for that write which no version has.
+    /// A name for that write which no version has, until one with that very write is numbered anew.
     fn renamed(&self) -> Stamp {
         let GenerationId { depth, random } = self.write.generation;
         let random = !random ^ u64::from(u32::from_le_bytes(self.digest.unwrap_or_default()));
@@ -185,7 +185,10 @@ impl Versions {
     pub(crate) fn leave_reused_numbers(&mut self, peer: &Evidence) -> bool {
         let has_renamed = self.check_unsent_against_peer(peer);
         if let Some(write) = self.disputed(&self.evidence(), peer) {
-            self.renumber(write, &peer.tip);
+            if self.saving.disk_is_out {
+                return self.rename_stamp(write) || has_renamed;
+            }
+            self.renumber(write, peer);
             return true;
         }
         // It is a backup, so the numbers that come next may be taken.
@@ -200,7 +203,7 @@ impl Versions {
     }
 
     /// One new write stands for the volume's writes in the generation of `disputed`, and all later ones.
-    fn renumber(&mut self, disputed: Stamp, peers_tip: &Tip) {
+    fn renumber(&mut self, disputed: Stamp, peer: &Evidence) {
         let generation = self.history.get(disputed.generation).expect("it names its author");
         let (first, is_lone) = (Stamp { count: 1, ..disputed }, generation.node.is_some());
         let has = |stamp, write| self.history.has(&Tip::from_iter([stamp]), write);
@@ -209,15 +212,18 @@ impl Versions {
         let parents: Tip = (self.tip().stamps().filter(|&it| !has(it, first)))
             .chain(generation.parents.stamps())
             .chain(self.base().stamps().filter(|_| marks_hold))
+            .chain(self.renamed_in_volume(&peer.misses))
             .collect();
         let mut stamp = match self.lacks_stamp {
-            true => self.history.lacking(self.tip(), &self.memo.stamp),
+            true => self.history.lacking(&self.tip().union(&parents), &self.memo.stamp),
             false => Tip::default(),
         };
         // It lacks what it wrote in its first life, or else is only a backup. Either way it is old.
-        if self.history.has(peers_tip, disputed) {
-            stamp = stamp.union(peers_tip);
+        if self.history.has(&peer.tip, disputed) {
+            stamp = stamp.union(&peer.tip);
         }
+        // The stamp may have those numbers again, but for the peer's writes.
+        self.memo.added.unsent.retain(|it| !self.history.has(&self.progress.tip, it.write));
 
         self.interrupt();
         let doubt = blocks_of(&std::mem::take(&mut self.progress.doubt));
@@ -237,7 +243,42 @@ impl Versions {
         self.save_progress();
     }
 
-    /// True once after that.
+    /// Nothing shows which writes a disk that is out still has, so only the stamp leaves the old numbers.
+    fn rename_stamp(&mut self, disputed: Stamp) -> bool {
+        let generation = self.history.get(disputed.generation).filter(|it| it.node.is_some());
+        let Some(mut stamp) = generation.map(|it| it.parents.clone()) else { return false };
+        let (first, mut has_renamed) = (Stamp { count: 1, ..disputed }, false);
+        for write in self.stamp().stamps() {
+            let is_reused = self.history.has(&Tip::from_iter([write]), first);
+            stamp.add(if is_reused { self.with_digest(write).renamed() } else { write });
+            has_renamed |= is_reused;
+        }
+        has_renamed.then(|| self.restamp_on_peer(stamp));
+        has_renamed
+    }
+
+    fn with_digest(&self, write: Stamp) -> Unsent {
+        Unsent {
+            write,
+            digest: self.trails.get(write.generation).and_then(|it| it.digest(write.count)),
+        }
+    }
+
+    /// The writes that either node misses under a new name, and that the volume has under their old one.
+    fn renamed_in_volume(&self, peer_misses: &Tip) -> Vec<Stamp> {
+        let missed = self.memo.stamp.union(&self.missed_writes()).union(peer_misses);
+        let is_here = |name: &Stamp| {
+            self.trails.newest_first().any(|trail| {
+                let it = self.with_digest(Stamp { generation: trail.generation, ..*name });
+                it.digest.is_some()
+                    && it.renamed() == *name
+                    && self.history.has(self.tip(), it.write)
+            })
+        };
+        missed.stamps().filter(is_here).collect()
+    }
+
+    /// True once after a renumbering.
     pub(crate) fn take_renumbered(&mut self) -> bool {
         std::mem::take(&mut self.has_renumbered)
     }
@@ -269,8 +310,7 @@ impl Versions {
             }
             let is_ours =
                 self.history.get(write.generation)?.node.as_ref()? == &self.ledger.identity.node;
-            let digest = self.trails.get(write.generation).and_then(|it| it.digest(write.count));
-            (is_ours && write.generation >= since?).then_some(Unsent { write, digest })
+            (is_ours && write.generation >= since?).then(|| self.with_digest(write))
         };
         stamp.stamps().filter_map(unsent).collect()
     }
