@@ -19,6 +19,7 @@ It is still applied again, since only that makes it count as written and brings 
 - A node that never heard back does not know the stamp. So each node keeps a *receipt* for each of its peer's unanswered writes, in the commit that holds the write, and sends them in its hello (`versions/receipts.rs`).
 - A receipt names the write by a random number. A machine that is restored with its memory uses its tokens and stamps again, and a new write must never pass for one that has been applied. For the same reason a stamp that the peer has without a receipt does not count.
 - At each meeting, only the tries in the serving volume are kept. A follower's old volume can lose a try's data to a write through the peer, and keep its stamp.
+  The first version also did that at a meeting in which no volume serves, and so forgot a try on a disk that was out. The simulator found it (the story `a-write-outlasts-a-meeting-with-a-failed-leader`).
 - A follower that is behind puts the newer data into its replica only. Its volume takes its own client's data, so that it is never a mix.
 - A write that has taken effect cannot land late, so it is not refused as `Overtaken`. That also ends the story `overtaken-without-cause` of H16.
 - An interrupted write keeps its place while it waits for a read.
@@ -36,6 +37,9 @@ The test of a long trim on the loser of a merge was not run on the old code. No 
 
 - The oracle let a write that was still open cover any other. Now one that a node has shown stays under every write that begins there later (`Write::under`), unless a disk or a volume was replaced in between. That is stricter.
 - The oracle let a write fail for damage to its edges. It now lets an interrupted write fail for damage to any of its blocks, on the same terms (`Write::may_keep`). That is the cost below, and allows only an error.
+- The oracle demanded that a write acknowledged alone outlasts the earlier writes of a peer that stands still. That held only because the second try overwrote whatever had landed on the first, which is this bug.
+  If both writes were awaited on one link, and the peer had a turn on it after the later one began, the leader may have ordered them either way before the cut, and they overlap in time. The earlier may then be on top, but only until a read shows the later (`Write::may_be_overtaken_by`).
+  A write whose client had gone, or whose node already stood still, is held to the old rule. The stories `two-interrupted-writes-keep-their-order` and `...-in-a-pause` show the case.
 - `s10_ten_thousand_flaps_with_one_writer_stay_automatic_and_bounded` compared the follower's shown history at the end with that at flap 1,000. That number swings between 26 and 32 with the moment of the last switch, and `status` never shows more than 32, so the check could fail only by chance. It now demands that each node *remembers* at most the configured 32.
 
 ## Cost

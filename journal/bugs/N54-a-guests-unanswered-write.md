@@ -16,9 +16,13 @@ A leader counts a guest's write as its own lone write at once. A guest whose mem
 
 A guest that could still serve alone forwards no write until a save of its memo, begun after that write arrived, has succeeded (`Node::is_probing_memo`). If the memo is out, the write fails as before, and the peer never sees it.
 
+The first version of that let a write which a hung memo had held up land on the peer's newer one, as `writes_that_wait_behind_a_hung_disk_do_not_land_late` showed.
+A wait of more than half the link timeout now makes those writes late, as a stall of the data disk does, and the nodes meet again so that the leader knows.
+
 ## Tests
 
 `a_write_that_fails_for_want_of_the_memo_makes_no_divergence`, with a memo that hangs and one that fails. It fails without the fix.
+`a_first_write_that_waits_for_the_memo_does_not_land_on_the_peers_newer_one` holds the second part. It was not run on the first version.
 
 ## Cost
 

@@ -57,6 +57,10 @@ impl Tries {
     /// A session begins. Only the tries count that are in the volume which serves from now on. Another
     /// volume's may give way to that one's blocks, and yet stay in its history.
     pub(super) fn settle(&mut self, versions: &Versions, met: &Met) {
+        // No volume serves both nodes, and the one that has a try may yet come back.
+        if let Verdict::Apart(_) | Verdict::Refuse(_) = met.verdict {
+            return;
+        }
         let has = |tip, stamp| versions.history().has(tip, stamp);
         let receipt = self.id.take().and_then(|id| met.receipts.get(&id).copied());
         // If the peer has the stamp and no receipt, one machine was restored together with its memory,

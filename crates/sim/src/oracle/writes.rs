@@ -1,5 +1,6 @@
 //! The clients' writes, and which of them may have been made on top of which.
 
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut, Range};
 
 use twinvol_mirror::LinkId;
@@ -95,6 +96,10 @@ pub(super) struct Write {
     pub(super) beneath: Pieces,
     /// The peer's writes that it must not replace, since it would be landing late.
     pub(super) overtaken_by: Vec<WriteId>,
+    /// The same, unless its first try has landed on theirs before a cut. A read that shows one rules that out.
+    pub(super) may_be_overtaken_by: Vec<WriteId>,
+    /// Each link that its node has held while it was open, with that node's last turn on it.
+    pub(super) turns: BTreeMap<LinkId, Tick>,
     /// The cells in which a read has shown it, each with that read's node and beginning.
     pub(super) seen: Vec<(usize, Side, Tick)>,
     /// Pieces of writes that began on top of it after that. It takes effect once, so it never covers them.
@@ -166,6 +171,8 @@ impl Writes {
             was_in_pieces: false,
             beneath: Pieces::default(),
             overtaken_by: Vec::new(),
+            may_be_overtaken_by: Vec::new(),
+            turns: BTreeMap::new(),
             seen: Vec::new(),
             under: Pieces::default(),
         });

@@ -198,3 +198,23 @@ fn nor_does_a_guests_first_write_if_the_power_fails_before_its_reply() {
     });
     assert!(!diverges, "one writer has diverged");
 }
+
+#[test]
+fn a_first_write_that_waits_for_the_memo_does_not_land_on_the_peers_newer_one() {
+    for disk_comes_back in [false, true] {
+        let mut pair = filled_pair(12);
+        pair.hang_disk(B, true);
+        pair.write(A, 0);
+        pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
+        pair.run_for(millis(1500));
+        pair.hang_memo(B, true);
+        let held = [pair.begin_write(B, 1), pair.begin_write(B, 2)];
+        pair.run_for(millis(1000));
+        let newer = pair.write(A, 1);
+        pair.hang_memo(B, false);
+        pair.hang_disk(B, !disk_comes_back);
+        let [overtaken, other] = held.map(|write| pair.wait_for(write));
+        assert_eq!((overtaken, pair.read(A, 1)), (Err(RequestError::Overtaken), newer));
+        assert_eq!(other, Ok(vec![pair.read(A, 2)]));
+    }
+}
