@@ -90,7 +90,7 @@ impl World {
             match denial {
                 Denial::Held { .. } => RequestError::Held,
                 Denial::Fenced => RequestError::Fenced,
-                Denial::Behind { .. } | Denial::NoData | Denial::Undecided => {
+                Denial::Behind { .. } | Denial::NoData | Denial::Undecided | Denial::Crowded => {
                     RequestError::Unavailable
                 }
             },

@@ -65,6 +65,29 @@ fn a_fence_that_is_made_while_the_disk_is_out_outlasts_the_daemon() {
     a_fence_outlasts(|pair| pair.fail_disk(A), restart_with_a_new_disk);
 }
 
+#[test]
+fn a_fence_outlasts_any_number_of_other_clients() {
+    let pair = depot().config("access = 'exclusive'\nhold_grace = '1h'").start();
+    let _evicted = pair.a.client();
+    pair.b.run("hold", &["--take", "--yes"]).ok();
+    wait_for_holders(&pair.a, &[]);
+
+    let mut crowd = Vec::new();
+    let refusal =
+        (0..400).find_map(|_| LocalProcess::try_open(&pair.a).map(|it| crowd.push(it)).err());
+    assert_mentions(&try_open(&pair.a).err().expect("it is still fenced"), "has lost the hold");
+    assert_mentions(&refusal.expect("the memo has a size").to_string(), "any more clients");
+    assert!(crowd.len() > 100, "only {} had room", crowd.len());
+
+    pair.a.kill();
+    pair.a.start();
+    pair.wait_for("connected");
+    assert_mentions(&try_open(&pair.a).err().expect("it is still fenced"), "has lost the hold");
+    drop(crowd);
+    wait_for_holders(&pair.a, &[]);
+    LocalProcess::open(&pair.a).1.write(100 * BLOCK, &[9; 4096]).unwrap();
+}
+
 /// With `persist` in `/etc/nbdtab`, its command line shows nothing of that. It forks once it has
 /// connected, and the child opens the volume again whenever it is told to, and says how that went.
 const PERSISTENT_NBD_CLIENT: &str = r#"

@@ -28,6 +28,13 @@ pub(crate) struct LocalProcess {
 impl LocalProcess {
     #[track_caller]
     pub(crate) fn open(node: &Node) -> (LocalProcess, Client) {
+        match LocalProcess::try_open(node) {
+            Ok(opened) => opened,
+            Err(error) => panic!("opening the volume on {}: {error}", node.settings.name),
+        }
+    }
+
+    pub(crate) fn try_open(node: &Node) -> nbd::Result<(LocalProcess, Client)> {
         let Address::Unix(path) = &node.settings.nbd else { panic!("it needs a Unix socket") };
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None).unwrap();
         let script = "import signal, socket, sys\n\
@@ -42,9 +49,6 @@ impl LocalProcess {
 
         let stream = Stream::Unix(socket.into());
         stream.set_timeout(PATIENCE).unwrap();
-        match Client::over(stream, "") {
-            Ok(client) => (process, client),
-            Err(error) => panic!("opening the volume on {}: {error}", node.settings.name),
-        }
+        Ok((process, Client::over(stream, "")?))
     }
 }
