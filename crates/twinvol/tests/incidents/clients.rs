@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use twinvol_rig::Pair;
+use twinvol_rig::nbd::{Error, Request};
 
 use crate::support::*;
 
@@ -141,4 +142,23 @@ fn prometheus_and_a_browser_see_the_state() {
     assert_mentions(&get("/metrics"), "twinvol_changed_bytes{");
     assert_mentions(&get("/metrics"), "# eof");
     assert_mentions(&get("/"), "<title>depot: connected");
+}
+
+/// QEMU sends again what is unanswered when its connection closes. An error goes to its guest.
+#[test]
+fn a_clean_stop_leaves_the_requests_that_wait_unanswered() {
+    let pair = depot().config("peer_search = '1h'").start();
+    pair.nodes().iter().for_each(|node| node.stop());
+    pair.a.start();
+    let mut client = pair.a.client();
+    let (sender, receiver) = client.halves();
+    sender.send(1, Request::Write { offset: 0, data: &[7; 4096], fua: false }).unwrap();
+    sender.send(2, Request::Read { offset: BLOCK, length: 4096 }).unwrap();
+    // This needs no peer, and its reply shows that the others have been read.
+    sender.send(3, Request::Flush).unwrap();
+    assert_eq!(receiver.receive().unwrap().cookie, 3);
+
+    pair.a.stop();
+    let next = receiver.receive();
+    assert!(matches!(next, Err(Error::Connection(_))), "{next:?}");
 }
