@@ -29,3 +29,8 @@ The memo has format 3, and is up to 200 bytes longer. One of format 2 is read. A
 
 At first a memo that was older than all of the note's runs counted as its ancestor. The same tester showed that a backup from before the upgrade, or one that was started 17 times, then still won. A second tester showed the same of any note with runs beside a memo of format 2.
 `a_note_wins_only_if_it_shows_that_it_comes_from_the_memo` has these cases.
+
+That tester also tried a snapshot from the last second before a crash. It has the memo's last note, but not the replies after it. So the writes that the memo names now count whenever the note is of a later run, unless they are in a copy or given up.
+`a_note_of_a_later_run_does_not_drop_the_sales_that_only_the_memo_names` shows that.
+
+A node's own disk that has been started on a bench, without its memo and its log, still raises `MEMO_LOST` and `AUDIT_LOG_BROKEN` when it is back. That is right: if both files were taken away for one start, and were then put back, every disk has the same bytes, and entries are missing.

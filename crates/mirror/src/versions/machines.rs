@@ -126,6 +126,8 @@ impl Versions {
         let knows = knows.fold(Tip::default(), |all, it| all.union(it));
         let LossNews { open, accepted, write_offs } = self.loss_news();
         let lost = open.iter().chain(&accepted).flat_map(|it| it.writes.stamps()).collect();
+        let is_accepted = self.ledger.was_restored
+            && !had.iter().any(|it| self.has_sales_since_accept(it, &knows));
         // The peer names this machine too, for its loss.
         let machine = name(!self.ledger.disk_id, peer.level_unix_seconds);
         let ids = self.newly_forgotten(machine, had.into_iter(), &knows, &lost, &write_offs);
@@ -133,7 +135,15 @@ impl Versions {
             return false;
         }
         self.set_written_off(ids, true);
-        !self.ledger.was_restored && !std::mem::replace(&mut self.memo.added.is_restored, true)
+        !is_accepted && !std::mem::replace(&mut self.memo.added.is_restored, true)
+    }
+
+    /// Beyond those that it `knows`. The machine has then gone back once more, to just after that `accept`.
+    fn has_sales_since_accept(&self, tip: &Tip, knows: &Tip) -> bool {
+        self.history.beyond(tip, knows).filter_map(|(id, _)| self.history.get(id)).any(|it| {
+            it.writer.as_ref() == Some(&self.ledger.identity.node)
+                && it.began_unix_seconds > self.memo.added.accepted_unix_seconds
+        })
     }
 
     /// True once after that.

@@ -88,6 +88,7 @@ fn f2_the_original_disk_that_is_put_back_after_a_restore_keeps_its_later_sale() 
         }
         pair.heal_and_settle();
         assert!(is_kept(&mut pair, B, 2, second));
+        assert_eq!((pair.read(A, 1), pair.read(A, 3)), (first, third));
     }
 }
 
