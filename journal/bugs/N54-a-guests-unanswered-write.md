@@ -23,6 +23,7 @@ A wait of more than half the link timeout now makes those writes late, as a stal
 
 `a_write_that_fails_for_want_of_the_memo_makes_no_divergence`, with a memo that hangs and one that fails. It fails without the fix.
 `a_first_write_that_waits_for_the_memo_does_not_land_on_the_peers_newer_one` holds the second part. It was not run on the first version.
+The second version met again even when the disk was back, and then wrote alone; `nor_is_it_made_alone_when_the_disk_and_the_memo_come_back_one_after_the_other` fails on it.
 
 ## Cost
 

@@ -218,3 +218,21 @@ fn a_first_write_that_waits_for_the_memo_does_not_land_on_the_peers_newer_one() 
         assert_eq!(other, Ok(vec![pair.read(A, 2)]));
     }
 }
+
+#[test]
+fn nor_is_it_made_alone_when_the_disk_and_the_memo_come_back_one_after_the_other() {
+    for moment in 0..40 {
+        let mut pair = filled_pair(13);
+        pair.hang_disk(B, true);
+        pair.write(A, 0);
+        pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
+        pair.hang_memo(B, true);
+        let held = pair.begin_write(B, 1);
+        pair.run_for(millis(3000));
+        pair.hang_disk(B, false);
+        pair.run_for(millis(moment) / 4);
+        pair.hang_memo(B, false);
+        pair.wait_for(held).unwrap();
+        assert!(!heals_into_divergence(&mut pair));
+    }
+}
