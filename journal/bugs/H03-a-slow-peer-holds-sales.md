@@ -29,7 +29,7 @@ The simulator's `patience.rs` has a link that trickles, a narrow one, a peer tha
 The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s the longest wait is now 3.6 s, and 3,700 of 5,000 writes a second are made.
 
 `a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link` failed without the probes, as it was expected to. `so_does_either_node_with_slower_disks_or_two_writes_or_small_ones` varies it and fails without them too,
-and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_link` has what must not split. The drill's `trickle` passed all of its first 4 runs.
+and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_link` has what must not split. The drill's `trickle` then passed 12 runs of 12, in 20 to 28 of its 60 s.
 
 ## Cost
 

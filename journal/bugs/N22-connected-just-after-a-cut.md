@@ -44,6 +44,9 @@ Each was seen to fail with the writer's wait, the lease's end or the goodbye tak
 At first a node that had given up on its peer met it again while its writes still waited for the lease, and they were held for a second limit. `a_node_goes_on_alone_beside_a_link_that_trickles` found that.
 Next it stayed without a link for that time. A peer whose disk hung then made its own write alone, and failed it. The simulator found that (43001897, and 43100867 `--swarm`), and the stories `a-hung-peer-is-left-under-its-lease` and `a-hung-follower-is-left-under-its-lease` failed with all their seeds.
 
+An independent tester then stopped the granter for 0.3 s between taking its turn's time and reading the link. It counted the lease from that time, and wrote alone too soon. The daemon now tells the node by when it had read the link (`Event::LinkRead`).
+`a_lease_that_is_granted_in_a_turn_that_stood_still_is_waited_out` fails without that. The tester's script, which had shown it within 33 trials, then found nothing in 218.
+
 ## Changed tests
 
 The oracle follows `Node::state_on_link`, which is what `state` was before, and holds a node that lacks only a lease to all that it demands of a current one. So it demands what it did, and the two new things above.

@@ -48,7 +48,9 @@ pub(super) struct Grant {
 
 struct Ask {
     at_micros: u64,
+    /// No earlier than the ask was sent, once it `is_dated`. Until then it is only the turn's time.
     heard: Duration,
+    is_dated: bool,
     is_urgent: bool,
 }
 
@@ -75,6 +77,15 @@ impl Lease {
     }
 }
 
+impl Grant {
+    /// See [`Event::LinkRead`](crate::Event::LinkRead).
+    pub(super) fn date_ask(&mut self, read_by: Duration) {
+        if let Some(ask) = self.asked.as_mut().filter(|it| !it.is_dated) {
+            (ask.heard, ask.is_dated) = (ask.heard.max(read_by), true);
+        }
+    }
+}
+
 impl Node {
     pub(super) fn lease_length(&self) -> Duration {
         self.parts.versions.config().link_timeout.min(LONGEST)
@@ -84,7 +95,7 @@ impl Node {
         let now = self.parts.out.now;
         match message {
             LeaseMessage::Ask { at_micros, is_urgent } => {
-                self.grant.asked = Some(Ask { at_micros, heard: now, is_urgent })
+                self.grant.asked = Some(Ask { at_micros, heard: now, is_dated: false, is_urgent })
             }
             LeaseMessage::Grant { asked_at_micros, length_micros } => {
                 let [asked_at, length] =

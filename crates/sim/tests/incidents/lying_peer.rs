@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use twinvol_mirror::{
     Access, Client, Config, Effect, Event, Export, Identity, LinkLoss, Node, Notice, Reply,
-    Request, Rule,
+    Request, Rule, State,
 };
 use twinvol_sim::Side::{self, A, B};
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
@@ -108,35 +108,38 @@ impl Depot {
     fn run(&mut self, link: Link) {
         for side in Side::BOTH.into_iter().cycle().take(600) {
             self.now += millis(5);
-            let mut effects = Vec::new();
-            self.nodes[side].poll(self.now, &mut effects);
-            for effect in effects {
-                let (to, event) = match effect {
-                    Effect::Disk { id, op } => {
-                        (side, Event::Disk { id, outcome: self.disks[side].run(op) })
-                    }
-                    Effect::Send { link: id, parts, .. } => match link(side, parts.concat().into())
-                    {
-                        Some(bytes) => (side.peer(), Event::Message { link: id, bytes }),
-                        None => continue,
-                    },
-                    Effect::SaveMemo { number, .. } => (side, Event::MemoSaved(number)),
-                    Effect::Reply { result, .. } => {
-                        self.reply = Some(result.unwrap());
-                        continue;
-                    }
-                    Effect::Notice(Notice::Judged { rule }) => {
-                        self.verdicts[side] = Some(rule);
-                        continue;
-                    }
-                    Effect::Notice(Notice::LinkLost { cause: LinkLoss::BadMessage, .. }) => {
-                        self.has_objected[side] = true;
-                        continue;
-                    }
-                    _ => continue,
-                };
-                self.nodes[to].handle(self.now, event);
-            }
+            self.turn(side, self.now, link);
+        }
+    }
+
+    fn turn(&mut self, side: Side, now: Duration, link: Link) {
+        let mut effects = Vec::new();
+        self.nodes[side].poll(now, &mut effects);
+        for effect in effects {
+            let (to, event) = match effect {
+                Effect::Disk { id, op } => {
+                    (side, Event::Disk { id, outcome: self.disks[side].run(op) })
+                }
+                Effect::Send { link: id, parts, .. } => match link(side, parts.concat().into()) {
+                    Some(bytes) => (side.peer(), Event::Message { link: id, bytes }),
+                    None => continue,
+                },
+                Effect::SaveMemo { number, .. } => (side, Event::MemoSaved(number)),
+                Effect::Reply { result, .. } => {
+                    self.reply = Some(result.unwrap());
+                    continue;
+                }
+                Effect::Notice(Notice::Judged { rule }) => {
+                    self.verdicts[side] = Some(rule);
+                    continue;
+                }
+                Effect::Notice(Notice::LinkLost { cause: LinkLoss::BadMessage, .. }) => {
+                    self.has_objected[side] = true;
+                    continue;
+                }
+                _ => continue,
+            };
+            self.nodes[to].handle(if to == side { now } else { self.now }, event);
         }
     }
 
@@ -300,4 +303,40 @@ fn a_false_claim_or_confirmation_takes_nothing_from_a_holder() {
     assert!(!objects_to(A, A, &[CLAIM]));
     assert!(!objects_to(B, B, &[GRANTED]));
     Side::BOTH.into_iter().for_each(|side| assert!(!objects_to(side, side, &[EVICTED])));
+}
+
+/// Nobody lies here. But a world's turns take no time, and this one of A's takes 0.3 s.
+#[test]
+fn a_lease_that_is_granted_in_a_turn_that_stood_still_is_waited_out() {
+    let mut depot = Depot::start(Depot::after_a_sale(A), 2);
+    depot.link += 1;
+    let link = depot.link;
+    depot.nodes.iter_mut().for_each(|node| node.handle(depot.now, Event::LinkUp(link)));
+    depot.run(&mut |_, message| Some(message));
+    assert_eq!(depot.nodes[B].state(), State::Connected);
+
+    let (began, mut unread) = (depot.now, Vec::new());
+    while depot.now < began + millis(340) {
+        depot.now += millis(5);
+        depot.turn(B, depot.now, &mut |_, message| {
+            unread.push(message);
+            None
+        });
+    }
+    for bytes in unread {
+        depot.nodes[A].handle(began, Event::Message { link, bytes });
+    }
+    depot.nodes[A].handle(began, Event::LinkRead { by: depot.now });
+    depot.turn(A, began, &mut |_, message| Some(message));
+    depot.turn(A, depot.now, &mut |_, message| Some(message));
+
+    let request = Request::Write { offset: 0, data: vec![SALE; BLOCK_BYTES].into() };
+    let sale = Event::Request { id: 1, client: 1, sent_after: depot.now, request };
+    depot.nodes[A].handle(depot.now, sale);
+    for side in Side::BOTH.into_iter().cycle().take(600) {
+        depot.now += millis(5);
+        depot.turn(side, depot.now, &mut |_, _| None);
+        assert!(depot.reply.is_none() || depot.nodes[B].state() != State::Connected);
+    }
+    assert!(depot.reply.is_some());
 }

@@ -109,6 +109,30 @@ fn a_slow_peer_that_keeps_restarting_holds_up_sales_only_briefly() {
     assert!(sales[2..].iter().all(|&it| it > 400), "{sales:?}");
 }
 
+/// It stands still for just under the link timeout, or just over it, again and again.
+#[test]
+fn nor_does_a_peer_that_limps_call_a_resting_node_back_each_time() {
+    for stalls in [[450, 450], [450, 800]] {
+        let mut pair = resting_pair(5);
+        let (mut sale, mut sales, end) = (pair.begin_write(A, 0), 0, pair.now() + millis(40_000));
+        for stall in stalls.into_iter().cycle() {
+            pair.pause(B, true);
+            for _ in 0..stall / 10 {
+                pair.run_for(millis(10));
+                if pair.take_outcome(sale).is_some() {
+                    (sale, sales) = (pair.begin_write(A, 0), sales + 1);
+                }
+            }
+            pair.pause(B, false);
+            pair.run_for(millis(60));
+            if pair.now() >= end {
+                break;
+            }
+        }
+        assert!(sales > 2200, "{sales} sales with stalls of {stalls:?} ms");
+    }
+}
+
 #[test]
 fn one_long_write_over_a_link_that_trickles_is_answered_in_time() {
     for side in Side::BOTH {
