@@ -7,6 +7,8 @@
 //! - the threads that a write passes through have the lowest real-time priority. Sockets take kernel
 //!   memory that no pool can supply, and only such threads may use the kernel's own reserve.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use mimalloc::sys::{mi_option_purge_delay, mi_option_remap_threshold, mi_option_t};
@@ -97,25 +99,42 @@ fn blocks(pools: usize) -> Vec<Vec<u8>> {
 fn fill_pool() {
     /// The allocator takes its memory in such chunks, the lowest first, and each for one kind of size.
     const CHUNK_BYTES: usize = 32 << 20;
-    let pool = blocks(1);
-    let ends = pool.iter().flat_map(|it| [0, it.capacity() - 1].map(|at| it.as_ptr().addr() + at));
-    for chunk in std::collections::BTreeSet::from_iter(ends.map(|end| end / CHUNK_BYTES)) {
-        let start = std::ptr::without_provenance_mut(chunk * CHUNK_BYTES);
-        #[allow(unsafe_code)]
-        // SAFETY: populating changes no memory, and fails for a range that is not mapped.
-        let _ = unsafe { libc::madvise(start, CHUNK_BYTES, libc::MADV_POPULATE_WRITE) };
+    /// Beside a large map, the small blocks fill gaps in hundreds.
+    const MAX_CHUNKS: usize = 7;
+    let mut shares = BTreeMap::<usize, usize>::new();
+    for block in blocks(1) {
+        for end in [0, block.capacity() - 1].map(|at| block.as_ptr().addr() + at) {
+            *shares.entry(end / CHUNK_BYTES).or_default() += block.capacity();
+        }
     }
-    drop(pool);
     mimalloc::collect(true);
+    let mut chunks = Vec::from_iter(shares);
+    chunks.sort_by_key(|&(_, bytes)| Reverse(bytes));
+    // It can take half a second, which is too long for a turn.
+    let _goes_without_if_refused =
+        std::thread::Builder::new().name("pool".into()).spawn(move || {
+            set_policy(0, libc::SCHED_OTHER, 0);
+            for (chunk, _) in chunks.into_iter().take(MAX_CHUNKS) {
+                let start = std::ptr::without_provenance_mut(chunk * CHUNK_BYTES);
+                #[allow(unsafe_code)]
+                // SAFETY: populating changes no memory, and fails for a range that is not mapped.
+                let _ = unsafe { libc::madvise(start, CHUNK_BYTES, libc::MADV_POPULATE_WRITE) };
+            }
+        });
+}
+
+/// Thread 0 is the caller's.
+#[allow(unsafe_code)]
+fn set_policy(thread: libc::pid_t, policy: libc::c_int, priority: libc::c_int) -> bool {
+    let parameters = libc::sched_param { sched_priority: priority };
+    // SAFETY: it only reads `parameters`.
+    unsafe { libc::sched_setscheduler(thread, policy, &parameters) == 0 }
 }
 
 /// The event loop first, so that the threads which it starts from now on inherit it. Returns whether
 /// that was allowed.
 fn schedule(policy: libc::c_int, priority: libc::c_int) -> bool {
-    let parameters = libc::sched_param { sched_priority: priority };
-    #[allow(unsafe_code)]
-    // SAFETY: it only reads `parameters`.
-    let set = |thread| unsafe { libc::sched_setscheduler(thread, policy, &parameters) } == 0;
+    let set = |thread| set_policy(thread, policy, priority);
     let is_allowed = set(0);
     for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
         let name = std::fs::read_to_string(thread.path().join("comm")).unwrap_or_default();

@@ -206,7 +206,13 @@ fn a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_cli
     pair.b.wait_for("connected");
     let process = PathBuf::from(format!("/proc/{}", daemon.id()));
     let mut client = pair.a.client();
-    wait_until("it has its pool", || anonymous_bytes(&process) > 128 * MIB);
+    wait_until("it has its pool", || {
+        let is_filling = |task: fs::DirEntry| {
+            fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it == "pool\n")
+        };
+        anonymous_bytes(&process) > 128 * MIB
+            && !fs::read_dir(process.join("task")).unwrap().flatten().any(is_filling)
+    });
     client.write(0, &[1; 4096]).unwrap();
     let before = stat_field(&process, MINOR_FAULTS).unwrap();
     client.write(0, &vec![2; 32 << 20]).unwrap();
