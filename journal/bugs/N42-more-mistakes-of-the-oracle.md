@@ -21,6 +21,9 @@ A restored node was current without an acknowledged write, a copy read older dat
   The oracle did not count a write that had been given up as being in that copy, and so missed it after the release. It now leaves such a write out only while the disk is out, as it does everywhere else. The fix of L21 has since taken that story out of this corner.
 - **The peer's disk goes during an `empty`** (`the-peers-disk-goes-during-empty`). At the answer, the oracle made the peer's disk owe what the emptied one had owed, unless that disk had been replaced. It forgot the replacement once the new disk had a link, and so asked an empty disk for every write. Both nodes reported the loss.
   It now remembers the replacement until the answer. A peer's disk that was not replaced owes what it did.
+- **A client that the memo never knew as a holder** (`a-format-in-flight-at-a-power-loss`). A client was connected from before the peer's last write, and sent the write that made the volume exclusive. Its node lost power before the memo had that, and fenced it at the next meeting.
+  The memo is then that of a run in which this client had gone before the peer's write, and another sent the format. There it must be fenced. The oracle already forgot such a client's cache at a stop, and now also forgets what it had surely seen. That allows only a fence.
+  One of 2,000 neighbours still shows a needless fence, and has not been traced.
 
 ## Tests
 

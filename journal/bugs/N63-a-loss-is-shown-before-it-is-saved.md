@@ -18,7 +18,9 @@ If the memo's disk hangs, the loss is shown after half a second, by which time t
 
 ## Tests
 
-`losses::a_loss_that_has_been_shown_outlasts_a_power_loss`, in the simulator, fails without the fix. The original script was not run again.
+`losses::a_loss_that_has_been_shown_outlasts_a_power_loss`, in the simulator, fails without the fix. The original script then held in 3 of 3 runs, where it had failed in 4 of 6.
+
+The first form of the fix let a node say `connected` while a loss was still hidden, which the simulator found (42400835 `--swarm`). It now says `resyncing` for that moment. The story `connected-before-a-loss-is-shown` fails with 35 of its 64 seeds without that.
 
 ## Cost
 

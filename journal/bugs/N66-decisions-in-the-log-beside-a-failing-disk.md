@@ -21,7 +21,9 @@ A loser tells only of a switch that is durable. The memo knows the last decision
 
 ## Tests
 
-The three tests in the simulator's `audit_log.rs` each fail without the fix. The original scripts, with real processes, were not run again.
+The three tests in the simulator's `audit_log.rs` each fail without the fix. The original script for the first case, with real processes, now holds. The tester's matrix of 144 cases was not run again.
+
+That tester also saw a loss reported after a merge whose loser's disk hung, answered and was replaced, with every sale in the volume or a copy. That was reproduced in the simulator, and is left as it is: the merged volume had been served and is gone, so the loser's sales have left the volume without an operator's order.
 
 ## Cost
 

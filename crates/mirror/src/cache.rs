@@ -32,6 +32,14 @@ pub(crate) struct Served {
 }
 
 impl Cache {
+    /// Of a client that is about to open the volume.
+    pub(crate) fn new(versions: &Versions, served: &Served) -> Cache {
+        let line = versions.history().line(&served.tip).take(EARLIER_STAMPS);
+        let earlier = line.map(|(it, count)| Stamp { generation: it.id, count });
+        let version = earlier.chain(served.tip.stamps()).collect();
+        Cache { version, has_written: false, was_linked: served.is_linked }
+    }
+
     /// As it does in nearly every turn, which spares those a walk through the history.
     fn names(&self, tip: &Tip) -> bool {
         tip.stamps().all(|it| self.version.count_of(it.generation) >= it.count)
