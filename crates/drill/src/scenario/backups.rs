@@ -27,28 +27,52 @@ const DIGESTS_KEPT: u64 = 4096;
 pub(super) fn split_backup(stage: &Stage, cast: &Cast) -> Result<()> {
     let cast = Cast { both_write: false, flaps: cast.flaps.min(28), ..*cast };
     cast.begin(stage);
-    let (backup, lone_writes) = counting_lone_writes(stage, cast.writer, || {
+    let ((backup, has_doubt), lone_writes) = counting_lone_writes(stage, cast.writer, || {
         stage.cut();
         stage.probe(cast.writer)?;
         stage.linger(0..200);
         let backup = stage.depot.disks[cast.victim].backup();
-        flaps(stage, &cast).map(|()| backup)
+        // Only then does it count the writes that the cut caught.
+        let what = format!("node {} to notice the cut", cast.victim);
+        let status = stage.insist(Promise::StaysWritable, &what, || {
+            stage.sample(cast.victim).filter(|it| !it.linked)?;
+            Some(stage.depot.node(cast.victim).status())
+        })?;
+        flaps(stage, &cast)
+            .map(|()| (backup, status["doubt_blocks"].as_u64().expect("a count") > 0))
     })?;
     // Or the last writes would go with the disk, or be made alone by both nodes.
     stage.load.write_on(cast.writer, false);
     stage.settle_under_load(true)?;
     stage.linger(100..200);
     stage.kill(cast.victim)?;
-    // Without the digests, the writer cannot tell whether it has used its write numbers twice, and
-    // needs an operator.
-    if cast.victim == cast.writer && lone_writes > DIGESTS_KEPT {
-        stage.reach("backups whose digests may be gone, and that were not restored");
+    // Without the digests, the writer cannot tell whether it has used its write numbers twice. The other
+    // node's writes in flight never reached the writer, and in a backup they count as written.
+    let may_diverge =
+        if cast.victim == cast.writer { lone_writes > DIGESTS_KEPT } else { has_doubt };
+    if may_diverge {
+        return_with_an_operator(stage, cast.victim, backup)?;
+        cast.begin(stage);
     } else {
         put_back(stage, cast.victim, backup, stage.one_in(2))?;
+        cast.begin(stage);
+        stage.start_and_await(cast.victim)?;
     }
-    cast.begin(stage);
-    stage.start_and_await(cast.victim)?;
     stage.read_back(cast.victim)
+}
+
+/// The pair may diverge. The old disk must then answer nothing, until it has lost the `resolve`.
+fn return_with_an_operator(stage: &Stage, node: Node, backup: Platter) -> Result<()> {
+    stage.reach("backups that may need an operator");
+    stage.load.read_on(node, false);
+    stage.recorder.event(What::SetBack(node), || put_back(stage, node, backup, stage.one_in(2)))?;
+    stage.start_and_await(node)?;
+    if stage.settle()?[0].state == State::Diverged {
+        stage.reach("backups that needed an operator");
+        check_answers_nothing(stage, node, "a backup that has diverged");
+        stage.choose(peer(node))?;
+    }
+    Ok(())
 }
 
 /// `status` shows only the latest generations, so it is asked all along.
