@@ -15,9 +15,11 @@ The time was when a surviving volume had last been level. But a pair can be leve
 
 The time travels with the memo that names the writes. The memo keeps when the last volume that had its stamp was level, and the same for the writes that it watches. The hello carries the earlier of the two, for whatever the volume lacks, and no loss is given a later time (`missed_since`).
 
+A loss could also grow under its name. It is named by its last writes, and while both nodes were outdated, their disks could go further back with no new report. Each meeting now gives such a loss the earlier time, takes away a size that no longer holds, and logs it again (`widen_losses`).
+
 ## Tests
 
-Without the fix, the stories `a-loss-that-is-found-again-keeps-its-time`, `a-loss-is-older-than-the-last-level-pair` and `writes-that-are-lost-twice-keep-their-time` fail with 32, 24 and 25 of their 64 seeds. With it they pass.
+Without the fix, the stories `a-loss-that-is-found-again-keeps-its-time`, `a-loss-is-older-than-the-last-level-pair` and `writes-that-are-lost-twice-keep-their-time` fail with 32, 24 and 25 of their 64 seeds. With it they pass. `a-loss-grows-under-its-name` (42503375 `--swarm`) fails with 6 without the last part. No test has a size that is taken away.
 
 ## Cost
 
