@@ -28,7 +28,7 @@ With real processes: `the_tcp_backlog_of_a_client_that_died_in_a_pause_does_not_
 `a_forwarded_write_is_not_awaited_by_a_client_that_died_behind_a_tcp_backlog`. Both were seen to fail without the fix.
 `the_tcp_backlog_of_a_client_that_died_behind_a_hung_disk_does_not_land_late` passes without it too: there the quota is freed only by replies, and on loopback their reset comes at once.
 `a_tcp_backlog_that_is_still_awaited_is_written_though_it_fills_the_quota` holds the other side, and `presence.rs` has unit tests.
-The original case now loses 0 of 6 in each of its rows. The simulator has no TCP, and does not make clients unseen.
+The original case now loses 0 of 6 in each of its rows, and so it does over TLS, where 1a0547d loses 5. A network with delay or loss was not tried. The simulator has no TCP, and does not make clients unseen.
 
 ## Cost
 
