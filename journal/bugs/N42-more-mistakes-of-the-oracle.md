@@ -24,6 +24,7 @@ A restored node was current without an acknowledged write, a copy read older dat
 - **A client that the memo never knew as a holder** (`a-format-in-flight-at-a-power-loss`). A client was connected from before the peer's last write, and sent the write that made the volume exclusive. Its node lost power before the memo had that, and fenced it at the next meeting.
   The memo is then that of a run in which this client had gone before the peer's write, and another sent the format. There it must be fenced. The oracle already forgot such a client's cache at a stop, and now also forgets what it had surely seen. That allows only a fence.
   One of 2,000 neighbours still shows a needless fence, and has not been traced.
+- **A node that wakes after meeting a stranger** (`a-lone-writer-wakes-beside-a-stranger`). A node that has written alone need not look for its peer when it wakes, since no meeting can bring it anything newer. The oracle ended that at every meeting, also at one with a misnamed node, which takes none of those writes. It now ends it only at a meeting with the peer.
 
 ## Tests
 
