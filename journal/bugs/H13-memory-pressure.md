@@ -21,11 +21,15 @@ While a service has a writing client on its own machine, it also has a *lifeline
 - The allocator holds a pool that is faulted in beforehand, and gives nothing back.
 - The event loop, the disk's threads and the memo's have the lowest real-time priority. The kernel lets such threads allocate below the mark at which all others must reclaim.
   So that it starves nobody, the loop then never spins, and sleeps for 0.5 ms after 10 ms without a sleep.
+  And `sched_yield` is replaced by a short sleep meanwhile, since channels and the allocator wait for other threads by yielding.
 
 ## Tests
 
 `service::the_daemon_locks_its_code_and_stays_out_of_writeback_if_it_may` fails on fd06d48. It checks the flag on every thread only where root has `CAP_SYS_RESOURCE`, which the machine that it was written on withholds.
 `a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_client_has_gone` and `the_threads_of_a_write_may_use_the_kernels_reserve_while_there_is_a_client_on_this_machine` fail without the lifeline.
+
+At first the loop could spin for a second on an ordinary thread that it had preempted in a channel, so that on one or two cores `status` separated a busy pair. An independent tester found that.
+`a_real_time_thread_that_yields_lets_an_ordinary_one_on_its_core_run` fails without the replaced `sched_yield`, and the tester's case passes with it.
 
 The stall itself needs the kernel's NBD client, so it was run by hand: two Debian 12 guests (Linux 6.1) under systemd and software emulation, 1.5 GiB, a data disk throttled to 3 MB/s, buffered writes, and a program that takes all but 40 MiB.
 A monitor that is locked in memory timed how long the device had requests and completed none. The throttle alone gives stalls of 3 to 7 s. The host's load was 30 to 300.
@@ -50,7 +54,7 @@ A daemon that systemd did not start has no lifeline, and one that is refused the
 
 ## Attempts that failed
 
-Filling the pool on the event loop made a turn of 0.5 s, so a thread does it; the guests were not run again after that change. Locking all of the code at the start made an idle node too large. A pool alone only moved the wait into the sockets.
+Filling the pool on the event loop made a turn of 0.5 s, so a thread does it; the guests were not run again after that change, or that of `sched_yield`. Locking all of the code at the start made an idle node too large. A pool alone only moved the wait into the sockets.
 
 ## Changed tests
 

@@ -9,6 +9,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use mimalloc::sys::{mi_option_purge_delay, mi_option_remap_threshold, mi_option_t};
@@ -25,6 +26,23 @@ const OPTIONS: [(mi_option_t, libc::c_long); 2] =
 /// A real-time thread that never sleeps starves the kernel's workers on its core.
 const LONGEST_RUN: Duration = Duration::from_millis(10);
 const REST: Duration = Duration::from_micros(500);
+
+static HAS_REAL_TIME_THREADS: AtomicBool = AtomicBool::new(false);
+
+/// This takes the place of the C library's. Channels and the allocator wait for another thread by
+/// yielding in a loop, but a real-time thread never yields to an ordinary one. So it sleeps instead.
+#[allow(unsafe_code)]
+// SAFETY: it has that function's signature and meaning, and takes no lock and no memory.
+#[unsafe(no_mangle)]
+extern "C" fn sched_yield() -> libc::c_int {
+    if HAS_REAL_TIME_THREADS.load(Ordering::Relaxed) {
+        std::thread::sleep(Duration::from_micros(50));
+    } else {
+        // SAFETY: it has no arguments.
+        unsafe { libc::syscall(libc::SYS_sched_yield) };
+    }
+    0
+}
 
 pub(crate) struct Lifeline {
     /// What the store held when the pool was last filled.
@@ -136,6 +154,7 @@ fn set_policy(thread: libc::pid_t, policy: libc::c_int, priority: libc::c_int) -
 fn schedule(policy: libc::c_int, priority: libc::c_int) -> bool {
     let set = |thread| set_policy(thread, policy, priority);
     let is_allowed = set(0);
+    HAS_REAL_TIME_THREADS.fetch_or(is_allowed, Ordering::Relaxed);
     for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
         let name = std::fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
         let takes_writes = ["iou-wrk", "disk", "memo"].iter().any(|it| name.starts_with(it));
@@ -145,5 +164,41 @@ fn schedule(policy: libc::c_int, priority: libc::c_int) -> bool {
             set(id);
         }
     }
+    HAS_REAL_TIME_THREADS.store(is_allowed && policy != libc::SCHED_OTHER, Ordering::Relaxed);
     is_allowed
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+    use super::*;
+
+    /// Where the priority is withheld, this shows nothing.
+    #[test]
+    fn a_real_time_thread_that_yields_lets_an_ordinary_one_on_its_core_run() {
+        let mut core = CpuSet::new();
+        core.set(sched_getcpu());
+        sched_setaffinity(None, &core).unwrap();
+        let [is_asked, has_run] = [(); 2].map(|()| AtomicBool::new(false));
+        let (yields, waited) = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_asked.load(Ordering::Relaxed) {
+                    std::hint::spin_loop();
+                }
+                has_run.store(true, Ordering::Relaxed);
+            });
+            schedule(libc::SCHED_RR, 1);
+            let (mut yields, began) = (0, Instant::now());
+            is_asked.store(true, Ordering::Relaxed);
+            while !has_run.load(Ordering::Relaxed) && began.elapsed().as_secs() < 2 {
+                std::thread::yield_now();
+                yields += 1;
+            }
+            schedule(libc::SCHED_OTHER, 0);
+            (yields, began.elapsed())
+        });
+        // Two seconds have room for only 40,000 sleeps.
+        assert!(yields < 50_000, "it yielded {yields} times in {waited:?}");
+    }
 }

@@ -352,6 +352,24 @@ fn a_store_that_was_copied_with_holes_reserves_its_space_again() {
     record.assert_on(&pair.a);
 }
 
+/// Open bug N70: a write to an extent that the backup shares needs new space.
+#[test]
+#[should_panic = "Failed(28)"]
+fn a_store_that_was_backed_up_on_its_own_xfs_takes_overwrites_on_a_full_disk() {
+    wait_for_turn();
+    let disk = Mount::small_xfs(320 * MIB);
+    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
+    pair.a.stop();
+    tool("cp", &["-a", "--reflink=always", text(&disk.join("data")), text(&disk.join("backup"))]);
+    pair.a.start();
+    // Written, since a full XFS reserves nothing of what it is asked for.
+    let ballast = format!("of={}", text(&disk.join("ballast")));
+    let dd = ["if=/dev/zero", &ballast, "bs=64k", "oflag=direct"];
+    twinvol_rig::run(twinvol_rig::tied_command("dd").args(dd)).refused();
+    let mut client = pair.a.client();
+    (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
+}
+
 #[test]
 fn a_node_whose_files_have_holes_holds_up_nobody_on_a_full_disk_and_rejoins() {
     wait_for_turn();
