@@ -90,7 +90,7 @@ pub(super) struct Write {
     pub(super) acknowledged_at: u64,
     /// It was open when its node lost a link.
     pub(super) interrupted: bool,
-    /// It is a trim that was open on a guest, so its first pieces may be made again.
+    /// It is a trim that is long enough to be split, and was open on a guest, so its first pieces may be made again.
     pub(super) was_in_pieces: bool,
     /// What its volume may have held when it was applied.
     pub(super) beneath: Pieces,
