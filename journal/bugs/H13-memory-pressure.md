@@ -54,7 +54,7 @@ A daemon that systemd did not start has no lifeline, and one that is refused the
 
 ## Attempts that failed
 
-Filling the pool on the event loop made a turn of 0.5 s, so a thread does it; the guests were not run again after that change, or that of `sched_yield`. Locking all of the code at the start made an idle node too large. A pool alone only moved the wait into the sockets.
+Giving the pool back on the event loop made a turn of 0.5 s, so a thread now does that, and fills it too; the guests were not run again after that change, or that of `sched_yield`. Locking all of the code at the start made an idle node too large. A pool alone only moved the wait into the sockets.
 
 ## Changed tests
 

@@ -103,8 +103,8 @@ impl Drop for Lifeline {
         self.usual_options
             .into_iter()
             .for_each(|(option, value)| mimalloc::option_set(option, value));
-        // The allocator gives back only what is freed from now on.
-        drop(std::hint::black_box(blocks(3)));
+        // The allocator gives back only what is freed from now on. With huge pages this takes half a second.
+        on_own_thread(|| drop(std::hint::black_box(blocks(3))));
     }
 }
 
@@ -128,17 +128,22 @@ fn fill_pool() {
     mimalloc::collect(true);
     let mut chunks = Vec::from_iter(shares);
     chunks.sort_by_key(|&(_, bytes)| Reverse(bytes));
-    // It can take half a second, which is too long for a turn.
-    let _goes_without_if_refused =
-        std::thread::Builder::new().name("pool".into()).spawn(move || {
-            set_policy(0, libc::SCHED_OTHER, 0);
-            for (chunk, _) in chunks.into_iter().take(MAX_CHUNKS) {
-                let start = std::ptr::without_provenance_mut(chunk * CHUNK_BYTES);
-                #[allow(unsafe_code)]
-                // SAFETY: populating changes no memory, and fails for a range that is not mapped.
-                let _ = unsafe { libc::madvise(start, CHUNK_BYTES, libc::MADV_POPULATE_WRITE) };
-            }
-        });
+    on_own_thread(move || {
+        for (chunk, _) in chunks.into_iter().take(MAX_CHUNKS) {
+            let start = std::ptr::without_provenance_mut(chunk * CHUNK_BYTES);
+            #[allow(unsafe_code)]
+            // SAFETY: populating changes no memory, and fails for a range that is not mapped.
+            let _ = unsafe { libc::madvise(start, CHUNK_BYTES, libc::MADV_POPULATE_WRITE) };
+        }
+    });
+}
+
+/// For what would make a long turn. If there is no thread to be had, it is not done.
+fn on_own_thread(work: impl FnOnce() + Send + 'static) {
+    let _ = std::thread::Builder::new().name("pool".into()).spawn(|| {
+        set_policy(0, libc::SCHED_OTHER, 0);
+        work();
+    });
 }
 
 /// Thread 0 is the caller's.
