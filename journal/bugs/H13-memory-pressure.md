@@ -21,7 +21,8 @@ While a service has a writing client on its own machine, it also has a *lifeline
 - The allocator holds a pool that is faulted in beforehand, and gives nothing back.
 - The event loop, the disk's threads and the memo's have the lowest real-time priority. The kernel lets such threads allocate below the mark at which all others must reclaim.
   So that it starves nobody, the loop then never spins, and sleeps for 0.5 ms after 10 ms without a sleep.
-  And `sched_yield` is replaced by a short sleep meanwhile, since channels and the allocator wait for other threads by yielding.
+  Nor may it spin on an ordinary thread. The standard library's locks and `Once` sleep on a futex. Its unbounded channels yield, so `sched_yield` is replaced by a short sleep meanwhile; the allocator's waits all call `sleep(0)`, which is replaced too.
+  Bounded channels can spin without yielding, so the daemon uses `system/queue.rs` instead. The allocator's source was read for this; the standard library's was not at hand, and is described from memory.
 
 ## Tests
 

@@ -20,8 +20,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct GiveBack {
     /// What the checkpoint files together were just refused.
     pub(super) lacking_bytes: u64,
-    /// Since the checkpoints last got what they asked for.
-    pub(super) given_bytes: u64,
+    /// What they need in all for the copies, or lack if that is more.
+    pub(super) needed_bytes: u64,
     /// The runs that have yet to be punched, and the commit that records them.
     runs: VecDeque<Range<u32>>,
     pub(crate) commit: Ticket,
@@ -36,24 +36,24 @@ impl GiveBack {
 
     /// Chooses some slots, if any are called for. The caller logs the record, and sets `commit`.
     ///
-    /// Another program may be taking whatever comes free, and must not get all the slots that sales
-    /// could use. So this soon gives up, unless writes are `failing` for lack of a checkpoint anyway.
+    /// A hole may make no room: another program takes it, or the file system keeps it. So all that has
+    /// ever been `given` is bounded by what is needed, more loosely if writes are `failing` anyway.
     pub(crate) fn begin(
         &mut self,
         slots: &mut Slots,
+        given: u64,
         failing: bool,
         tuning: &Tuning,
     ) -> Option<Record> {
         let lacking = std::mem::take(&mut self.lacking_bytes);
-        let is_in_vain = self.given_bytes >= 2 * lacking + offset_of(tuning.growth_blocks);
-        if lacking == 0 || self.is_under_way() || (is_in_vain && !failing) {
+        let most = if failing { 8 } else { 2 } * self.needed_bytes / BLOCK_BYTES as u64;
+        if lacking == 0 || self.is_under_way() || given >= most + u64::from(tuning.growth_blocks) {
             return None;
         }
         let wanted = u32::try_from(lacking.div_ceil(BLOCK_BYTES as u64)).unwrap_or(u32::MAX);
         // Overwrites need some.
         let spare = slots.available().saturating_sub(tuning.growth_blocks);
         let blocks = slots.give_up(wanted.min(spare).min(tuning.growth_blocks));
-        self.given_bytes += blocks.len() * BLOCK_BYTES as u64;
         self.runs = blocks.ranges().collect();
         let record = Record::Edit { set: Set::GivenBack, op: SetOp::Union, blocks };
         self.is_under_way().then_some(record)

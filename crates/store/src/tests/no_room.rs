@@ -329,3 +329,15 @@ fn slots_are_not_given_back_for_ever_if_that_makes_no_room() {
         assert!((1..=most).contains(&given), "{given} slots");
     }
 }
+
+#[test]
+fn nor_again_after_each_start() {
+    let ((mut disk, mut store), mut now) = (Brimful::with_store(), Duration::from_secs(60));
+    disk.is_robbed = true;
+    for _ in 0..5 {
+        (0..1000).for_each(|_| disk.pass(&mut store, &mut now, 100));
+        store = Brimful::start(&mut disk.disk);
+    }
+    let given = store.contents().set(Set::GivenBack).len();
+    assert!((1..=800).contains(&given), "{given} slots");
+}

@@ -1,7 +1,7 @@
 //! Measures the free space for the store, on a thread of its own, since a file system may hang.
 
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -12,6 +12,7 @@ use twinvol_store::disk::File;
 
 use crate::directory::Space;
 use crate::directory::settings::Reserve;
+use crate::system::queue::{self, Producer};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A file system that takes longer to answer may be hung.
@@ -27,7 +28,7 @@ pub(super) struct Gauge {
 /// How other threads ask the gauge.
 #[derive(Clone)]
 pub(super) struct Meter {
-    requests: SyncSender<Option<Sender<Space>>>,
+    requests: Producer<Option<Sender<Space>>>,
     /// When the reading that is under way began.
     busy_since: Arc<Mutex<Option<Instant>>>,
 }
@@ -36,7 +37,7 @@ impl Gauge {
     /// It takes the first reading itself, so it is not for the event loop.
     pub(super) fn start(data: PathBuf, reserve: Reserve, waker: Arc<Waker>) -> io::Result<Gauge> {
         let (sender, readings) = mpsc::channel();
-        let (requests, requested) = mpsc::sync_channel(MAX_REQUESTS);
+        let (requests, requested) = queue::bounded(MAX_REQUESTS);
         let meter = Meter { requests, busy_since: Arc::default() };
         let busy_since = meter.busy_since.clone();
         let set_busy = move |since| *busy_since.lock().expect("nothing panics with it") = since;

@@ -29,18 +29,31 @@ const REST: Duration = Duration::from_micros(500);
 
 static HAS_REAL_TIME_THREADS: AtomicBool = AtomicBool::new(false);
 
-/// This takes the place of the C library's. Channels and the allocator wait for another thread by
-/// yielding in a loop, but a real-time thread never yields to an ordinary one. So it sleeps instead.
+/// Long enough that the thread really leaves its core.
+const NAP: Duration = Duration::from_micros(50);
+
+/// This takes the place of the C library's. Channels wait for another thread by yielding in a loop,
+/// but a real-time thread never yields to an ordinary one. So it sleeps instead. Locks sleep anyway,
+/// and [`queue`](super::queue) stands in for the one kind of channel that does neither.
 #[allow(unsafe_code)]
 // SAFETY: it has that function's signature and meaning, and takes no lock and no memory.
 #[unsafe(no_mangle)]
 extern "C" fn sched_yield() -> libc::c_int {
     if HAS_REAL_TIME_THREADS.load(Ordering::Relaxed) {
-        std::thread::sleep(Duration::from_micros(50));
+        std::thread::sleep(NAP);
     } else {
         // SAFETY: it has no arguments.
         unsafe { libc::syscall(libc::SYS_sched_yield) };
     }
+    0
+}
+
+/// So does this, since the allocator yields with `sleep(0)`, from which a real-time thread returns at once.
+#[allow(unsafe_code)]
+// SAFETY: as above.
+#[unsafe(no_mangle)]
+extern "C" fn sleep(seconds: libc::c_uint) -> libc::c_uint {
+    std::thread::sleep(Duration::from_secs(seconds.into()).max(NAP));
     0
 }
 
@@ -182,6 +195,13 @@ mod tests {
     /// Where the priority is withheld, this shows nothing.
     #[test]
     fn a_real_time_thread_that_yields_lets_an_ordinary_one_on_its_core_run() {
+        wait_by(std::thread::yield_now);
+        #[allow(unsafe_code)]
+        // SAFETY: it only waits.
+        wait_by(|| _ = unsafe { libc::sleep(0) });
+    }
+
+    fn wait_by(give_way: fn()) {
         let mut core = CpuSet::new();
         core.set(sched_getcpu());
         sched_setaffinity(None, &core).unwrap();
@@ -197,7 +217,7 @@ mod tests {
             let (mut yields, began) = (0, Instant::now());
             is_asked.store(true, Ordering::Relaxed);
             while !has_run.load(Ordering::Relaxed) && began.elapsed().as_secs() < 2 {
-                std::thread::yield_now();
+                give_way();
                 yields += 1;
             }
             schedule(libc::SCHED_OTHER, 0);

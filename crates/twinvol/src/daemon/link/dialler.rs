@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use mio::Waker;
@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 
 use crate::directory::settings::HostPort;
+use crate::system::queue::{self, Producer};
 
 /// Random, so that pairs which were cut together do not all come back in the same instant.
 const INTERVAL_MS: Range<u64> = 100..250;
@@ -32,7 +33,7 @@ pub(super) struct Dialler {
 
 /// Looks the peer's name up on a thread, since that can take many seconds.
 struct Resolver {
-    ask: SyncSender<()>,
+    ask: Producer<()>,
     answers: Receiver<Vec<SocketAddr>>,
 }
 
@@ -107,7 +108,7 @@ fn connect(address: SocketAddr) -> io::Result<Socket> {
 
 impl Resolver {
     fn start(peer: HostPort, waker: Arc<Waker>) -> io::Result<Resolver> {
-        let (ask, asked) = mpsc::sync_channel(1);
+        let (ask, asked) = queue::bounded(1);
         let (answer, answers) = mpsc::channel();
         std::thread::Builder::new().name("resolver".into()).spawn(move || {
             let mut failing = false;
