@@ -30,7 +30,7 @@ While a service has a writing client on its own machine, it also has a *lifeline
 `a_busy_node_asks_the_kernel_for_no_new_memory_and_is_small_again_once_its_client_has_gone` and `the_threads_of_a_write_may_use_the_kernels_reserve_while_there_is_a_client_on_this_machine` fail without the lifeline.
 
 At first the loop could spin for a second on an ordinary thread that it had preempted in a channel, so that on one or two cores `status` separated a busy pair. An independent tester found that.
-`a_real_time_thread_that_yields_lets_an_ordinary_one_on_its_core_run` fails without the replaced `sched_yield`, and the tester's case passes with it.
+`a_real_time_thread_that_yields_lets_an_ordinary_one_on_its_core_run` fails without either replaced function, and the tester's case passes with it.
 
 The stall itself needs the kernel's NBD client, so it was run by hand: two Debian 12 guests (Linux 6.1) under systemd and software emulation, 1.5 GiB, a data disk throttled to 3 MB/s, buffered writes, and a program that takes all but 40 MiB.
 A monitor that is locked in memory timed how long the device had requests and completed none. The throttle alone gives stalls of 3 to 7 s. The host's load was 30 to 300.
@@ -41,10 +41,11 @@ A monitor that is locked in memory timed how long the device had requests and co
 | A pool alone | 68.3, 20.8 | Yes, in `tcp_sendmsg` |
 | The priority alone | 6.7, 5.0, 14.9. The last came as the run ended, with the daemon waiting for events | No |
 | Both, with a pool of 96 MiB | 3.7, 5.8, 3.5, 8.8, 5.3 | No |
-| Both, as they are now | 3.4, 2.6, 3.6, 6.0, without one page fault | No |
+| Both, with the whole pool | 3.4, 2.6, 3.6, 6.0, without one page fault | No |
+| The package, with the pool on a thread and `sched_yield` replaced | 8.7, 3.4 | No |
 
 The original case cannot judge this. Its monitor is an ordinary program, which the pressure stops too, and it counts its own pause. It passed the run with 53 s, and reported up to 44 s in runs whose device never stood still for 9.
-The kernel's reserve is a share of `vm.min_free_kbytes`, so it is finite. Real hardware and newer kernels were not tried.
+The kernel's reserve is a share of `vm.min_free_kbytes`, so it is finite. Real hardware and newer kernels were not tried, and the guests were not run again after `sleep` and the bounded channels were replaced.
 
 ## Cost
 
@@ -55,7 +56,7 @@ A daemon that systemd did not start has no lifeline, and one that is refused the
 
 ## Attempts that failed
 
-Giving the pool back on the event loop made a turn of 0.5 s, so a thread now does that, and fills it too; the guests were not run again after that change, or that of `sched_yield`. Locking all of the code at the start made an idle node too large. A pool alone only moved the wait into the sockets.
+Giving the pool back on the event loop made a turn of 0.5 s, so a thread now does that, and fills it too. Locking all of the code at the start made an idle node too large. A pool alone only moved the wait into the sockets.
 
 ## Changed tests
 

@@ -18,6 +18,7 @@ A delay that outlasts the slowest pace is not the resync's, so the usual round t
 ## Tests
 
 `a_resync_does_not_crawl_because_the_disks_or_the_link_got_slower_during_the_cut` in the simulator. Its four slowed resyncs of 4,000 blocks took 6, 15, 9 and 12 s without the fix, and take 0.4, 2.1, 3.7 and 5.1 s with it. After a longer round trip the resync still dips to its slowest pace first.
+The drill's `fetch-fills`, unchanged, then passed 30 times of 30, in two campaigns on a machine with 32 cores and a load of about 45 to 80.
 
 ## Cost
 
