@@ -88,6 +88,8 @@ impl Handle {
         self.call(|answer| Call::Attach(disk, answer)).wait()??;
         *self.meter.lock().expect("nothing panics with it") = meter;
         directory.note_mount();
+        // This waits for a commit. Until then, the audit entries that the old store left are only in memory.
+        self.call(Call::MayAttach).wait()?;
         Ok(empty)
     }
 }

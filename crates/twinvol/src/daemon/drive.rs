@@ -8,6 +8,7 @@ use twinvol_store::disk::{DiskError, Op, OpId, Outcome};
 
 use super::token;
 use crate::disk::{self, Apart, DiskEngine, Engine, Files};
+use crate::system::closer;
 
 pub(super) struct Drive {
     choice: DiskEngine,
@@ -56,6 +57,7 @@ impl Drive {
         if self.outstanding == 0 && !self.is_beside_hung_disk && !another_hangs {
             return Drive::new(choice, apart, files, registry, waker);
         }
+        closer::prepare_to_end_beside_hung_disk();
         let engine = disk::engine_beside_hung_disk(
             apart.as_ref(),
             files,

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Instant;
 
 use mio::{Poll, Token, Waker};
 use rustix::process::{Pid, Signal, kill_process};
@@ -171,7 +172,20 @@ impl Drop for Frozen {
     }
 }
 
+fn pid_of(node: &Node) -> Pid {
+    Pid::from_raw(node.pid().unwrap().cast_signed()).unwrap()
+}
+
 fn restart_beside_a_replaced_disk(depot: Builder, signal: Signal) {
+    end_beside_a_replaced_disk(depot, |node| {
+        kill_process(pid_of(node), signal).unwrap();
+        wait_until("it has stopped", || {
+            signal != Signal::TERM || node.log().contains(" stopped\n")
+        });
+    });
+}
+
+fn end_beside_a_replaced_disk(depot: Builder, end: impl FnOnce(&Node)) {
     wait_for_turn();
     let disk = Mount::small(256 * MIB);
     let pair = with_data_in(depot.config(IDLE), Side::A, &disk.join("data"));
@@ -182,9 +196,8 @@ fn restart_beside_a_replaced_disk(depot: Builder, signal: Signal) {
     pair.a.run("attach", &[]).ok();
     pair.assert_level(&record);
 
-    let pid = Pid::from_raw(pair.a.pid().unwrap().cast_signed()).unwrap();
-    kill_process(pid, signal).unwrap();
-    wait_until("it has stopped", || signal == Signal::KILL || pair.a.log().contains(" stopped\n"));
+    let mut client = pair.a.client();
+    end(&pair.a);
     let successor = Node::new(pair.a.settings.clone());
     successor.spawn();
     wait_until("it listens", || {
@@ -192,6 +205,9 @@ fn restart_beside_a_replaced_disk(depot: Builder, signal: Signal) {
         successor.log().matches("listening on").count() == 2
     });
     successor.wait_for("connected");
+    client.set_timeout(PATIENCE).unwrap();
+    let (asked, error) = (Instant::now(), client.read(0, 4096).unwrap_err());
+    assert!(asked.elapsed() < PATIENCE / 2, "the old daemon's client stays connected: {error}");
     record.write(&successor, 5..15);
     record.assert_on(&pair.b);
     assert_mentions(&successor.run("serve", &[]).refused(), "already running");
@@ -207,11 +223,32 @@ fn so_does_one_that_was_killed() {
     restart_beside_a_replaced_disk(depot(), Signal::KILL);
 }
 
-/// Open bug N65: the process that cannot end keeps its port.
 #[test]
-#[should_panic = "no start: twinvol: cannot listen on"]
+fn and_one_that_crashed() {
+    restart_beside_a_replaced_disk(depot(), Signal::ABORT);
+}
+
+#[test]
 fn and_one_that_serves_over_tcp() {
     restart_beside_a_replaced_disk(depot().nbd_over_tcp(), Signal::KILL);
+}
+
+/// Open bug N65: nothing is left to close the sockets of the process that cannot end.
+#[test]
+#[should_panic = "no start: twinvol: cannot listen on"]
+fn even_if_every_process_of_its_service_is_killed() {
+    end_beside_a_replaced_disk(depot().nbd_over_tcp(), |node| {
+        let parent = format!("\nPPid:\t{}\n", node.pid().unwrap());
+        for process in fs::read_dir("/proc").unwrap().flatten() {
+            if fs::read_to_string(process.path().join("status"))
+                .is_ok_and(|it| it.contains(&parent))
+            {
+                let child = process.file_name().to_str().unwrap().parse().unwrap();
+                kill_process(Pid::from_raw(child).unwrap(), Signal::KILL).unwrap();
+            }
+        }
+        kill_process(pid_of(node), Signal::KILL).unwrap();
+    });
 }
 
 #[test]

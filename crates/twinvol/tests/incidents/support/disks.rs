@@ -180,21 +180,30 @@ pub(crate) struct FaultyDisk {
 
 impl FaultyDisk {
     pub(crate) fn new() -> FaultyDisk {
-        FaultyDisk::formatted_by(Mount::format)
+        FaultyDisk::formatted_by(Mount::format, 0)
+    }
+
+    /// A write takes so long that it can be made to fail on its way.
+    pub(crate) fn slow() -> FaultyDisk {
+        FaultyDisk::formatted_by(Mount::format, 30)
     }
 
     /// With these options of `mkfs.ext4`.
     pub(crate) fn formatted_with(options: &[&str]) -> FaultyDisk {
-        FaultyDisk::formatted_by(|image| {
+        let format = |image: &Path| {
             tool("mkfs.ext4", &[&["-q"], options, &[text(image), "256M"]].concat());
-        })
+        };
+        FaultyDisk::formatted_by(format, 0)
     }
 
-    fn formatted_by(format: impl FnOnce(&Path)) -> FaultyDisk {
+    fn formatted_by(format: impl FnOnce(&Path), write_millis: u32) -> FaultyDisk {
         let control = TempDir::with_prefix("twinvol-fault-").unwrap();
         let trigger = format!("error-pwrite-file={}/fail", text(control.path()));
-        let server = ["--command", "nbdkit", "-s", "--log=null", "--filter=error", "memory", "1G"];
-        let device = FuseFile::new(&[&server[..], &["error-pwrite-rate=100%", &trigger]].concat());
+        let server =
+            ["--command", "nbdkit", "-s", "--log=null", "--filter=delay", "--filter=error"];
+        let delay = format!("delay-write={write_millis}ms");
+        let settings = ["memory", "1G", "error-pwrite-rate=100%", &trigger, &delay];
+        let device = FuseFile::new(&[&server[..], &settings].concat());
         format(&device.path());
         FaultyDisk { mount: Mount::new(&device.path()), device, control }
     }
