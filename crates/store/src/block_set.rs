@@ -299,8 +299,9 @@ impl Serialize for BlockSet {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.chunks.values().map(|chunk| {
             let mut chunk = chunk.clone();
-            // Runs that have been shot through with holes can outgrow a plain bitmap.
-            if chunk.serialized_size() > CHUNK_BLOCKS as usize / 8 {
+            // Runs that have been shot through with holes can outgrow a plain bitmap. And a long run
+            // that has become a bitmap would fill a commit, which must fit in the ring.
+            if chunk.serialized_size() > crate::BLOCK_BYTES {
                 Arc::make_mut(&mut chunk).optimize();
             }
             let mut bytes = Vec::with_capacity(chunk.serialized_size());
@@ -361,6 +362,12 @@ mod tests {
         assert!(set.ranges().flatten().eq(model.iter().copied()));
         let bytes = postcard::to_stdvec(set).unwrap();
         assert!(postcard::from_bytes::<BlockSet>(&bytes).unwrap().iter().eq(set.iter()));
+    }
+
+    #[test]
+    fn a_long_run_is_saved_in_a_few_bytes_however_it_was_made() {
+        let set: BlockSet = (20_000..115_000).collect();
+        assert!(postcard::to_stdvec(&set).unwrap().len() < 100);
     }
 
     #[test]
