@@ -191,3 +191,33 @@ fn a_read_only_mount_cannot_be_remounted_once_the_other_node_has_sold_in_a_cut()
         pair.link().heal();
     });
 }
+
+#[test]
+fn hosts_that_have_left_a_raw_volume_keep_no_new_one_out() {
+    use socket2::{Domain, Socket, Type};
+    use std::net::SocketAddr;
+    use twinvol_rig::nbd::{Address, Client, Stream};
+
+    let pair = depot().cuttable().nbd_over_tcp().config("access = 'auto'").start();
+    run(pair.a.command("ip").args(["address", "add", "10.0.0.1/16", "dev", "lo"])).ok();
+    let Address::Tcp(address) = &pair.a.settings.nbd else { unreachable!() };
+    let address: SocketAddr = address.parse().unwrap();
+    let open_from = |host: [u8; 4]| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((host, 0)).into()).unwrap();
+        socket.connect(&address.into()).unwrap();
+        socket.set_tcp_nodelay(true).unwrap();
+        Client::over(Stream::Tcp(socket.into()), "").expect("a new host is let in")
+    };
+    pair.link().namespace(A).enter(|| {
+        let mut first = open_from([10, 0, 0, 2]);
+        for n in 0..750_u32 {
+            let [high, low] = [1 + n / 250, 1 + n % 250].map(|it| u8::try_from(it).unwrap());
+            open_from([10, 0, high, low]).hang_up();
+        }
+        open_from([10, 0, 0, 3]).write(100 * BLOCK, &[1; 4096]).unwrap();
+        first.write(100 * BLOCK, &[2; 4096]).unwrap();
+    });
+    let is_recorded = || pair.a.run("audit", &[]).stdout.contains("10.0.1.1");
+    assert!(twinvol_rig::within(twinvol_rig::PATIENCE, is_recorded));
+}
