@@ -195,6 +195,12 @@ impl Connection {
         reply::explained_error(output, session, &ticket.0, errno, message);
     }
 
+    /// Puts out one byte of the next reply, whichever request that will answer. NBD has no other way
+    /// to send a client something unasked. It works four times for each reply, and then returns false.
+    pub fn begin_reply_early(&mut self) -> bool {
+        self.unanswered > 0 && reply::begin_early(&mut self.output, opened(&self.session))
+    }
+
     fn answering(&mut self) -> (&mut Output, &Session) {
         self.unanswered = self.unanswered.checked_sub(1).expect("a ticket of this connection");
         (&mut self.output, opened(&self.session))

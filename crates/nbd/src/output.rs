@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::IoSlice;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 /// Headers are carved from allocations of this size, so that a reply rarely allocates.
 const HEADER_SLAB_BYTES: usize = 4096;
@@ -22,6 +22,8 @@ pub struct Output {
     bytes_in_pieces: usize,
     /// Follows all of `pieces`.
     tail: BytesMut,
+    /// The next reply's magic number, if some bytes of it have gone ahead, and how many.
+    begun: Option<(u32, usize)>,
 }
 
 impl Output {
@@ -45,6 +47,28 @@ impl Output {
             self.tail.reserve(HEADER_SLAB_BYTES);
         }
         &mut self.tail
+    }
+
+    /// Appends one more byte of the next reply's magic number. False if all of it has gone ahead.
+    pub(crate) fn begin_early(&mut self, magic: u32) -> bool {
+        let sent = self.begun.map_or(0, |(_, sent)| sent);
+        let Some(&byte) = magic.to_be_bytes().get(sent) else { return false };
+        self.tail().put_u8(byte);
+        self.begun = Some((magic, sent + 1));
+        true
+    }
+
+    pub(crate) fn has_begun(&self, magic: u32) -> bool {
+        self.begun.is_some_and(|(begun, _)| begun == magic)
+    }
+
+    /// Appends what is left of the magic number. The rest of the header is to follow.
+    pub(crate) fn begin_reply(&mut self, magic: u32) -> &mut BytesMut {
+        let (begun, sent) = self.begun.take().unwrap_or((magic, 0));
+        assert_eq!(begun, magic, "a reply ends as it began");
+        let out = self.tail();
+        out.put_slice(&magic.to_be_bytes()[sent..]);
+        out
     }
 
     pub(crate) fn push_payload(&mut self, payload: Bytes) {

@@ -1,7 +1,7 @@
 //! Replies to requests.
 //!
 //! Once structured replies are agreed, reads and block status use them, even to fail. So does
-//! an error that has a message. All else keeps the shorter simple reply. A read is always one chunk,
+//! an error that has a message, and a reply that was begun early. All else keeps the shorter simple reply. A read is always one chunk,
 //! which is all that DF asks for.
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -18,7 +18,17 @@ const MAX_MESSAGE_BYTES: usize = 4096;
 
 pub(crate) fn done(output: &mut Output, request: &Header) {
     assert!(!returns_data(request), "command {} needs data in its reply", request.command);
-    simple(output, request, 0);
+    if output.has_begun(magic::STRUCTURED_REPLY) {
+        start_chunk(output, request, chunk::FLAG_DONE, chunk::NONE, 0);
+    } else {
+        simple(output, request, 0);
+    }
+}
+
+/// Any request can be answered in the form that this chooses.
+pub(crate) fn begin_early(output: &mut Output, session: &Session) -> bool {
+    let is_structured = session.structured_replies;
+    output.begin_early(if is_structured { magic::STRUCTURED_REPLY } else { magic::SIMPLE_REPLY })
 }
 
 pub(crate) fn error(output: &mut Output, session: &Session, request: &Header, errno: Errno) {
@@ -32,7 +42,9 @@ pub(crate) fn explained_error(
     errno: Errno,
     message: &str,
 ) {
-    if session.structured_replies && (returns_data(request) || !message.is_empty()) {
+    let needs_chunk =
+        returns_data(request) || !message.is_empty() || output.has_begun(magic::STRUCTURED_REPLY);
+    if session.structured_replies && needs_chunk {
         let fits = |&length: &usize| message.is_char_boundary(length);
         let length = (0..=message.len().min(MAX_MESSAGE_BYTES)).rfind(fits).unwrap_or(0);
         let out = start_chunk(output, request, chunk::FLAG_DONE, chunk::ERROR, 6 + length);
@@ -86,8 +98,7 @@ fn returns_data(request: &Header) -> bool {
 }
 
 fn simple(output: &mut Output, request: &Header, errno: u32) {
-    let out = output.tail();
-    out.put_u32(magic::SIMPLE_REPLY);
+    let out = output.begin_reply(magic::SIMPLE_REPLY);
     out.put_u32(errno);
     out.put_u64(request.cookie);
 }
@@ -99,8 +110,7 @@ fn start_chunk<'a>(
     kind: u16,
     body_bytes: usize,
 ) -> &'a mut BytesMut {
-    let out = output.tail();
-    out.put_u32(magic::STRUCTURED_REPLY);
+    let out = output.begin_reply(magic::STRUCTURED_REPLY);
     out.put_u16(flags);
     out.put_u16(kind);
     out.put_u64(request.cookie);

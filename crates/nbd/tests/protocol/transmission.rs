@@ -178,3 +178,24 @@ fn a_disconnect_is_seen_ahead_of_time_but_never_inside_a_payload() {
     assert!(client.server.leads_to_disconnect(&client.sent));
     assert!(!client.server.leads_to_disconnect(&client.sent[..client.sent.len() - 1]));
 }
+
+#[test]
+fn a_reply_that_was_begun_early_is_whole_whatever_it_answers() {
+    let error = chunk(2, true, 0x8001, &[0, 0, 0, 5, 0, 0]);
+    for (mut client, expected) in [
+        (Client::simple(""), [simple_reply(1, 0), simple_reply(2, 5), simple_reply(3, 0)]),
+        (Client::structured(&[]), [chunk(1, true, 0, &[]), error, simple_reply(3, 0)]),
+    ] {
+        assert!(!client.server.begin_reply_early(), "no reply is due");
+        (1..=3).for_each(|cookie| client.send(TRIM, 0, cookie, 0, 4096));
+        let [first, second, third] = [(); 3].map(|()| client.request().ticket);
+        assert!(client.server.begin_reply_early());
+        assert_eq!(client.received(), expected[0][..1]);
+        client.server.reply_done(first);
+        let outcomes = [(); 5].map(|()| client.server.begin_reply_early());
+        assert_eq!(outcomes, [true, true, true, true, false]);
+        client.server.reply_error(second, Errno::Io);
+        client.server.reply_done(third);
+        assert_eq!(client.received(), expected.concat()[1..]);
+    }
+}

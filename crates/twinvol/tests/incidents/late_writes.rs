@@ -164,6 +164,33 @@ fn the_tcp_backlog_of_a_client_that_died_in_a_pause_does_not_land_late() {
 }
 
 #[test]
+fn the_tcp_backlog_of_a_client_does_not_land_late_though_its_last_packets_are_lost() {
+    for side in Side::BOTH {
+        let pair = depot().cuttable().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+        let (victim, mut sent) = (pair.node(side), Record::default());
+        let (client, mut heir) = (victim.client(), victim.client());
+        let nft = |script: &str| _ = twinvol_rig::run(victim.command("nft").arg(script)).ok();
+        assert!(victim.pause());
+        die_with_a_backlog(client, &mut sent, BACKLOG);
+        let mut newer = Record::default();
+        newer.send(&mut heir, REWRITTEN).unwrap();
+        // Neither its reset gets through, nor its end.
+        nft("add table inet loss; \
+             add chain inet loss arriving { type filter hook input priority 0; }; \
+             add rule inet loss arriving iifname lo tcp flags & (rst | fin) != 0 drop");
+        victim.resume();
+        newer.receive(&mut heir, REWRITTEN.len()).unwrap();
+        // It is the length of the fault. No length may let the old writes through.
+        std::thread::sleep(Duration::from_millis(2500));
+        nft("delete table inet loss");
+        heir.disconnect().unwrap();
+        victim.wait_until("the closed connections are gone", PATIENCE, |it| it["clients"] == 0);
+        sent.add(newer);
+        pair.assert_level(&sent);
+    }
+}
+
+#[test]
 fn a_forwarded_write_is_not_awaited_by_a_client_that_died_behind_a_tcp_backlog() {
     for side in Side::BOTH {
         let pair = depot().cuttable().nbd_over_tcp().config(NEVER_GIVE_UP).start();

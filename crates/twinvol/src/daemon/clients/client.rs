@@ -31,6 +31,8 @@ const PROGRESS_BYTES: usize = 1 << 20;
 /// The most that is read past the quota. It leaves room there for the largest request.
 const MOST_AHEAD_BYTES: usize = 30 << 20;
 const WRITES_PER_TURN: usize = 4;
+/// A client is closed if a write waits this long for it to be seen. Other writes may wait behind that.
+const ACKNOWLEDGES_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -317,12 +319,27 @@ impl Client {
         let (before, is_whole) =
             (self.presence.last_seen(), || self.nbd.ends_between_requests(&self.input));
         self.presence.look(now, input, || self.stream.unread_bytes(), is_whole)?;
+        if self.presence.asked_at().is_some() {
+            self.presence.has_acknowledged(self.stream.acknowledged_bytes()?);
+        }
         let (client, last_seen) = (self.serial, self.presence.last_seen());
         if last_seen != before {
             node.handle(now, twinvol_mirror::Event::ClientUnseen { client, last_seen });
         }
+        if !self.is_awaited_by(node) {
+            return Ok(());
+        }
+        match self.presence.asked_at() {
+            Some(asked_at) if now > asked_at + ACKNOWLEDGES_WITHIN => {
+                return Err(io::Error::other("it does not show that it is still there"));
+            }
+            None if !self.has_unsent() && !self.nbd.begin_reply_early() => {
+                self.presence.cannot_ask()
+            }
+            _ => {}
+        }
         // Its writes may fill its quota, and wait for the very end that lies behind them.
-        if self.is_waiting() && self.is_awaited_by(node) {
+        if self.is_waiting() {
             while self.presence.needs_input() && self.stream.is_readable() && !self.input_ended {
                 let more = Load::bytes(scratch.len());
                 if self.input.len() > MOST_AHEAD_BYTES || !quota.could_hold(more) {
@@ -335,6 +352,12 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// What is read from a client that may have gone can be as old as its last sign of life, however
+    /// long the socket was empty in between: the network may be slow, or lose packets.
+    pub(super) fn date(&self, sent_after: Duration) -> Duration {
+        self.presence.last_seen().map_or(sent_after, |seen| seen.min(sent_after))
     }
 
     pub(super) fn is_unseen(&self) -> bool {
@@ -373,13 +396,16 @@ impl Client {
         self.charge(quota);
         if self.has_unsent() {
             self.last_sent = now;
-            self.presence.has_replied(now);
             if self.submitted == Load::NONE && !self.stream.is_readable() {
                 self.arrivals.all_answered();
             }
         }
+        let sent_before = self.stream.sent_bytes();
         for _ in 0..WRITES_PER_TURN {
             self.moved_bytes += self.stream.send(self.nbd.output())?;
+        }
+        if self.has_unsent() || self.stream.sent_bytes() > sent_before {
+            self.presence.is_sent(now, sent_before);
         }
         self.charge(quota);
         if self.phase == Phase::StartingTls && !self.nbd.has_output() {

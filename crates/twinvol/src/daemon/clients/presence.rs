@@ -2,12 +2,15 @@
 //!
 //! The end of a connection comes behind all its data. So while the daemon does not read, because it
 //! is paused or the client has filled its quota, a client can die and leave its last writes and its
-//! end waiting in its own kernel. It is then *unseen*, until one of three things shows that it was
-//! there after the daemon had stood still:
+//! end waiting in its own kernel. It is then *unseen*, until its TCP acknowledges a byte that was
+//! sent after the daemon had stood still. A closed socket answers that with a reset instead, so a slow
+//! or lossy network can only delay the proof. If no reply is ready, the next one's first byte goes ahead.
+//!
+//! That can be done four times for one reply. Only a client that has acknowledged all four, and is
+//! in doubt yet again, is judged by weaker signs:
 //!
 //! - It has sent more than its kernel could have held.
 //! - Its socket has stayed empty, so nothing waits behind it.
-//! - It has been sent a reply, and has not reset the connection, as a closed socket would.
 
 use std::io;
 use std::time::Duration;
@@ -32,13 +35,28 @@ pub(super) struct Presence {
 
 struct Unseen {
     last_seen: Duration,
-    /// What is to be shown: that it was there at this time.
-    wanted_at: Duration,
+    /// The first byte sent that would show more than that.
+    first: Option<Question>,
+    /// The first since the daemon last stood still. It ends the doubt.
+    last: Option<Question>,
+    /// While nothing can be sent.
+    watch: Option<Watch>,
+}
+
+#[derive(Clone, Copy)]
+struct Question {
+    /// The byte was not sent before this.
+    at: Duration,
+    /// How many came before it.
+    offset: u64,
+}
+
+struct Watch {
+    began: Duration,
     /// The daemon has stood still again since then.
     is_outdated: bool,
-    bytes_left: usize,
+    bytes_left: Option<usize>,
     last_flowed: Duration,
-    first_reply: Option<Duration>,
 }
 
 /// A connection's input, as of a look at its socket.
@@ -58,7 +76,13 @@ impl Presence {
 
     /// Nothing but more of its input can show that it is there.
     pub(super) fn needs_input(&self) -> bool {
-        self.unseen.as_ref().is_some_and(|it| it.first_reply.is_none() && it.bytes_left > 0)
+        let watch = self.unseen.as_ref().and_then(|unseen| unseen.watch.as_ref());
+        watch.is_some_and(|watch| watch.bytes_left.is_some_and(|bytes| bytes > 0))
+    }
+
+    /// When it was sent the byte whose acknowledgement is awaited.
+    pub(super) fn asked_at(&self) -> Option<Duration> {
+        Some(self.unseen.as_ref()?.first?.at)
     }
 
     pub(super) fn was_empty(&mut self, time: Duration) {
@@ -67,11 +91,38 @@ impl Presence {
 
     pub(super) fn has_read(&mut self, bytes: usize) {
         self.read_bytes += bytes;
-        self.unseen.iter_mut().for_each(|it| it.bytes_left = it.bytes_left.saturating_sub(bytes));
+        let watch = self.unseen.as_mut().and_then(|unseen| unseen.watch.as_mut());
+        if let Some(left) = watch.and_then(|watch| watch.bytes_left.as_mut()) {
+            *left = left.saturating_sub(bytes);
+        }
     }
 
-    pub(super) fn has_replied(&mut self, now: Duration) {
-        self.unseen.iter_mut().for_each(|unseen| _ = unseen.first_reply.get_or_insert(now));
+    /// The byte at `offset` of the output is sent at `at`, or later.
+    pub(super) fn is_sent(&mut self, at: Duration, offset: u64) {
+        let Some(unseen) = &mut self.unseen else { return };
+        unseen.first.get_or_insert(Question { at, offset });
+        unseen.last.get_or_insert(Question { at, offset });
+        unseen.watch = None;
+    }
+
+    /// Follows a [`Self::look`], which knows whether the daemon has stood still since it asked.
+    pub(super) fn has_acknowledged(&mut self, bytes: u64) {
+        let is_answered = |question: &mut Question| bytes > question.offset;
+        self.unseen.take_if(|unseen| unseen.last.as_mut().is_some_and(is_answered));
+        if let Some(unseen) = &mut self.unseen
+            && let Some(first) = unseen.first.take_if(is_answered)
+        {
+            (unseen.last_seen, unseen.first) = (first.at, unseen.last);
+        }
+    }
+
+    /// A write waits for it to be seen, and there is nothing more that it can be sent.
+    pub(super) fn cannot_ask(&mut self) {
+        let began = self.attended;
+        let watch = Watch { began, is_outdated: false, bytes_left: None, last_flowed: began };
+        if let Some(unseen) = &mut self.unseen {
+            unseen.watch.get_or_insert(watch);
+        }
     }
 
     /// Called in each turn, once the client has not been found to have gone by `now`.
@@ -94,38 +145,30 @@ impl Presence {
             };
         let Some(unseen) = &mut self.unseen else {
             if stood_still {
-                self.unseen = Some(Unseen::new(attended, now, unread_bytes()?));
+                self.unseen =
+                    Some(Unseen { last_seen: attended, first: None, last: None, watch: None });
             }
             return Ok(());
         };
-        unseen.is_outdated |= stood_still;
-        if read_bytes > 0 || input != Input::Empty {
-            unseen.last_flowed = now;
+        unseen.last.take_if(|_| stood_still);
+        let Some(watch) = &mut unseen.watch else { return Ok(()) };
+        if watch.bytes_left.is_none() {
+            watch.bytes_left = Some(unread_bytes()?.saturating_add(SEND_BUFFER_BYTES));
         }
-        let empty_for = now.saturating_sub(unseen.last_flowed);
+        watch.is_outdated |= stood_still;
+        if read_bytes > 0 || input != Input::Empty {
+            watch.last_flowed = now;
+        }
+        let empty_for = now.saturating_sub(watch.last_flowed);
         let is_dry = empty_for >= REST_FOLLOWS_WITHIN
             || (empty_for >= ANSWERS_WITHIN && is_between_requests());
-        let was_there = unseen.bytes_left == 0
-            || unseen.first_reply.is_some_and(|sent| now >= sent + ANSWERS_WITHIN);
-        if is_dry || (was_there && !unseen.is_outdated) {
+        let was_there = watch.bytes_left == Some(0);
+        if is_dry || (was_there && !watch.is_outdated) {
             self.unseen = None;
         } else if was_there {
-            *unseen = Unseen::new(unseen.wanted_at, now, unread_bytes()?);
+            (unseen.last_seen, unseen.watch) = (watch.began, None);
         }
         Ok(())
-    }
-}
-
-impl Unseen {
-    fn new(last_seen: Duration, now: Duration, unread_bytes: usize) -> Unseen {
-        Unseen {
-            last_seen,
-            wanted_at: now,
-            is_outdated: false,
-            bytes_left: unread_bytes.saturating_add(SEND_BUFFER_BYTES),
-            last_flowed: now,
-            first_reply: None,
-        }
     }
 }
 
@@ -153,6 +196,7 @@ mod tests {
     fn an_empty_socket_shows_less_in_the_middle_of_a_request() {
         for (is_whole, seen) in [(true, None), (false, Some(101))] {
             let mut presence = after_a_pause();
+            presence.cannot_ask();
             assert_eq!(turn(&mut presence, 1001, 100, 0, is_whole), Some(101));
             assert_eq!(turn(&mut presence, 1200, 0, 0, is_whole), Some(101));
             assert_eq!(turn(&mut presence, 1300, 0, 0, is_whole), seen);
@@ -163,6 +207,8 @@ mod tests {
     #[test]
     fn a_client_that_sends_more_than_its_kernel_holds_is_there() {
         let mut presence = after_a_pause();
+        presence.cannot_ask();
+        assert_eq!(turn(&mut presence, 1000, 0, 100, false), Some(101));
         assert_eq!(turn(&mut presence, 1001, SEND_BUFFER_BYTES, 100, false), Some(101));
         assert_eq!(turn(&mut presence, 1002, 100, 100, false), None);
     }
@@ -171,8 +217,21 @@ mod tests {
     fn a_client_that_is_kept_waiting_is_seen_only_as_of_its_replies() {
         let mut presence = after_a_pause();
         assert_eq!(turn(&mut presence, 5000, 0, 65536, true), Some(101));
-        presence.has_replied(Duration::from_millis(5000));
-        assert_eq!(turn(&mut presence, 5250, 0, 65536, true), Some(1000));
-        assert_eq!(turn(&mut presence, 9000, 0, 65536, true), Some(1000));
+        presence.is_sent(Duration::from_millis(5000), 70);
+        assert_eq!(turn(&mut presence, 5250, 0, 65536, true), Some(101));
+        presence.has_acknowledged(71);
+        assert_eq!(turn(&mut presence, 9000, 0, 65536, true), Some(5000));
+    }
+
+    #[test]
+    fn while_a_client_can_be_asked_nothing_but_its_acknowledgement_counts() {
+        let mut presence = after_a_pause();
+        assert_eq!(turn(&mut presence, 1001, 2 * SEND_BUFFER_BYTES, 0, true), Some(101));
+        assert_eq!(turn(&mut presence, 9000, 0, 0, true), Some(101));
+        presence.is_sent(Duration::from_millis(9000), 70);
+        presence.has_acknowledged(70);
+        assert_eq!(turn(&mut presence, 20_000, 0, 0, true), Some(101));
+        presence.has_acknowledged(71);
+        assert_eq!(presence.last_seen(), None);
     }
 }

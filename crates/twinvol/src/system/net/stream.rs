@@ -11,6 +11,7 @@ use bytes::Buf;
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use nix::libc;
 use socket2::Socket;
 
 use super::unless_blocked;
@@ -25,6 +26,7 @@ pub(crate) struct Stream {
     /// The end of the input has arrived, though perhaps behind data.
     input_ends: bool,
     hung_up: bool,
+    sent_bytes: u64,
 }
 
 impl Stream {
@@ -37,7 +39,7 @@ impl Stream {
         let interest = Interest::READABLE | Interest::WRITABLE;
         registry.register(&mut SourceFd(&socket.as_raw_fd()), token, interest)?;
         let (readable, writable, input_ends, hung_up) = Default::default();
-        Ok(Stream { socket, tls: None, readable, writable, input_ends, hung_up })
+        Ok(Stream { socket, tls: None, readable, writable, input_ends, hung_up, sent_bytes: 0 })
     }
 
     pub(crate) fn start_tls(&mut self, tls: impl Into<rustls::Connection>) {
@@ -80,6 +82,22 @@ impl Stream {
 
     pub(crate) fn unread_bytes(&self) -> io::Result<usize> {
         Ok(usize::try_from(rustix::io::ioctl_fionread(&self.socket)?).unwrap_or(usize::MAX))
+    }
+
+    /// How much the socket has taken since it was opened.
+    pub(crate) fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    /// How much of that the other side's TCP has acknowledged. A reset acknowledges nothing.
+    pub(crate) fn acknowledged_bytes(&self) -> io::Result<u64> {
+        let mut waiting: libc::c_int = 0;
+        // SAFETY: the descriptor is open, and this request writes one `int`.
+        #[allow(unsafe_code)]
+        if unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut waiting) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(self.sent_bytes.saturating_sub(waiting.unsigned_abs().into()))
     }
 
     /// Nothing sent from now on can arrive.
@@ -142,7 +160,9 @@ impl Stream {
             && tls.wants_write()
             && self.writable
         {
-            self.writable = unless_blocked(tls.write_tls(&mut self.socket))?.is_some();
+            let taken = unless_blocked(tls.write_tls(&mut self.socket))?;
+            self.sent_bytes += taken.unwrap_or(0) as u64;
+            self.writable = taken.is_some();
         }
         Ok(self.writable)
     }
@@ -157,7 +177,8 @@ impl Stream {
         let slices = &slices[..filled];
         let taken = match &mut self.tls {
             Some(tls) => Some(tls.writer().write_vectored(slices)?),
-            None => unless_blocked(self.socket.write_vectored(slices))?,
+            None => unless_blocked(self.socket.write_vectored(slices))?
+                .inspect(|&count| self.sent_bytes += count as u64),
         };
         self.writable = taken.is_some();
         output.advance(taken.unwrap_or(0));
