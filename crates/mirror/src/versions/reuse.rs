@@ -7,7 +7,7 @@
 //!
 //! The memo keeps a digest with its stamp and with the peer's, so that the same holds for writes that have gone with a disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Set, SetOp};
@@ -40,6 +40,8 @@ pub(crate) struct Evidence {
 pub(super) struct Unsent {
     pub(super) write: Stamp,
     pub(super) digest: Option<Digest>,
+    /// Of this node's own write: when it had last written, by its clock.
+    pub(super) unix_seconds: Option<u64>,
 }
 
 impl Evidence {
@@ -63,7 +65,11 @@ impl Unsent {
 
 impl Versions {
     /// For the hello. Of mirrored writes, only those in doubt can be of a second life.
-    pub(crate) fn trails_to_tell(&self) -> Vec<Trail> {
+    pub(crate) fn trails_to_tell(&mut self) -> Vec<Trail> {
+        let last = |it: &Trail| Stamp { generation: it.generation, count: it.last() };
+        for write in Vec::from_iter(self.trails.newest_first().map(last)) {
+            self.trails.tell(write);
+        }
         let to_tell = |trail: &Trail| {
             let doubt = self.progress.doubt.iter().map(|it| it.stamp);
             let first =
@@ -102,7 +108,9 @@ impl Versions {
         let mut heard = std::mem::take(&mut self.memo.added.heard);
         heard.retain(|it| !self.nowhere(&Tip::from_iter([it.write]), &[]).is_empty());
         for it in heard {
-            match it.agrees(peer.trail(it.write.generation)) {
+            let trail = peer.trail(it.write.generation);
+            let authors = trail.filter(|it| self.has_numbered(&peer.node, it.generation));
+            match it.agrees(trail).or_else(|| authors?.has_told(it.write.count, it.digest?)) {
                 Some(false) => self.hear_peers_stamp(&Tip::from_iter([it.renamed()]), 1),
                 Some(true) | None => self.memo.added.heard.push(it),
             }
@@ -110,11 +118,11 @@ impl Versions {
         self.hear_of_digests(peer.trails.iter().filter(|it| peer.tip.count_of(it.generation) > 0));
     }
 
-    /// Of those of `writes` that this node has made alone.
-    pub(crate) fn digests_of(&self, writes: &Tip) -> Vec<Trail> {
-        let digest = |Stamp { generation, count }| {
-            let trail = self.trails.get(generation).filter(|it| it.is_lone)?;
-            Some(Trail { first: count, digests: [trail.digest(count)?].into(), ..*trail })
+    /// Of those of `writes` that this node has made alone, for the peer.
+    pub(crate) fn digests_to_tell(&mut self, writes: &Tip) -> Vec<Trail> {
+        let digest = |write @ Stamp { generation, count }| {
+            let (digests, told) = ([self.trails.tell(write)?].into(), BTreeMap::new());
+            Some(Trail { generation, is_lone: true, first: count, digests, told })
         };
         writes.stamps().filter_map(digest).collect()
     }
@@ -133,7 +141,7 @@ impl Versions {
             }
             let heard = &mut self.memo.added.heard;
             heard.retain(|it| it.write.generation != write.generation);
-            heard.push(Unsent { write, digest: trail.digest(write.count) });
+            heard.push(Unsent { write, digest: trail.digest(write.count), unix_seconds: None });
             heard.drain(..heard.len().saturating_sub(MAX_HEARD));
         }
     }
@@ -261,6 +269,7 @@ impl Versions {
         Unsent {
             write,
             digest: self.trails.get(write.generation).and_then(|it| it.digest(write.count)),
+            unix_seconds: self.ledger.last_own_write_unix_seconds,
         }
     }
 
@@ -318,10 +327,22 @@ impl Versions {
     /// A store has been opened, and may have another life's writes under the numbers that a memo names.
     pub(super) fn check_unsent_against_disk(&mut self, unsent: &[Unsent]) {
         for it in unsent {
-            if it.agrees(self.trails.get(it.write.generation)) == Some(false) {
+            let is_last = unsent.iter().all(|other| {
+                other.write.generation != it.write.generation || other.write.count <= it.write.count
+            });
+            let agrees = it.agrees(self.trails.get(it.write.generation));
+            if agrees.map_or(is_last && self.had_stopped_before(it), |agrees| !agrees) {
                 self.miss(it);
             }
         }
+    }
+
+    /// This disk went far beyond that number, and yet made its last write before that one was made.
+    /// No memo of its own life says that, be it late or a backup.
+    fn had_stopped_before(&self, unsent: &Unsent) -> bool {
+        let Unsent { write, unix_seconds, .. } = *unsent;
+        self.trails.get(write.generation).is_some_and(|it| it.first > write.count)
+            && self.ledger.last_own_write_unix_seconds.is_some_and(|it| Some(it) < unix_seconds)
     }
 
     /// The same for the peer's disk, which is about to stand in for this one.

@@ -14,6 +14,8 @@ use crate::history::{GenerationId, Stamp, Tip};
 
 /// In one trail. That is more than a cut can leave in doubt.
 pub(crate) const MAX_DIGESTS: usize = 4096;
+/// In one trail. The peer keeps only the highest number that it has heard.
+const MAX_TOLD: usize = 64;
 /// The latest trails are kept, as far as a hello has room for them.
 const MAX_LONE_TRAILS: usize = 64;
 const MAX_LONE_DIGESTS: usize = 2 * MAX_DIGESTS;
@@ -29,12 +31,15 @@ pub(crate) struct Trail {
     /// The count of the write that the first digest is of.
     pub(crate) first: u64,
     pub(crate) digests: VecDeque<Digest>,
+    /// The highest numbers that the peer has been told of, however far the trail has moved since.
+    pub(crate) told: BTreeMap<u64, Digest>,
 }
 
 impl Trail {
     pub(crate) fn is_sound(&self) -> bool {
         Tip::from_iter([Stamp { generation: self.generation, count: self.first }]).is_sound()
             && (1..=MAX_DIGESTS).contains(&self.digests.len())
+            && self.told.len() <= MAX_TOLD
     }
 
     pub(super) fn last(&self) -> u64 {
@@ -52,11 +57,17 @@ impl Trail {
         (!are_equal || shared == count).then_some(are_equal)
     }
 
+    /// Whether this trail's node has told its peer of such a write. `None` if it cannot say.
+    pub(super) fn has_told(&self, count: u64, digest: Digest) -> Option<bool> {
+        let is_complete = self.told.len() < MAX_TOLD || self.told.range(..=count).next().is_some();
+        (count < self.first && is_complete).then(|| self.told.get(&count) == Some(&digest))
+    }
+
     /// Without the digests before `count`, but never without its last.
     pub(super) fn since(&self, count: u64) -> Trail {
         let first = count.clamp(self.first, self.last());
         let digests = (first..=self.last()).filter_map(|count| self.digest(count)).collect();
-        Trail { first, digests, ..*self }
+        Trail { first, digests, told: self.told.clone(), ..*self }
     }
 
     fn push(&mut self, digest: Digest) {
@@ -74,6 +85,8 @@ pub(super) struct Trails {
     all: BTreeMap<GenerationId, Trail>,
     /// What the notes lack. It goes into the commit that holds those writes.
     unsaved: BTreeMap<GenerationId, Vec<u8>>,
+    /// The lowest told number that a note lacks. That can wait while the note has its digest anyway.
+    unsaved_told: BTreeMap<GenerationId, u64>,
 }
 
 fn key(generation: GenerationId) -> NoteKey {
@@ -89,7 +102,7 @@ impl Trails {
             Some((trail.generation, trail))
         };
         let all = contents.notes(TRAILS).map(load).collect::<Option<_>>().ok_or(notes::DAMAGED)?;
-        Ok(Trails { all, unsaved: BTreeMap::new() })
+        Ok(Trails { all, ..Trails::default() })
     }
 
     pub(super) fn get(&self, generation: GenerationId) -> Option<&Trail> {
@@ -104,8 +117,8 @@ impl Trails {
     pub(super) fn extend(&mut self, store: &mut Store, write: Stamp, is_lone: bool, hash: u32) {
         let Stamp { generation, count } = write;
         if count == 1 {
-            let digests = [hash.to_le_bytes()].into();
-            return self.insert(store, Trail { generation, is_lone, first: 1, digests });
+            let (digests, told) = ([hash.to_le_bytes()].into(), BTreeMap::new());
+            return self.insert(store, Trail { generation, is_lone, first: 1, digests, told });
         }
         let Some(trail) = self.all.get_mut(&generation).filter(|it| it.last() + 1 == count) else {
             return;
@@ -116,9 +129,24 @@ impl Trails {
         self.unsaved.entry(generation).or_default().extend(digest);
     }
 
+    /// The peer is about to hear of `write`. Returns its digest, if it is a lone one.
+    pub(super) fn tell(&mut self, write: Stamp) -> Option<Digest> {
+        let Stamp { generation, count } = write;
+        let trail = self.all.get_mut(&generation).filter(|it| it.is_lone)?;
+        let digest = trail.digest(count)?;
+        trail.told.insert(count, digest);
+        if trail.told.len() > MAX_TOLD {
+            trail.told.pop_first();
+        }
+        let lowest = self.unsaved_told.entry(generation).or_insert(count);
+        *lowest = count.min(*lowest);
+        Some(digest)
+    }
+
     pub(super) fn insert(&mut self, store: &mut Store, trail: Trail) {
         let generation = trail.generation;
         self.unsaved.remove(&generation);
+        self.unsaved_told.remove(&generation);
         self.all.insert(generation, trail);
         let (mut lone, mut digests, mut mirrored) = (0, 0, 0);
         let mut is_too_old = |trail: &&Trail| {
@@ -139,6 +167,7 @@ impl Trails {
 
     pub(super) fn remove(&mut self, store: &mut Store, generation: GenerationId) {
         self.unsaved.remove(&generation);
+        self.unsaved_told.remove(&generation);
         self.all.remove(&generation);
         if !store.contents().note(key(generation)).is_empty() {
             store.log_lazily(Record::Note { key: key(generation), bytes: Default::default() });
@@ -149,8 +178,13 @@ impl Trails {
         while let Some((generation, bytes)) = self.unsaved.pop_first() {
             let key = key(generation);
             let is_long = store.contents().note(key).len() > 2 * MAX_DIGESTS * size_of::<Digest>();
-            store.log_lazily(match is_long {
-                true => Record::Note { key, bytes: notes::encode(&self.all[&generation]) },
+            let trail = &self.all[&generation];
+            let is_due = self.unsaved_told.get(&generation).is_some_and(|&it| it < trail.first);
+            store.log_lazily(match is_long || is_due {
+                true => {
+                    self.unsaved_told.remove(&generation);
+                    Record::Note { key, bytes: notes::encode(trail) }
+                }
                 false => Record::Append { key, bytes: bytes.into() },
             });
         }
