@@ -19,7 +19,7 @@ A merge is refused whenever one side is an old disk.
 
 The finding goes into the memo at once, and the node serves nothing from then until a verdict or an `accept`. A copy that the peer has made of its replica counts as evidence too. The first form of the fix lacked both, and the same tester showed that it forgot the finding if the meeting was cut short.
 
-An operator who has accepted copied files is not asked again. A second tester found that a snapshot from just after that `accept` then escaped for good. The `accept` no longer covers sales in generations that began after it (`an_accept_in_a_snapshot_does_not_excuse_the_rollback_to_it`).
+An operator who has accepted copied files is not asked again. A second tester found that a snapshot from just after that `accept` then escaped for good. The `accept` no longer covers sales in generations that began in its second or later (a third tester found that second missing; `an_accept_in_a_snapshot_does_not_excuse_the_rollback_to_it`).
 
 The independent promise check found a related fault after 4,096 generations: the sound node passed for the old one too, since the restored node could not prove that it had their common version. A node now counts as having gone back only if no forgotten generation could hide the write (`History::surely_lacked`).
 

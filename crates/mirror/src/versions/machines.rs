@@ -142,7 +142,7 @@ impl Versions {
     fn has_sales_since_accept(&self, tip: &Tip, knows: &Tip) -> bool {
         self.history.beyond(tip, knows).filter_map(|(id, _)| self.history.get(id)).any(|it| {
             it.writer.as_ref() == Some(&self.ledger.identity.node)
-                && it.began_unix_seconds > self.memo.added.accepted_unix_seconds
+                && it.began_unix_seconds >= self.memo.added.accepted_unix_seconds
         })
     }
 
