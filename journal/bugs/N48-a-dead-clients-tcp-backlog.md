@@ -22,7 +22,7 @@ The rule for forwarded writes now holds for all: **a write passes a newer one to
 - Until then, whatever is read from it is dated no later than when it was last seen. That date also decides whether a write is late.
 - A magic number has four bytes. Only a client that has acknowledged all four and is in doubt again, with still no reply ready, is judged by weaker signs: it has sent more than a kernel holds, or its socket has stayed empty for 250 ms (2 s in the middle of a request).
 - The core (`requests/unseen.rs`) parks a write of such a client if another connection, on either node, has written its blocks since. A follower puts off its answer to the leader's question in the same way. All other writes go on.
-- If in that last case parked writes fill the client's quota, the daemon reads past that, to find the end.
+- If in that last case parked writes fill the client's quota, the daemon reads up to 30 MiB past that, to find the end, and then waits for a reply to ask with.
 
 ## Tests
 
@@ -36,7 +36,7 @@ The second tester's cases, with networks of 20 and 100 Mbit/s and with a short l
 
 ## Cost
 
-After such a stall, a live client's write to blocks that another connection has just written waits for a round trip, with the client's delayed acknowledgement. A client is closed if that takes 30 s, or if more than 30 MiB would have to be read past its quota. The cost in speed was not measured.
+After such a stall, a live client's write to blocks that another connection has just written waits for a round trip, with the client's delayed acknowledgement. A client is closed if that takes 30 s. The cost in speed was not measured.
 No format or message between the nodes changes. A reply that was begun early is a structured one, if the client has agreed to those.
 
 ## What no node can tell
@@ -48,5 +48,7 @@ For the same reason, once a live client has been seen, the rest of its backlog o
 
 The first fix took an empty socket, or a reply that drew no reset for 250 ms, as proof, and trusted the date of a backlog, which ended at the first empty socket after 50 ms.
 A second independent tester broke it: at 20 Mbit/s it lost a write in 11 of 11 rounds, and with 30 ms of packet loss in 5 of 20.
+It also closed live clients: under the benchmark's load a plain cut did so every time, since each doubt read 8 MiB more past the quota until there was no room.
+`busy_tcp_clients_that_write_the_same_blocks_are_not_closed_by_a_cut` holds that, and was seen to fail with the first fix.
 
 Two other ways were not built. Holding every write of an old backlog would delay the first large write after each idle moment, since a sleep looks like a pause. Refusing those that overlap would give errors to live clients with several connections.

@@ -237,6 +237,32 @@ fn a_tcp_backlog_that_is_still_awaited_is_written_though_it_fills_the_quota() {
 }
 
 #[test]
+fn busy_tcp_clients_that_write_the_same_blocks_are_not_closed_by_a_cut() {
+    /// Far more than a node would read past a client's quota.
+    const WRITES: u64 = 14_000;
+    let pair = depot().cuttable().nbd_over_tcp().start();
+    let clients = [(); 4].map(|()| pair.a.client());
+    pair.link().cut();
+    std::thread::scope(|scope| {
+        for (mut sender, mut receiver) in clients.map(Client::split) {
+            scope.spawn(move || {
+                for n in 0..WRITES {
+                    let offset = fastrand::u64(BACKLOG) * BLOCK;
+                    let write = Request::Write { offset, data: &[7; 4096], fua: false };
+                    sender.send(n, write).expect("a live client stays connected");
+                }
+            });
+            scope.spawn(move || {
+                for _ in 0..WRITES {
+                    let reply = receiver.receive().expect("a live client stays connected");
+                    assert!(reply.result.is_ok());
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn writes_abandoned_in_a_cut_too_short_to_separate_do_not_land_late() {
     let pair = depot().cuttable().config(NEVER_GIVE_UP).start();
     for side in Side::BOTH {

@@ -329,21 +329,20 @@ impl Client {
         if !self.is_awaited_by(node) {
             return Ok(());
         }
-        match self.presence.asked_at() {
-            Some(asked_at) if now > asked_at + ACKNOWLEDGES_WITHIN => {
-                return Err(io::Error::other("it does not show that it is still there"));
-            }
-            None if !self.has_unsent() && !self.nbd.begin_reply_early() => {
-                self.presence.cannot_ask()
-            }
-            _ => {}
+        let since = self.presence.asked_at().or(self.presence.watched_since());
+        if since.is_some_and(|since| now > since + ACKNOWLEDGES_WITHIN) {
+            return Err(io::Error::other("it does not show that it is still there"));
+        }
+        if since.is_none() && !self.has_unsent() && !self.nbd.begin_reply_early() {
+            self.presence.cannot_ask();
         }
         // Its writes may fill its quota, and wait for the very end that lies behind them.
         if self.is_waiting() {
             while self.presence.needs_input() && self.stream.is_readable() && !self.input_ended {
                 let more = Load::bytes(scratch.len());
                 if self.input.len() > MOST_AHEAD_BYTES || !quota.could_hold(more) {
-                    return Err(io::Error::other("there is no room to see if it is still there"));
+                    // It is asked again with its next reply.
+                    break;
                 }
                 // These bytes keep the date of the last read, which is the earlier.
                 self.read_once(scratch)?;

@@ -85,6 +85,11 @@ impl Presence {
         Some(self.unseen.as_ref()?.first?.at)
     }
 
+    /// Since when it could not be asked.
+    pub(super) fn watched_since(&self) -> Option<Duration> {
+        Some(self.unseen.as_ref()?.watch.as_ref()?.began)
+    }
+
     pub(super) fn was_empty(&mut self, time: Duration) {
         self.attended = self.attended.max(time);
     }
