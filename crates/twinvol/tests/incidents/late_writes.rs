@@ -361,3 +361,32 @@ fn abandoned_writes_make_no_divergence_on_a_node_that_wakes_without_its_peer() {
         });
     }
 }
+
+/// The leader asks whether that client's write is still awaited, and every write waits for the answer.
+#[test]
+fn a_silent_tcp_client_of_the_follower_does_not_part_the_pair() {
+    let pair = depot().cuttable().nbd_over_tcp().config("link_timeout = '3s'").start();
+    let mut record = Record::default();
+    let_lead(&pair, Side::A, &mut record, 0);
+    let separations = pair.a.count("separations_total");
+    let (mut silent, mut till) = (pair.b.client(), pair.a.client());
+    assert!(pair.b.pause());
+    Record::default().send(&mut silent, 3000..3016).unwrap();
+    let drop_all = "add table inet loss; \
+        add chain inet loss arriving { type filter hook input priority 0; }; \
+        add rule inet loss arriving iifname lo meta l4proto tcp drop";
+    twinvol_rig::run(pair.b.command("nft").arg(drop_all)).ok();
+    // So the follower forwards the silent client's writes before it reads the last of these.
+    let (data, mut sales) = (&vec![1; 1 << 20], Record::default());
+    let (sender, _) = till.halves();
+    (1..9).for_each(|it| {
+        sender.queue(it, Request::Write { offset: it << 20, data, fua: false }).unwrap()
+    });
+    sales.send(&mut till, [3000]).unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    pair.b.resume();
+    (0..9).for_each(|_| _ = till.halves().1.receive().unwrap());
+    std::thread::sleep(Duration::from_millis(200));
+    Record::default().try_write(&mut till, [3000, 1]).unwrap();
+    assert_eq!(pair.a.count("separations_total"), separations);
+}

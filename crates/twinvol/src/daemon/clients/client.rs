@@ -33,6 +33,8 @@ const MOST_AHEAD_BYTES: usize = 30 << 20;
 const WRITES_PER_TURN: usize = 4;
 /// A client is closed if a write waits this long for it to be seen. Other writes may wait behind that.
 const ACKNOWLEDGES_WITHIN: Duration = Duration::from_secs(30);
+/// The same if the leader waits too, which must not come to take this node for slow.
+const ACKNOWLEDGES_TO_LEADER_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -330,7 +332,10 @@ impl Client {
             return Ok(());
         }
         let since = self.presence.asked_at().or(self.presence.watched_since());
-        if since.is_some_and(|since| now > since + ACKNOWLEDGES_WITHIN) {
+        let leader_since = node.peer_waits_to_see(client);
+        if since.is_some_and(|since| now > since + ACKNOWLEDGES_WITHIN)
+            || leader_since.is_some_and(|since| now > since + ACKNOWLEDGES_TO_LEADER_WITHIN)
+        {
             return Err(io::Error::other("it does not show that it is still there"));
         }
         if since.is_none() && !self.has_unsent() && !self.nbd.begin_reply_early() {
