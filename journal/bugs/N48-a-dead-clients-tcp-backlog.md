@@ -36,7 +36,7 @@ The second tester's cases, with networks of 20 and 100 Mbit/s and with a short l
 
 ## Cost
 
-After such a stall, a live client's write to blocks that another connection has just written waits for a round trip, with the client's delayed acknowledgement. A client is closed if that takes 30 s. The cost in speed was not measured.
+After such a stall, a live client's write to blocks that another connection has just written waits for a round trip, with the client's delayed acknowledgement. A client is closed if that takes 30 s, or 1.5 s while the leader waits for it too. The cost in speed was not measured.
 No format or message between the nodes changes. A reply that was begun early is a structured one, if the client has agreed to those.
 
 ## What no node can tell
@@ -52,3 +52,12 @@ It also closed live clients: under the benchmark's load a plain cut did so every
 `busy_tcp_clients_that_write_the_same_blocks_are_not_closed_by_a_cut` holds that, and was seen to fail with the first fix.
 
 Two other ways were not built. Holding every write of an old backlog would delay the first large write after each idle moment, since a sleep looks like a pause. Refusing those that overlap would give errors to live clients with several connections.
+
+## A silent client of the follower
+
+A third tester found that the 30 s held up every write of both nodes if the leader had asked about that client, until the pair separated and diverged. Such a client is now closed after 1.5 s.
+`a_silent_tcp_client_of_the_follower_does_not_part_the_pair` fails without that, and the tester's case passes.
+
+## Changed tests
+
+Three unit tests in `presence.rs` changed with the proof. Two now enter the fallback explicitly, and one needs an acknowledgement where it waited 250 ms.
