@@ -7,7 +7,26 @@ or the daemon. The checks of the first design, with the old numbers above 36, ar
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
 Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
 
-## After the fixes of the bugs
+## After the second landing of fixes
+
+These runs used release builds of 9f8051c and new seeds, side by side on a 32-core virtual machine. Three fixes in the daemon came later: two of N48, and one of H16.
+
+| Run | Result |
+|---|---|
+| An independent harness with a checker of its own, seed 8301 | No write was lost. It showed H3 behind its relay, and H16's lock, which has since been fixed. It also blamed a merge in which the winner's side held the loser's earlier writes as a guest, which is right by promise G14. Three reports were not settled: an old read on a `separated` node whose stalled link was still up, a check of health with readers that take no replies, and an `export` that took 11 s beside a hung disk |
+| The drill, two passes, seed 8302 | Passed: 193 rounds, 271,639 acknowledged writes, 100 power losses |
+| The database drill, seed 8303 | Passed: 40 rounds, 43,492 sales, none lost |
+| The simulator, from seed 58,000,000 | No grave failure in 200,000 ordinary schedules, and **three in 100,000 with `--restores`** (N73). Five had lesser ones (N74) |
+| The planted bugs, at b304f32, with 3,000 seeds | The control passed. `copy-readers-sent-away` and `copy-shrunk-without-proof` were **missed**, and the others were caught. They had not built for some time |
+| The fuzzers, 300 s each, before the last fields were added to the formats | Nothing was found. They had not built for some time either; `make test` builds neither |
+
+Independent checks of the changed tests found these wider than their arguments:
+
+- The oracle's `may_be_overtaken_by` also counts turns on a link that is already cut.
+- The oracle's `loss_announced_on` is not cleared when a loss ends.
+- The drill's `split-backup` allows a `resolve` whenever the backup has writes in doubt, which is in most rounds.
+
+## After the first landing of fixes
 
 These runs used release builds and new seeds, side by side on a 32-core virtual machine at loads of 30 to 45. **No run with real processes lost an acknowledged write unreported.** The [index of bugs](bugs/README.md) has what they found.
 One fix, e070f99, came after e6ef57f.
@@ -21,14 +40,7 @@ One fix, e070f99, came after e6ef57f.
 | e6ef57f | The simulator, from seed 27,000,000 | No grave failure in 60,000 ordinary schedules, 15,000 with `--restores`, 15,000 with `--holds` and 8,000 with `--swarm`; 13 had lesser ones. Two of 20,000 variations of the stories were grave, and 271 lesser. See N36 |
 | 4f0aba3 | The simulator, from seed 28,000,000 | **One grave failure in 100,000 ordinary schedules, and four in 40,000 with `--restores`.** None in 30,000 with `--holds` or 15,000 with `--swarm`; 19 had only lesser ones. See N36 |
 
-The planted bugs and the fuzzers have not been run on the final formats.
-
-The changes to tests, to the oracle and to the drills were checked independently, from their diffs. These are still wider than their arguments:
-
-- The oracle's `lone_backup`, `outlived`, `has_read_doubt` and `is_reported_lost`, its handling of an `accept` that is refused, and its changes in c152d61 and 78519f9.
-- The drill's excuse for closing a reader of a write in flight. One such read excuses any later close of that connection.
-
-The changes to tests in e070f99 and 7bb9bc9 have not been checked.
+The rules of the oracle and the drill that were then found too wide have since been narrowed; see N40, N42 and R9.
 
 ## The five rules for the edges
 

@@ -1,6 +1,6 @@
 # H3: A bad link or a slow peer holds a write for as long as it lasts
 
-Status: fixed
+Status: open
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -55,3 +55,8 @@ and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_l
 
 In the simulator, a reset on a link that takes more than 10 ms for a block now loses all that was under way, as the sender's buffers would. No random schedule has so slow a link.
 The first form of `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` passed without its fix, since the peer gave up first. It was written again with the same bound, and now fails without it.
+
+## What is left
+
+The independent promise check narrows the link with a relay that passes each piece on at once, and then sleeps for as long as that piece would have taken. At 130 kB/s one writer still gets 28 writes a second there, with health OK.
+Probably the delay falls on the bare probe, and not on the one behind the block. Links that the kernel narrows are found out. No fix has been tried for this, and it has no test that is expected to fail.
