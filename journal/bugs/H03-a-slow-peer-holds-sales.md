@@ -59,4 +59,4 @@ The first form of `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` passe
 ## What is left
 
 The independent promise check narrows the link with a relay that passes each piece on at once, and then sleeps for as long as that piece would have taken. At 130 kB/s one writer still gets 28 writes a second there, with health OK.
-Probably the delay falls on the bare probe, and not on the one behind the block. Links that the kernel narrows are found out. No fix has been tried for this, and it has no test that is expected to fail.
+Probably the delay falls on the bare probe, and not on the one behind the block. Links that the kernel narrows are found out. No fix has been tried for this. `so_does_one_behind_a_relay_that_pauses_after_each_block`, in the simulator, is expected to fail.

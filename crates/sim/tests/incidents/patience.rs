@@ -261,6 +261,20 @@ fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link() {
     assert!(has_problem(&pair, A, Problem::PeerSlow));
 }
 
+/// H3, which is open: the wait falls on the bare probe, and not on the one behind the block.
+#[test]
+#[should_panic = "it makes few sales"]
+fn so_does_one_behind_a_relay_that_pauses_after_each_block() {
+    let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(10) });
+    Side::BOTH.into_iter().for_each(|side| pair.relay_towards(side, millis(20)));
+    let (end, mut sales) = (pair.now() + millis(20_000), 0);
+    while pair.now() < end && sales < 1500 {
+        pair.write(A, sales % 32);
+        sales += 1;
+    }
+    assert!(sales >= 1500, "it makes few sales: {sales}");
+}
+
 /// Keeps `depth` writes of so many cells under way without a pause, until that ends the link.
 fn splits_within(time: Duration, pair: &mut Pair, side: Side, depth: usize, cells: usize) -> bool {
     let (end, mut open) = (pair.now() + time, VecDeque::new());
