@@ -16,7 +16,8 @@ These runs used release builds of 9f8051c and new seeds, side by side on a 32-co
 | An independent harness with a checker of its own, seed 8301 | No write was lost. It showed H3 behind its relay, and H16's lock, which has since been fixed. It also blamed a merge in which the winner's side held the loser's earlier writes as a guest, which is right by promise G14. Three reports were not settled: an old read on a `separated` node whose stalled link was still up, a check of health with readers that take no replies, and an `export` that took 11 s beside a hung disk |
 | The drill, two passes, seed 8302 | Passed: 193 rounds, 271,639 acknowledged writes, 100 power losses |
 | The database drill, seed 8303 | Passed: 40 rounds, 43,492 sales, none lost |
-| The simulator, from seed 58,000,000 | No grave failure in 200,000 ordinary schedules, and **three in 100,000 with `--restores`** (N73). Five had lesser ones (N74) |
+| The storm: 100 pairs, 40 flaps in 150 s | Every promise held, over 1,343,967 writes. It missed the p99 in resyncs (5.4 times, on a busy machine) and the limit of 6 threads (9), and 12 nodes missed that on growth of memory |
+| The simulator, from seed 58,000,000 | No grave failure in 200,000 ordinary schedules or 100,000 with `--holds`, and **three in 100,000 with `--restores`** (N73). Nine had lesser ones (N74) |
 | The planted bugs, at b304f32, with 3,000 seeds | The control passed. `copy-readers-sent-away` and `copy-shrunk-without-proof` were **missed**, and the others were caught. They had not built for some time |
 | The fuzzers, 300 s each, before the last fields were added to the formats | Nothing was found. They had not built for some time either; `make test` builds neither |
 
