@@ -1,7 +1,9 @@
 //! Windows that random schedules seldom hit. Each was found by reading the core.
 
+use std::time::Duration;
+
 use twinvol_mirror::RequestError::{Fenced, NoSpace};
-use twinvol_mirror::{Command, Export, Refusal, State};
+use twinvol_mirror::{Command, CopyId, Export, LosersClients, Refusal, Resolution, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -175,23 +177,46 @@ fn a_copy_that_neither_disk_lists_any_more_is_a_loss() {
     }
 }
 
+/// B loses block 2 to a copy.
+fn make_copy(pair: &mut Pair) -> CopyId {
+    pair.split_writing(A, &[1], &[2]);
+    pair.heal_until(State::Diverged);
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    copy
+}
+
 #[test]
 fn a_copy_keeps_its_surroundings_if_a_promotion_has_taken_them_from_the_volume() {
-    let mut pair = Pair::level_with(Setup::new(7, Layout::dense(100)));
-    let make_copy = |pair: &mut Pair| {
-        pair.split_writing(A, &[1], &[2]);
-        pair.heal_until(State::Diverged);
-        let copy = pair.resolve(A, false).unwrap().unwrap();
-        pair.heal_until(State::Connected);
-        copy
-    };
+    for side in Side::BOTH {
+        let mut pair = Pair::level_with(Setup::new(7, Layout::dense(100)));
+        let older = make_copy(&mut pair);
+        let sale = pair.write(A, 5);
+        pair.run_for(millis(500));
+        let newer = make_copy(&mut pair);
+        // Only the second node shrinks a copy, and only once it knows that the first has it.
+        pair.run_for(millis(1500));
+        pair.separate();
+        promote(&mut pair, side, older, false).unwrap();
+        pair.limit_disk(side, Some(0));
+        assert!((6..100).any(|block| pair.try_write(side, block) == Err(NoSpace)));
+        assert_eq!(pair.read_copy(side, newer, 5), sale);
+    }
+}
+
+#[test]
+fn a_resolve_does_not_fail_the_losers_reads_of_an_older_copy() {
+    let mut pair = filled_pair(9);
     let older = make_copy(&mut pair);
-    let sale = pair.write(A, 5);
-    pair.run_for(millis(500));
-    let newer = make_copy(&mut pair);
-    pair.separate();
-    promote(&mut pair, A, older, false).unwrap();
-    pair.limit_disk(A, Some(0));
-    assert!((6..100).any(|block| pair.try_write(A, block) == Err(NoSpace)));
-    assert_eq!(pair.read_copy(A, newer, 5), sale);
+    pair.split_writing(A, &[3], &[4]);
+    pair.heal_until(State::Diverged);
+    let resolution = Resolution { clients: LosersClients::Disconnect, ..wins(A, false) };
+    pair.start_command(A, Command::Resolve(resolution));
+    let (cells, mut reads) = (pair.layout().block(2), Vec::new());
+    while !pair.both_are(State::Connected) {
+        assert!(reads.len() < 10_000, "the resolve does not end");
+        reads.push(pair.start_read(B, Export::Copy(older), cells.clone()));
+        pair.run_for(Duration::from_micros(100));
+    }
+    reads.into_iter().for_each(|read| _ = pair.wait_for(read).unwrap());
 }
