@@ -23,8 +23,8 @@ These runs used release builds of 9f8051c and new seeds, side by side on a 32-co
 
 Independent checks of the changed tests found these wider than their arguments:
 
-- The oracle's `may_be_overtaken_by` also counts turns on a link that is already cut.
-- The oracle's `loss_announced_on` is not cleared when a loss ends.
+- The oracle's `may_be_overtaken_by` also counted turns on a link that was already cut. It now needs a message on that link.
+- The oracle's `loss_announced_on` was not cleared when a loss ended. It is now used once.
 - The drill's `split-backup` allows a `resolve` whenever the backup has writes in doubt, which is in most rounds.
 
 ## After the first landing of fixes

@@ -38,7 +38,7 @@ The test of a long trim on the loser of a merge was not run on the old code. No 
 - The oracle let a write that was still open cover any other. Now one that a node has shown stays under every write that begins there later (`Write::under`), unless a disk or a volume was replaced in between. That is stricter.
 - The oracle let a write fail for damage to its edges. It now lets an interrupted write fail for damage to any of its blocks, on the same terms (`Write::may_keep`), and likewise a guest's trim that is long enough for its first pieces to be made again (N30). That is the cost below, and allows only an error.
 - The oracle demanded that a write acknowledged alone outlasts the earlier writes of a peer that stands still. That held only because the second try overwrote whatever had landed on the first, which is this bug.
-  If both writes were awaited on one link, and the peer had a turn on it after the later one began, the leader may have ordered them either way before the cut, and they overlap in time. The earlier may then be on top, but only until a read shows the later (`Write::may_be_overtaken_by`).
+  If both writes were awaited on one link, and after the later one began the peer had a turn on it and a node took a message from it, the leader may have ordered them either way before the cut, and they overlap in time. The earlier may then be on top, but only until a read shows the later (`Write::may_be_overtaken_by`).
   A write whose client had gone, or whose node already stood still, is held to the old rule. The stories `two-interrupted-writes-keep-their-order` and `...-in-a-pause` show the case.
 - `s10_ten_thousand_flaps_with_one_writer_stay_automatic_and_bounded` compared the follower's shown history at the end with that at flap 1,000. That number swings between 26 and 32 with the moment of the last switch, and `status` never shows more than 32, so the check could fail only by chance. It now demands that each node *remembers* at most the configured 32.
 
