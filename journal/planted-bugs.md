@@ -6,7 +6,7 @@ simulator's incidents and stories, and the store's) and then more seeds, until o
 
 A bug is one exact text substitution in a scratch copy of the tree. Cargo features or switches in the product
 would have put the bugs into its source, and patch files break on every nearby edit. `make test`
-fails if a substitution no longer applies exactly once.
+fails if a substitution no longer applies exactly once, or does not compile.
 
 A build for each bug took about half a minute, which is 45 minutes for the list. So the scratch copy now gives a function a second
 body for each of its bugs, and a variable chooses among them. One build serves all, and a bug that no longer compiles shows at once: two did not.
