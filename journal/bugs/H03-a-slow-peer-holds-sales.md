@@ -1,6 +1,6 @@
 # H3: A bad link or a slow peer holds a write for as long as it lasts
 
-Status: open
+Status: fixed
 Found by: the review of fd06d48.
 
 ## How it showed
@@ -18,9 +18,9 @@ The time that a link of 4 MiB/s needs for all that it has carried does not count
 The account outlives a link, so flaps and meetings count too. From the second time in a row the node takes no link for 10, 20 and then 30 s, and health says `PEER_SLOW`. `docs/guarantees.md` has the rule in full.
 
 That missed a client with one write in flight on a link of 100 to 150 kB/s. It waits 28 to 42 ms for each, which can pass for a fair peer, and the drill's `trickle` failed in 2 of 7 runs.
-So a node whose link carries little now sends a probe right behind a block, and then a bare one (`node/width.rs`). The peer answers both at once, without its disk.
-A second counts as narrow if the first kind took a third of it, half as long again as the second kind, and 10 ms more for each block. After about three such seconds, a fair peer adds only two commits' time to a write,
-and the node rests and says `PEER_SLOW` from the first time that it gives up. The peer is told too, since its small writes come back as whole blocks.
+So a node makes a *trial* of its link (`node/width.rs`) after a second in which that carried less than 400 kB, and its writes waited a third of the time beyond two commits each.
+It sends probes one after another, each with ballast of a quarter of that second's bytes, and the peer answers them without its disk. The link passes if, within a second, it returns 12 of them, or as many as the writes had made rounds, or 400 kB.
+Only the total counts, so it does not matter which message the link delays. After two failed trials in a row a fair peer adds only two commits' time to a write, and the node rests and says `PEER_SLOW` from the first time that it gives up.
 
 ## Tests
 
@@ -31,6 +31,10 @@ The six with a slow link or peer fail on fd06d48. On the original link of 2 kB/s
 `a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link` failed without the probes, as it was expected to. `so_does_either_node_with_slower_disks_or_two_writes_or_small_ones` varies it and fails without them too,
 and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_link` has what must not split. The drill's `trickle` then passed 12 runs of 12, in 20 to 28 of its 60 s.
 
+`so_does_one_behind_a_relay_that_pauses_after_each_block` was expected to fail until the trials, and `it_does_not_matter_where_the_links_delay_falls` varies it. `a_link_with_room_for_several_times_its_load_is_not_narrow` has trials that must pass.
+`so_does_one_with_a_single_writer_behind_a_relay_that_pauses_after_each_piece` has real processes. One writer, on either node, was also run behind five relays of 130 kB/s: one that pauses after each piece, one before it, one that does half of each,
+a token bucket, and a quota for each quarter of a second. It went on alone within 15 s behind all five, where 72656f3 stayed at 28 writes a second behind the first and the third. So it did behind the first and the bucket at 30, 60 and 280 kB/s. No write waited 4 s.
+
 ## Cost
 
 - A pair that would have limped on with both disks now writes to one, for up to 30 s after the fault has ended. If both nodes have writers, that is a divergence.
@@ -38,7 +42,8 @@ and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_l
 - Each new try holds the clients up for the limit again, so sales run at about 80 to 90% of the node's own speed.
 - The peer learns that it was left only when the bytes that were already under way have arrived. It stops saying `connected` before that, since N22.
 - A peer whose disk takes less than 4 MiB/s is left if a backlog of several seconds builds up, even if this node's disk is as slow.
-- Protocol 14 has two more messages. A pair that writes less than 400 kB/s makes up to two small round trips more for each write, which no write waits for.
+- Protocol 14 has two more messages, and protocol 15 gives them ballast. On a narrow link the trials halve the writes for the seconds before the node leaves. A sound link that holds writes up carries up to 600 kB more in 6 s.
+- A link of over 400 kB/s, or a peer within the fair delay, can still hold one writer to 100 or 50 writes a second with health OK. Those are the lines between slow and sound.
 - A link so distant that it adds more than the fair 20 ms to a steady writer is left, as it was before the probes.
 - An empty node still waits without a bound, since it must catch up before it answers.
 
@@ -50,13 +55,9 @@ and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_l
 - Crediting the time in which the node's own disk was busy let a steady stream of sales wait 20 s on a narrow link. The same tester found that. `sales_that_keep_coming_do_not_wait_ever_longer_on_a_narrow_link` fails on it.
 - Adding up both directions let heavy traffic inwards excuse a narrow way out, and sales waited up to 36 s. And a node's share of the fair delay was diluted by the peer's writes, so that it left a sound link.
   A second independent tester found both. `a_node_is_not_slowed_in_its_own_eyes_by_the_peers_many_writes` fails on the second, and `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` guards against the first.
+- The first probes compared the time of one right behind a block with that of a bare one. A relay that passes each piece on at once and then pauses delays the bare one, so one writer stayed at 28 writes a second with health OK. An independent check of the promises found that.
 
 ## Changed tests
 
 In the simulator, a reset on a link that takes more than 10 ms for a block now loses all that was under way, as the sender's buffers would. No random schedule has so slow a link.
 The first form of `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` passed without its fix, since the peer gave up first. It was written again with the same bound, and now fails without it.
-
-## What is left
-
-The independent promise check narrows the link with a relay that passes each piece on at once, and then sleeps for as long as that piece would have taken. At 130 kB/s one writer still gets 28 writes a second there, with health OK.
-Probably the delay falls on the bare probe, and not on the one behind the block. Links that the kernel narrows are found out. No fix has been tried for this. `so_does_one_behind_a_relay_that_pauses_after_each_block`, in the simulator, is expected to fail.

@@ -261,9 +261,8 @@ fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_narrow_link() {
     assert!(has_problem(&pair, A, Problem::PeerSlow));
 }
 
-/// H3, which is open: the wait falls on the bare probe, and not on the one behind the block.
+/// The wait falls on whatever comes after the block.
 #[test]
-#[should_panic = "it makes few sales"]
 fn so_does_one_behind_a_relay_that_pauses_after_each_block() {
     let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(10) });
     Side::BOTH.into_iter().for_each(|side| pair.relay_towards(side, millis(20)));
@@ -300,6 +299,36 @@ fn so_does_either_node_with_slower_disks_or_two_writes_or_small_ones() {
             let case = format!("{side}, {disk}, {depth}, {cells}");
             assert!(splits_within(millis(25_000), &mut pair, side, depth, cells), "{case}");
             assert!(has_problem(&pair, side, Problem::PeerSlow), "{case}");
+        }
+    }
+}
+
+#[test]
+fn it_does_not_matter_where_the_links_delay_falls() {
+    for (before, after) in [(0, 28), (14, 14), (20, 8), (0, 14), (7, 7)] {
+        for (side, depth, cells) in [(A, 1, 3), (B, 1, 3), (A, 2, 3), (B, 1, 1)] {
+            let setup = Setup::new(12, Layout::dense(32));
+            let mut pair = Pair::level_with(Setup { disk_latency: [millis(1) / 2; 2], ..setup });
+            pair.set_link_time_per_block(millis(before));
+            Side::BOTH.into_iter().for_each(|side| pair.relay_towards(side, millis(after)));
+            let case = format!("{before}, {after}, {side}, {depth}, {cells}");
+            assert!(splits_within(millis(25_000), &mut pair, side, depth, cells), "{case}");
+            assert!(has_problem(&pair, side, Problem::PeerSlow), "{case}");
+        }
+    }
+}
+
+/// The writes are held up by the distance or by the other disk, so trials are made, and must pass.
+#[test]
+fn a_link_with_room_for_several_times_its_load_is_not_narrow() {
+    for (latency, disk, per_block) in [(5, 1, 2), (0, 8, 3), (4, 2, 0)] {
+        for side in Side::BOTH {
+            let mut setup = Setup::new(13, Layout::dense(32));
+            setup.disk_latency = [millis(1); 2];
+            setup.disk_latency[side.peer()] = millis(disk);
+            (setup.link_latency, setup.link_time_per_block) = (millis(latency), millis(per_block));
+            let mut pair = Pair::level_with(setup);
+            assert!(!splits_within(millis(40_000), &mut pair, side, 1, 3), "{latency}, {side}");
         }
     }
 }

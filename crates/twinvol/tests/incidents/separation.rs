@@ -1,6 +1,11 @@
 //! Losing the peer: every way is noticed, and writes go on.
 
-use twinvol_rig::{PATIENCE, Pair, Side};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use twinvol_rig::{Builder, PATIENCE, Pair, Side};
 
 use crate::support::*;
 
@@ -83,6 +88,50 @@ fn a_node_goes_on_alone_beside_a_narrow_link_and_says_why() {
     pair.assert_level(&record);
 }
 
+/// Leads to `far_end`. It passes each piece on at once, and then pauses as if it carried 130 kB/s.
+fn pausing_relay(far_end: String) -> String {
+    let address = twinvol_rig::unused_address();
+    let listener = TcpListener::bind(&address).unwrap();
+    let carry = |mut from: TcpStream, mut to: TcpStream| {
+        to.set_nodelay(true).unwrap();
+        let mut piece = [0; 16 << 10];
+        while let Ok(length @ 1..) = from.read(&mut piece)
+            && to.write_all(&piece[..length]).is_ok()
+        {
+            thread::sleep(Duration::from_secs_f64(length as f64 / 130e3));
+        }
+        let _ = to.shutdown(Shutdown::Both);
+    };
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&far_end) else { continue };
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                thread::spawn(move || carry(from, to));
+            }
+        }
+    });
+    address
+}
+
+/// The disks are in memory, since a node whose own disk is as slow as that link rightly stays.
+#[test]
+fn so_does_one_with_a_single_writer_behind_a_relay_that_pauses_after_each_piece() {
+    let disks = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    let on_disk = |builder: Builder, side: Side| builder.dir(side, disks.path().join(side.name()));
+    let pair = Side::BOTH.into_iter().fold(depot().size_bytes(16 * MIB), on_disk).init();
+    for node in pair.nodes() {
+        node.configure(&format!("peer = '{}'", pausing_relay(node.settings.peer.clone())));
+    }
+    pair.start();
+    pair.wait_for("connected");
+    let (mut client, began) = (pair.b.client(), Instant::now());
+    while !pair.b.status()["problems"].to_string().contains("so slow that it held up") {
+        assert!(began.elapsed() < PATIENCE, "it still sells at the relay's pace");
+        (0..30).for_each(|_| client.write(MIB, &[1; 4096]).unwrap());
+    }
+}
+
 #[test]
 fn a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers() {
     let pair = depot().cuttable().start();
@@ -116,7 +165,7 @@ fn a_peer_that_stops_cleanly_gives_its_lease_back() {
     let pair = depot().config("link_timeout = '5s'").start();
     let mut record = Record::written(&pair.a, 0..10);
     pair.b.stop();
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     record.write(&pair.a, 0..1);
     assert!(began.elapsed().as_millis() < 3700, "{:?}", began.elapsed());
 }
