@@ -11,14 +11,27 @@ A stopped store was backed up beside itself with `cp -a` on XFS, which shares ex
 
 A write to a shared extent, or to a btrfs file without `NOCOW`, needs new space. [N43](N43-a-sparse-copy-of-a-store.md) looks only for holes.
 
-## Attempts that failed
+## Fix, for XFS
 
-`FALLOC_FL_UNSHARE_RANGE` was tried on an XFS file that was open for direct I/O, but not in the daemon. It works: 150 MiB took 0.34 s and as much new space, and a second call cost nothing.
-It was not adopted, because it has to cover every slot, and so copies the whole store unasked. A store that takes more than half of its disk would fill that disk at its next start, and so cause this very failure. It would also have to go in slices, and pass over a bad sector without failing the node.
+On XFS and btrfs a thread asks `FIEMAP` every 5 s what the store's files share (`daemon/unsharing.rs`). On XFS it then unshares that, a megabyte at a time and for half of the time, as long as all that is left fits beside the `reserve`.
+Copying without that check would fill the disk of a large store, and so cause this very failure. A slice that cannot be read is passed over until the next start. The thread ends when the disk fails, since a write would wipe out the trace of a restore.
+
+Health says `NO_RESERVE`, with the cause and the next step, while anything is shared, and on btrfs without `NOCOW`.
+
+## Tests
+
+All are in `full_disk`. `a_store_that_was_backed_up_on_its_own_xfs_takes_overwrites_on_a_full_disk` was expected to fail until then. `a_shared_store_that_does_not_fit_twice_says_so_and_is_copied_under_load_once_it_does` and `a_store_on_btrfs_says_when_it_has_no_reserve` hold the rest. No test has a bad sector.
+
+## Cost
+
+A backup that shares extents on XFS comes to take its full size. While it is being copied, each disk operation may wait for one slice. That was not measured on a large store. A btrfs snapshot of `data/` now raises a warning.
+
+## Changed tests
+
+The first of those tests now waits until `NO_RESERVE` has cleared before it fills the disk, since the copying takes time. Without the fix there is no such warning, so it runs as it did, and fails.
 
 ## What is left
 
-On XFS, `Refill` could unshare the extents that `FIEMAP` shows as shared, if they all fit. Btrfs takes `NOCOW` only for an empty file.
-`full_disk::a_store_that_was_backed_up_on_its_own_xfs_takes_overwrites_on_a_full_disk` is expected to fail. Btrfs has no test. With the advice for it, the tester's case passes.
-
-For the README: If `data/` is backed up with `cp` on its own XFS, or moved with `cp` to btrfs, every overwrite needs free space, and the node fails once that disk is full. Nothing is lost; make room. Copy with `--reflink=never` on XFS, and into a directory with `chattr +C` on btrfs.
+Btrfs cannot unshare a range, and takes `NOCOW` only for an empty file. The node would have to copy its whole store into new files before it starts, which has not been built.
+`a_store_that_was_copied_to_btrfs_takes_overwrites_on_a_full_disk` is expected to fail. On an XFS that has no room for both the store and its backup, there is no space to reserve.
+The warning does not cover holes that have yet to be reserved (N43), or other file systems that copy on write.

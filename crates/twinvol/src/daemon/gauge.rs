@@ -10,6 +10,7 @@ use mio::Waker;
 use twinvol_mirror::Event;
 use twinvol_store::disk::File;
 
+use super::unsharing::{Unsharing, Warning};
 use crate::directory::Space;
 use crate::directory::settings::Reserve;
 use crate::system::queue::{self, Producer};
@@ -23,6 +24,7 @@ const MAX_REQUESTS: usize = 256;
 pub(super) struct Gauge {
     readings: Receiver<Event>,
     pub(super) meter: Meter,
+    unsharing: Option<Unsharing>,
 }
 
 /// How other threads ask the gauge.
@@ -31,6 +33,7 @@ pub(super) struct Meter {
     requests: Producer<Option<Sender<Space>>>,
     /// When the reading that is under way began.
     busy_since: Arc<Mutex<Option<Instant>>>,
+    pub(super) no_reserve: Warning,
 }
 
 impl Gauge {
@@ -38,7 +41,8 @@ impl Gauge {
     pub(super) fn start(data: PathBuf, reserve: Reserve, waker: Arc<Waker>) -> io::Result<Gauge> {
         let (sender, readings) = mpsc::channel();
         let (requests, requested) = queue::bounded(MAX_REQUESTS);
-        let meter = Meter { requests, busy_since: Arc::default() };
+        let meter = Meter { requests, busy_since: Arc::default(), no_reserve: Warning::default() };
+        let unsharing = Unsharing::start(&data, reserve, meter.no_reserve.clone())?;
         let busy_since = meter.busy_since.clone();
         let set_busy = move |since| *busy_since.lock().expect("nothing panics with it") = since;
         sender.send(measure(&data, reserve)?).expect("the receiver is here");
@@ -60,7 +64,12 @@ impl Gauge {
                 set_busy(None);
             }
         })?;
-        Ok(Gauge { readings, meter })
+        Ok(Gauge { readings, meter, unsharing })
+    }
+
+    /// The disk has failed, and its files are now the operator's.
+    pub(super) fn leave_files_alone(&mut self) {
+        self.unsharing = None;
     }
 
     /// Asks for a reading now.

@@ -92,6 +92,7 @@ checks! {
     CLIENT_FENCED: Warn,
     DAMAGE_SEEN: Warn,
     SPACE_LOW: Warn,
+    NO_RESERVE: Warn,
     NOT_LISTENING: Warn,
     MEMO_LATE: Warn,
     AUDIT_LOG_BEHIND: Warn,
