@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
+use serde_json::Value;
 use twinvol_rig::nbd::errno;
 use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until, within};
 
@@ -352,20 +353,101 @@ fn a_store_that_was_copied_with_holes_reserves_its_space_again() {
     record.assert_on(&pair.a);
 }
 
-/// Open bug N70: a write to an extent that the backup shares needs new space.
+fn wait_for_reserve(node: &Node, is_there: bool) -> String {
+    let lacks = |status: &Value| status["findings"].to_string().contains("NO_RESERVE");
+    let status = node.wait_until("a change of the reserve", PATIENCE, |it| lacks(it) != is_there);
+    status["findings"].to_string()
+}
+
+fn back_up_by_sharing(disk: &Mount) {
+    tool("cp", &["-a", "--reflink=always", text(&disk.join("data")), text(&disk.join("backup"))]);
+}
+
+/// Written, since a full XFS reserves nothing of what it is asked for.
+fn fill_by_writing(disk: &Mount) {
+    let ballast = format!("of={}", text(&disk.join("ballast")));
+    let dd = ["if=/dev/zero", &ballast, "bs=64k", "oflag=direct"];
+    twinvol_rig::run(twinvol_rig::tied_command("dd").args(dd)).refused();
+}
+
+/// A write to an extent that the backup shares needs new space.
 #[test]
-#[should_panic = "Failed(28)"]
 fn a_store_that_was_backed_up_on_its_own_xfs_takes_overwrites_on_a_full_disk() {
     wait_for_turn();
     let disk = Mount::small_xfs(320 * MIB);
     let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
     pair.a.stop();
-    tool("cp", &["-a", "--reflink=always", text(&disk.join("data")), text(&disk.join("backup"))]);
+    back_up_by_sharing(&disk);
     pair.a.start();
-    // Written, since a full XFS reserves nothing of what it is asked for.
-    let ballast = format!("of={}", text(&disk.join("ballast")));
-    let dd = ["if=/dev/zero", &ballast, "bs=64k", "oflag=direct"];
-    twinvol_rig::run(twinvol_rig::tied_command("dd").args(dd)).refused();
+    wait_for_reserve(&pair.a, true);
+    fill_by_writing(&disk);
+    let mut client = pair.a.client();
+    (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
+}
+
+#[test]
+fn a_shared_store_that_does_not_fit_twice_says_so_and_is_copied_under_load_once_it_does() {
+    wait_for_turn();
+    let disk = Mount::small_xfs(320 * MIB);
+    let mut record = Record::default();
+    let pair = alone_on(&disk, |pair| record.write(&pair.a, 0..10_000));
+    pair.a.stop();
+    back_up_by_sharing(&disk);
+    let free =
+        || rustix::fs::statvfs(disk.join("data")).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    tool("fallocate", &["-l", &(free() - 30 * MIB).to_string(), text(&disk.join("other"))]);
+    pair.a.start();
+    assert_mentions(&wait_for_reserve(&pair.a, false), "make as much room");
+    record.assert_on(&pair.a);
+    assert!(free() > 20 * MIB, "it has begun to fill the disk");
+
+    std::fs::remove_file(disk.join("other")).unwrap();
+    let load = Load::start(&pair.a, &record, 0..2000);
+    wait_for_reserve(&pair.a, true);
+    load.finish(&mut record);
+    pair.a.kill();
+    pair.a.start();
+    record.assert_on(&pair.a);
+}
+
+/// The files of a stopped node become what `cp` makes of them on btrfs.
+fn copy_without_nocow(disk: &Mount, pair: &Pair) {
+    pair.a.stop();
+    let (data, old) = (disk.join("data"), disk.join("old"));
+    std::fs::rename(&data, &old).unwrap();
+    tool("cp", &["-a", "--reflink=never", text(&old), text(&data)]);
+    std::fs::remove_dir_all(old).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+}
+
+#[test]
+fn a_store_on_btrfs_says_when_it_has_no_reserve() {
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..1000)));
+    pair.a.stop();
+    pair.a.start();
+    assert!(!pair.a.status()["findings"].to_string().contains("NO_RESERVE"));
+    let backup = disk.join("backup");
+    std::fs::create_dir(&backup).unwrap();
+    tool("chattr", &["+C", text(&backup)]);
+    tool("cp", &["--reflink=always", text(&disk.join("data/blocks")), text(&backup)]);
+    assert_mentions(&wait_for_reserve(&pair.a, false), "shared with a backup");
+    copy_without_nocow(&disk, &pair);
+    assert_mentions(&wait_for_reserve(&pair.a, false), "chattr +c");
+}
+
+/// Open bug N70: btrfs takes `NOCOW` only for an empty file.
+#[test]
+#[should_panic = "Failed(28)"]
+fn a_store_that_was_copied_to_btrfs_takes_overwrites_on_a_full_disk() {
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
+    copy_without_nocow(&disk, &pair);
+    pair.b.stop();
+    fill_by_writing(&disk);
     let mut client = pair.a.client();
     (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
 }
