@@ -1,6 +1,6 @@
 //! A disk that is as unhelpful as [`twinvol_store::disk`] allows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -40,6 +40,8 @@ struct SimFile {
     unsynced: Vec<(Moment, Change)>,
     /// A refused sync has dropped pages that are still visible.
     has_dropped: bool,
+    /// See [`SimDisk::failed_pages`].
+    failed: BTreeMap<usize, Bytes>,
     /// A read that covers one of these fails as a whole, until the page is written again.
     unreadable: BTreeSet<usize>,
     /// Pages that were punched out, and take no room until they are written again.
@@ -103,6 +105,7 @@ impl SimDisk {
         change.apply(&mut file.visible);
         if let Change::Page(index, _) = change {
             file.unreadable.remove(&index);
+            file.failed.remove(&index);
         }
         file.unsynced.push((self.moment, change));
     }
@@ -140,6 +143,10 @@ impl SimDisk {
             Op::Write { file, offset, parts } => {
                 let (first, parts) = (pages(offset), split(parts));
                 let grown = self.grow(file, first + parts.len());
+                if self.is_limited() {
+                    // Each is taken out again once it has found room.
+                    self.files[file as usize].failed.extend((first..).zip(parts.iter().cloned()));
+                }
                 let length = self.files[file as usize].visible.len();
                 for (index, page) in (first..length).zip(parts) {
                     let is_full = self.room_pages() == Some(0);
@@ -195,9 +202,18 @@ impl SimDisk {
     /// An operation that found no room. A sync drops pages as Linux does: they can still be read,
     /// and later syncs succeed without saving them.
     pub(crate) fn refuse(&mut self, op: Op, issued: Moment, rng: &mut Rng) {
+        if let Op::Write { file, offset, parts } = &op {
+            self.files[*file as usize].failed.extend((pages(*offset)..).zip(split(parts.clone())));
+        }
         let Op::Sync { file } = op else { return self.abandon(op, issued, rng) };
         let file = &mut self.files[file as usize];
-        file.unsynced.retain(|(_, change)| matches!(change, Change::Grow(_)) || rng.bool());
+        file.unsynced.retain(|(_, change)| match change {
+            Change::Page(index, page) if !rng.bool() => {
+                file.failed.insert(*index, page.clone());
+                false
+            }
+            _ => true,
+        });
         file.has_dropped = true;
     }
 
@@ -209,6 +225,11 @@ impl SimDisk {
                 file.unsynced.iter().for_each(|(_, change)| change.apply(&mut file.visible));
             }
         }
+    }
+
+    /// The pages that an operation has left out for lack of room, and that have not been written since.
+    pub(crate) fn failed_pages(&self) -> impl Iterator<Item = Bytes> {
+        self.files.iter().flat_map(|file| file.failed.values().cloned())
     }
 
     /// The pages that a power loss could yet take.
