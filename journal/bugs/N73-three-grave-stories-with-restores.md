@@ -1,24 +1,42 @@
 # N73: Three grave stories with restores
 
-Status: open
+Status: fixed
 Found by: the simulator, in 100,000 fresh `--restores` seeds from 58,000,000, at 9f8051c.
 
 ## How it showed
 
-| Seed | Story in `crates/sim/stories/open` | What the oracle says |
-|---|---|---|
-| 58068058 | `a-loss-is-forgotten-after-four-restores` | A node forgets a loss that nobody has accepted |
-| 58015953 | `a-loss-gives-too-late-a-time` | A write is gone that is older than the time which its loss gives |
-| 58014649 | `an-unreadable-block-after-a-restore` | A power loss leaves a block unreadable |
+| Seed | Story | What the oracle said | What was wrong |
+|---|---|---|---|
+| 58068058 | `a-loss-is-forgotten-after-four-restores` | A node forgets a loss that nobody has accepted | twinvol |
+| 58015953 | `a-loss-gives-too-late-a-time` | A write is gone that is older than the time which its loss gives | twinvol |
+| 58014649 | `an-unreadable-block-after-a-restore` | A power loss leaves a block unreadable | The simulator |
 
 ## Cause
 
-None has been analysed. Any of them may be a mistake of the oracle, and none has been shown with real processes.
+**The forgotten loss.** A copy had been reported as lost. A backup came back that listed it, but was from before its blocks had arrived. The listing counted as a version, so the loss was logged as found.
+
+**The time.** A loss was given the earlier of two times: when the surviving volume was last level, and when the lost one was. That holds if the survivor is a backup of the lost volume.
+Here both machines had been put back to before the write, and had become level without it. Both times were then later than the write.
+
+## Fix
+
+A loss is withdrawn only if one of the two disks has every block of a version with those writes (`is_on_a_disk` in `versions/losses.rs`).
+
+A volume that lacks what a memo's volume had when it was level, and was itself level no earlier, is no backup of that. The loss then has no time (`has_parted` in `versions/extent.rs`).
 
 ## Tests
 
-`every_open_story_still_shows_a_grave_failure` expects each to fail.
+Without the fixes, the first two stories fail with 3 and 21 of their 64 seeds.
 
-## What is left
+## Cost
 
-All of it. No fix has been tried.
+A loss stays open until the next meeting if its copy can be made whole only from both disks together. A loss has no time if the surviving backup is from the same second as the last level pair, or seems later because the clocks disagree.
+
+## Changed tests
+
+A backup may have a commit's frame without its data, and the memo beside it may know that this very commit became durable. The node then reports the block as unreadable, and is outdated.
+Excuse 13 already allowed that, since two runs leave the same bytes: in one the backup came before the data, and in the other the data was written, acknowledged and then damaged. The second must not be dropped as torn.
+
+The simulator tells the oracle which pages a backup lacks, and it missed two kinds: those that a restored disk still lacks when it is backed up before any start, and those that a full disk has refused or dropped and that have not been written again.
+It now tells of these too. As before, only a page whose checksum is that of a damaged block in the last commits is excused. The oracle itself is unchanged.
+The third story shows the first kind. `a-backup-after-a-refused-sync` (69003245 `--swarm`) and `a-backup-after-a-refused-write` show the second.

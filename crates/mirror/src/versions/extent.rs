@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+use super::memo::Memo;
 use super::settling::PeerView;
 use super::state::Versions;
 use crate::api::Loss;
@@ -68,18 +69,37 @@ impl Versions {
     /// The pair may have been level since without them: with a loss, or while this memo was elsewhere.
     pub(crate) fn missed_since(&self) -> Option<u64> {
         let added = &self.memo.added;
-        let own = self.is_outdated().then(|| added.level_unix_seconds.unwrap_or(0));
+        let own = self.is_outdated().then(|| {
+            let (level, ours) = (added.level_unix_seconds, self.ledger.level_unix_seconds);
+            level
+                .filter(|_| !self.has_parted(self.tip(), ours, &self.memo.extent, level))
+                .unwrap_or(0)
+        });
         own.into_iter().chain(added.watched_since).min()
     }
 
-    /// From its hello, for the writes of its stamp.
+    /// Whether a volume that was `level` at some time is no mere backup of the one that a memo tells of.
+    /// It lacks what that had when it was level `then`, and yet was level no earlier, so both machines
+    /// have been put back. Neither time then shows how old the missing writes are.
+    fn has_parted(&self, tip: &Tip, level: Option<u64>, memos: &Extent, then: Option<u64>) -> bool {
+        level >= then && !self.history.contains(tip, &memos.base)
+    }
+
+    /// From its hello, for the writes of its stamp, and for those of ours.
     pub(crate) fn hear_peers_time(&mut self, peer: &PeerView) {
         if !self.history.contains(self.tip(), peer.stamp) {
-            self.watch_since(if peer.has_stamp {
-                peer.level_unix_seconds
-            } else {
-                peer.missed_since
-            });
+            let time = if peer.has_stamp { peer.level_unix_seconds } else { peer.missed_since };
+            let level = self.ledger.level_unix_seconds;
+            self.watch_since(
+                time.filter(|_| !self.has_parted(self.tip(), level, peer.extent, time)),
+            );
+        }
+        let Memo { extent, added, .. } = &self.memo;
+        if self.is_outdated()
+            && !self.history.contains(self.tip(), &extent.base)
+            && self.has_parted(peer.tip, peer.level_unix_seconds, extent, added.level_unix_seconds)
+        {
+            self.memo.added.level_unix_seconds = None;
         }
     }
 
