@@ -5,7 +5,7 @@ Found by: the simulator, in neighbour 69007305 of the stories at 72656f3.
 
 ## How it showed
 
-b had heard of a sale of a's. It was restored to a volume that had been begun apart from a's, so the two refused each other (`no_shared_history`). `accept` on b reported and gave up a's writes. a then got an empty disk, and the oracle missed the sale.
+b had heard of a sale of a's. It was restored to a volume that had been begun apart from a's, so the two refused each other, as sharing no history. `accept` on b reported and gave up a's writes. a then got an empty disk, and the oracle missed the sale.
 
 ## Why it is no bug
 
@@ -13,5 +13,5 @@ The loss was shown, accepted and logged, under a's name. Those writes were out o
 
 ## Changed tests
 
-The oracle let no `accept` give up what a working peer on the link has. It now makes one exception: the accepting node refuses that peer for `no_shared_history`, and announces a loss. That is what it already allowed for a peer that is not on the link.
+The oracle let no `accept` give up what a working peer on the link has. It now makes one exception: the accepting node refuses that peer for sharing no history, and announces a loss. That is what it already allowed for a peer that is not on the link.
 The story is `accept-beside-a-volume-that-was-begun-apart`.
