@@ -15,7 +15,7 @@ A node that had been down reported a loss only if its peer's machine was new.
 
 It also does if the peer lacks writes that the two once had, and the peer's memo does not know that (`restored_machine`). That holds whether the peer's data disk is restored too, older, or new.
 
-A backup that has all that the two ever shared still raises nothing. In one run that machine sells after its backup and is restored, and in the other it is switched off then, or moved. Every disk has the same bytes, and the second needs no operator.
+A machine that is rolled back in place, with all that the two ever shared, still raises nothing; for copied files, see [N91](N91-a-server-copied-back-beside-a-node-that-was-down.md). In one run that machine sells after its backup and is restored, and in the other it is switched off then. Every disk has the same bytes, and the second needs no operator.
 
 ## Tests
 

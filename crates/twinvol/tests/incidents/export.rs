@@ -318,3 +318,17 @@ fn no_backup_is_replaced_while_it_may_have_the_sales_that_are_reported_lost() {
     pair.a.run("accept", &["--yes"]).ok();
     pair.a.run("export", &[text(&pair.scratch().join("nightly.img")), "--overwrite"]).ok();
 }
+
+#[test]
+fn nor_while_they_are_out_of_reach_and_the_depot_sells_on() {
+    let pair = Servers::start(depot());
+    let mut record = Record::written(&pair.b, 0..100);
+    pair.separate();
+    Record::written(&pair.a, 0..100);
+    pair.limit_resync(PAUSE);
+    pair.rejoin("resyncing");
+    pair.a.kill();
+    assert_critical(&pair.b, "WRITES_OUT_OF_REACH");
+    record.write(&pair.b, 100..101);
+    assert_salvaged(&pair, &pair.b, &record);
+}
