@@ -9,6 +9,7 @@ use twinvol_mirror::{Asker, Config, Identity, Opened};
 
 use super::gauge::Gauge;
 use super::handle::{Call, Handle};
+use super::place::DISPLACED;
 use crate::directory::Lock;
 use crate::directory::settings::Reserve;
 use crate::disk::Files;
@@ -59,7 +60,10 @@ impl Handle {
             );
             attempts.push(attempt.clone());
         }
-        ensure!(self.call(Call::MayAttach).wait()?, NOT_NEEDED);
+        let place = self.meter.lock().expect("nothing panics with it").place.clone();
+        place.look();
+        let may_attach = self.call(Call::MayAttach).wait()?;
+        ensure!(may_attach, if place.is_displaced() { DISPLACED } else { NOT_NEEDED });
 
         directory.check_mount()?;
         let empty = !directory.has_store()?;
@@ -71,7 +75,7 @@ impl Handle {
         let config = Config { home: files.home(), ..config.clone() };
         let store = Opened::open(&mut files, &config)
             .with_context(|| format!("cannot open the store in {}", data.display()))?;
-        let gauge = Gauge::start(data, *reserve, self.waker.clone())?;
+        let gauge = Gauge::start(data, &files, *reserve, self.waker.clone())?;
         let memo_shares_disk = directory.memo_shares_disk();
         let is_latest = attempts().last().is_some_and(|it| Arc::ptr_eq(it, &attempt));
         ensure!(is_latest, "a later attach has taken this one's place; see `twinvol status`");

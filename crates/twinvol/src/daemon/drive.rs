@@ -20,7 +20,8 @@ pub(super) struct Drive {
     /// `None` once a failed disk has finished all that it was given.
     engine: Option<Box<dyn Engine>>,
     outstanding: usize,
-    has_failed: bool,
+    /// Why every operation fails.
+    failure: Option<&'static str>,
     /// Asked for since the failure.
     refused: Vec<OpId>,
 }
@@ -40,7 +41,7 @@ impl Drive {
             is_beside_hung_disk: false,
             waker,
             outstanding: 0,
-            has_failed: false,
+            failure: None,
             refused: Vec::new(),
         })
     }
@@ -72,20 +73,24 @@ impl Drive {
             is_beside_hung_disk: true,
             waker,
             outstanding: 0,
-            has_failed: false,
+            failure: None,
             refused: Vec::new(),
         })
     }
 
     /// From now on every operation fails, and the files are closed as soon as they are idle, so
     /// that the disk can be unmounted.
-    pub(super) fn give_up(&mut self) {
-        self.has_failed = true;
+    pub(super) fn give_up(&mut self, why: &'static str) {
+        self.failure.get_or_insert(why);
+    }
+
+    pub(super) fn is_given_up(&self) -> bool {
+        self.failure.is_some()
     }
 
     pub(super) fn queue(&mut self, id: OpId, op: Op) {
         match &mut self.engine {
-            Some(engine) if !self.has_failed => {
+            Some(engine) if self.failure.is_none() => {
                 self.outstanding += 1;
                 engine.queue(id, op);
             }
@@ -105,10 +110,11 @@ impl Drive {
                 finished(id, outcome);
             });
         }
+        let Some(why) = self.failure else { return };
         for id in self.refused.drain(..) {
-            finished(id, Err(DiskError::Io("the disk has failed".into())));
+            finished(id, Err(DiskError::Io(why.into())));
         }
-        if self.has_failed && self.outstanding == 0 {
+        if self.outstanding == 0 {
             self.close();
         }
     }

@@ -10,9 +10,11 @@ use mio::Waker;
 use twinvol_mirror::Event;
 use twinvol_store::disk::File;
 
+use super::place::Place;
 use super::unsharing::{Unsharing, Warning};
 use crate::directory::Space;
 use crate::directory::settings::Reserve;
+use crate::disk::Files;
 use crate::system::queue::{self, Producer};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -34,14 +36,26 @@ pub(super) struct Meter {
     /// When the reading that is under way began.
     busy_since: Arc<Mutex<Option<Instant>>>,
     pub(super) no_reserve: Warning,
+    pub(super) place: Place,
 }
 
 impl Gauge {
     /// It takes the first reading itself, so it is not for the event loop.
-    pub(super) fn start(data: PathBuf, reserve: Reserve, waker: Arc<Waker>) -> io::Result<Gauge> {
+    pub(super) fn start(
+        data: PathBuf,
+        files: &Files,
+        reserve: Reserve,
+        waker: Arc<Waker>,
+    ) -> io::Result<Gauge> {
         let (sender, readings) = mpsc::channel();
         let (requests, requested) = queue::bounded(MAX_REQUESTS);
-        let meter = Meter { requests, busy_since: Arc::default(), no_reserve: Warning::default() };
+        let place = Place::of(files, &data)?;
+        let meter = Meter {
+            requests,
+            busy_since: Arc::default(),
+            no_reserve: Warning::default(),
+            place: place.clone(),
+        };
         let unsharing = Unsharing::start(&data, reserve, meter.no_reserve.clone())?;
         let busy_since = meter.busy_since.clone();
         let set_busy = move |since| *busy_since.lock().expect("nothing panics with it") = since;
@@ -53,6 +67,7 @@ impl Gauge {
                     request => request.ok().flatten(),
                 };
                 set_busy(Some(Instant::now()));
+                place.look();
                 // If these fail, so does the disk, and the node finds that out for itself.
                 if let Ok(reading) = measure(&data, reserve) {
                     let _it_has_been_replaced = sender.send(reading);

@@ -64,6 +64,7 @@ macro_rules! checks {
 checks! {
     DISK_FAILED: Err,
     DISK_HUNG: Err,
+    DISK_DISPLACED: Err,
     DISK_FULL: Err,
     PEER_DISK_FULL: Err,
     PEER_DISK_FAILED: Err,

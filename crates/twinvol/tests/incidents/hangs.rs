@@ -275,3 +275,62 @@ fn but_the_new_disk_stays_locked_until_the_killed_daemons_writes_to_it_have_ende
     drop(frozen);
     wait_until("the write has ended", || blocks.try_lock().is_ok());
 }
+
+fn has_finding(node: &Node, id: &str) -> bool {
+    node.status()["findings"].to_string().contains(id)
+}
+
+#[test]
+fn a_hung_disk_that_answers_once_it_has_been_taken_away_is_not_taken_back() {
+    wait_for_turn();
+    let disk = Mount::small(256 * MIB);
+    let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
+    let frozen = Frozen::new(&disk);
+    let mut record = Record::written(&pair.a, 0..10);
+    pair.a.wait_for("failed");
+    fit_a_new_disk(&pair);
+    // This has the node look, as it does every second.
+    assert!(has_finding(&pair.a, "DISK_HUNG"));
+    drop(frozen);
+    wait_until("it has let go of that disk", || {
+        pair.a.status()["findings"][0]["id"] == "DISK_FAILED"
+    });
+    record.write(&pair.a, 5..15);
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+    pair.b.stop();
+    record.write(&pair.a, 20..30);
+    pair.a.stop();
+    pair.a.start();
+    pair.b.start();
+    pair.assert_level(&record);
+}
+
+#[test]
+fn nor_does_a_level_node_go_on_with_a_disk_that_works_and_was_taken_away() {
+    let place = TempDir::new().unwrap();
+    let pair = with_data_in(depot().config(IDLE), Side::A, place.path());
+    let record = Record::written(&pair.a, 0..10);
+    fit_a_new_disk(&pair);
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+    assert_healthy(&pair);
+}
+
+#[test]
+fn files_that_were_deleted_are_kept_open_until_the_peer_has_their_sales() {
+    let pair = depot().config(IDLE).start();
+    pair.b.stop();
+    let mut record = Record::written(&pair.a, 0..10);
+    fs::remove_dir_all(data_dir(&pair.a)).unwrap();
+    wait_until("it has noticed", || has_finding(&pair.a, "DISK_DISPLACED"));
+    assert_mentions(&pair.a.run("attach", &[]).refused(), "do not restart it");
+    record.write(&pair.a, 5..15);
+
+    pair.b.start();
+    pair.a.wait_for("failed");
+    record.assert_on(&pair.b);
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+    assert_healthy(&pair);
+}

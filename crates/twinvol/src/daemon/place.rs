@@ -1,0 +1,50 @@
+//! Whether the store's open files are still those in `data/`, where the next start will look.
+//!
+//! Open files go on working after `umount --lazy`, under another mount, and once they are deleted.
+
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use twinvol_store::disk::File;
+
+use crate::disk::Files;
+
+pub(super) const DISPLACED: &str = "the files that this node writes to are no longer in DIR/data, \
+    and may have writes that the other node lacks, so do not restart it; put them back, or wait \
+    until the pair is level, when the node lets go of them, and then run `twinvol attach`";
+
+#[derive(Clone)]
+pub(super) struct Place {
+    /// Each file's path, device and inode.
+    files: Arc<[(PathBuf, (u64, u64))]>,
+    is_displaced: Arc<AtomicBool>,
+}
+
+impl Place {
+    pub(super) fn of(files: &Files, data: &Path) -> io::Result<Place> {
+        let identify = |file: File| {
+            let open = files.get(file).metadata()?;
+            Ok((data.join(file.name()), (open.dev(), open.ino())))
+        };
+        let files = File::ALL.into_iter().map(identify).collect::<io::Result<_>>()?;
+        Ok(Place { files, is_displaced: Arc::default() })
+    }
+
+    /// It asks the file system, so it is not for the event loop.
+    pub(super) fn look(&self) {
+        let is_displaced = self.files.iter().any(|(path, open)| match path.metadata() {
+            Ok(found) => (found.dev(), found.ino()) != *open,
+            // Any other error says nothing of where the file is.
+            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
+        });
+        self.is_displaced.store(is_displaced, Ordering::Relaxed);
+    }
+
+    /// At the last look.
+    pub(super) fn is_displaced(&self) -> bool {
+        self.is_displaced.load(Ordering::Relaxed)
+    }
+}
