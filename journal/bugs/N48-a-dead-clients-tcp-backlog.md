@@ -24,6 +24,8 @@ The rule for forwarded writes now holds for all: **a write passes a newer one to
 - The core (`requests/unseen.rs`) parks a write of such a client if another connection, on either node, has written its blocks since. A follower puts off its answer to the leader's question in the same way. All other writes go on.
 - If in that last case parked writes fill the client's quota, the daemon reads up to 30 MiB past that, to find the end, and then waits for a reply to ask with.
 
+[N97](N97-a-dead-tcp-client-passes-for-alive.md) has since made every TCP client unseen at all times, and has removed the weaker signs.
+
 ## Tests
 
 With real processes: `the_tcp_backlog_of_a_client_that_died_in_a_pause_does_not_land_late` (either node, and the newer write on either) and

@@ -136,32 +136,22 @@ impl Connection {
     /// Whether polling all of `input` would end in [`Event::Closed`]. It tells a client that has
     /// asked to disconnect from one that has merely gone, before any of its requests is handed out.
     pub fn leads_to_disconnect(&self, input: &[u8]) -> bool {
-        self.end_of_requests(input).is_none()
-    }
-
-    /// Whether `input` ends where a request does, so that the client need not have more to send.
-    pub fn ends_between_requests(&self, input: &[u8]) -> bool {
-        self.end_of_requests(input).is_none_or(|end| end == input.len())
-    }
-
-    /// Where the last request ends whose header is whole. `None` if it is the one to disconnect.
-    fn end_of_requests(&self, input: &[u8]) -> Option<usize> {
         let mut next = match &self.expecting {
-            Expecting::Handshake(_, None) => return Some(0),
+            Expecting::Handshake(_, None) => return false,
             Expecting::Handshake(_, Some(_)) | Expecting::Header => 0,
             Expecting::Payload(header) => header.payload_bytes(),
             Expecting::RefusedPayload { bytes_left, .. } => *bytes_left,
-            Expecting::Nothing => return None,
+            Expecting::Nothing => return true,
         };
         while let Some(Ok(header)) =
             input.get(next..).and_then(<[u8]>::first_chunk).map(Header::parse)
         {
             if header.command == command::DISC {
-                return None;
+                return true;
             }
             next += HEADER_BYTES + header.payload_bytes();
         }
-        Some(next)
+        false
     }
 
     /// A write, flush, trim or write-zeroes has succeeded and is durable.

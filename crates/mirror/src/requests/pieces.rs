@@ -4,6 +4,8 @@
 //! were made alone, or with an earlier peer, are then made again. They have taken effect, and so leave
 //! whatever has been written over them since: see `tries`.
 
+use std::ops::Range;
+
 use super::tries::Tries;
 use crate::change::Span;
 use crate::history::Tip;
@@ -28,6 +30,11 @@ impl Pieces {
         if self.rest.is_none() {
             self.rest = span.split_trim(blocks);
         }
+    }
+
+    /// Those of `span`, and of the pieces after it.
+    pub(super) fn blocks_left(&self, span: &Span) -> Range<u32> {
+        span.blocks().start..self.rest.as_ref().unwrap_or(span).blocks().end
     }
 
     pub(super) fn has_begun(&self) -> bool {

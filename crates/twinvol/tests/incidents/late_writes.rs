@@ -2,10 +2,11 @@
 //! old writes must never land on top of the new ones.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use twinvol_rig::nbd::{Client, Error, Request};
-use twinvol_rig::{Builder, Node, PATIENCE, Pair, Side};
+use twinvol_rig::nbd::{Client, Error, Request, Stream};
+use twinvol_rig::{Builder, Node, PATIENCE, Pair, RaiseOnDrop, Side};
 
 use crate::support::*;
 
@@ -258,6 +259,114 @@ fn busy_tcp_clients_that_write_the_same_blocks_are_not_closed_by_a_cut() {
                     assert!(reply.result.is_ok());
                 }
             });
+        }
+    });
+}
+
+/// A leads, as in any new pair. One node is paused, a client sends one write and dies, and another writes that block.
+fn die_in_a_pause([victim, heirs, paused]: [Side; 3], die: impl Fn(&Node, Client)) {
+    let pair = depot().cuttable().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+    // A paused socket takes a small one whole. A leader that wakes needs longer for a large one than for the heir's.
+    let data = vec![7; if victim == paused { 4096 } else { 512 << 10 }];
+    let (victim, paused) = (pair.node(victim), pair.node(paused));
+    let (mut client, mut heir) = (victim.client(), pair.node(heirs).client());
+    assert!(paused.pause());
+    client.halves().0.send(1, Request::Write { offset: BLOCK, data: &data, fua: false }).unwrap();
+    die(victim, client);
+    std::thread::sleep(Duration::from_millis(100));
+    let mut newer = Record::default();
+    newer.send(&mut heir, [1]).unwrap();
+    std::thread::sleep(Duration::from_millis(20));
+    paused.resume();
+    newer.receive(&mut heir, 1).unwrap();
+    outlive_the_dead(&pair, victim, heir, &newer);
+}
+
+/// Nothing more comes from this client, not even its end.
+fn lose_power(node: &Node, mut client: Client) {
+    let Stream::Tcp(socket) = client.halves().0.stream() else { panic!("it is TCP") };
+    let port = socket.local_addr().unwrap().port();
+    let silence = format!(
+        "add table inet dead; \
+         add chain inet dead arriving {{ type filter hook input priority 0; }}; \
+         add rule inet dead arriving iifname lo tcp sport {port} drop; \
+         add rule inet dead arriving iifname lo tcp dport {port} drop"
+    );
+    twinvol_rig::run(node.command("nft").arg(silence)).ok();
+}
+
+/// Lets `victim` find out that its client has gone.
+#[track_caller]
+fn outlive_the_dead(pair: &Pair, victim: &Node, heir: Client, newer: &Record) {
+    // It is the length of the fault.
+    std::thread::sleep(Duration::from_millis(300));
+    twinvol_rig::run(victim.command("nft").arg("add table inet dead; delete table inet dead")).ok();
+    rewrite(pair, heir, newer.clone(), &[], || {});
+}
+
+#[test]
+fn the_write_of_a_tcp_client_whose_host_died_in_a_pause_does_not_land_late() {
+    use Side::{A, B};
+    for places in [[A, A, A], [B, B, B], [B, A, A], [B, A, B]] {
+        die_in_a_pause(places, lose_power);
+    }
+}
+
+#[test]
+fn nor_does_that_of_one_that_died_after_it_had_asked_to_disconnect() {
+    die_in_a_pause([Side::B, Side::A, Side::A], |_, mut client| {
+        // So the node is awake, and reads the end at once.
+        wait_until_taken(&mut client);
+        client.disconnect().unwrap();
+    });
+}
+
+#[test]
+fn nor_does_a_small_one_that_waited_for_a_slow_disk_to_read_its_block() {
+    wait_for_turn();
+    let mut disk = FaultyDisk::new();
+    let depot = depot().dir(Side::A, disk.join("node")).cuttable().nbd_over_tcp();
+    let pair = depot.config(NEVER_GIVE_UP).start();
+    Record::written(&pair.a, [1]);
+    let (mut client, mut heir, mut newer) = (pair.a.client(), pair.a.client(), Record::default());
+    wait_for_rest(&pair.a);
+    disk.drop_cache();
+    let hang = disk.hang();
+    client
+        .halves()
+        .0
+        .send(0, Request::Write { offset: BLOCK, data: &[7; 512], fua: false })
+        .unwrap();
+    lose_power(&pair.a, client);
+    std::thread::sleep(Duration::from_millis(100));
+    newer.send(&mut heir, [1]).unwrap();
+    wait_until_taken(&mut heir);
+    drop(hang);
+    newer.receive(&mut heir, 1).unwrap();
+    outlive_the_dead(&pair, &pair.a, heir, &newer);
+}
+
+/// After each pause the writes must wait for their clients, while the others go on with that block.
+#[test]
+fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_pauses() {
+    let pair = depot().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _end = RaiseOnDrop(&is_over);
+        for mut client in [&pair.a, &pair.a, &pair.b, &pair.b].map(Node::client) {
+            let is_over = &is_over;
+            scope.spawn(move || {
+                while !is_over.load(Ordering::Relaxed) {
+                    client.write(0, &[7; 4096]).expect("a live client is served");
+                }
+            });
+        }
+        for node in pair.nodes().into_iter().cycle().take(10) {
+            assert!(node.pause());
+            std::thread::sleep(Duration::from_millis(50));
+            node.resume();
+            node.client().write(0, &[8; 4096]).unwrap();
+            std::thread::sleep(Duration::from_millis(100));
         }
     });
 }

@@ -13,7 +13,7 @@ const OLD: Duration = Duration::from_millis(100);
 /// This much, unread, may have closed a TCP window. More then waits in the client's own kernel.
 pub(super) const WINDOW_BYTES: usize = 32 << 10;
 /// That is at most twice Linux's largest default send buffer...
-pub(super) const SEND_BUFFER_BYTES: usize = 8 << 20;
+const SEND_BUFFER_BYTES: usize = 8 << 20;
 /// ...and it follows within this time of the window's opening.
 const FOLLOWS_WITHIN: Duration = Duration::from_millis(50);
 

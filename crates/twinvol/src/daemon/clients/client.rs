@@ -4,7 +4,7 @@
 //! or its input ends without `NBD_CMD_DISC`. libnbd sends that command, shuts down only its sending
 //! half, and waits, so such a client is served to the end. Over TCP that looks the same as a close,
 //! until a reply is refused. So there it counts as gone too, once there has been no reply to try for
-//! as long as it takes the peer to go on alone. Nor is an end seen while it waits behind data: that is in `presence`.
+//! as long as it takes the peer to go on alone. Other ends are not seen at all: that is in `presence`.
 //!
 //! A client leaves *cleanly*, and so gives up the hold, if it sent `NBD_CMD_DISC` and all its writes
 //! were answered. QEMU and the kernel close the socket straight after that command.
@@ -28,13 +28,13 @@ use crate::system::net::Stream;
 const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
 /// A client makes progress whenever it has moved this much. A trickle does not count.
 const PROGRESS_BYTES: usize = 1 << 20;
-/// The most that is read past the quota. It leaves room there for the largest request.
-const MOST_AHEAD_BYTES: usize = 30 << 20;
 const WRITES_PER_TURN: usize = 4;
-/// A client is closed if a write waits this long for it to be seen. Other writes may wait behind that.
+/// A client is closed if a write waits this long for it to be seen.
 const ACKNOWLEDGES_WITHIN: Duration = Duration::from_secs(30);
-/// The same if the leader waits too, which must not come to take this node for slow.
-const ACKNOWLEDGES_TO_LEADER_WITHIN: Duration = Duration::from_millis(1500);
+/// The same if other writes wait too. The leader must not come to take this node for slow.
+const ACKNOWLEDGES_FOR_OTHERS_WITHIN: Duration = Duration::from_millis(1500);
+/// It gets this long from the question in any case, since the daemon may have stood still before that.
+const LEAST_TO_ANSWER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -85,8 +85,10 @@ pub(super) struct Client {
     input: BytesMut,
     arrivals: Arrivals,
     presence: Presence,
-    /// `input` has more than the quota allowed.
-    has_read_ahead: bool,
+    /// When the node takes it to have been there last.
+    told_seen: Option<Duration>,
+    /// When it was last asked on behalf of the writes that wait for it.
+    asked_since: Option<Duration>,
     /// The dates of the last read's bytes, and of the first byte of the next request.
     read_sent_after: Duration,
     request_sent_after: Duration,
@@ -133,7 +135,8 @@ impl Client {
             input: BytesMut::new(),
             arrivals: Arrivals::new(is_tcp),
             presence: Presence::default(),
-            has_read_ahead: false,
+            told_seen: None,
+            asked_since: None,
             read_sent_after: Duration::ZERO,
             request_sent_after: Duration::ZERO,
             input_ended: false,
@@ -242,7 +245,6 @@ impl Client {
     }
 
     fn read(&mut self, now: Duration, scratch: &mut [u8]) -> io::Result<()> {
-        self.has_read_ahead = false;
         self.read_sent_after = self.arrivals.before_read(now, || self.stream.unread_bytes())?;
         if self.input.is_empty() && self.nbd.is_between_requests() {
             self.request_sent_after = self.read_sent_after;
@@ -299,77 +301,65 @@ impl Client {
         Ok(!self.asked_to_disconnect)
     }
 
-    /// For a client that is not known to have gone: tells the node if it may have, or no longer.
-    pub(super) fn check_presence(
-        &mut self,
-        now: Duration,
-        node: &mut Node,
-        quota: &mut Quota,
-        scratch: &mut [u8],
-    ) -> io::Result<()> {
-        if !self.is_tcp || self.export != Some(Export::Volume) || !self.is_writable {
+    /// For a client that is not known to have gone: tells the node when it was last there, and asks it
+    /// if a write waits for that.
+    pub(super) fn check_presence(&mut self, now: Duration, node: &mut Node) -> io::Result<()> {
+        if !self.writes_over_tcp() {
             return Ok(());
-        }
-        if self.phase == Phase::Closing && !self.reached_disconnect && self.is_awaited_by(node) {
-            return Err(io::Error::other("it is too late to see if it is still there"));
         }
         let input = match self.stream.is_readable() && !self.reached_disconnect {
             _ if self.input_ended || self.stream.input_ends() => Input::Ended,
             true => Input::Unread,
             false => Input::Empty,
         };
-        let (before, is_whole) =
-            (self.presence.last_seen(), || self.nbd.ends_between_requests(&self.input));
-        self.presence.look(now, input, || self.stream.unread_bytes(), is_whole)?;
-        if self.presence.asked_at().is_some() {
+        self.presence.look(now, input, || self.stream.unread_bytes())?;
+        if self.presence.is_asked() {
             self.presence.has_acknowledged(self.stream.acknowledged_bytes()?);
         }
-        let (client, last_seen) = (self.serial, self.presence.last_seen());
-        if last_seen != before {
-            node.handle(now, twinvol_mirror::Event::ClientUnseen { client, last_seen });
+        let (client, at) = (self.serial, self.presence.last_seen());
+        if self.told_seen.replace(at) != Some(at) {
+            node.handle(now, twinvol_mirror::Event::ClientSeen { client, at });
         }
-        if !self.is_awaited_by(node) {
+        let deadline = |(since, holds_others)| match holds_others {
+            true => since + ACKNOWLEDGES_FOR_OTHERS_WITHIN,
+            false => since + ACKNOWLEDGES_WITHIN,
+        };
+        let Some(deadline) = node.waits_to_see(client).map(deadline).min() else {
+            self.asked_since = None;
             return Ok(());
+        };
+        if self.phase == Phase::Closing && !self.reached_disconnect {
+            return Err(io::Error::other("it is too late to see if it is still there"));
         }
-        let since = self.presence.asked_at().or(self.presence.watched_since());
-        let leader_since = node.peer_waits_to_see(client);
-        if since.is_some_and(|since| now > since + ACKNOWLEDGES_WITHIN)
-            || leader_since.is_some_and(|since| now > since + ACKNOWLEDGES_TO_LEADER_WITHIN)
-        {
+        if now > deadline && self.asked_since.is_some_and(|since| now > since + LEAST_TO_ANSWER) {
             return Err(io::Error::other("it does not show that it is still there"));
         }
-        if since.is_none() && !self.has_unsent() && !self.nbd.begin_reply_early() {
-            self.presence.cannot_ask();
+        // After four bytes of one reply, only the rest of that can ask it.
+        if !self.presence.is_asked() && !self.has_unsent() && self.nbd.begin_reply_early() {
+            self.asked_since = Some(now);
         }
-        // Its writes may fill its quota, and wait for the very end that lies behind them.
-        if self.is_waiting() {
-            while self.presence.needs_input() && self.stream.is_readable() && !self.input_ended {
-                let more = Load::bytes(scratch.len());
-                if self.input.len() > MOST_AHEAD_BYTES || !quota.could_hold(more) {
-                    // It is asked again with its next reply.
-                    break;
-                }
-                // These bytes keep the date of the last read, which is the earlier.
-                self.read_once(scratch)?;
-                self.has_read_ahead = true;
-                self.charge(quota);
-            }
-        }
+        self.asked_since.get_or_insert(now);
         Ok(())
     }
 
-    /// What is read from a client that may have gone can be as old as its last sign of life, however
-    /// long the socket was empty in between: the network may be slow, or lose packets.
-    pub(super) fn date(&self, sent_after: Duration) -> Duration {
-        self.presence.last_seen().map_or(sent_after, |seen| seen.min(sent_after))
+    fn writes_over_tcp(&self) -> bool {
+        let has_volume = self.export == Some(Export::Volume) && self.nbd.export().is_some();
+        self.is_tcp && has_volume && self.is_writable
     }
 
-    pub(super) fn is_unseen(&self) -> bool {
-        self.presence.last_seen().is_some()
+    /// What is read after a backlog can be as old as the client's last sign of life, however long the
+    /// socket was empty in between: the network may be slow, or lose packets.
+    pub(super) fn date(&self, sent_after: Duration) -> Duration {
+        self.presence.backlog_date().map_or(sent_after, |date| date.min(sent_after))
+    }
+
+    /// Its acknowledgements matter, and they cause no event.
+    pub(super) fn is_watched(&self) -> bool {
+        self.is_tcp && (self.unanswered_writes > 0 || self.presence.backlog_date().is_some())
     }
 
     pub(super) fn is_awaited_by(&self, node: &Node) -> bool {
-        self.is_unseen() && node.waits_to_see(self.serial)
+        self.is_watched() && node.waits_to_see(self.serial).next().is_some()
     }
 
     /// If it may have closed without our seeing that: the last time that it was surely there, or
@@ -390,7 +380,7 @@ impl Client {
     }
 
     fn charge(&mut self, quota: &mut Quota) {
-        let ahead = if self.input_ended || self.has_read_ahead { self.input.len() } else { 0 };
+        let ahead = if self.input_ended { self.input.len() } else { 0 };
         let bytes = self.reserved_bytes + ahead + self.nbd.output().remaining();
         quota.exchange(Load::bytes(self.charged_bytes), Load::bytes(bytes));
         self.charged_bytes = bytes;
@@ -408,7 +398,7 @@ impl Client {
         for _ in 0..WRITES_PER_TURN {
             self.moved_bytes += self.stream.send(self.nbd.output())?;
         }
-        if self.has_unsent() || self.stream.sent_bytes() > sent_before {
+        if self.is_tcp && (self.has_unsent() || self.stream.sent_bytes() > sent_before) {
             self.presence.is_sent(now, sent_before);
         }
         self.charge(quota);
