@@ -115,3 +115,48 @@ impl Presence {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A turn at that millisecond. Returns the date of its backlog, if it may have one.
+    fn turn(it: &mut Presence, at: u64, read: usize, unread: usize) -> Option<u128> {
+        it.has_read(read);
+        let input = if unread > 0 { Input::Unread } else { Input::Empty };
+        it.look(Duration::from_millis(at), input, || Ok(unread)).unwrap();
+        it.backlog_date().map(|time| time.as_millis())
+    }
+
+    fn after_a_pause() -> Presence {
+        let mut presence = Presence::default();
+        assert_eq!(turn(&mut presence, 100, 4124, 0), None);
+        assert_eq!(turn(&mut presence, 101, 65536, 65536), None);
+        assert_eq!(turn(&mut presence, 1000, 65536, 100), Some(101));
+        presence
+    }
+
+    #[test]
+    fn a_client_that_is_kept_waiting_is_seen_only_as_of_its_replies() {
+        let mut presence = after_a_pause();
+        assert_eq!(turn(&mut presence, 5000, 0, 65536), Some(101));
+        presence.is_sent(Duration::from_millis(5000), 70);
+        assert_eq!(turn(&mut presence, 5250, 0, 65536), Some(101));
+        presence.has_acknowledged(71);
+        assert_eq!(turn(&mut presence, 9000, 0, 65536), Some(5000));
+    }
+
+    #[test]
+    fn nothing_but_its_acknowledgement_counts() {
+        let mut presence = after_a_pause();
+        assert_eq!(turn(&mut presence, 1001, 16 << 20, 0), Some(101));
+        assert_eq!(turn(&mut presence, 9000, 0, 0), Some(101));
+        presence.is_sent(Duration::from_millis(9000), 70);
+        presence.has_acknowledged(70);
+        assert_eq!(turn(&mut presence, 20_000, 0, 0), Some(101));
+        assert_eq!(presence.last_seen(), Duration::ZERO);
+        presence.has_acknowledged(71);
+        assert_eq!(presence.backlog_date(), None);
+        assert_eq!(presence.last_seen(), Duration::from_millis(9000));
+    }
+}
