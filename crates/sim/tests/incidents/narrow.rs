@@ -42,6 +42,7 @@ fn empty_does_not_forget_the_sales_that_were_made_through_the_peer() {
     pair.write(B, 1);
     let connection = pair.connection(B);
     pair.start_command(B, Command::Empty);
+    crate::until_notice(&mut pair, B, |it| matches!(it, twinvol_mirror::Notice::LinkLost { .. }));
     pair.separate();
     pair.set_memo_goes_too(true);
     pair.restore(&backup);
