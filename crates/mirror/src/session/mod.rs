@@ -9,13 +9,16 @@
 //!
 //! `state` has the session itself, and `peer` what it does with messages and in each turn. `holding`
 //! passes the hold. `copies` and `verify` are the work of a pair whose volumes are level.
+//! `readable` comes before a full disk gives up a version.
 
 mod copies;
 mod deciding;
 mod decision;
 mod holding;
 mod peer;
+mod readable;
 mod state;
 mod verify;
 
+pub(crate) use self::readable::MayDrop;
 pub(crate) use self::state::Session;
