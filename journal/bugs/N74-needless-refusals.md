@@ -1,21 +1,26 @@
-# N74: Rare orders of faults cost a needless error, fence or alarm
+# N74: Rare orders of faults cost a needless fence or copy
 
 Status: open
-Found by: the simulator, in fresh seeds. About one in 50,000 ordinary schedules shows one, and more of those with `--swarm`.
+Found by: the simulator, in fresh seeds, and among the neighbours of its stories.
 
-## How it showed
+All the seeds that this file once listed have been traced. N75 to N77 were bugs, and are fixed. N78 to N85 were mistakes of the oracle. Two kinds are left, and neither loses a write or gives a wrong answer.
 
-The stories `fenced-without-need`, `loses-the-hold-without-need`, `unavailable-without-need` and `an-old-disk-that-is-none` show four kinds. None loses a write or gives a wrong answer.
-At 9f8051c these seeds fail too, and have no story: 42918466, 57036568, 58071328 and 58080505 (a false loss); 42503043, 58014638, 58026166 and 58029190 with `--restores`; 42803724 and 42808819 with `--swarm`.
+## A client is fenced for its own first write
 
-## Cause
+A client's first write makes an `auto` volume exclusive on the peer, and its own node is killed before its memo says that the client has written. At the next meeting the client is fenced, until `hold --unfence`.
+The history names only the node whose clients wrote, so that write might be another client's, and the fence is the safe answer. To avoid it, every client's first write would have to wait for the memo.
 
-They have not been traced.
+The same happens if the memo still says that the client once opened the volume while its node was alone (seed 41011115 `--swarm`). An attempt saved the end of that state at each meeting. The extra commit held up a meeting on a slow disk until the peer wrote alone, as `a_first_lone_write_waits_for_a_meeting_that_is_slow_but_moving` showed. A divergence is worse than the fence, so that was undone.
+
+## A copy of writes in flight holds an acknowledged write
+
+A diverged node acknowledges a write, its peer merges, and the node is killed before its store says that the write was confirmed (seed 58071328). The write is then in doubt, and a merge may have replaced such a write, so its blocks are also kept in a copy. The volume has them too, and an operator releases the copy.
+The memo's stamp names that write. But a stamp can also name a write that was only in flight, so it does not prove that the copy is needless.
 
 ## Tests
 
-Each story has a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands its failure.
+The stories `a-first-write-that-no-memo-has`, `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
 
 ## What is left
 
-All of it. No fix has been tried.
+Both. Each errs on the safe side.
