@@ -1,10 +1,12 @@
 //! Stock NBD clients, over both kinds of socket.
 
-use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use std::{fs, thread};
 
 use serde_json::{Value, json};
-use twinvol_rig::Pair;
 use twinvol_rig::nbd::{Error, Request};
+use twinvol_rig::{PATIENCE, Pair, within};
 
 use crate::support::*;
 
@@ -161,4 +163,36 @@ fn a_clean_stop_leaves_the_requests_that_wait_unanswered() {
     pair.a.stop();
     let next = receiver.receive();
     assert!(matches!(next, Err(Error::Connection(_))), "{next:?}");
+}
+
+#[test]
+fn busy_readers_do_not_starve_a_large_write() {
+    const READ: Request<'_> = Request::Read { offset: 0, length: 256 << 10 };
+    const READERS: usize = 6;
+    let pair = depot().start();
+    let (mut writer, data) = (pair.a.client(), vec![b'x'; 16 << 20]);
+    writer.set_timeout(PATIENCE).unwrap();
+    let (replies, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
+    // Each asks for as much as one client may hold, and so they all do for more than all may.
+    let read = || -> Result<(), Error> {
+        let (mut sender, mut receiver) = pair.a.client().split();
+        (0..256).try_for_each(|cookie| sender.queue(cookie, READ))?;
+        sender.push()?;
+        while !is_over.load(Relaxed) {
+            sender.send(receiver.receive()?.cookie, READ)?;
+            replies.fetch_add(1, Relaxed);
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        for _ in 0..READERS {
+            // One that a busy machine holds up may be closed.
+            scope.spawn(|| drop(read()));
+        }
+        within(PATIENCE, || replies.load(Relaxed) > 20 * READERS);
+        let outcome = writer.write(0, &data);
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
 }

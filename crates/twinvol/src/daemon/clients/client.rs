@@ -372,7 +372,8 @@ impl Client {
 
     fn admit(&mut self, quota: &mut Quota, more: Load) -> bool {
         self.charge(quota);
-        let allowed = quota.allows(self.submitted + Load::bytes(self.charged_bytes), more);
+        let allowed =
+            quota.allows(self.serial, self.submitted + Load::bytes(self.charged_bytes), more);
         if !allowed {
             self.phase = Phase::Waiting;
         }
@@ -387,6 +388,9 @@ impl Client {
     }
 
     pub(super) fn send(&mut self, now: Duration, quota: &mut Quota) -> io::Result<()> {
+        if !self.is_waiting() {
+            quota.leave_queue(self.serial);
+        }
         self.charge(quota);
         if self.has_unsent() {
             self.last_sent = now;
@@ -487,6 +491,7 @@ impl Client {
     /// Requests that the node still has stay in the quota until it answers them.
     pub(super) fn close(self, quota: &mut Quota) {
         quota.exchange(Load::bytes(self.charged_bytes), Load::NONE);
+        quota.leave_queue(self.serial);
         self.stream.close();
     }
 }

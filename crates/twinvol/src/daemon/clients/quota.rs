@@ -1,8 +1,12 @@
 //! Bounds on what clients can make the daemon hold.
 //!
 //! A client at a bound is not read from until replies have drained, so it waits and loses nothing.
+//! Those that wait because of the others are served in order: what they need is set aside as it drains.
+//! Otherwise small requests would take it all before a large one fitted.
 
 use std::ops::{Add, AddAssign, SubAssign};
+
+use twinvol_mirror::ClientId;
 
 /// Unanswered requests, and the bytes of their payloads and of unsent replies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +26,8 @@ const CEILING: Load = Load { requests: 2 * ALL_CLIENTS.requests, bytes: 2 * ALL_
 #[derive(Default)]
 pub(super) struct Quota {
     total: Load,
+    /// Who waits for room within `ALL_CLIENTS`, and for how much. The oldest is first.
+    queue: Vec<(ClientId, Load)>,
     /// Something was given back, so a waiting client is worth another try.
     pub(super) freed: bool,
     /// A client had to wait because of what the others hold.
@@ -30,14 +36,34 @@ pub(super) struct Quota {
 
 impl Quota {
     /// Whether a client that already holds `held` may take `more`.
-    pub(super) fn allows(&mut self, held: Load, more: Load) -> bool {
+    pub(super) fn allows(&mut self, client: ClientId, held: Load, more: Load) -> bool {
         if !(held + more).within(PER_CLIENT) {
+            self.leave_queue(client);
             return false;
         }
-        let limit = if (held + more).within(MODEST) { CEILING } else { ALL_CLIENTS };
-        let allowed = (self.total + more).within(limit);
+        let is_modest = (held + more).within(MODEST);
+        let place = self.queue.iter().take_while(|(waiter, _)| *waiter != client).count();
+        let set_aside = self.queue[..place].iter().fold(Load::NONE, |sum, (_, load)| sum + *load);
+        let allowed = match is_modest {
+            true => self.could_hold(more),
+            false => (self.total + set_aside + more).within(ALL_CLIENTS),
+        };
+        if allowed || is_modest {
+            self.leave_queue(client);
+        } else if let Some((_, wanted)) = self.queue.get_mut(place) {
+            *wanted = more;
+        } else {
+            self.queue.push((client, more));
+        }
         self.contended |= !allowed;
         allowed
+    }
+
+    /// It no longer waits, so nothing more is set aside for it.
+    pub(super) fn leave_queue(&mut self, client: ClientId) {
+        let before = self.queue.len();
+        self.queue.retain(|(waiter, _)| *waiter != client);
+        self.freed |= self.queue.len() < before;
     }
 
     /// For what cannot wait.
@@ -86,5 +112,32 @@ impl SubAssign for Load {
     fn sub_assign(&mut self, other: Load) {
         self.requests -= other.requests;
         self.bytes -= other.bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_is_set_aside_for_the_oldest_waiter_until_it_takes_it_or_leaves() {
+        let (small, large) = (Load::request(1 << 20), Load::request(4 << 20));
+        for leaves in [false, true] {
+            let mut quota = Quota::default();
+            quota.exchange(Load::NONE, Load::bytes(ALL_CLIENTS.bytes));
+            assert!(!quota.allows(1, Load::NONE, large));
+            for _ in 0..4 {
+                quota.exchange(Load::bytes(small.bytes), Load::NONE);
+                assert!(!quota.allows(2, Load::NONE, small));
+                assert!(quota.allows(3, Load::NONE, Load::request(4096)));
+            }
+            quota.freed = false;
+            if leaves {
+                quota.leave_queue(1);
+                assert!(quota.freed && quota.allows(2, Load::NONE, small));
+            } else {
+                assert!(quota.allows(1, Load::NONE, large));
+            }
+        }
     }
 }
