@@ -332,3 +332,20 @@ fn nor_while_they_are_out_of_reach_and_the_depot_sells_on() {
     record.write(&pair.b, 100..101);
     assert_salvaged(&pair, &pair.b, &record);
 }
+
+#[test]
+fn a_node_that_has_lost_its_memo_replaces_no_image_until_that_is_accepted() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..10);
+    pair.a.stop();
+    fs::remove_file(pair.a.settings.dir.join("memo")).unwrap();
+    pair.a.start();
+    pair.assert_level(&record);
+    let image = pair.scratch().join("image");
+    let export = || pair.a.run("export", &[text(&image), "--overwrite"]);
+    assert_mentions(&export().stderr, "lost its memo");
+    record.assert_in_image(&image);
+    assert_mentions(&export().refused(), "left as it is");
+    pair.a.run("accept", &["--yes"]).ok();
+    export().ok();
+}
