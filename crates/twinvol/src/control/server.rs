@@ -51,7 +51,12 @@ fn respond(
     };
 
     let asker = || caller::asker(uid, sudo_user.as_deref());
+    let decide = |command| handle.order_for_disk(command, &asker()).map(response);
     match query {
+        Query::Promote { copy, force } => decide(Command::Promote { copy, force }),
+        Query::Accept(shown) => decide(Command::AcceptExactly(shown)),
+        Query::Empty => decide(Command::Empty),
+        Query::Release(copy) => decide(Command::Release(copy)),
         Query::ResolveWhileAwaited(resolution, shown) => {
             let command = Command::ResolveExactly(resolution, shown);
             handle.resolve(command, &asker(), || caller::has_gone(socket)).map(response)
@@ -60,14 +65,15 @@ fn respond(
         Query::Events { only_now } => {
             events::send(handle, only_now, socket).map(|()| Response::Done)
         }
-        Query::ReloadKeys => {
-            let (settings, key) = (directory.settings()?, directory.key()?);
-            roster.replace(&key, &settings.operators)?;
-            handle.set_credentials(Credentials::new(&key, &settings.trusted_keys)?)?;
-            Ok(Response::Done)
-        }
+        Query::ReloadKeys => reload_keys(handle, directory, roster).map(|()| Response::Done),
         query => answer(query, &asker(), handle),
     }
+}
+
+pub(crate) fn reload_keys(handle: &Handle, directory: &Directory, roster: &Roster) -> Result<()> {
+    let (settings, key) = (directory.settings()?, directory.key()?);
+    roster.replace(&key, &settings.operators)?;
+    handle.set_credentials(Credentials::new(&key, &settings.trusted_keys)?)
 }
 
 /// The queries that need only the node. The caller has checked that `asker` may ask this.
@@ -85,13 +91,10 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         Query::Withdraw => Command::Withdraw,
         Query::Release(copy) => Command::Release(copy),
         Query::Verify => Command::Verify,
-        Query::Promote { copy, force } => Command::Promote { copy, force },
         Query::PreviewAccept => return handle.command(Command::PreviewAccept).map(response),
-        Query::Accept(shown) => Command::AcceptExactly(shown),
         Query::TakeHold(shown) => Command::EvictExactly(Whose::Peers, shown),
         Query::ReleaseHold(shown) => Command::EvictExactly(Whose::Own, shown),
         Query::Unfence(shown) => Command::UnfenceExactly(shown),
-        Query::Empty => Command::Empty,
         Query::Attach => return Ok(Response::Attached { empty: handle.attach(asker)? }),
         Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },
         Query::Sudo { .. } => bail!("a query may name one sudo user only"),

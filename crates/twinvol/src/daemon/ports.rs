@@ -1,7 +1,9 @@
 //! The ports that a node can sell without: the link's, since it also dials, and the operators'. A
-//! name server or a network that is down must not stop a start, nor hold one up.
+//! name server or a network that is down must not stop a start, nor hold one up. Nor must a disk that
+//! is too full for a Unix socket's file.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
@@ -14,6 +16,8 @@ use crate::report::health::{self, Finding};
 use crate::system::net;
 
 const RETRY: Duration = Duration::from_secs(1);
+/// The name of the clients' socket.
+pub(super) const NBD: &str = "nbd";
 
 /// Why each port is not open yet, by the name of its setting.
 #[derive(Clone, Default)]
@@ -63,9 +67,36 @@ impl Ports {
         thread::Builder::new().name("port".into()).spawn(keep_trying).map(drop)
     }
 
-    pub(super) fn finding(&self) -> Option<Finding> {
-        let reasons = Vec::from_iter(self.closed().values().cloned());
-        (!reasons.is_empty()).then(|| health::NOT_LISTENING.finding(reasons.join(". Also, ")))
+    /// For a Unix socket whose disk was too full: a thread keeps calling `listen`.
+    pub(super) fn open_once_there_is_room(
+        &self,
+        path: PathBuf,
+        name: &'static str,
+        listen: impl Fn() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let advice = format!("cannot listen on {}; make room on that disk", path.display());
+        self.note(
+            name,
+            &anyhow::Error::from(io::Error::from(io::ErrorKind::StorageFull)).context(advice),
+        );
+        let ports = self.clone();
+        let keep_trying = move || {
+            while listen().is_err() {
+                thread::sleep(RETRY);
+            }
+            ports.closed().remove(name);
+            log!("listening on {}", path.display());
+        };
+        thread::Builder::new().name("port".into()).spawn(keep_trying).map(drop)
+    }
+
+    pub(super) fn findings(&self) -> impl Iterator<Item = Finding> {
+        let mut closed = self.closed().clone();
+        let clients = closed.remove(NBD).map(|reason| health::NO_NBD_SOCKET.finding(reason));
+        let reasons = Vec::from_iter(closed.into_values());
+        let others =
+            (!reasons.is_empty()).then(|| health::NOT_LISTENING.finding(reasons.join(". Also, ")));
+        clients.into_iter().chain(others)
     }
 
     fn note(&self, setting: &'static str, error: &anyhow::Error) {

@@ -81,6 +81,7 @@ checks! {
     WAS_DOWN: Err,
     MEMO_LOST: Err,
     SWITCH_WAITS: Err,
+    NO_NBD_SOCKET: Err,
     PEER_SLOW: Warn,
     PEER_BLOCKS_LOST: Warn,
     SEPARATED: Warn,

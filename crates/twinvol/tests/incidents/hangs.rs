@@ -334,3 +334,45 @@ fn files_that_were_deleted_are_kept_open_until_the_peer_has_their_sales() {
     pair.assert_level(&record);
     assert_healthy(&pair);
 }
+
+/// What it says when it fails, which it must do without the disk.
+fn refusal(mut command: std::process::Command) -> String {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    command.stderr(log.reopen().unwrap());
+    assert!(!Process::spawn(command).wait(PATIENCE).expect("it waits for the disk").success());
+    fs::read_to_string(log.path()).unwrap()
+}
+
+#[test]
+fn an_export_whose_disk_hangs_under_it_says_so() {
+    wait_for_turn();
+    let disk = Mount::small(256 * MIB);
+    let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
+    let record = Record::written(&pair.a, 0..10);
+    wait_for_rest(&pair.a);
+    let frozen = Frozen::new(&disk);
+    let mut export = pair.a.twinvol("export");
+    export.arg(pair.scratch().join("image"));
+    assert_mentions(&refusal(export), "not serving");
+    drop(frozen);
+    pair.assert_level(&record);
+}
+
+#[test]
+fn so_does_a_promotion_which_takes_effect_once_the_disk_is_back() {
+    wait_for_turn();
+    let disk = Mount::small(256 * MIB);
+    let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
+    let [_, on_b] = diverge_by_turns(&pair, 0..10, 0..20);
+    pair.wait_for_replicas();
+    pair.b.stop();
+    let id = pair.a.wait_for("separated")["copies"][0]["id"].as_str().unwrap().to_owned();
+    wait_for_rest(&pair.a);
+    let frozen = Frozen::new(&disk);
+    let mut promote = pair.a.twinvol("promote");
+    promote.args([&id, "--yes"]);
+    assert_mentions(&refusal(promote), "may still take effect");
+    drop(frozen);
+    pair.a.wait_for("separated");
+    on_b.assert_on(&pair.a);
+}

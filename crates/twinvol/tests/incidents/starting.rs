@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::symlink;
 
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{Pid, Signal, kill_process};
 use twinvol_rig::nbd::Address;
-use twinvol_rig::{Link, Node, PATIENCE, run, unused_address};
+use twinvol_rig::{Link, Node, PATIENCE, Pair, run, unused_address, wait_until};
 
+use crate::failed_disk::put_data_in;
 use crate::support::*;
 
 #[track_caller]
@@ -97,4 +100,68 @@ fn a_store_of_format_3_is_refused_untouched_with_the_way_forward() {
         }
     }
     assert!(contents() == before, "the files were changed");
+}
+
+/// Moves a's directory, with its sockets, to `disk`. Its data stays on a disk with room.
+fn with_directory_on(disk: &Mount) -> Pair {
+    let pair = depot().init();
+    let (dir, data) = (&pair.a.settings.dir, pair.scratch().join("data"));
+    let Address::Unix(socket) = &pair.a.settings.nbd else { unreachable!() };
+    pair.a.configure("nbd = 'unix:nbd'");
+    symlink(dir.join("nbd"), socket).unwrap();
+    fs::rename(data_dir(&pair.a), &data).unwrap();
+    put_data_in(&pair.a, &data);
+    tool("mv", &[text(dir), text(&disk.join("a"))]);
+    symlink(disk.join("a"), dir).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    pair
+}
+
+/// As a log does that runs away, but quickly.
+fn fill_to_the_last_block(disk: &Mount) {
+    let mut options = fs::OpenOptions::new();
+    let file = options.append(true).create(true).open(disk.join("ballast")).unwrap();
+    for bytes in [MIB, BLOCK] {
+        let end = || file.metadata().unwrap().len();
+        while fallocate(&file, FallocateFlags::empty(), end(), bytes).is_ok() {}
+    }
+    assert!(fs::File::create(disk.join("empty")).is_err());
+}
+
+#[test]
+fn a_node_restarts_and_sells_while_the_xfs_with_its_directory_is_full() {
+    wait_for_turn();
+    let disk = Mount::small_xfs(320 * MIB);
+    let pair = with_directory_on(&disk);
+    let mut record = Record::written(&pair.a, 0..10);
+    fill_to_the_last_block(&disk);
+    for end in [Node::stop, Node::kill, Node::stop] {
+        end(&pair.a);
+        // A start makes a new one if a hung disk holds on to the last daemon.
+        fs::remove_file(pair.a.settings.dir.join("lock")).unwrap();
+        fill_to_the_last_block(&disk);
+        pair.a.start();
+        record.write(&pair.a, 5..15);
+        pair.assert_level(&record);
+    }
+}
+
+#[test]
+fn without_its_ballast_it_mirrors_and_makes_its_sockets_once_there_is_room() {
+    wait_for_turn();
+    let disk = Mount::small_xfs(320 * MIB);
+    let pair = with_directory_on(&disk);
+    pair.a.stop();
+    let _ = fs::write(disk.join("a/ballast"), "");
+    fill_to_the_last_block(&disk);
+    let mut record = Record::written(&pair.b, 0..10);
+    pair.a.spawn();
+    pair.b.wait_for("connected");
+    assert_mentions(&pair.a.log(), "make room on that disk");
+
+    disk.make_room();
+    wait_until("it has made both", || pair.a.log().matches(" listening on /").count() == 2);
+    record.write(&pair.a, 5..15);
+    pair.assert_level(&record);
 }

@@ -42,6 +42,8 @@ impl Listener {
         match self.socket.accept() {
             Ok(accepted) => return Some(accepted),
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.due = None,
+            // It does not listen yet. Its first caller makes it ready.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => self.due = None,
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 self.due = Some(now + RETRY);
