@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::{Poll, Token, Waker};
 use rustix::process::{Pid, Signal, kill_process};
@@ -375,4 +375,29 @@ fn so_does_a_promotion_which_takes_effect_once_the_disk_is_back() {
     drop(frozen);
     pair.a.wait_for("separated");
     on_b.assert_on(&pair.a);
+}
+
+#[test]
+fn a_decision_is_answered_only_once_the_audit_log_has_it() {
+    wait_for_turn();
+    let disk = Mount::small(64 * MIB);
+    let pair = depot().init();
+    symlink(disk.join("audit.log"), pair.a.settings.dir.join("audit.log")).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    diverge_by_turns(&pair, 0..10, 0..20);
+    resolve(&pair.a, "a", &[]).ok();
+    let id = pair.a.wait_for("connected")["copies"][0]["id"].as_str().unwrap().to_owned();
+    pair.wait_for("connected");
+
+    let frozen = Frozen::new(&disk);
+    let mut release = pair.a.twinvol("release");
+    release.args([&id, "--yes"]);
+    let mut release = Process::spawn(release);
+    wait_until("the copy has gone", || pair.a.status()["copies"][0].is_null());
+    let has_ended = release.wait(Duration::from_millis(500)).is_some();
+    assert!(!has_ended || has_finding(&pair.a, "AUDIT_LOG_BEHIND"), "the log cannot have it");
+    drop(frozen);
+    assert!(release.wait(PATIENCE).unwrap().success());
+    assert!(has_ended || fs::read_to_string(disk.join("audit.log")).unwrap().contains("release"));
 }
