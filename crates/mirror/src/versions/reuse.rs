@@ -6,13 +6,17 @@
 //! The node that numbered them then numbers them anew, and the pair is diverged.
 //!
 //! The memo keeps a digest with its stamp and with the peer's, so that the same holds for writes that have gone with a disk.
+//! A lone write that a memo names is missed, unless the disk that gave out its number *vouches* for it, by a
+//! trail or a [pin](super::pins).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Set, SetOp};
 
+use super::memo::Added;
 use super::notes::{self, TAKEN_BACK};
+use super::pins::MAX_PINS;
 use super::progress::blocks_of;
 use super::state::Versions;
 use super::trails::{Digest, MAX_TRAILS, Trail};
@@ -21,6 +25,11 @@ use crate::history::{GenerationId, Stamp, Tip};
 
 /// The peer writes in two lone generations at most, and its second life in one of its last.
 const MAX_HEARD: usize = 4;
+/// Those, and one for each write of the stamp.
+pub(crate) const MAX_QUESTIONS: usize = 32;
+
+/// A write that a node's memo names, and its disk lacks. It asks the peer to vouch for that.
+pub(crate) type Question = (Stamp, Digest);
 
 /// What a node has, for that comparison. It is in the hello.
 pub(crate) struct Evidence {
@@ -33,14 +42,16 @@ pub(crate) struct Evidence {
     pub(crate) trails: Vec<Trail>,
     /// Its disk has sent no write of its own lone generations from this one on.
     pub(crate) unsent_since: Option<GenerationId>,
+    /// The writes that it was asked about, and has others under the numbers of.
+    pub(crate) disowns: Vec<Stamp>,
 }
 
-/// In the memo: a lone write of either node that had been sent to nobody.
+/// In the memo: a write that it names, with its digest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Unsent {
     pub(super) write: Stamp,
     pub(super) digest: Option<Digest>,
-    /// Of this node's own write: when it had last written, by its clock.
+    /// Only of this node's own lone write that it has sent to nobody: when it had last written.
     pub(super) unix_seconds: Option<u64>,
 }
 
@@ -48,9 +59,28 @@ impl Evidence {
     fn trail(&self, generation: GenerationId) -> Option<&Trail> {
         self.trails.iter().find(|it| it.generation == generation)
     }
+
+    /// Whether it has that very write under its number. `None` if nothing says so, nor speaks against it.
+    fn agrees(&self, it: &Unsent) -> Option<bool> {
+        let is_disowned = self.disowns.contains(&it.write);
+        it.agrees(self.trail(it.write.generation)).or(is_disowned.then_some(false))
+    }
+}
+
+/// Whether a hello with these trails leaves some of the questions open. Both nodes work that out alike.
+pub(crate) fn needs_answer(questions: &[Question], trails: &[Trail]) -> bool {
+    questions.iter().any(|(write, _)| {
+        !trails
+            .iter()
+            .any(|it| it.generation == write.generation && it.digest(write.count).is_some())
+    })
 }
 
 impl Unsent {
+    fn is_sent(&self) -> bool {
+        self.unix_seconds.is_none()
+    }
+
     fn agrees(&self, trail: Option<&Trail>) -> Option<bool> {
         Some(trail?.digest(self.write.count)? == self.digest?)
     }
@@ -66,6 +96,7 @@ impl Unsent {
 impl Versions {
     /// For the hello. Of mirrored writes, only those in doubt can be of a second life.
     pub(crate) fn trails_to_tell(&mut self) -> Vec<Trail> {
+        self.trails.is_linked = true;
         let last = |it: &Trail| Stamp { generation: it.generation, count: it.last() };
         for write in Vec::from_iter(self.trails.newest_first().map(last)) {
             self.trails.tell(write);
@@ -77,6 +108,38 @@ impl Versions {
             trail.since(if trail.is_lone { 0 } else { first.map_or(u64::MAX, |it| it - 1) })
         };
         self.trails.newest_first().take(MAX_TRAILS).map(to_tell).collect()
+    }
+
+    pub(crate) fn stop_telling(&mut self) {
+        self.trails.is_linked = false;
+    }
+
+    /// For the hello.
+    pub(crate) fn questions(&self) -> Vec<Question> {
+        let Added { unsent, heard, .. } = &self.memo.added;
+        let lacked =
+            heard.iter().chain(unsent).filter(|it| !self.history.has(self.tip(), it.write));
+        lacked.filter_map(|it| Some((it.write, it.digest?))).take(MAX_QUESTIONS).collect()
+    }
+
+    /// The answer to the peer's.
+    pub(crate) fn disowned(&self, questions: &[Question]) -> Vec<Stamp> {
+        let has = self.all_writes();
+        let is_disowned = |&&(write, digest): &&Question| {
+            self.history.has(&has, write) && self.vouches(write, digest) == Some(false)
+        };
+        questions.iter().filter(is_disowned).map(|&(write, _)| write).collect()
+    }
+
+    fn is_own_lone(&self, write: Stamp) -> bool {
+        let node = self.history.get(write.generation).and_then(|it| it.node.as_ref());
+        node == Some(&self.ledger.identity.node)
+    }
+
+    /// Only the disk that numbered a lone write has pins for it. A generation's first write needs none.
+    fn vouches(&self, write: Stamp, digest: Digest) -> Option<bool> {
+        (self.is_own_lone(write) && write.count > 1)
+            .then(|| self.trails.vouches(self.contents(), write, digest))?
     }
 
     /// For the start of a feed, since the hello may be older than the volume's last lone writes.
@@ -91,7 +154,7 @@ impl Versions {
     /// The peer's volume is being fetched, and has these writes.
     pub(crate) fn take_trail(&mut self, trail: Trail) {
         if !self.has_numbered(&self.ledger.identity.node, trail.generation) {
-            self.trails.insert(&mut self.store, trail);
+            self.trails.insert(&mut self.store, &self.progress.tip, trail);
         }
     }
 
@@ -108,10 +171,12 @@ impl Versions {
         let mut heard = std::mem::take(&mut self.memo.added.heard);
         heard.retain(|it| !self.nowhere(&Tip::from_iter([it.write]), &[]).is_empty());
         for it in heard {
-            let trail = peer.trail(it.write.generation);
-            let authors = trail.filter(|it| self.has_numbered(&peer.node, it.generation));
-            match it.agrees(trail).or_else(|| authors?.has_told(it.write.count, it.digest?)) {
+            // The peer's pin may go once a later write stands for this one.
+            let is_superseded = peer.tip.count_of(it.write.generation) == 0
+                && self.history.has(&peer.tip, it.write);
+            match peer.agrees(&it) {
                 Some(false) => self.hear_peers_stamp(&Tip::from_iter([it.renamed()]), 1),
+                _ if is_superseded => {}
                 Some(true) | None => self.memo.added.heard.push(it),
             }
         }
@@ -153,13 +218,18 @@ impl Versions {
         author.is_some_and(|it| it == node)
     }
 
-    fn evidence(&self) -> Evidence {
+    fn all_writes(&self) -> Tip {
         let copies = self.catalogue.copies().iter().flat_map(|copy| &copy.listing.tip);
         let others = copies.chain(self.replica_tip()).flat_map(Tip::stamps);
+        self.tip().stamps().chain(others).collect()
+    }
+
+    fn evidence(&self) -> Evidence {
         Evidence {
             node: self.ledger.identity.node.clone(),
             tip: self.tip().clone(),
-            has: self.tip().stamps().chain(others).collect(),
+            has: self.all_writes(),
+            disowns: Vec::new(),
             misses: self.missed_writes(),
             trails: self.trails.newest_first().cloned().collect(),
             unsent_since: self.unsent_since(),
@@ -244,6 +314,7 @@ impl Versions {
         }
         self.progress.told = self.progress.base.clone();
         self.trails.remove(&mut self.store, disputed.generation);
+        self.trails.unpin(&mut self.store, disputed.generation);
         self.progress.tip = tip;
         // If the disk fails before this commit, those writes must be missed under their new name.
         self.restamp_on_peer(stamp.union(self.tip()));
@@ -268,7 +339,7 @@ impl Versions {
     fn with_digest(&self, write: Stamp) -> Unsent {
         Unsent {
             write,
-            digest: self.trails.get(write.generation).and_then(|it| it.digest(write.count)),
+            digest: self.trails.digest(write),
             unix_seconds: self.ledger.last_own_write_unix_seconds,
         }
     }
@@ -314,35 +385,50 @@ impl Versions {
     pub(super) fn unsent_in(&self, stamp: &Tip) -> Vec<Unsent> {
         let since = self.unsent_since();
         let unsent = |write: Stamp| {
+            let known = self.memo.added.unsent.iter().find(|it| it.write == write).copied();
             if !self.history.has(self.tip(), write) {
-                return self.memo.added.unsent.iter().find(|it| it.write == write).copied();
+                return known;
             }
-            let is_ours =
-                self.history.get(write.generation)?.node.as_ref()? == &self.ledger.identity.node;
-            (is_ours && write.generation >= since?).then(|| self.with_digest(write))
+            let it = self.with_digest(write);
+            if self.is_own_lone(write) && since.is_some_and(|it| write.generation >= it) {
+                return Some(it);
+            }
+            (it.digest.is_some() && write.count > 1).then_some(Unsent { unix_seconds: None, ..it })
         };
         stamp.stamps().filter_map(unsent).collect()
+    }
+
+    /// The driver's copy is about to name these. If its disk is stuck, that is likeliest to keep one of
+    /// the first, so later ones must not push those out.
+    pub(super) fn pin_for_memo(&mut self, named: &[Unsent]) {
+        self.trails.are_memos_pins_due |= self.memo_is_late();
+        if self.outstanding_saves() >= MAX_PINS as u64 / 4 {
+            return;
+        }
+        for &Unsent { write, .. } in named {
+            if let Some(digest) = self.trails.digest(write).filter(|_| self.is_own_lone(write)) {
+                self.trails.pin_for_memo(write, digest);
+            }
+        }
     }
 
     /// A store has been opened, and may have another life's writes under the numbers that a memo names.
     pub(super) fn check_unsent_against_disk(&mut self, unsent: &[Unsent]) {
         for it in unsent {
+            let Unsent { write, digest: Some(digest), .. } = *it else { continue };
             let is_last = unsent.iter().all(|other| {
-                other.write.generation != it.write.generation || other.write.count <= it.write.count
+                other.write.generation != write.generation || other.write.count <= write.count
             });
-            let agrees = it.agrees(self.trails.get(it.write.generation));
-            if agrees.map_or(is_last && self.had_stopped_before(it), |agrees| !agrees) {
-                self.miss(it);
+            let is_due = is_last && write.count > 1 && self.history.has(self.tip(), write);
+            // A disk that has fetched a write cannot vouch for it, but then it has been sent.
+            let by_pins = || self.vouches(write, digest).or((!it.is_sent()).then_some(false));
+            match it.agrees(self.trails.get(write.generation)).or_else(|| is_due.then(by_pins)?) {
+                Some(false) => self.miss(it),
+                // The memo's disk may go on failing.
+                Some(true) if self.is_own_lone(write) => self.trails.pin_for_memo(write, digest),
+                Some(true) | None => {}
             }
         }
-    }
-
-    /// This disk went far beyond that number, and yet made its last write before that one was made.
-    /// No memo of its own life says that, be it late or a backup.
-    fn had_stopped_before(&self, unsent: &Unsent) -> bool {
-        let Unsent { write, unix_seconds, .. } = *unsent;
-        self.trails.get(write.generation).is_some_and(|it| it.first > write.count)
-            && self.ledger.last_own_write_unix_seconds.is_some_and(|it| Some(it) < unix_seconds)
     }
 
     /// The same for the peer's disk, which is about to stand in for this one.
@@ -352,11 +438,12 @@ impl Versions {
             !self.history.has(self.tip(), it.write) && self.history.has(&peer.has, it.write)
         });
         self.memo.added.unsent.retain(|it| unsent.iter().all(|other| other.write != it.write));
-        unsent.retain(|it| {
-            !it.agrees(peer.trail(it.write.generation)).unwrap_or(it.write.count == 1)
-        });
-        unsent.iter().for_each(|it| self.miss(it));
-        !unsent.is_empty()
+        let (found, missed): (Vec<_>, Vec<_>) = (unsent.into_iter())
+            .partition(|it| peer.agrees(it).unwrap_or(it.is_sent() || it.write.count == 1));
+        let found = found.into_iter().map(|it| Unsent { unix_seconds: None, ..it });
+        self.memo.added.unsent.extend(found);
+        missed.iter().for_each(|it| self.miss(it));
+        !missed.is_empty()
     }
 
     fn miss(&mut self, unsent: &Unsent) {

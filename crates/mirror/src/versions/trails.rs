@@ -8,19 +8,22 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
-use super::notes::{self, TRAILS};
+use super::notes::{
+    self, LINKED, MEMOS_HIGHEST_PINS, MEMOS_PINS, PEERS_HIGHEST_PINS, PEERS_PINS, TRAILS,
+};
+use super::pins::Pins;
 use crate::change::chained;
 use crate::history::{GenerationId, Stamp, Tip};
 
 /// In one trail. That is more than a cut can leave in doubt.
 pub(crate) const MAX_DIGESTS: usize = 4096;
-/// In one trail. The peer keeps only the highest number that it has heard.
-const MAX_TOLD: usize = 64;
 /// The latest trails are kept, as far as a hello has room for them.
 const MAX_LONE_TRAILS: usize = 64;
 const MAX_LONE_DIGESTS: usize = 2 * MAX_DIGESTS;
 const MAX_MIRRORED_TRAILS: usize = 8;
-pub(crate) const MAX_TRAILS: usize = MAX_LONE_TRAILS + MAX_MIRRORED_TRAILS;
+/// A node writes alone in two generations at once. None of the peer's crowds those out.
+const MAX_SPARED: usize = 2;
+pub(crate) const MAX_TRAILS: usize = MAX_LONE_TRAILS + MAX_MIRRORED_TRAILS + MAX_SPARED;
 
 pub(crate) type Digest = [u8; 4];
 
@@ -31,7 +34,7 @@ pub(crate) struct Trail {
     /// The count of the write that the first digest is of.
     pub(crate) first: u64,
     pub(crate) digests: VecDeque<Digest>,
-    /// The highest numbers that the peer has been told of, however far the trail has moved since.
+    /// Only in a store of format 5, where it stood for the peer's pins.
     pub(crate) told: BTreeMap<u64, Digest>,
 }
 
@@ -39,7 +42,6 @@ impl Trail {
     pub(crate) fn is_sound(&self) -> bool {
         Tip::from_iter([Stamp { generation: self.generation, count: self.first }]).is_sound()
             && (1..=MAX_DIGESTS).contains(&self.digests.len())
-            && self.told.len() <= MAX_TOLD
     }
 
     pub(super) fn last(&self) -> u64 {
@@ -57,17 +59,11 @@ impl Trail {
         (!are_equal || shared == count).then_some(are_equal)
     }
 
-    /// Whether this trail's node has told its peer of such a write. `None` if it cannot say.
-    pub(super) fn has_told(&self, count: u64, digest: Digest) -> Option<bool> {
-        let is_complete = self.told.len() < MAX_TOLD || self.told.range(..=count).next().is_some();
-        (count < self.first && is_complete).then(|| self.told.get(&count) == Some(&digest))
-    }
-
     /// Without the digests before `count`, but never without its last.
     pub(super) fn since(&self, count: u64) -> Trail {
         let first = count.clamp(self.first, self.last());
         let digests = (first..=self.last()).filter_map(|count| self.digest(count)).collect();
-        Trail { first, digests, told: self.told.clone(), ..*self }
+        Trail { first, digests, told: BTreeMap::new(), ..*self }
     }
 
     fn push(&mut self, digest: Digest) {
@@ -80,13 +76,19 @@ impl Trail {
 }
 
 /// Each trail is a note: all of it, followed by the digests since.
-#[derive(Default)]
 pub(super) struct Trails {
     all: BTreeMap<GenerationId, Trail>,
     /// What the notes lack. It goes into the commit that holds those writes.
     unsaved: BTreeMap<GenerationId, Vec<u8>>,
-    /// The lowest told number that a note lacks. That can wait while the note has its digest anyway.
-    unsaved_told: BTreeMap<GenerationId, u64>,
+    for_memo: Pins,
+    for_peer: Pins,
+    /// The peer may be told of any lone write, as soon as that is durable.
+    pub(super) is_linked: bool,
+    /// Since the last flush, so the pins must go into this commit.
+    has_changed: bool,
+    /// The memo's can wait longer, since a start pins again what it names: until a trail has
+    /// dropped a digest, or the memo is late and may yet go back.
+    pub(super) are_memos_pins_due: bool,
 }
 
 fn key(generation: GenerationId) -> NoteKey {
@@ -94,7 +96,7 @@ fn key(generation: GenerationId) -> NoteKey {
 }
 
 impl Trails {
-    pub(super) fn load(contents: &Contents) -> Result<Trails, OpenError> {
+    pub(super) fn load(contents: &Contents, tip: &Tip) -> Result<Trails, OpenError> {
         let load = |bytes| {
             let (mut trail, rest) = postcard::take_from_bytes::<Trail>(bytes).ok()?;
             trail.is_sound().then_some(())?;
@@ -102,7 +104,70 @@ impl Trails {
             Some((trail.generation, trail))
         };
         let all = contents.notes(TRAILS).map(load).collect::<Option<_>>().ok_or(notes::DAMAGED)?;
-        Ok(Trails { all, ..Trails::default() })
+        let mut trails = Trails {
+            all,
+            unsaved: BTreeMap::new(),
+            for_memo: Pins::new(MEMOS_HIGHEST_PINS, MEMOS_PINS),
+            for_peer: Pins::new(PEERS_HIGHEST_PINS, PEERS_PINS),
+            is_linked: false,
+            has_changed: false,
+            are_memos_pins_due: false,
+        };
+        for (&generation, trail) in &mut trails.all {
+            for (count, digest) in std::mem::take(&mut trail.told) {
+                trails.for_peer.add(Stamp { generation, count }, digest);
+            }
+        }
+        // A write is told of after its commit, so a crash takes the last pins with it.
+        if !contents.note(LINKED).is_empty() {
+            for generation in trails.spared(tip) {
+                let Trail { first, .. } = trails.all[&generation];
+                let pinned = trails.for_peer.highest(contents, generation);
+                let from = pinned.map_or(first, |(it, _)| first.max(it.count));
+                for count in from..=trails.all[&generation].last() {
+                    trails.tell(Stamp { generation, count });
+                }
+            }
+        }
+        Ok(trails)
+    }
+
+    /// The latest lone generations of the volume.
+    fn spared(&self, tip: &Tip) -> Vec<GenerationId> {
+        let trails = tip.stamps().rev().filter_map(|it| self.get(it.generation));
+        trails.filter(|it| it.is_lone).map(|it| it.generation).take(MAX_SPARED).collect()
+    }
+
+    pub(super) fn digest(&self, write: Stamp) -> Option<Digest> {
+        self.get(write.generation)?.digest(write.count)
+    }
+
+    fn lone_digest(&self, write: Stamp) -> Option<Digest> {
+        self.get(write.generation).filter(|it| it.is_lone)?.digest(write.count)
+    }
+
+    /// Of a lone write of this node's: whether it is the one that this disk gave that number to.
+    /// `None` if it has not come so far in that generation, or has only fetched it.
+    pub(super) fn vouches(
+        &self,
+        contents: &Contents,
+        write: Stamp,
+        digest: Digest,
+    ) -> Option<bool> {
+        if let Some(ours) = self.digest(write) {
+            return Some(ours == digest);
+        }
+        if [&self.for_memo, &self.for_peer].iter().any(|it| it.has(contents, write, digest)) {
+            return Some(true);
+        }
+        let pinned = self.for_peer.highest(contents, write.generation).map(|(it, _)| it.count);
+        (self.get(write.generation).map(Trail::last).max(pinned) >= Some(write.count))
+            .then_some(false)
+    }
+
+    /// The memo may name this write, and this disk is known to have it.
+    pub(super) fn pin_for_memo(&mut self, write: Stamp, digest: Digest) {
+        self.for_memo.add(write, digest);
     }
 
     pub(super) fn get(&self, generation: GenerationId) -> Option<&Trail> {
@@ -114,11 +179,18 @@ impl Trails {
     }
 
     /// A change with that hash has just been numbered as `write`.
-    pub(super) fn extend(&mut self, store: &mut Store, write: Stamp, is_lone: bool, hash: u32) {
+    pub(super) fn extend(
+        &mut self,
+        store: &mut Store,
+        tip: &Tip,
+        write: Stamp,
+        is_lone: bool,
+        hash: u32,
+    ) {
         let Stamp { generation, count } = write;
         if count == 1 {
             let (digests, told) = ([hash.to_le_bytes()].into(), BTreeMap::new());
-            return self.insert(store, Trail { generation, is_lone, first: 1, digests, told });
+            return self.insert(store, tip, Trail { generation, is_lone, first: 1, digests, told });
         }
         let Some(trail) = self.all.get_mut(&generation).filter(|it| it.last() + 1 == count) else {
             return;
@@ -126,28 +198,24 @@ impl Trails {
         let before = trail.digests.back().expect("no trail is empty");
         let digest = chained(u32::from_le_bytes(*before), hash).to_le_bytes();
         trail.push(digest);
+        self.are_memos_pins_due |= is_lone && trail.first > 1;
         self.unsaved.entry(generation).or_default().extend(digest);
+        self.has_changed = true;
     }
 
     /// The peer is about to hear of `write`. Returns its digest, if it is a lone one.
     pub(super) fn tell(&mut self, write: Stamp) -> Option<Digest> {
-        let Stamp { generation, count } = write;
-        let trail = self.all.get_mut(&generation).filter(|it| it.is_lone)?;
-        let digest = trail.digest(count)?;
-        trail.told.insert(count, digest);
-        if trail.told.len() > MAX_TOLD {
-            trail.told.pop_first();
-        }
-        let lowest = self.unsaved_told.entry(generation).or_insert(count);
-        *lowest = count.min(*lowest);
+        let digest = self.lone_digest(write)?;
+        self.for_peer.add(write, digest);
         Some(digest)
     }
 
-    pub(super) fn insert(&mut self, store: &mut Store, trail: Trail) {
+    /// `tip` is the volume's.
+    pub(super) fn insert(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
         let generation = trail.generation;
         self.unsaved.remove(&generation);
-        self.unsaved_told.remove(&generation);
         self.all.insert(generation, trail);
+        self.has_changed = true;
         let (mut lone, mut digests, mut mirrored) = (0, 0, 0);
         let mut is_too_old = |trail: &&Trail| {
             if trail.is_lone {
@@ -158,16 +226,28 @@ impl Trails {
                 mirrored > MAX_MIRRORED_TRAILS
             }
         };
-        let old = self.newest_first().filter(&mut is_too_old).map(|it| it.generation);
-        Vec::from_iter(old).into_iter().for_each(|it| self.remove(store, it));
+        let old = self.newest_first().filter(&mut is_too_old);
+        let old =
+            Vec::from_iter(old.map(|it| Stamp { generation: it.generation, count: it.last() }));
+        let spared = self.spared(tip);
+        for last in old.into_iter().filter(|it| !spared.contains(&it.generation)) {
+            // That pin also shows how far the generation went.
+            self.are_memos_pins_due |= self.tell(last).is_some();
+            self.remove(store, last.generation);
+        }
         if let Some(trail) = self.all.get(&generation) {
             store.log_lazily(Record::Note { key: key(generation), bytes: notes::encode(trail) });
         }
     }
 
+    /// Its numbers have been given up, or the history has forgotten it.
+    pub(super) fn unpin(&mut self, store: &mut Store, generation: GenerationId) {
+        self.for_memo.forget(store, generation);
+        self.for_peer.forget(store, generation);
+    }
+
     pub(super) fn remove(&mut self, store: &mut Store, generation: GenerationId) {
         self.unsaved.remove(&generation);
-        self.unsaved_told.remove(&generation);
         self.all.remove(&generation);
         if !store.contents().note(key(generation)).is_empty() {
             store.log_lazily(Record::Note { key: key(generation), bytes: Default::default() });
@@ -175,16 +255,22 @@ impl Trails {
     }
 
     pub(super) fn flush(&mut self, store: &mut Store) {
+        if !std::mem::take(&mut self.has_changed) {
+            return;
+        }
+        if std::mem::take(&mut self.are_memos_pins_due) {
+            self.for_memo.flush(store);
+        }
+        self.for_peer.flush(store);
+        if self.is_linked == store.contents().note(LINKED).is_empty() {
+            let bytes = if self.is_linked { notes::encode(&true) } else { Default::default() };
+            store.log_lazily(Record::Note { key: LINKED, bytes });
+        }
         while let Some((generation, bytes)) = self.unsaved.pop_first() {
             let key = key(generation);
             let is_long = store.contents().note(key).len() > 2 * MAX_DIGESTS * size_of::<Digest>();
-            let trail = &self.all[&generation];
-            let is_due = self.unsaved_told.get(&generation).is_some_and(|&it| it < trail.first);
-            store.log_lazily(match is_long || is_due {
-                true => {
-                    self.unsaved_told.remove(&generation);
-                    Record::Note { key, bytes: notes::encode(trail) }
-                }
+            store.log_lazily(match is_long {
+                true => Record::Note { key, bytes: notes::encode(&self.all[&generation]) },
                 false => Record::Append { key, bytes: bytes.into() },
             });
         }

@@ -58,5 +58,6 @@ mod store;
 mod strangers;
 mod suspend;
 mod ticket_office;
+mod two_lives;
 mod two_offices;
 mod upgrade;
