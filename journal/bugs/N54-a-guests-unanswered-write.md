@@ -1,6 +1,6 @@
 # N54: one writer diverges over a guest's write that was never acknowledged
 
-Status: open
+Status: fixed
 Found by: the independent check of the promises, at 1a0547d.
 
 ## How it showed
@@ -19,7 +19,16 @@ A guest that could still serve alone forwards no write until a save of its memo,
 The first version of that let a write which a hung memo had held up land on the peer's newer one, as `writes_that_wait_behind_a_hung_disk_do_not_land_late` showed.
 A wait of more than half the link timeout now makes those writes late, as a stall of the data disk does, and the nodes meet again so that the leader knows.
 
+The link, the power or the memo could still fail in the round trip of that first write. So a write that a guest sends before its memo durably makes it outdated is now a *trial* (`requests/writes.rs`).
+A leader that has written nothing alone applies it as a write in doubt, like one that a cut has left in flight (`Versions::write_in_doubt`). The guest's memo then names it, and the guest sends it again.
+That second try is a lone write, which takes effect only once, and only it is acknowledged. So whenever the leader has written for a guest, that guest is outdated. It becomes so at the same moment as before.
+
+A trial that is never sent again ends like any write in flight: it stays if the leader's volume does, and otherwise goes into a copy of writes in flight.
+
 ## Tests
+
+`nor_does_a_guests_first_write_if_the_power_fails_before_its_reply` was expected to fail, and now passes. `wherever_a_guests_first_writes_are_cut_off` moves the fault through both round trips.
+`a_guests_first_sale_does_not_pass_for_a_write_in_flight_when_its_machine_goes_back` holds that an acknowledged write still counts.
 
 `a_write_that_fails_for_want_of_the_memo_makes_no_divergence`, with a memo that hangs and one that fails. It fails without the fix.
 `a_first_write_that_waits_for_the_memo_does_not_land_on_the_peers_newer_one` holds the second part. It was not run on the first version.
@@ -27,15 +36,13 @@ The second version met again even when the disk was back, and then wrote alone; 
 
 ## Cost
 
-The first write through the peer after a disk has gone out waits for one more sync of the memo. It was not measured.
+The first write through the peer after a disk has gone out waits for one more sync of the memo. It and those that are sent with it also take a second round trip, commit and save. That was not measured.
+A forwarded write has a new flag, in protocol 15.
 
 ## What is left
 
-The link, the power or the memo can still fail in the round trip of that first write. If the node then writes alone on its old disk, the pair diverges. On an exclusive volume, that write can also fence its own client.
-With the present messages, a run in which the write was acknowledged and the guest's whole machine was then rolled back leaves the same bytes on both disks, and must diverge.
-A cure is possible: the guest would confirm its first write, and reply only once the leader has that on disk, and the leader would keep an unconfirmed one as in doubt. That mixes lone writes with writes in doubt, which `versions` rules out in several places, and was not built.
+A trial counts as written at once if the leader has 2,048 writes in doubt already, or cannot read the rest of a block that it covers in part. The pair may then diverge as before, which errs on the safe side.
+
+## Attempts that failed
+
 To make the guest outdated before it forwards would turn the divergence into a node that cannot sell, which is worse.
-
-`nor_does_a_guests_first_write_if_the_power_fails_before_its_reply` is expected to fail.
-
-For the README: If a node whose disk is out loses power during its first write through its peer, and then sells alone on that disk, the pair comes back `diverged`, although only its clients wrote. Run `resolve` with that node as the winner.

@@ -187,9 +187,7 @@ fn a_write_that_fails_for_want_of_the_memo_makes_no_divergence() {
     }
 }
 
-/// What is left of N54.
 #[test]
-#[should_panic = "one writer has diverged"]
 fn nor_does_a_guests_first_write_if_the_power_fails_before_its_reply() {
     let diverges = diverges_after_a_guests_unanswered_write(|pair| {
         pair.block_towards(B, true);
@@ -197,6 +195,59 @@ fn nor_does_a_guests_first_write_if_the_power_fails_before_its_reply() {
         pair.run_for(millis(100));
     });
     assert!(!diverges, "one writer has diverged");
+}
+
+/// Either its memo names a write, and it serves nothing alone, or the peer has written nothing.
+#[test]
+fn wherever_a_guests_first_writes_are_cut_off_none_is_lost_and_the_pair_does_not_diverge() {
+    let (mut has_sold_alone, mut has_answered) = (false, false);
+    for moment in 0..60 {
+        let mut pair = filled_pair(moment);
+        pair.break_disk(B);
+        assert!(pair.try_read(B, Export::Volume, 0).is_ok());
+        pair.until(|world| world.state(B) == Some(State::Failed));
+        pair.run_for(millis(1500));
+        let writes = [1, 2, 3].map(|block| {
+            let write = pair.begin_write(B, block);
+            pair.run_for(millis(moment) / 10);
+            (block, write)
+        });
+        pair.cut_link();
+        let answered = writes.map(|(block, it)| Some((block, pair.take_outcome(it)?.ok()?[0])));
+        pair.lose_power(B);
+        pair.fail_disk(B, None);
+        pair.start(B);
+        pair.run_for(millis(3000));
+        let sale = pair.try_write(B, 4).ok().map(|sale| (4, sale));
+        assert!(!heals_into_divergence(&mut pair), "one writer has diverged");
+        pair.heal_until(State::Connected);
+        for (block, sale) in answered.into_iter().chain([sale]).flatten() {
+            assert_eq!([A, B].map(|side| pair.read(side, block)), [sale; 2]);
+        }
+        has_sold_alone |= sale.is_some() && !pair.node(A).unwrap().doubt_copies().is_empty();
+        has_answered |= answered[0].is_some();
+    }
+    assert!(has_sold_alone && has_answered, "the moments miss the round trip");
+}
+
+/// The reply comes only once the peer counts that write, whatever becomes of the guest's memo.
+#[test]
+fn a_guests_first_sale_does_not_pass_for_a_write_in_flight_when_its_machine_goes_back() {
+    let mut pair = filled_pair(11);
+    pair.run_for(millis(1500));
+    let snapshot = pair.back_up(B);
+    pair.break_disk(B);
+    assert!(pair.try_read(B, Export::Volume, 0).is_ok());
+    pair.until(|world| world.state(B) == Some(State::Failed));
+    pair.run_for(millis(1500));
+    let sale = pair.write(B, 1);
+    pair.cut_link();
+    pair.restore(&snapshot);
+    pair.fail_disk(B, None);
+    pair.start(B);
+    pair.write(B, 2);
+    assert!(heals_into_divergence(&mut pair));
+    assert_eq!(pair.read(A, 1), sale);
 }
 
 #[test]
