@@ -1,13 +1,14 @@
 //! A command does what the operator was shown, or nothing.
 
 use twinvol_mirror::{
-    Acceptance, Act, Adoption, Answer, Command, Refusal, ShownClients, State, Whose,
+    Acceptance, Act, Adoption, Answer, Command, Loss, Refusal, ShownClients, State, Whose,
 };
 use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
 
 use crate::{
-    copies, diverged_pair, exclusive, filled_pair, heal_until_both_versions_are_whole, millis, wins,
+    acts, audited, copies, diverged_pair, exclusive, filled_pair, filled_with,
+    heal_until_both_versions_are_whole, millis, wins,
 };
 
 fn preview(pair: &mut Pair, side: Side) -> Result<Acceptance, Refusal> {
@@ -283,5 +284,38 @@ fn time_that_a_node_has_not_seen_pass_does_not_age_a_copy() {
             // B's clock begins 1,000 s after each start.
             assert!(matches!(ages[..], [9..1100]), "{ages:?}");
         }
+    }
+}
+
+#[test]
+fn accept_shows_the_size_and_the_time_of_each_loss_that_it_logs() {
+    let failed_disk = |pair: &mut Pair| {
+        pair.split_writing(B, &[1, 2], &[]);
+        pair.break_disk(B);
+        _ = pair.try_write(B, 3);
+        pair.heal_link();
+    };
+    let old_disk = |pair: &mut Pair| {
+        let backup = pair.back_up(B);
+        pair.split_writing(B, &[1, 2], &[]);
+        pair.set_memo_goes_too(false);
+        pair.restore(&backup);
+        pair.start(B);
+    };
+    let peer_out_of_reach = |pair: &mut Pair| {
+        pair.split_writing(A, &[1, 2], &[]);
+        pair.limit_resync(Some(0));
+        pair.heal_until(State::Resyncing);
+        pair.kill(A);
+    };
+    for fault in [failed_disk, old_disk, peer_out_of_reach] {
+        let mut pair = filled_with(audited(3));
+        fault(&mut pair);
+        pair.run_for(millis(3000));
+        let shown = preview(&mut pair, B).unwrap();
+        let [loss] = &shown.new_losses[..] else { panic!("it shows {shown:?}") };
+        let Loss { node, blocks, since_unix_seconds, .. } = loss.clone();
+        pair.command(B, Command::AcceptExactly(shown)).unwrap();
+        assert!(acts(&pair, B).contains(&Act::Loss { node, blocks, since_unix_seconds }));
     }
 }

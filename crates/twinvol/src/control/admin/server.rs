@@ -99,6 +99,7 @@ mod tests {
         let acceptance = Acceptance {
             losses: Vec::new(),
             out_of_reach: None,
+            new_losses: Vec::new(),
             adoption: None,
             lost_memo: false,
             subject: 0,
