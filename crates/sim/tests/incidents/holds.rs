@@ -144,6 +144,21 @@ fn idle_mount(seed: u64, side: Side) -> Pair {
     pair
 }
 
+/// The holder's host may have restarted, and its old connection only seems to be there.
+#[test]
+fn a_new_mount_at_a_waiting_holders_address_is_not_given_the_old_volume() {
+    for side in Side::BOTH {
+        let mut pair = held_with(Setup { programs: [0, 0, 2], ..exclusive_and_remote(4) }, side);
+        pair.split_writing(side.peer(), &[1], &[]);
+        pair.leave(side.peer());
+        pair.heal_link();
+        pair.run_for(millis(3000));
+        pair.use_client(side, 1);
+        assert!(pair.try_write(side, 2).is_err());
+        assert!(pair.status(side).switch_waits);
+    }
+}
+
 #[test]
 fn a_resync_does_not_change_the_volume_under_an_idle_mount() {
     for side in Side::BOTH {
