@@ -216,6 +216,23 @@ fn nor_does_a_wait_behind_the_other_nodes_queue() {
     }
 }
 
+/// 150 MiB, which take that link 13 s.
+#[test]
+fn a_sale_does_not_wait_behind_all_the_reads_of_a_node_that_is_behind() {
+    let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
+    pair.split_writing(A, &[799], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    let cuts = pair.status(B).counters.separations_total;
+    let reads = Vec::from_iter((0..50).map(|_| pair.start_read(B, Export::Volume, 0..768 * 3)));
+    pair.run_for(millis(500));
+    let began = pair.now();
+    pair.write(A, 790);
+    assert!(pair.now() < began + millis(2000), "{:?}", pair.now() - began);
+    reads.into_iter().for_each(|read| _ = pair.wait_for(read).unwrap());
+    assert_eq!(pair.status(B).counters.separations_total, cuts);
+}
+
 #[test]
 fn a_node_is_not_slowed_in_its_own_eyes_by_the_peers_many_writes() {
     for side in Side::BOTH {
