@@ -46,3 +46,8 @@ A trial counts as written at once if the leader has 2,048 writes in doubt alread
 ## Attempts that failed
 
 To make the guest outdated before it forwards would turn the divergence into a node that cannot sell, which is worse.
+
+## Changed tests
+
+The story `a-first-write-that-no-memo-has` has lost its `known` line, and must now pass. Its guest's client was fenced for its own unanswered write, which is now only in flight.
+With the kill after any of 4 to 22 events, some seeds failed before the fix. None does after it.

@@ -19,7 +19,8 @@ The memo's stamp names that write. But a stamp can also name a write that was on
 
 ## Tests
 
-The stories `a-first-write-that-no-memo-has`, `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
+The stories `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
+`a-first-write-that-no-memo-has` showed that fence on a node whose disk is out, which [N54](N54-a-guests-unanswered-write.md) has ended.
 
 ## What is left
 
