@@ -30,7 +30,8 @@ impl Parts {
         if let Some(other) = versions.take_other_hold()? {
             hold.keep_fences_of(&mut versions, other);
         }
-        let (out, reader, writes, reads, pacing) = Default::default();
+        let (out, reader, reads, pacing) = Default::default();
+        let writes = Writes::new(&versions);
         Ok(Parts { versions, out, reader, writes, reads, pacing, hold })
     }
 

@@ -16,6 +16,7 @@ use std::time::Duration;
 use twinvol_store::BlockSet;
 
 use crate::change::overlap;
+use crate::versions::Versions;
 use crate::wire::Forwarded;
 
 /// Late writes come at the very start of a session. After this long, the leader takes none at all.
@@ -91,9 +92,18 @@ impl Late {
         }
     }
 
-    /// This node is about to write alone for one of the peer's clients, where it has not written itself.
-    pub(super) fn writing_for_peer(&mut self, blocks: Range<u32>) {
-        self.for_peer.insert_range(blocks);
+    /// This node is about to write alone for one of the peer's clients.
+    pub(super) fn writing_for_peer(&mut self, blocks: Range<u32>, changed: &BlockSet) {
+        self.for_peer.union_with(&BlockSet::from(blocks).without(changed));
+    }
+
+    /// `for_peer` is not saved, but the history shows if all the changed blocks belong in it.
+    pub(super) fn recall(&mut self, versions: &Versions) {
+        let peer = versions.ledger().peer.as_ref();
+        if peer.is_some_and(|it| versions.history().only_wrote(it, versions.tip(), versions.base()))
+        {
+            self.for_peer = versions.changed().clone();
+        }
     }
 
     /// One of this node's own clients has written. Without a `number`, it was alone.

@@ -1,12 +1,12 @@
 //! A node whose disk has failed, hangs or is full, and which serves from its peer's.
 
 use twinvol_mirror::{Command, Export, RequestError, State};
-use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{
-    blocks_copied, copies, diverged_pair, filled_pair, heals_into_divergence, is_kept, millis,
-    only_copy, paused_resync, volume,
+    blocks_copied, copies, diverged_pair, filled_pair, filled_with, heals_into_divergence, is_kept,
+    millis, only_copy, paused_resync, volume,
 };
 
 /// B's disk is broken, and B has written block 1 through A. Returns that write.
@@ -286,4 +286,55 @@ fn nor_is_it_made_alone_when_the_disk_and_the_memo_come_back_one_after_the_other
         pair.wait_for(held).unwrap();
         assert!(!heals_into_divergence(&mut pair));
     }
+}
+
+/// B stands still with a write to this block waiting.
+fn write_through_a_pause(pair: &mut Pair, block: u32) -> Result<(), RequestError> {
+    pair.pause(B, true);
+    let write = pair.begin_write(B, block);
+    pair.run_for(millis(1500));
+    pair.pause(B, false);
+    pair.wait_for(write).map(drop)
+}
+
+/// As in any append, the second write has one old block and one new.
+#[test]
+fn a_guests_own_overlapping_writes_overtake_none_of_its_later_ones() {
+    let (mut pair, _) = guest_that_wrote(14);
+    pair.write(A, 3);
+    let append = pair.start_zero(B, 3..12);
+    pair.wait_for(append).unwrap();
+    assert_eq!(write_through_a_pause(&mut pair, 2), Ok(()));
+    // The host's own client has written that one, so a bitmap cannot tell which write is the newer.
+    assert_eq!(write_through_a_pause(&mut pair, 3), Err(RequestError::Overtaken));
+}
+
+#[test]
+fn nor_do_those_from_before_its_host_restarted() {
+    let (mut pair, _) = guest_that_wrote(15);
+    pair.cut_link();
+    pair.power_cycle(A);
+    pair.write(A, 3);
+    pair.heal_link();
+    pair.run_for(millis(3000));
+    assert_eq!(write_through_a_pause(&mut pair, 1), Ok(()));
+    pair.power_cycle(A);
+    pair.run_for(millis(3000));
+    assert_eq!(write_through_a_pause(&mut pair, 3), Err(RequestError::Overtaken));
+}
+
+/// A long trim goes in pieces, and its last comes after the switch.
+#[test]
+fn nor_do_those_that_its_switch_brings_back() {
+    let mut setup = Setup::new(16, Layout::dense(200));
+    setup.config.store.batch_entries = 1;
+    let mut pair = filled_with(setup);
+    pair.hang_disk(B, true);
+    pair.write(B, 199);
+    pair.pause(B, true);
+    let trim = pair.start_zero(B, 0..600);
+    pair.run_for(millis(1500));
+    pair.hang_disk(B, false);
+    pair.pause(B, false);
+    assert_eq!(pair.wait_for(trim).err(), None);
 }
