@@ -20,7 +20,7 @@ The other lists that the receiver of a hello or of a feed's start limits were re
 
 ## Tests
 
-`the_nodes_still_meet_when_a_generation_has_taken_over_very_many_parents` in the simulator was seen to fail without the fix. The original case passes with real processes.
+`the_nodes_still_meet_when_a_generation_has_taken_over_very_many_parents` in the simulator was seen to fail without the fix. The original case passes with real processes, also with 2,600 resets in the resync. A pair that 72656f3 had left in this state met again once both nodes ran the fix, with the default link timeout.
 
 ## Cost
 
