@@ -1,4 +1,4 @@
-# N104: Reads through the peer hold up its sales
+# N104: Reads through the peer hold up its sales, and `PEER_SLOW` comes back after it has cleared
 
 Status: fixed
 Found by: an independent check of the promises, and the search for what that had seen.
@@ -11,19 +11,19 @@ The resets leave a node behind, so its clients' reads cross the link, up to 64 M
 - On 100 Mbit/s, twelve such clients kept the pair `RESYNCING` for 65 s.
 - On a link of less than 4 MiB/s a node left its peer twice, and said `PEER_SLOW` until 44 s after the faults. That is its rest, and the 13 s in which the next try must go well.
 
-One thing was wrong. In the first case a sale on the leader waited for 22 s.
+Two things were wrong. In the first case a sale on the leader waited for 22 s. And for a minute after a rest, any cut brought `PEER_SLOW` back, although a try had gone well.
 
 ## Cause
 
-A node forwarded all the reads that its clients had queued, up to 256 MiB, and the leader's writes share a lane with the answers.
+A node forwarded all the reads that its clients had queued, up to 256 MiB, and the leader's writes share a lane with the answers. `PEER_SLOW` looked only at whether the node was connected now.
 
 ## Fix
 
-No further read is forwarded while 4 MiB are awaited.
+No further read is forwarded while 4 MiB are awaited. `PEER_SLOW` stays cleared until the node gives up again.
 
 ## Tests
 
-`a_sale_does_not_wait_behind_all_the_reads_of_a_node_that_is_behind`, in the simulator, fails without the fix. In the original case the longest wait is now 1.5 s.
+`a_sale_does_not_wait_behind_all_the_reads_of_a_node_that_is_behind` and `once_a_try_has_gone_well_a_plain_cut_is_not_blamed_on_slowness`, in the simulator, fail without the fix. In the original case the longest wait is now 1.5 s.
 
 ## Cost
 

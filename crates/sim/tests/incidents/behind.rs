@@ -21,6 +21,23 @@ fn nobody_reads_old_data_while_the_new_is_in_reach() {
 }
 
 #[test]
+fn nor_while_the_link_is_up_and_the_meeting_stalls() {
+    for source in Side::BOTH {
+        let (mut pair, target) = (filled_pair(5), source.peer());
+        pair.separate();
+        let sale = pair.write(source, 1);
+        pair.run_for(millis(3000));
+        pair.heal_until_dialled();
+        pair.block_towards(target, true);
+        assert!(pair.status(target).linked);
+        let read = pair.start_read(target, Export::Volume, 3..4);
+        pair.run_for(millis(300));
+        pair.heal_link();
+        assert_eq!(pair.wait_for(read), Ok(vec![sale]));
+    }
+}
+
+#[test]
 fn a_write_through_the_peer_is_in_both_volumes_and_counts_as_written_by_neither() {
     for source in Side::BOTH {
         let (mut pair, target) = (paused_resync(2, source), source.peer());

@@ -81,6 +81,16 @@ fn resting_pair(seed: u64) -> Pair {
 }
 
 #[test]
+fn once_a_try_has_gone_well_a_plain_cut_is_not_blamed_on_slowness() {
+    let mut pair = resting_pair(3);
+    pair.set_disk_latency(B, millis(1));
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(15_000));
+    pair.separate();
+    assert!(!has_problem(&pair, A, Problem::PeerSlow));
+}
+
+#[test]
 fn a_node_that_starts_beside_a_resting_peer_catches_up_before_it_answers() {
     for (seed, is_empty) in [(1, false), (2, true)] {
         let mut pair = resting_pair(seed);
