@@ -22,15 +22,21 @@ Here both machines had been put back to before the write, and had become level w
 
 A loss is withdrawn only if one of the two disks has every block of a version with those writes (`is_on_a_disk` in `versions/losses.rs`).
 
-A volume that lacks what a memo's volume had when it was level, and was itself level no earlier, is no backup of that. The loss then has no time (`has_parted` in `versions/extent.rs`).
+A loss has a time only if the survivors have what the memo's volume had when it was last level, or are a backup from since that volume last started or was resynced. No other life of the pair fits into that span.
+The memo names the version at which it began (`may_be_too_late` in `versions/extent.rs`).
 
 ## Tests
 
-Without the fixes, the first two stories fail with 3 and 21 of their 64 seeds.
+Without the fixes, the first two stories fail with 3 and 21 of their 64 seeds, and `a-backup-of-another-life-gives-no-time` with 32.
 
 ## Cost
 
-A loss stays open until the next meeting if its copy can be made whole only from both disks together. A loss has no time if the surviving backup is from the same second as the last level pair, or seems later because the clocks disagree.
+A loss stays open until the next meeting if its copy can be made whole only from both disks together. If both disks have gone back, a loss has no time if a node has been restarted or resynced since the surviving backup. Nor has it if that backup is from the same second as the last level pair, or seems later because the clocks disagree.
+The memo has one more field, and so format 4. The hello of protocol 15 has it too. A memo of format 3 lacks it until the pair has been level.
+
+## Attempts that failed
+
+At first only a survivor that had been level later than the lost volume counted as another life. The first life can be brought back and be level again, and is then the later.
 
 ## Changed tests
 

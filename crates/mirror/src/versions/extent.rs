@@ -24,6 +24,15 @@ pub(crate) struct Extent {
     pub(crate) is_unbroken: bool,
 }
 
+/// What a memo says of the volume that had its stamp.
+struct Past<'a> {
+    /// What it had when it was last `level`.
+    base: &'a Tip,
+    level: Option<u64>,
+    /// See [`Memo::unbroken_from`].
+    unbroken_from: &'a Tip,
+}
+
 impl Versions {
     /// Of the volume, or if that is outdated, of the one that it took the place of.
     pub(crate) fn extent(&self) -> Extent {
@@ -58,6 +67,9 @@ impl Versions {
     /// The volume has every write that either node has acknowledged so far.
     pub(super) fn note_level(&mut self) {
         self.has_been_level = true;
+        if !std::mem::replace(&mut self.saving.has_been_level, true) {
+            self.be_unbroken_from(&self.tip().clone());
+        }
         let now = Some(self.unix_time().as_secs());
         if std::mem::replace(&mut self.ledger.level_unix_seconds, now) != now {
             self.save_ledger();
@@ -65,42 +77,57 @@ impl Versions {
         }
     }
 
+    pub(super) fn be_unbroken_from(&mut self, version: &Tip) {
+        self.memo.unbroken_from = self.bounded(version);
+        self.save_memo_soon();
+    }
+
+    pub(crate) fn unbroken_from(&self) -> &Tip {
+        &self.memo.unbroken_from
+    }
+
     /// A time before which none of the writes that the memo names, and the volume lacks, was acknowledged.
     /// The pair may have been level since without them: with a loss, or while this memo was elsewhere.
     pub(crate) fn missed_since(&self) -> Option<u64> {
         let added = &self.memo.added;
-        let own = self.is_outdated().then(|| {
-            let (level, ours) = (added.level_unix_seconds, self.ledger.level_unix_seconds);
-            level
-                .filter(|_| !self.has_parted(self.tip(), ours, &self.memo.extent, level))
-                .unwrap_or(0)
-        });
+        let own = self.is_outdated().then(|| added.level_unix_seconds.unwrap_or(0));
         own.into_iter().chain(added.watched_since).min()
     }
 
-    /// Whether a volume that was `level` at some time is no mere backup of the one that a memo tells of.
-    /// It lacks what that had when it was level `then`, and yet was level no earlier, so both machines
-    /// have been put back. Neither time then shows how old the missing writes are.
-    fn has_parted(&self, tip: &Tip, level: Option<u64>, memos: &Extent, then: Option<u64>) -> bool {
-        level >= then && !self.history.contains(tip, &memos.base)
+    /// Whether a time of being `level`, from the volumes that have `kept`, may be later than writes which
+    /// a memo names. They may have been level in another life of the pair, without those writes.
+    fn may_be_too_late(&self, kept: &Tip, level: Option<u64>, memo: &Past) -> bool {
+        let is_backup = self.history.contains(kept, memo.unbroken_from) && level < memo.level;
+        !(is_backup || self.history.contains(kept, memo.base))
     }
 
-    /// From its hello, for the writes of its stamp, and for those of ours.
+    /// The same for this node's own stamp, and for what it watches.
+    pub(super) fn has_no_time(&self, kept: &Tip, level: Option<u64>) -> bool {
+        let Memo { extent, unbroken_from, added, .. } = &self.memo;
+        let past = Past { base: &extent.base, level: added.level_unix_seconds, unbroken_from };
+        added.watched_since == Some(0)
+            || (self.is_outdated() && self.may_be_too_late(kept, level, &past))
+    }
+
+    /// From its hello, for the writes of its stamp.
     pub(crate) fn hear_peers_time(&mut self, peer: &PeerView) {
-        if !self.history.contains(self.tip(), peer.stamp) {
-            let time = if peer.has_stamp { peer.level_unix_seconds } else { peer.missed_since };
-            let level = self.ledger.level_unix_seconds;
-            self.watch_since(
-                time.filter(|_| !self.has_parted(self.tip(), level, peer.extent, time)),
-            );
+        if self.history.contains(self.tip(), peer.stamp) {
+            return;
         }
-        let Memo { extent, added, .. } = &self.memo;
-        if self.is_outdated()
-            && !self.history.contains(self.tip(), &extent.base)
-            && self.has_parted(peer.tip, peer.level_unix_seconds, extent, added.level_unix_seconds)
-        {
-            self.memo.added.level_unix_seconds = None;
-        }
+        let (tip, level) = (self.tip(), self.ledger.level_unix_seconds);
+        // A peer that has its stamp is as a rule only ahead. Its own memo judges that, if its disk goes.
+        let any = Tip::default();
+        let (time, kept, level, unbroken_from) = match peer.has_stamp {
+            true => (peer.level_unix_seconds, tip.clone(), level, &any),
+            false => (
+                peer.missed_since,
+                tip.union(peer.tip),
+                level.max(peer.level_unix_seconds),
+                peer.unbroken_from,
+            ),
+        };
+        let past = Past { base: &peer.extent.base, level: time, unbroken_from };
+        self.watch_since(time.filter(|_| !self.may_be_too_late(&kept, level, &past)));
     }
 
     pub(super) fn watch_since(&mut self, time: Option<u64>) {
@@ -115,6 +142,7 @@ impl Versions {
         let known = self.history.beyond(gone, kept).filter_map(|it| self.history.get(it.0));
         let lone = known.filter(|it| it.node.is_some()).map(|it| it.began_unix_seconds);
         level
+            .filter(|_| !self.has_no_time(kept, level))
             .map(|level| lone.chain(self.missed_since()).fold(level, u64::min))
             .filter(|&it| it > 0)
     }
@@ -143,11 +171,12 @@ impl Versions {
             likeliest.map(|side| side.0)
         };
         let level = self.ledger.level_unix_seconds.max(peer.level_unix_seconds);
-        let level = level.map(|level| peer.missed_since.map_or(level, |it| it.min(level)));
         let loss_of = |&(name, _, extent, _): &(&str, _, &Extent, _)| {
             let writes = Tip::from_iter(gone.stamps().filter(|&it| owner(it) == Some(name)));
+            let since = self.missing_since(&writes, &self.tip().union(peer.tip), level);
+            let since = since.map(|since| peer.missed_since.map_or(since, |it| it.min(since)));
             let loss = Loss {
-                since_unix_seconds: self.missing_since(&writes, &self.tip().union(peer.tip), level),
+                since_unix_seconds: since.filter(|&it| it > 0),
                 ..self.loss(name, self.bound(&writes, extent, &survives))
             };
             (!writes.is_empty()).then_some((writes, loss))
