@@ -41,7 +41,10 @@ At first only a survivor that had been level later than the lost volume counted 
 ## Changed tests
 
 A backup may have a commit's frame without its data, and the memo beside it may know that this very commit became durable. The node then reports the block as unreadable, and is outdated.
-Excuse 13 already allowed that, since two runs leave the same bytes: in one the backup came before the data, and in the other the data was written, acknowledged and then damaged. The second must not be dropped as torn.
+Excuse 13 already allowed that, since two runs leave the same bytes and the same memo.
+In one, the backup is taken while the frame is on the disk and a page of its data is not, because that is still on its way, or a full disk has refused or dropped it. The node then completes the commit, and its memo names it.
+In the other, the backup is taken once the commit is durable and acknowledged, and that page is then damaged, so that it reads as it did before. Here the commit must not be dropped as torn, since its other blocks are sales.
+So the block is unreadable in both. A backup of such a backup has the same bytes again.
 
 The simulator tells the oracle which pages a backup lacks, and it missed two kinds: those that a restored disk still lacks when it is backed up before any start, and those that a full disk has refused or dropped and that have not been written again.
 It now tells of these too. As before, only a page whose checksum is that of a damaged block in the last commits is excused. The oracle itself is unchanged.

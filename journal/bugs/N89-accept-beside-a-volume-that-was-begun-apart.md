@@ -13,5 +13,6 @@ The loss was shown, accepted and logged, under a's name. Those writes were out o
 
 ## Changed tests
 
-The oracle let no `accept` give up what a working peer on the link has. It now makes one exception: the accepting node refuses that peer for sharing no history, and announces a loss. That is what it already allowed for a peer that is not on the link.
+The oracle let no `accept` give up what a working peer on the link has. It now makes one exception: the oracle has itself seen the two volumes begun apart, the accepting node refuses its peer for that reason, and it announces a loss.
+The exception covers only writes from before the two were last linked as a pair, since the node can have heard of no others.
 The story is `accept-beside-a-volume-that-was-begun-apart`.
