@@ -31,7 +31,7 @@ Without the fixes, the first two stories fail with 3 and 21 of their 64 seeds, a
 
 ## Cost
 
-A loss stays open until the next meeting if its copy can be made whole only from both disks together. If both disks have gone back, a loss has no time if a node has been restarted or resynced since the surviving backup. Nor has it if that backup is from the same second as the last level pair, or seems later because the clocks disagree.
+A loss stays open until the next meeting if its copy can be made whole only from both disks together. If both disks have gone back, a loss has no time if a node has been restarted or resynced since the surviving backup. Nor has it if that backup seems later than the last level pair because the clocks disagree.
 The memo has one more field, and so format 4. The hello of protocol 15 has it too. A memo of format 3 lacks it until the pair has been level.
 
 ## Attempts that failed
@@ -49,3 +49,7 @@ So the block is unreadable in both. A backup of such a backup has the same bytes
 The simulator tells the oracle which pages a backup lacks, and it missed two kinds: those that a restored disk still lacks when it is backed up before any start, and those that a full disk has refused or dropped and that have not been written again.
 It now tells of these too. As before, only a page whose checksum is that of a damaged block in the last commits is excused. The oracle itself is unchanged.
 The third story shows the first kind. `a-backup-after-a-refused-sync` (69003245 `--swarm`) and `a-backup-after-a-refused-write` show the second.
+
+## What is left
+
+Times are in whole seconds. So another life that has writes, and was level in the very second in which the lost volume last was, passes for its backup. Both machines would have to be restored within that second.
