@@ -21,7 +21,7 @@ Copied files vouch for nothing. The pair refuses to mirror, and names the node o
 
 ## Cost
 
-If both nodes' files are moved with `cp`, or get a new owner or mode, before the two meet again, the depot sells nothing until an operator runs `accept`.
+If both nodes' files are moved with `cp`, or get a new owner or mode while they are stopped, before the two meet again, the depot sells nothing until an operator runs `accept`.
 
 ## Attempts that failed
 

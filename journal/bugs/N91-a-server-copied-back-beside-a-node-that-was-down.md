@@ -23,4 +23,4 @@ The hello names copied files (`moved_to`) until a peer has vouched for them or a
 ## Cost
 
 The hello of protocol 15 has one more field. A node cannot tell whether its memo was copied back too, since a file that is overwritten keeps its identity.
-So `data/` that is only moved, or restored alone, also reports a loss if the peer has been down since the two last met. Sales go on, and an `accept` ends it.
+So `data/` that is only moved, or restored alone, also reports a loss if the peer has been down since the two last met. A peer counts as down after a pause too, and until it has been current again; an independent tester showed both. Sales go on, and an `accept` ends it.

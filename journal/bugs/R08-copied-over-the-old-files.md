@@ -28,7 +28,7 @@ All three fail on fd06d48. The original case now passes.
 
 ## Cost
 
-A `chown`, `chmod` or relabelling of the files counts as a copy. The next start then reads the store in full, and without the peer it needs one `accept`. A store has one more file.
+A `chown`, `chmod` or relabelling of a stopped node's files counts as a copy; for a running one, see [N111](N111-a-chown-stops-the-depot-later.md). The next start then reads the store in full, and without the peer it needs one `accept`. A store has one more file.
 
 ## Changed tests
 

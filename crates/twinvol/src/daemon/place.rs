@@ -5,8 +5,8 @@
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use twinvol_store::disk::File;
 
@@ -21,6 +21,8 @@ pub(super) struct Place {
     /// Each file's path, device and inode.
     files: Arc<[(PathBuf, (u64, u64))]>,
     is_displaced: Arc<AtomicBool>,
+    data: Arc<Path>,
+    home: Arc<Mutex<Option<u64>>>,
 }
 
 impl Place {
@@ -30,17 +32,24 @@ impl Place {
             Ok((data.join(file.name()), (open.dev(), open.ino())))
         };
         let files = File::ALL.into_iter().map(identify).collect::<io::Result<_>>()?;
-        Ok(Place { files, is_displaced: Arc::default() })
+        Ok(Place { files, is_displaced: Arc::default(), data: data.into(), home: Arc::default() })
     }
 
     /// It asks the file system, so it is not for the event loop.
     pub(super) fn look(&self) {
+        let home = Files::home_in(&self.data);
         let is_displaced = self.files.iter().any(|(path, open)| match path.metadata() {
             Ok(found) => (found.dev(), found.ino()) != *open,
             // Any other error says nothing of where the file is.
             Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
         });
         self.is_displaced.store(is_displaced, Ordering::Relaxed);
+        *self.home.lock().expect("nothing panics with it") = home.filter(|_| !is_displaced);
+    }
+
+    /// What the next start would take the open files for, as of the last look. A `chown` changes it.
+    pub(super) fn home(&self) -> Option<u64> {
+        *self.home.lock().expect("nothing panics with it")
     }
 
     /// At the last look.

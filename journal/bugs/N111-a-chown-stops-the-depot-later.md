@@ -1,0 +1,24 @@
+# N111: A `chown` under two running nodes stops the depot at the next power cut
+
+Status: fixed
+Found by: an independent tester of the fixes of N90 and N91.
+
+## How it showed
+
+Both nodes' directories got a `chown -R` that changed nothing, or a snapshot by hard links, while they ran. Health stayed OK. After the next power cut both said `OLD_DISK`, reported losses, and sold nothing until an `accept`.
+
+## Cause
+
+That changes the time of `data/seal`, which was read only at a start. The fix of [N90](N90-two-restored-servers-vouch-for-each-other.md) made this stop sales, since two such nodes had vouched for each other before.
+
+## Fix
+
+A running node looks at its seal once a second, and records the new time in its store, if it trusted its files before. A backup that is copied over them takes that record away again.
+
+## Tests
+
+`files_that_are_touched_under_a_running_node_are_no_backup`, with real processes, fails without the fix. Both original cases pass.
+
+## Cost
+
+Two more calls of `stat` a second. A node that dies within a second or two of such a change still takes its files for copies.
