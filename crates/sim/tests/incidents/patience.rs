@@ -332,7 +332,7 @@ fn so_does_either_node_with_slower_disks_or_two_writes_or_small_ones() {
 
 #[test]
 fn it_does_not_matter_where_the_links_delay_falls() {
-    for (before, after) in [(0, 28), (14, 14), (20, 8), (0, 14), (7, 7)] {
+    for (before, after) in [(0, 28), (14, 14), (20, 8), (0, 14), (14, 7), (7, 14)] {
         for (side, depth, cells) in [(A, 1, 3), (B, 1, 3), (A, 2, 3), (B, 1, 1)] {
             let setup = Setup::new(12, Layout::dense(32));
             let mut pair = Pair::level_with(Setup { disk_latency: [millis(1) / 2; 2], ..setup });
