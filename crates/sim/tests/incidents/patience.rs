@@ -441,3 +441,99 @@ fn a_shorter_stall_costs_no_error() {
         pair.wait_for(write).unwrap();
     }
 }
+
+/// From 500 kB/s to 1.4 MB/s. The writes are held up, and the link idles while a probe comes back.
+#[test]
+fn a_link_that_is_both_distant_and_modest_is_not_narrow() {
+    for (latency, per_block, disk, depth) in
+        [(30, 3, 12, 8), (20, 7, 12, 8), (7, 7, 2, 2), (3, 8, 1, 1)]
+    {
+        for side in Side::BOTH {
+            let mut setup = Setup::new(14, Layout::dense(32));
+            setup.disk_latency = [millis(disk); 2];
+            // A follower's write makes two round trips.
+            setup.link_latency = millis(latency) / if side == A { 1 } else { 2 };
+            setup.link_time_per_block = millis(per_block);
+            let mut pair = Pair::level_with(setup);
+            let case = format!("{latency}, {per_block}, {side}");
+            assert!(!splits_within(millis(60_000), &mut pair, side, depth, 3), "{case}");
+        }
+    }
+}
+
+/// They work at the same time, so together they carry 585 kB/s.
+#[test]
+fn nor_is_a_modest_link_behind_a_modest_relay() {
+    let setup = Setup::new(12, Layout::dense(32));
+    let mut pair = Pair::level_with(Setup { disk_latency: [millis(1) / 2; 2], ..setup });
+    pair.set_link_time_per_block(millis(7));
+    Side::BOTH.into_iter().for_each(|side| pair.relay_towards(side, millis(7)));
+    assert!(!splits_within(millis(40_000), &mut pair, A, 1, 3));
+}
+
+/// `side` makes one sale after another, while its peer writes so many blocks ten times a second.
+fn leaves_a_busy_peer(pair: &mut Pair, side: Side, blocks: usize) -> bool {
+    let (end, mut next) = (pair.now() + millis(30_000), pair.now());
+    while pair.now() < end && pair.status(side).counters.separations_total == 0 {
+        while pair.now() >= next {
+            pair.start_write(side.peer(), 3..(blocks + 1) * 3);
+            next += millis(100);
+        }
+        pair.write(side, 0);
+    }
+    pair.now() < end
+}
+
+#[test]
+fn the_peers_writes_do_not_prove_the_way_out_wide() {
+    for (side, blocks) in [(A, 16), (B, 16), (A, 8), (B, 8)] {
+        for (per_block, is_narrow) in [(27, true), (3, false)] {
+            let mut setup = roomy_on_a_link_of_100_mbit();
+            (setup.link_latency, setup.disk_latency) = (millis(2), [millis(2); 2]);
+            let mut pair = Pair::level_with(setup);
+            pair.narrow_towards(side.peer(), millis(per_block));
+            let case = format!("{side}, {blocks}, {per_block}");
+            assert_eq!(leaves_a_busy_peer(&mut pair, side, blocks), is_narrow, "{case}");
+            assert_eq!(has_problem(&pair, side, Problem::PeerSlow), is_narrow, "{case}");
+        }
+    }
+}
+
+/// Open bug H3: the time that a fair link needs for what comes in excuses the whole wait.
+#[test]
+#[should_panic = "it stays beside the narrow link"]
+fn nor_do_over_4_mib_a_second_of_them_excuse_it() {
+    let mut setup = roomy_on_a_link_of_100_mbit();
+    setup.disk_latency = [millis(1); 2];
+    let mut pair = Pair::level_with(setup);
+    pair.narrow_towards(B, millis(27));
+    assert!(leaves_a_busy_peer(&mut pair, A, 110), "it stays beside the narrow link");
+}
+
+/// Open bug H3. A lone block that is lost waits for TCP's timer. Ballast is repaired without that.
+#[test]
+#[should_panic = "it makes few sales"]
+fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packets() {
+    let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(15) });
+    let (end, mut sales) = (pair.now() + millis(30_000), 0);
+    while pair.now() < end && sales < 2500 {
+        let sale = pair.begin_write(A, sales % 32);
+        if sales % 10 == 0 {
+            pair.cut_link();
+            pair.run_for(millis(200));
+            pair.heal_link();
+        }
+        pair.wait_for(sale).unwrap();
+        sales += 1;
+    }
+    assert!(sales >= 2500, "it makes few sales: {sales}");
+}
+
+/// Open bug H3: the fair delay is a fixed one, whatever the distance.
+#[test]
+#[should_panic = "it has left a sound link"]
+fn a_wide_link_is_not_left_for_its_distance_alone() {
+    let setup = Setup { link_latency: millis(40), disk_latency: [millis(1); 2], ..exclusive(16) };
+    let mut pair = Pair::level_with(setup);
+    assert!(!splits_within(millis(30_000), &mut pair, A, 1, 3), "it has left a sound link");
+}
