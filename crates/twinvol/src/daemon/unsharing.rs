@@ -13,11 +13,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{io, thread};
 
 use nix::libc;
-use rustix::fs::{Advice, FallocateFlags, IFlags};
+use rustix::fs::{Advice, FallocateFlags, IFlags, XattrFlags};
 use rustix::io::Errno;
 use twinvol_store::disk::File;
 
@@ -28,8 +28,13 @@ use crate::units::size;
 
 /// A backup may be made, or removed, at any time.
 const INTERVAL: Duration = Duration::from_secs(5);
-/// Files of very many extents are looked at for no more than this part of the time.
+/// Files of very many extents are looked at for no more than this part of the time,
 const SURVEY_PART: u32 = 100;
+/// but at least so often, since one stall of the disk can make a survey last for minutes.
+const LONGEST_INTERVAL: Duration = Duration::from_secs(300);
+/// An attribute of the data directory on btrfs. It names the `blocks` of a store that was seen shared.
+/// The files themselves are left alone, since their times are evidence of a restore.
+const WAS_SHARED: &str = "user.twinvol.was_shared";
 /// A start waits this long for the first survey, so that its first report is true.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The node's reads and writes of a file wait while a slice of it is copied.
@@ -49,6 +54,9 @@ struct Worker {
     /// The device and inode of `blocks`. The directory may come to hold files that are not in service.
     identity: (u64, u64),
     is_btrfs: bool,
+    /// Btrfs copies what is older than the last snapshot at its next write, even once nothing shares it.
+    /// Only root can ask whether that is so, or whether it was a snapshot that shared the files.
+    was_shared: bool,
     reserve: Reserve,
     warning: Warning,
     is_wanted: Receiver<()>,
@@ -86,7 +94,16 @@ impl Unsharing {
         let identity = identity(&fs::metadata(data.join(File::Blocks.name()))?);
         let ((_is_wanted, is_wanted), (looking, has_looked)) = (mpsc::channel(), mpsc::channel());
         let (data, refused) = (data.to_owned(), BTreeSet::new());
-        let worker = Worker { data, identity, is_btrfs, reserve, warning, is_wanted, refused };
+        let worker = Worker {
+            data,
+            identity,
+            is_btrfs,
+            was_shared: false,
+            reserve,
+            warning,
+            is_wanted,
+            refused,
+        };
         thread::Builder::new().name("unshare".into()).spawn(move || worker.run(&looking))?;
         let _it_is_slow = has_looked.recv_timeout(PATIENCE);
         Ok(Some(Unsharing { _is_wanted }))
@@ -95,6 +112,10 @@ impl Unsharing {
 
 fn identity(metadata: &fs::Metadata) -> (u64, u64) {
     (metadata.dev(), metadata.ino())
+}
+
+fn pause_after(survey: Duration) -> Duration {
+    (survey * SURVEY_PART).clamp(INTERVAL, LONGEST_INTERVAL)
 }
 
 fn shared_bytes(survey: &Survey) -> u64 {
@@ -114,7 +135,8 @@ impl Worker {
             let began = Instant::now();
             // If this fails, so does the disk, and the node finds that out for itself.
             let survey = self.survey().ok();
-            pause = INTERVAL.max(began.elapsed() * SURVEY_PART);
+            pause = pause_after(began.elapsed());
+            survey.iter().for_each(|survey| self.note_sharing(survey));
             survey.iter().for_each(|survey| self.warning.set(self.cause(survey)));
             let _only_the_first_is_awaited = looking.send(());
             if !self.is_btrfs && survey.is_some_and(|survey| self.unshare(&survey)) {
@@ -137,6 +159,24 @@ impl Worker {
         files.into_iter().map(|file| shared_ranges(&file).map(|shared| (file, shared))).collect()
     }
 
+    /// The mark outlives a restart. A copy of the directory may have it too, but its files are others.
+    fn note_sharing(&mut self, survey: &Survey) {
+        if !self.is_btrfs {
+            return;
+        }
+        let Ok(blocks) = survey[File::Blocks as usize].0.metadata() else { return };
+        let born = blocks.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let name = format!("{} {}", blocks.ino(), born.unwrap_or_default().as_nanos());
+        let mut mark = [0; 64];
+        let is_marked = rustix::fs::getxattr(&self.data, WAS_SHARED, &mut mark)
+            .is_ok_and(|length| mark[..length] == *name.as_bytes());
+        self.was_shared |= is_marked || shared_bytes(survey) > 0;
+        if self.was_shared && !is_marked {
+            let _the_next_survey_tries_again =
+                rustix::fs::setxattr(&self.data, WAS_SHARED, name.as_bytes(), XattrFlags::empty());
+        }
+    }
+
     /// Copying only a part would fill the disk, and so cause the very failure.
     fn fits(&self, file: &fs::File, bytes: u64) -> bool {
         rustix::fs::fstatvfs(file).is_ok_and(|it| {
@@ -149,15 +189,21 @@ impl Worker {
         let copies_on_write = |(file, _): &(fs::File, _)| {
             rustix::fs::ioctl_getflags(file).is_ok_and(|flags| !flags.contains(IFlags::NOCOW))
         };
-        if self.is_btrfs && survey.iter().any(copies_on_write) {
-            let cause = "btrfs needs free space for each write to its files; stop the node, and copy \
-                         them with `cp -a --reflink=never` into a directory that has `chattr +C`";
-            return Some(cause.to_owned());
+        if self.is_btrfs {
+            let cause = if survey.iter().any(copies_on_write) {
+                "btrfs needs free space for each write to its files"
+            } else if self.was_shared {
+                "its files have been shared with a backup or snapshot, and removing that may not help"
+            } else {
+                return None;
+            };
+            return Some(format!(
+                "{cause}; stop the node, and copy them with `cp -a --reflink=never` into a directory \
+                 that has `chattr +C`"
+            ));
         }
         let bytes = Some(shared_bytes(survey)).filter(|&bytes| bytes > 0)?;
-        let advice = if self.is_btrfs {
-            "remove that"
-        } else if !self.fits(&survey[0].0, bytes) {
+        let advice = if !self.fits(&survey[0].0, bytes) {
             "remove that, or make as much room for the node to copy them"
         } else if !self.refused.is_empty() {
             "some could not be copied, so remove that, and run `twinvol verify`"
@@ -198,5 +244,17 @@ impl Worker {
             }
         }
         has_changed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_survey_that_stalled_does_not_put_off_the_next_for_hours() {
+        assert_eq!(pause_after(Duration::from_millis(1)), INTERVAL);
+        assert_eq!(pause_after(Duration::from_secs(1)), Duration::from_secs(100));
+        assert_eq!(pause_after(Duration::from_secs(600)), Duration::from_secs(300));
     }
 }

@@ -410,8 +410,8 @@ fn a_shared_store_that_does_not_fit_twice_says_so_and_is_copied_under_load_once_
     record.assert_on(&pair.a);
 }
 
-/// The files of a stopped node become what `cp` makes of them on btrfs.
-fn copy_without_nocow(disk: &Mount, pair: &Pair) {
+/// The files of a stopped node become what `cp` makes of them: on btrfs, `NOCOW` only if the disk's root is.
+fn copy_data(disk: &Mount, pair: &Pair) {
     pair.a.stop();
     let (data, old) = (disk.join("data"), disk.join("old"));
     std::fs::rename(&data, &old).unwrap();
@@ -434,8 +434,55 @@ fn a_store_on_btrfs_says_when_it_has_no_reserve() {
     tool("chattr", &["+C", text(&backup)]);
     tool("cp", &["--reflink=always", text(&disk.join("data/blocks")), text(&backup)]);
     assert_mentions(&wait_for_reserve(&pair.a, false), "shared with a backup");
-    copy_without_nocow(&disk, &pair);
+    copy_data(&disk, &pair);
     assert_mentions(&wait_for_reserve(&pair.a, false), "chattr +c");
+}
+
+/// Btrfs copies what is older than the last snapshot at its next write, even once nothing shares it.
+#[test]
+fn a_store_on_btrfs_has_no_reserve_after_a_snapshot_until_it_is_copied() {
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..1000)));
+    let (root, snapshot) = (disk.join(""), disk.join("snapshot"));
+    tool("btrfs", &["subvolume", "snapshot", "-r", text(&root), text(&snapshot)]);
+    wait_for_reserve(&pair.a, false);
+    pair.a.stop();
+    tool("btrfs", &["subvolume", "delete", "-c", text(&snapshot)]);
+    wait_until("the snapshot's end", || {
+        // That wakes the cleaner.
+        tool("btrfs", &["filesystem", "sync", text(&root)]);
+        let shares = |file: std::io::Result<std::fs::DirEntry>| {
+            let file = std::fs::File::open(file.unwrap().path()).unwrap();
+            !twinvol::disk::shared_ranges(&file).unwrap().is_empty()
+        };
+        !std::fs::read_dir(disk.join("data")).unwrap().any(shares)
+    });
+    pair.a.start();
+    assert_mentions(&wait_for_reserve(&pair.a, false), "chattr +c");
+
+    tool("chattr", &["+C", text(&root)]);
+    copy_data(&disk, &pair);
+    pair.b.stop();
+    assert!(!pair.a.status()["findings"].to_string().contains("NO_RESERVE"));
+    fill_by_writing(&disk);
+    let mut client = pair.a.client();
+    (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
+}
+
+/// Open bug N70: the node has yet to copy what it shares.
+#[test]
+#[should_panic = "Failed(28)"]
+fn a_shared_store_on_xfs_takes_overwrites_if_the_disk_fills_before_it_is_copied() {
+    wait_for_turn();
+    let disk = Mount::small_xfs(320 * MIB);
+    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
+    assert!(pair.a.pause());
+    back_up_by_sharing(&disk);
+    fill_by_writing(&disk);
+    pair.a.resume();
+    let mut client = pair.a.client();
+    (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
 }
 
 /// Open bug N70: btrfs takes `NOCOW` only for an empty file.
@@ -445,7 +492,7 @@ fn a_store_that_was_copied_to_btrfs_takes_overwrites_on_a_full_disk() {
     wait_for_turn();
     let disk = Mount::small_btrfs(400 * MIB);
     let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
-    copy_without_nocow(&disk, &pair);
+    copy_data(&disk, &pair);
     pair.b.stop();
     fill_by_writing(&disk);
     let mut client = pair.a.client();
