@@ -23,7 +23,7 @@ Here both machines had been put back to before the write, and had become level w
 A loss is withdrawn only if one of the two disks has every block of a version with those writes (`is_on_a_disk` in `versions/losses.rs`).
 
 A loss has a time only if the survivors have what the memo's volume had when it was last level, or are a backup from since that volume last started or was resynced. No other life of the pair fits into that span.
-The memo names the version at which it began (`may_be_too_late` in `versions/extent.rs`).
+The memo names the version at which it began (`may_be_too_late` in `versions/extent.rs`). The watched writes of an outdated disk also get that disk's own time, if it is the earlier.
 
 ## Tests
 
