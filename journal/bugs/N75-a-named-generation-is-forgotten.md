@@ -15,7 +15,7 @@ Half of the history was kept for the newest generations. If the versions, the co
 
 Named generations stay, and the history grows for them, up to four times its usual length. Both lists of writes in doubt and all the copies together name fewer than that.
 
-**Changed test.** The oracle cannot see what is named, so its bound on `remembered_generations` is now four times the setting. In return, the incidents in `history.rs` hold that count to the setting itself. They had only looked at the generations of the volume.
+**Changed test.** The oracle cannot see what is named, so its bound on `remembered_generations` now allows one more for each write in doubt, copy and replaced disk, up to four times the setting. In return, the incidents in `history.rs` hold that count to the setting itself. They had only looked at the generations of the volume.
 
 ## Tests
 

@@ -13,7 +13,7 @@ It had waited for the memo for over half the link timeout, and the peer's client
 
 ## The changed test
 
-Excuse 14b also holds for a node that serves through its peer, if its memo has failed or hung for that long. The peer must still have written that block.
+Excuse 14b also holds for a node that serves through its peer, if its memo has been out for that long. The peer must still have written that block.
 
 ## Tests
 

@@ -13,7 +13,7 @@ In each of these runs the loss of that copy had been reported, and an operator h
 
 ## The changed test
 
-The read may also fail if a loss with that copy's node and size was announced, and an `accept` followed. The copy must still be listed with lost blocks.
+The read may also fail if a loss with that copy's node and size was announced, and an `accept` followed on a node that had a loss. The copy must still be listed with lost blocks.
 
 ## Tests
 

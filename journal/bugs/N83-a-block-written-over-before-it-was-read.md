@@ -13,7 +13,7 @@ The leader could not read a write in flight, so the peer's replica got a hole. A
 
 ## The changed test
 
-A read error that has passed still excuses that block in a copy of writes in flight, if the block has a later write and the copy is listed with lost blocks. It excuses nothing in a volume or an ordinary copy.
+A read error that has passed still excuses that block in a copy of writes in flight, if it met a write in doubt, the block has a later write, and the copy is listed with lost blocks. It excuses nothing in a volume or an ordinary copy.
 
 ## Tests
 

@@ -13,7 +13,7 @@ That disk had an unanswered write of the peer's, which the volume had lacked whe
 
 ## The changed test
 
-For excuse 16, a holder whose own node has since been given another disk need not know the peer's unanswered writes.
+For excuse 16, a holder need not know the peer's unanswered writes on a disk that was aside when it opened, and that its own node has since been given.
 
 ## Tests
 
