@@ -17,7 +17,7 @@ The hello gives the birth time of the memo's file. A node knows the number of it
 
 ## Tests
 
-`a_server_that_is_rebuilt_with_an_empty_data_disk_is_a_loss_beside_a_node_that_was_down`, with real processes, fails without the fix. It also demands that a new data disk beside the original memo is no loss. The original case passes. The simulator gives its memos no birth time.
+`a_server_that_is_rebuilt_with_an_empty_data_disk_is_a_loss_beside_a_node_that_was_down`, with real processes, fails without the fix. It also demands that a new data disk beside the original memo is no loss. The original case passes, and its staged form does since [N112](N112-a-newer-backup-ends-a-servers-loss.md). The simulator gives its memos no birth time.
 
 ## Cost
 

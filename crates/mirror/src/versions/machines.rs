@@ -87,16 +87,36 @@ impl Versions {
         known: &[NotedLoss],
     ) -> bool {
         machine.retain(|&id| !self.is_accounted_for(id));
-        let mut found = self.memo.losses.iter().filter(|it| !known.contains(it));
-        let is_covered = found.any(|it| it.loss.node == node && it.loss.blocks.is_none());
-        let (before, is_loss) = (self.memo.losses.len(), was_down && !machine.is_empty());
-        if is_loss && !is_covered {
-            let loss = self.uncounted_loss(node, &Tip::default());
-            self.record(Tip::default(), Some(machine.remove(0)), loss);
+        let before = self.memo.losses.len();
+        if was_down && !machine.is_empty() {
+            let (id, is_news) = (machine.remove(0), |it: &NotedLoss| !known.contains(it));
+            if !self.add_machine_to_loss(node, id, is_news) {
+                let loss = self.uncounted_loss(node, &Tip::default());
+                self.record(Tip::default(), Some(id), loss);
+            }
         }
         machine.retain(|&id| !self.is_accounted_for(id));
         self.set_written_off(machine, true);
         self.memo.losses.len() > before
+    }
+
+    /// Lets a loss of `node` that has no size stand for its machine too, if one `fits`. Writes that come
+    /// back then no longer end it, since they say nothing of that machine's later ones.
+    pub(super) fn add_machine_to_loss(
+        &mut self,
+        node: &str,
+        machine: LossId,
+        fits: impl Fn(&NotedLoss) -> bool,
+    ) -> bool {
+        let has_no_size = |it: &NotedLoss| it.loss.node == node && it.loss.blocks.is_none();
+        let mut losses = self.memo.losses.iter_mut().filter(|it| has_no_size(it) && fits(it));
+        let Some(loss) = losses.find(|it| it.other.is_none()) else { return false };
+        let unsaved = self.saving.losses.iter_mut().filter(|it| *it == loss);
+        unsaved.for_each(|it| it.other = Some(machine));
+        loss.other = Some(machine);
+        self.loss_revision += 1;
+        self.await_memo();
+        true
     }
 
     /// This node founds the volume, so nothing has gone with a machine before the peer's.
