@@ -50,6 +50,8 @@ The simulator tells the oracle which pages a backup lacks, and it missed two kin
 It now tells of these too. As before, only a page whose checksum is that of a damaged block in the last commits is excused. The oracle itself is unchanged.
 The third story shows the first kind. `a-backup-after-a-refused-sync` (69003245 `--swarm`) and `a-backup-after-a-refused-write` show the second.
 
+A later seed, 61920885 with `--restores`, showed a third kind: pages that a power loss has dropped, in a backup from before the next start. They are told of only when that backup is restored, so a plain power loss still excuses nothing. The story is `a-backup-after-a-power-loss`.
+
 ## What is left
 
 Times are in whole seconds. So another life that has writes, and was level in the very second in which the lost volume last was, passes for its backup. Both machines would have to be restored within that second.
