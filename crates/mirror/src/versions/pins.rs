@@ -11,7 +11,7 @@ use twinvol_store::{Contents, NoteKey, Record, Store};
 
 use super::notes;
 use super::trails::{Digest, MAX_TRAILS};
-use crate::history::{GenerationId, Stamp};
+use crate::history::{GenerationId, History, Stamp};
 
 /// In one list, so at least this many are kept. That is some seconds of commits on the fastest disks.
 pub(super) const MAX_PINS: usize = 1 << 15;
@@ -71,7 +71,9 @@ impl Pins {
         }
     }
 
-    pub(super) fn flush(&mut self, store: &mut Store) {
+    pub(super) fn flush(&mut self, store: &mut Store, history: &History) {
+        // A trail may outlast its generation, and nothing would remove such a pin again.
+        self.unsaved.retain(|(write, _)| history.get(write.generation).is_some());
         let (mut raised, mut lower) = (BTreeMap::new(), Vec::new());
         for new @ (write, _) in std::mem::take(&mut self.unsaved) {
             let old = raised.get(&write.generation).copied();

@@ -13,7 +13,7 @@ use super::notes::{
 };
 use super::pins::Pins;
 use crate::change::chained;
-use crate::history::{GenerationId, Stamp, Tip};
+use crate::history::{GenerationId, History, Stamp, Tip};
 
 /// In one trail. That is more than a cut can leave in doubt.
 pub(crate) const MAX_DIGESTS: usize = 4096;
@@ -254,14 +254,14 @@ impl Trails {
         }
     }
 
-    pub(super) fn flush(&mut self, store: &mut Store) {
+    pub(super) fn flush(&mut self, store: &mut Store, history: &History) {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
         if std::mem::take(&mut self.are_memos_pins_due) {
-            self.for_memo.flush(store);
+            self.for_memo.flush(store, history);
         }
-        self.for_peer.flush(store);
+        self.for_peer.flush(store, history);
         if self.is_linked == store.contents().note(LINKED).is_empty() {
             let bytes = if self.is_linked { notes::encode(&true) } else { Default::default() };
             store.log_lazily(Record::Note { key: LINKED, bytes });
