@@ -36,3 +36,10 @@ The exact bound is held by the incidents in `history.rs` and by a unit test. Tha
 ## The planted bugs
 
 N96's early refusal masked `empty-without-proof` in `nor_one_that_holds_a_copy`. `a_volume_is_not_emptied_under_a_doubt_copy_that_is_half_fetched` reaches the check behind it, and fails without that.
+
+The list was run at 14a9e86, each bug until its first finding. Of the 88, 85 were caught. Beside the one above, two passed the quick incidents, the stories and the first 600 seeds, and each now has an incident in `narrow.rs` that fails with it.
+
+| Bug | Incident |
+|---|---|
+| `guest-does-not-wait` | `a_guests_later_sales_are_not_acknowledged_without_its_memo` |
+| `loss-not-in-the-memo` | `the_memo_keeps_such_a_loss_when_the_next_disk_fails_too` |

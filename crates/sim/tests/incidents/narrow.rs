@@ -156,8 +156,7 @@ fn a_new_machine_may_be_a_loss_although_an_older_one_has_not_been_accepted() {
     assert_eq!(Vec::from_iter(losses.iter().map(|loss| &loss.node[..])), [A.name(), B.name()]);
 }
 
-#[test]
-fn a_copy_that_neither_disk_lists_any_more_is_a_loss() {
+fn loses_a_copy() -> Pair {
     let mut pair = filled_pair(6);
     pair.split_writing(A, &[1], &[2, 3]);
     pair.run_for(millis(1500));
@@ -171,11 +170,50 @@ fn a_copy_that_neither_disk_lists_any_more_is_a_loss() {
     pair.empty_disk(B);
     Side::BOTH.into_iter().for_each(|side| pair.start(side));
     pair.heal_until(State::Connected);
+    pair
+}
+
+#[test]
+fn a_copy_that_neither_disk_lists_any_more_is_a_loss() {
+    let pair = loses_a_copy();
     for side in Side::BOTH {
         let losses = pair.status(side).losses;
         let [loss] = &losses[..] else { panic!("{side} reports {losses:?}") };
         assert_eq!((&loss.node[..], loss.blocks), (B.name(), Some(2)));
     }
+}
+
+#[test]
+fn the_memo_keeps_such_a_loss_when_the_next_disk_fails_too() {
+    let mut pair = loses_a_copy();
+    pair.run_for(millis(1500));
+    pair.separate();
+    pair.break_disk(B);
+    _ = pair.try_write(B, 5);
+    pair.until(|world| world.state(B) == Some(State::Failed));
+    pair.run_for(millis(1500));
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.run_for(millis(1500));
+    let losses = pair.status(B).losses;
+    assert!(losses.iter().any(|it| it.blocks == Some(2)), "it reports {losses:?}");
+}
+
+/// A guest's first write is sent twice, and waits for the memo in between. The later ones wait only here.
+#[test]
+fn a_guests_later_sales_are_not_acknowledged_without_its_memo() {
+    let mut pair = filled_pair(11);
+    pair.break_disk(B);
+    _ = pair.try_write(B, 1);
+    pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
+    pair.write(B, 1);
+    pair.run_for(millis(1500));
+    pair.hang_memo(B, true);
+    let sale = pair.begin_write(B, 2);
+    pair.run_for(millis(300));
+    assert!(pair.take_outcome(sale).is_none(), "it is answered, and no memo names it");
+    pair.hang_memo(B, false);
+    pair.wait_for(sale).unwrap();
 }
 
 /// B loses block 2 to a copy.
