@@ -1,6 +1,6 @@
 # An independent check of the tests that changed after 72656f3
 
-Each change to a test or to the oracle from 72656f3 to 48824de was read by somebody who wrote none of them. The questions were whether the old test was wrong,
+Each change to a test or to the oracle from 72656f3 to c480fc5 was read by somebody who wrote none of them. The questions were whether the old test was wrong,
 whether the new one is as strict, and whether it is wider than its argument. Every old test was wrong, or held a mechanism that has gone, and no change was found to hide a bug. Five rules were too wide.
 
 ## The oracle
@@ -13,7 +13,7 @@ whether the new one is as strict, and whether it is wider than its argument. Eve
 | N79, a write behind the memo | Too wide. An error of the memo counted however short it was | The outage must last half the link timeout. A write that joins the wait late is refused too, as after a stalled disk |
 | N75, the history's bound | Too wide. Four times the setting is the product's own last limit, so unnamed generations could fill it unseen | The setting, and one more for each write that was in doubt, each copy and each replaced disk, up to four times the setting |
 | N89, volumes that were begun apart | At first too wide, since it took the node's word. Its narrowing (50219c2) is sound | |
-| N73, the pages that a backup lacks | Sound. It needs a restore, and the page's own checksum in the last commits | |
+| N73, the pages that a backup lacks (52612a7, ae0143c) | Sound. It needs a restore, and the page's own checksum in the last commits | |
 | N78, N80, N81, N84 | Sound. N78 allows only a notice, and N81 only one turn more | |
 | a9c029e | Only stricter | |
 
@@ -37,7 +37,8 @@ The exact bound is held by the incidents in `history.rs` and by a unit test. Tha
 
 N96's early refusal masked `empty-without-proof` in `nor_one_that_holds_a_copy`. `a_volume_is_not_emptied_under_a_doubt_copy_that_is_half_fetched` reaches the check behind it, and fails without that.
 
-The list was run at 14a9e86, each bug until its first finding. Of the 88, 85 were caught. Beside the one above, two passed the quick incidents, the stories and the first 600 seeds, and each now has an incident in `narrow.rs` that fails with it.
+The list was run at 14a9e86, each bug until its first finding, and 86 of the 88 were caught. The one above was not, nor was `guest-does-not-wait` by the quick incidents, the stories or 2,400 seeds.
+`loss-not-in-the-memo` was caught only by seed 71 of `--switches`. These two now have incidents in `narrow.rs` that fail with them.
 
 | Bug | Incident |
 |---|---|
