@@ -21,4 +21,5 @@ A running node looks at its seal once a second, and records the new time in its 
 
 ## Cost
 
+A backup that is copied over a *running* node's files gets that record written into it, as it would any sale, and may then be refused as damaged.
 Two more calls of `stat` a second. A node that dies within a second or two of such a change still takes its files for copies.

@@ -308,7 +308,16 @@ fn accept_shows_the_size_and_the_time_of_each_loss_that_it_logs() {
         pair.heal_until(State::Resyncing);
         pair.kill(A);
     };
-    for fault in [failed_disk, old_disk, peer_out_of_reach] {
+    let former_guest = |pair: &mut Pair| {
+        pair.break_disk(B);
+        pair.write(B, 1);
+        pair.write(B, 2);
+        pair.run_for(millis(1500));
+        pair.kill(A);
+        pair.kill(B);
+        pair.start(B);
+    };
+    for fault in [failed_disk, old_disk, peer_out_of_reach, former_guest] {
         let mut pair = filled_with(audited(3));
         fault(&mut pair);
         pair.run_for(millis(3000));
