@@ -80,6 +80,11 @@ impl Unseen {
         self.recent.push_back((self.latest(now), client, blocks));
     }
 
+    /// Any block may have changed without [`Self::placed`] being told, so every older write needs proof.
+    pub(super) fn lost_track(&mut self, now: Duration) {
+        self.placed(now, None, 0..u32::MAX);
+    }
+
     /// From when on the sender may have been gone. `None` if the driver would have seen that.
     fn in_doubt_from(&self, caller: Caller) -> Option<Duration> {
         Some(caller.sent_after.max(*self.last_seen.get(&caller.client)?) + SAME_MOMENT)

@@ -346,6 +346,31 @@ fn nor_does_a_small_one_that_waited_for_a_slow_disk_to_read_its_block() {
     outlive_the_dead(&pair, &pair.a, heir, &newer);
 }
 
+/// The write is read only after the resync, so the newer one has never come through the feed.
+#[test]
+fn nor_does_one_that_waited_for_the_quota_while_a_resync_brought_a_newer_one() {
+    let pair = depot().cuttable().nbd_over_tcp().start();
+    let (mut client, mut heir) = (pair.b.client(), pair.a.client());
+    let (large, block) = (Request::Read { offset: 0, length: 32 << 20 }, 10_000);
+    heir.write(0, &vec![1; 32 << 20]).unwrap();
+    // They take no replies. Eight at a time fill the quota, until they are closed as stalled.
+    let mut readers = Vec::from_iter((0..80).map(|_| pair.b.client()));
+    readers.iter_mut().for_each(|reader| reader.halves().0.send(0, large).unwrap());
+    std::thread::sleep(Duration::from_millis(100));
+    let stale = Request::Write { offset: block * BLOCK, data: &[7; 4096], fua: false };
+    client.halves().0.queue(0, large).unwrap();
+    client.halves().0.send(1, stale).unwrap();
+    lose_power(&pair.b, client);
+    pair.separate();
+    let mut newer = Record::default();
+    newer.try_write(&mut heir, [block]).unwrap();
+    pair.link().heal();
+    pair.wait_for("connected");
+    readers.into_iter().for_each(Client::hang_up);
+    pair.b.wait_until("the readers are gone", PATIENCE, |it| it["clients"].as_u64() <= Some(1));
+    outlive_the_dead(&pair, &pair.b, heir, &newer);
+}
+
 /// After each pause the writes must wait for their clients, while the others go on with that block.
 #[test]
 fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_pauses() {
