@@ -371,6 +371,34 @@ fn nor_does_one_that_waited_for_the_quota_while_a_resync_brought_a_newer_one() {
     outlive_the_dead(&pair, &pair.b, heir, &newer);
 }
 
+/// The leader asks about its write, and a byte that is sent then comes after seconds' worth of replies.
+#[test]
+fn a_live_tcp_client_that_takes_its_replies_slowly_is_not_closed() {
+    use std::io::Read;
+    let pair = depot().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+    let (mut slow, mut other) = (pair.b.client(), pair.a.client());
+    other.write(0, &vec![1; 16 << 20]).unwrap();
+    let Stream::Tcp(socket) = slow.halves().0.stream() else { panic!("it is TCP") };
+    let mut socket = socket.try_clone().unwrap();
+    socket2::SockRef::from(&socket).set_recv_buffer_size(64 << 10).unwrap();
+    slow.halves().0.send(0, Request::Read { offset: 0, length: 16 << 20 }).unwrap();
+    socket.read_exact(&mut [0; 16]).unwrap();
+    assert!(pair.a.pause());
+    let write = Request::Write { offset: BLOCK, data: &vec![7; 512 << 10], fua: false };
+    slow.halves().0.send(1, write).unwrap();
+    std::thread::sleep(Duration::from_millis(100));
+    Record::default().send(&mut other, [1]).unwrap();
+    std::thread::sleep(Duration::from_millis(20));
+    pair.a.resume();
+    let mut piece = vec![0; 64 << 10];
+    for count in 0..256 {
+        socket.read_exact(&mut piece).expect("a live client stays connected");
+        std::thread::sleep(Duration::from_millis(if count < 20 { 150 } else { 0 }));
+    }
+    socket.read_exact(&mut piece[..16]).expect("its write is answered");
+    assert_eq!(piece[4..8], [0; 4], "without an error");
+}
+
 /// After each pause the writes must wait for their clients, while the others go on with that block.
 #[test]
 fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_pauses() {

@@ -334,11 +334,23 @@ impl Client {
         if now > deadline && self.asked_since.is_some_and(|since| now > since + LEAST_TO_ANSWER) {
             return Err(io::Error::other("it does not show that it is still there"));
         }
+        self.ask_with_next_byte(now)?;
         // After four bytes of one reply, only the rest of that can ask it.
         if !self.presence.is_asked() && !self.has_unsent() && self.nbd.begin_reply_early() {
             self.asked_since = Some(now);
         }
         self.asked_since.get_or_insert(now);
+        Ok(())
+    }
+
+    /// On a slow network, the socket may hold seconds' worth of replies. The first of those bytes will do.
+    fn ask_with_next_byte(&mut self, now: Duration) -> io::Result<()> {
+        if self.presence.is_asked() {
+            let transmitted = self.stream.transmitted_bytes()?;
+            if transmitted < self.stream.sent_bytes() {
+                self.presence.is_still_unsent(now, transmitted);
+            }
+        }
         Ok(())
     }
 

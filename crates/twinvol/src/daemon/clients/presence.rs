@@ -84,6 +84,12 @@ impl Presence {
         self.questions.push_back(Question { at, offset });
     }
 
+    /// The byte at `offset` had yet to leave the socket at `at`. It proves more than those behind it, and sooner.
+    pub(super) fn is_still_unsent(&mut self, at: Duration, offset: u64) {
+        self.questions.retain(|it| it.offset < offset);
+        self.is_sent(at, offset);
+    }
+
     /// Follows a [`Self::look`], which knows whether the daemon has stood still since it asked.
     pub(super) fn has_acknowledged(&mut self, bytes: u64) {
         while let Some(question) = self.questions.pop_front_if(|it| bytes > it.offset) {

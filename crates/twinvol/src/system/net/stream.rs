@@ -91,10 +91,19 @@ impl Stream {
 
     /// How much of that the other side's TCP has acknowledged. A reset acknowledges nothing.
     pub(crate) fn acknowledged_bytes(&self) -> io::Result<u64> {
+        self.sent_bytes_less(libc::TIOCOUTQ)
+    }
+
+    /// How much of it has left this machine, at the most.
+    pub(crate) fn transmitted_bytes(&self) -> io::Result<u64> {
+        self.sent_bytes_less(libc::SIOCOUTQNSD as libc::Ioctl)
+    }
+
+    fn sent_bytes_less(&self, queue: libc::Ioctl) -> io::Result<u64> {
         let mut waiting: libc::c_int = 0;
-        // SAFETY: the descriptor is open, and this request writes one `int`.
+        // SAFETY: the descriptor is open, and both requests write one `int`.
         #[allow(unsafe_code)]
-        if unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut waiting) } != 0 {
+        if unsafe { libc::ioctl(self.socket.as_raw_fd(), queue, &raw mut waiting) } != 0 {
             return Err(io::Error::last_os_error());
         }
         Ok(self.sent_bytes.saturating_sub(waiting.unsigned_abs().into()))
