@@ -191,6 +191,11 @@ impl Connection {
         self.unanswered > 0 && reply::begin_early(&mut self.output, opened(&self.session))
     }
 
+    /// Some byte of the next reply has gone ahead.
+    pub fn has_begun_reply(&self) -> bool {
+        self.output.has_begun_any()
+    }
+
     fn answering(&mut self) -> (&mut Output, &Session) {
         self.unanswered = self.unanswered.checked_sub(1).expect("a ticket of this connection");
         (&mut self.output, opened(&self.session))

@@ -58,6 +58,10 @@ impl Output {
         true
     }
 
+    pub(crate) fn has_begun_any(&self) -> bool {
+        self.begun.is_some()
+    }
+
     pub(crate) fn has_begun(&self, magic: u32) -> bool {
         self.begun.is_some_and(|(begun, _)| begun == magic)
     }

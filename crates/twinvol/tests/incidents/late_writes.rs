@@ -399,6 +399,33 @@ fn a_live_tcp_client_that_takes_its_replies_slowly_is_not_closed() {
     assert_eq!(piece[4..8], [0; 4], "without an error");
 }
 
+#[test]
+fn the_dead_connections_of_one_host_are_waited_for_together() {
+    for side in Side::BOTH {
+        let pair = depot().cuttable().nbd_over_tcp().config(NEVER_GIVE_UP).start();
+        let (victim, mut heir) = (pair.node(side), pair.a.client());
+        let data = vec![7; if side == Side::A { 4096 } else { 512 << 10 }];
+        let clients = [(); 16].map(|()| victim.client());
+        assert!(pair.a.pause());
+        for mut client in clients {
+            let write = Request::Write { offset: BLOCK, data: &data, fua: false };
+            client.halves().0.send(1, write).unwrap();
+            lose_power(victim, client);
+        }
+        let mut newer = Record::default();
+        newer.send(&mut heir, [1]).unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+        pair.a.resume();
+        let began = std::time::Instant::now();
+        newer.receive(&mut heir, 1).unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+        newer.try_write(&mut heir, [2]).unwrap();
+        // One after another, they would take 15 s or more.
+        assert!(began.elapsed() < Duration::from_secs(8), "it took {:?}", began.elapsed());
+        outlive_the_dead(&pair, victim, heir, &newer);
+    }
+}
+
 /// After each pause the writes must wait for their clients, while the others go on with that block.
 #[test]
 fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_pauses() {

@@ -89,6 +89,8 @@ pub(super) struct Client {
     told_seen: Option<Duration>,
     /// When it was last asked on behalf of the writes that wait for it.
     asked_since: Option<Duration>,
+    /// When it was asked before its write's turn had come, until it answers.
+    asked_ahead: Option<Duration>,
     /// The dates of the last read's bytes, and of the first byte of the next request.
     read_sent_after: Duration,
     request_sent_after: Duration,
@@ -137,6 +139,7 @@ impl Client {
             presence: Presence::default(),
             told_seen: None,
             asked_since: None,
+            asked_ahead: None,
             read_sent_after: Duration::ZERO,
             request_sent_after: Duration::ZERO,
             input_ended: false,
@@ -302,8 +305,13 @@ impl Client {
     }
 
     /// For a client that is not known to have gone: tells the node when it was last there, and asks it
-    /// if a write waits for that.
-    pub(super) fn check_presence(&mut self, now: Duration, node: &mut Node) -> io::Result<()> {
+    /// if a write waits for that, or if the daemon `asks_all`.
+    pub(super) fn check_presence(
+        &mut self,
+        now: Duration,
+        node: &mut Node,
+        asks_all: bool,
+    ) -> io::Result<()> {
         if !self.writes_over_tcp() {
             return Ok(());
         }
@@ -320,18 +328,22 @@ impl Client {
         if self.told_seen.replace(at) != Some(at) {
             node.handle(now, twinvol_mirror::Event::ClientSeen { client, at });
         }
+        self.asked_ahead.take_if(|since| at >= *since || !self.presence.is_asked());
         let deadline = |(since, holds_others)| match holds_others {
-            true => since + ACKNOWLEDGES_FOR_OTHERS_WITHIN,
+            true => {
+                self.asked_ahead.map_or(since, |it| it.min(since)) + ACKNOWLEDGES_FOR_OTHERS_WITHIN
+            }
             false => since + ACKNOWLEDGES_WITHIN,
         };
         let Some(deadline) = node.waits_to_see(client).map(deadline).min() else {
             self.asked_since = None;
-            return Ok(());
+            return self.ask_ahead(now, asks_all);
         };
         if self.phase == Phase::Closing && !self.reached_disconnect {
             return Err(io::Error::other("it is too late to see if it is still there"));
         }
-        if now > deadline && self.asked_since.is_some_and(|since| now > since + LEAST_TO_ANSWER) {
+        let asked = self.asked_ahead.or(self.asked_since);
+        if now > deadline && asked.is_some_and(|since| now > since + LEAST_TO_ANSWER) {
             return Err(io::Error::other("it does not show that it is still there"));
         }
         self.ask_with_next_byte(now)?;
@@ -340,6 +352,23 @@ impl Client {
             self.asked_since = Some(now);
         }
         self.asked_since.get_or_insert(now);
+        Ok(())
+    }
+
+    /// The connections of a host die together, and would otherwise be waited for one after another.
+    /// This takes only the first of the four bytes that can go ahead of a reply.
+    fn ask_ahead(&mut self, now: Duration, asks_all: bool) -> io::Result<()> {
+        if self.unanswered_writes == 0 {
+            self.asked_ahead = None;
+        } else if self.asked_ahead.is_some() {
+            self.ask_with_next_byte(now)?;
+        } else if asks_all {
+            self.ask_with_next_byte(now)?;
+            let is_asked = self.presence.is_asked()
+                || self.has_unsent()
+                || (!self.nbd.has_begun_reply() && self.nbd.begin_reply_early());
+            self.asked_ahead = is_asked.then_some(now);
+        }
         Ok(())
     }
 
