@@ -21,6 +21,8 @@ Every TCP client is now in doubt at all times. **It is known to have been there 
 - What the link brings is dated by when the link had been read, since the process may be stopped in the middle of a turn.
 - A long trim remembers which writes it has looked at, or it would use up the four bytes that can go ahead of its reply.
 
+[N114](N114-a-dead-clients-write-after-a-resync.md) closed a gap in this. [N115](N115-dead-connections-one-after-another.md) and [N116](N116-a-live-client-on-a-slow-network.md) were caused by it.
+
 ## Tests
 
 `the_write_of_a_tcp_client_whose_host_died_in_a_pause_does_not_land_late`, `nor_does_that_of_one_that_died_after_it_had_asked_to_disconnect` and `nor_does_a_small_one_that_waited_for_a_slow_disk_to_read_its_block` have real processes, and fail on 72656f3.
