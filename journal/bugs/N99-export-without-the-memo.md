@@ -14,12 +14,17 @@ A node that said `MEMO_LOST` and `connected` replaced last night's image, with n
 ## Fix
 
 A running node that says `MEMO_LOST` warns, and replaces no file without `--salvage`, as one that reports a loss does.
-The export of a stopped node is as it was: it always warns, and needs no memo, since it must work on a disk that has been taken to another machine.
+So does a stopped one, if its memo is missing or damaged, or a start has found that and no operator has accepted it. A disk that has been taken to another machine still gives a new image.
+
+A review found a second gap. The status shows a loss only once the memo has it, and by then the warning of writes out of reach had ended. An export in that moment saw neither.
+The node now refuses to freeze its volume until that loss is shown.
 
 ## Tests
 
 `export::a_node_that_has_lost_its_memo_replaces_no_image_until_that_is_accepted` fails without the fix.
+So do `export::nor_does_one_that_has_lost_its_memo_and_is_stopped`, and the simulator's `no_image_is_given_while_a_loss_has_been_found_and_is_not_yet_shown`.
 
 ## Cost
 
-A nightly export over the last one fails until an operator has run `accept`.
+A nightly export over the last one fails until an operator has run `accept`. A data disk without its directory replaces no file without `--salvage`.
+An export in the moment at which a loss is found fails, and says to try again.

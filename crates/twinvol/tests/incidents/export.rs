@@ -349,3 +349,30 @@ fn a_node_that_has_lost_its_memo_replaces_no_image_until_that_is_accepted() {
     pair.a.run("accept", &["--yes"]).ok();
     export().ok();
 }
+
+/// Its start may not have noticed that yet, and a memo that has been made anew does not end it.
+#[test]
+fn nor_does_one_that_has_lost_its_memo_and_is_stopped() {
+    for is_damaged in [false, true] {
+        let pair = depot().start();
+        let record = Record::written(&pair.a, 0..10);
+        pair.a.stop();
+        let memo = pair.a.settings.dir.join("memo");
+        if is_damaged { fs::write(memo, "damaged") } else { fs::remove_file(memo) }.unwrap();
+        assert_mentions(&assert_backup_is_kept(&pair, &pair.a, &[]), "lost its memo");
+        let fresh = pair.scratch().join("fresh.img");
+        assert_mentions(&pair.a.run("export", &[text(&fresh)]).stderr, "lost its memo");
+        record.assert_in_image(&fresh);
+
+        pair.a.start();
+        pair.assert_level(&record);
+        pair.a.stop();
+        assert_salvaged(&pair, &pair.a, &record);
+
+        pair.a.start();
+        pair.assert_level(&record);
+        pair.a.run("accept", &["--yes"]).ok();
+        pair.a.stop();
+        pair.a.run("export", &[text(&fresh), "--overwrite"]).ok();
+    }
+}
