@@ -13,15 +13,14 @@ use super::notes;
 use super::trails::{Digest, MAX_TRAILS};
 use crate::history::{GenerationId, History, Stamp};
 
-/// In one list, so at least this many are kept. That is some seconds of commits on the fastest disks.
-pub(super) const MAX_PINS: usize = 1 << 15;
-
 type Pin = [u8; 8];
 
 pub(super) struct Pins {
     /// The kind of the notes with the highest pins.
     highest: u8,
     lists: [NoteKey; 2],
+    /// See [`Config::pins_in_list`](crate::Config::pins_in_list).
+    in_list: usize,
     /// They need no commit of their own, since a trail has their digests until it changes.
     unsaved: Vec<(Stamp, Digest)>,
 }
@@ -32,8 +31,8 @@ fn pin(write: Stamp, digest: Digest) -> Pin {
 }
 
 impl Pins {
-    pub(super) fn new(highest: u8, lists: [NoteKey; 2]) -> Pins {
-        Pins { highest, lists, unsaved: Vec::new() }
+    pub(super) fn new(highest: u8, lists: [NoteKey; 2], in_list: usize) -> Pins {
+        Pins { highest, lists, in_list, unsaved: Vec::new() }
     }
 
     fn key(&self, generation: GenerationId) -> NoteKey {
@@ -99,11 +98,11 @@ impl Pins {
 
     fn append(&self, store: &mut Store, bytes: Bytes) {
         let pins = |store: &Store, list| store.contents().note(list).len() / size_of::<Pin>();
-        let is_open = |&list: &NoteKey| pins(store, list) < MAX_PINS;
+        let is_open = |&list: &NoteKey| pins(store, list) < self.in_list;
         let [first, second] = self.lists;
         let [key, other] = if is_open(&first) { [first, second] } else { [second, first] };
         store.log_lazily(Record::Append { key, bytes });
-        if pins(store, key) >= MAX_PINS {
+        if pins(store, key) >= self.in_list {
             store.log_lazily(Record::Note { key: other, bytes: Bytes::new() });
         }
     }

@@ -16,7 +16,6 @@ use twinvol_store::{Set, SetOp};
 
 use super::memo::Added;
 use super::notes::{self, TAKEN_BACK};
-use super::pins::MAX_PINS;
 use super::progress::blocks_of;
 use super::state::Versions;
 use super::trails::{Digest, MAX_TRAILS, Trail};
@@ -155,6 +154,9 @@ impl Versions {
     pub(crate) fn take_trail(&mut self, trail: Trail) {
         if !self.has_numbered(&self.ledger.identity.node, trail.generation) {
             self.trails.insert(&mut self.store, &self.progress.tip, trail);
+        } else if trail.is_lone && self.unsent_since().is_none_or(|it| trail.generation < it) {
+            // This disk is new or old, and may one day be the only one to show which life they are of.
+            self.trails.take_back(&mut self.store, &self.progress.tip, trail);
         }
     }
 
@@ -298,7 +300,8 @@ impl Versions {
         };
         // It lacks what it wrote in its first life, or else is only a backup. Either way it is old.
         if self.history.has(&peer.tip, disputed) {
-            stamp = stamp.union(&peer.tip);
+            let missed = stamp.stamps().filter(|&name| !self.is_renamed_on(peer, name));
+            stamp = missed.chain(peer.tip.stamps()).collect();
         }
         // The stamp may have those numbers again, but for the peer's writes.
         self.memo.added.unsent.retain(|it| !self.history.has(&self.progress.tip, it.write));
@@ -342,6 +345,15 @@ impl Versions {
             digest: self.trails.digest(write),
             unix_seconds: self.ledger.last_own_write_unix_seconds,
         }
+    }
+
+    /// Whether the peer's volume has the write that is missed under this new name.
+    fn is_renamed_on(&self, peer: &Evidence, name: Stamp) -> bool {
+        peer.trails.iter().any(|trail| {
+            let write = Stamp { generation: trail.generation, ..name };
+            let it = Unsent { write, digest: trail.digest(write.count), unix_seconds: None };
+            it.digest.is_some() && it.renamed() == name && self.history.has(&peer.tip, write)
+        })
     }
 
     /// The writes that either node misses under a new name, and that the volume has under their old one.
@@ -402,7 +414,7 @@ impl Versions {
     /// the first, so later ones must not push those out.
     pub(super) fn pin_for_memo(&mut self, named: &[Unsent]) {
         self.trails.are_memos_pins_due |= self.memo_is_late();
-        if self.outstanding_saves() >= MAX_PINS as u64 / 4 {
+        if self.outstanding_saves() >= self.config.pins_in_list as u64 / 4 {
             return;
         }
         for &Unsent { write, .. } in named {
@@ -420,13 +432,23 @@ impl Versions {
                 other.write.generation != write.generation || other.write.count <= write.count
             });
             let is_due = is_last && write.count > 1 && self.history.has(self.tip(), write);
-            // A disk that has fetched a write cannot vouch for it, but then it has been sent.
+            // A disk that has fetched a write has no pin for it, but then it has been sent.
             let by_pins = || self.vouches(write, digest).or((!it.is_sent()).then_some(false));
             match it.agrees(self.trails.get(write.generation)).or_else(|| is_due.then(by_pins)?) {
                 Some(false) => self.miss(it),
                 // The memo's disk may go on failing.
                 Some(true) if self.is_own_lone(write) => self.trails.pin_for_memo(write, digest),
                 Some(true) | None => {}
+            }
+        }
+    }
+
+    /// The same for the peer's writes that a memo has only heard of. This disk may have fetched others.
+    pub(super) fn check_heard_against_disk(&mut self, heard: &[Unsent]) {
+        for it in heard {
+            let differs = it.agrees(self.trails.get(it.write.generation)) == Some(false);
+            if differs && !self.is_own_lone(it.write) && self.history.has(self.tip(), it.write) {
+                self.hear_peers_stamp(&Tip::from_iter([it.renamed()]), 1);
             }
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
 use super::notes::{
-    self, LINKED, MEMOS_HIGHEST_PINS, MEMOS_PINS, PEERS_HIGHEST_PINS, PEERS_PINS, TRAILS,
+    self, LINKED, MEMOS_HIGHEST_PINS, MEMOS_PINS, NUMBERED, PEERS_HIGHEST_PINS, PEERS_PINS, TRAILS,
 };
 use super::pins::Pins;
 use crate::change::chained;
@@ -95,8 +95,16 @@ fn key(generation: GenerationId) -> NoteKey {
     NoteKey(TRAILS, generation.random)
 }
 
+fn numbered_key(generation: GenerationId) -> NoteKey {
+    NoteKey(NUMBERED, generation.random)
+}
+
 impl Trails {
-    pub(super) fn load(contents: &Contents, tip: &Tip) -> Result<Trails, OpenError> {
+    pub(super) fn load(
+        contents: &Contents,
+        tip: &Tip,
+        pins_in_list: usize,
+    ) -> Result<Trails, OpenError> {
         let load = |bytes| {
             let (mut trail, rest) = postcard::take_from_bytes::<Trail>(bytes).ok()?;
             trail.is_sound().then_some(())?;
@@ -107,8 +115,8 @@ impl Trails {
         let mut trails = Trails {
             all,
             unsaved: BTreeMap::new(),
-            for_memo: Pins::new(MEMOS_HIGHEST_PINS, MEMOS_PINS),
-            for_peer: Pins::new(PEERS_HIGHEST_PINS, PEERS_PINS),
+            for_memo: Pins::new(MEMOS_HIGHEST_PINS, MEMOS_PINS, pins_in_list),
+            for_peer: Pins::new(PEERS_HIGHEST_PINS, PEERS_PINS, pins_in_list),
             is_linked: false,
             has_changed: false,
             are_memos_pins_due: false,
@@ -147,7 +155,7 @@ impl Trails {
     }
 
     /// Of a lone write of this node's: whether it is the one that this disk gave that number to.
-    /// `None` if it has not come so far in that generation, or has only fetched it.
+    /// `None` if it has not come so far in that generation, or has only fetched it and has no digest of it.
     pub(super) fn vouches(
         &self,
         contents: &Contents,
@@ -160,9 +168,36 @@ impl Trails {
         if [&self.for_memo, &self.for_peer].iter().any(|it| it.has(contents, write, digest)) {
             return Some(true);
         }
-        let pinned = self.for_peer.highest(contents, write.generation).map(|(it, _)| it.count);
-        (self.get(write.generation).map(Trail::last).max(pinned) >= Some(write.count))
-            .then_some(false)
+        (self.numbered(contents, write.generation) >= write.count).then_some(false)
+    }
+
+    /// How many writes this disk has numbered in a lone generation of this node's.
+    fn numbered(&self, contents: &Contents, generation: GenerationId) -> u64 {
+        notes::load(contents.note(numbered_key(generation))).unwrap_or_else(|_| {
+            let pinned = self.for_peer.highest(contents, generation).map(|(it, _)| it.count);
+            self.get(generation).map(Trail::last).max(pinned).unwrap_or(0)
+        })
+    }
+
+    /// The peer's trail of a lone generation of this node's, in which this disk will number no more writes.
+    /// It is taken only if it is known to go on from those that this disk has numbered.
+    pub(super) fn take_back(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
+        let generation = trail.generation;
+        let numbered = self.numbered(store.contents(), generation);
+        if numbered > 0 {
+            let goes_on = |ours: &&Trail| {
+                trail.last() > ours.last() && trail.agrees(ours, ours.last()) == Some(true)
+            };
+            let Some(ours) = self.all.get(&generation).filter(goes_on) else { return };
+            // The disk must still vouch for each of its own that it did before.
+            for (count, &digest) in (ours.first..trail.first.min(numbered + 1)).zip(&ours.digests) {
+                self.for_memo.add(Stamp { generation, count }, digest);
+                self.are_memos_pins_due = true;
+            }
+        }
+        let bytes = notes::encode(&numbered);
+        store.log_lazily(Record::Note { key: numbered_key(generation), bytes });
+        self.insert(store, tip, trail);
     }
 
     /// The memo may name this write, and this disk is known to have it.
@@ -244,6 +279,10 @@ impl Trails {
     pub(super) fn unpin(&mut self, store: &mut Store, generation: GenerationId) {
         self.for_memo.forget(store, generation);
         self.for_peer.forget(store, generation);
+        let key = numbered_key(generation);
+        if !store.contents().note(key).is_empty() {
+            store.log_lazily(Record::Note { key, bytes: Default::default() });
+        }
     }
 
     pub(super) fn remove(&mut self, store: &mut Store, generation: GenerationId) {
