@@ -67,7 +67,7 @@ impl Gauge {
                     request => request.ok().flatten(),
                 };
                 set_busy(Some(Instant::now()));
-                place.look();
+                place.tend();
                 // If these fail, so does the disk, and the node finds that out for itself.
                 if let Ok(reading) = measure(&data, reserve) {
                     let _it_has_been_replaced = sender.send(reading);

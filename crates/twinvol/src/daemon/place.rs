@@ -47,6 +47,15 @@ impl Place {
         *self.home.lock().expect("nothing panics with it") = home.filter(|_| !is_displaced);
     }
 
+    /// Looks, and turns a touch of `blocks` alone into one of the seal, which the node then records.
+    /// A bare commit would heal that too, but would also wipe out the only trace of a real restore.
+    pub(super) fn tend(&self) {
+        self.look();
+        if !self.is_displaced() && Files::update_seal(&self.data).is_ok_and(|is_new| is_new) {
+            self.look();
+        }
+    }
+
     /// What the next start would take the open files for, as of the last look. A `chown` changes it.
     pub(super) fn home(&self) -> Option<u64> {
         *self.home.lock().expect("nothing panics with it")
