@@ -9,16 +9,19 @@
 //!
 //! `state` has the session itself, and `peer` what it does with messages and in each turn. `holding`
 //! passes the hold. `copies` and `verify` are the work of a pair whose volumes are level.
-//! `readable` comes before a full disk gives up a version.
+//! `readable` comes before a full disk gives up a version, and `leaving` before a node gives up
+//! a disk that works.
 
 mod copies;
 mod deciding;
 mod decision;
 mod holding;
+mod leaving;
 mod peer;
 mod readable;
 mod state;
 mod verify;
 
+pub use self::leaving::Leave;
 pub(crate) use self::readable::MayDrop;
 pub(crate) use self::state::Session;

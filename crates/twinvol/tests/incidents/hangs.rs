@@ -335,6 +335,43 @@ fn files_that_were_deleted_are_kept_open_until_the_peer_has_their_sales() {
     assert_healthy(&pair);
 }
 
+#[test]
+fn an_attach_waits_for_leave_to_let_go_of_deleted_files_whichever_node_leads() {
+    for side in Side::BOTH {
+        let pair = depot().config(IDLE).start();
+        let record = Record::written(&pair.a, 0..10);
+        pair.wait_for("connected");
+        fs::remove_dir_all(data_dir(pair.node(side))).unwrap();
+        pair.node(side).run("attach", &[]).ok();
+        pair.assert_level(&record);
+    }
+}
+
+#[test]
+fn of_two_nodes_whose_files_are_deleted_together_one_keeps_them() {
+    let pair = depot().config(IDLE).cuttable().start();
+    let mut record = Record::written(&pair.a, 0..10);
+    pair.wait_for("connected");
+    // So each looks, as a status has it do, before it can hear what the other has done.
+    pair.link().cut();
+    for node in pair.nodes() {
+        fs::remove_dir_all(data_dir(node)).unwrap();
+        node.status();
+    }
+    pair.link().heal();
+    wait_until("one has let go", || pair.nodes().iter().any(|node| node.state() == "failed"));
+    let first = if pair.a.state() == "failed" { Side::A } else { Side::B };
+    let (first, second) = (pair.node(first), pair.node(first.other()));
+    assert_mentions(&second.run("attach", &[]).refused(), "do not restart it");
+    record.write(first, 5..15);
+
+    first.run("attach", &[]).ok();
+    second.wait_for("failed");
+    second.run("attach", &[]).ok();
+    pair.assert_level(&record);
+    assert_healthy(&pair);
+}
+
 /// What it says when it fails, which it must do without the disk.
 fn refusal(mut command: std::process::Command) -> String {
     let log = tempfile::NamedTempFile::new().unwrap();
