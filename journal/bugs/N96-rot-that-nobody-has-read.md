@@ -28,5 +28,5 @@ A copy that gives up its surroundings does not ask. That must work in a cut, whe
 ## Cost
 
 - `empty` takes as long as the peer needs to read the old volume's blocks. It goes on if the command is interrupted, and is given up if the link is lost.
-- A write that needs the replica's room waits up to 2 s for that reading. If it takes longer, writes fail with ENOSPC until it is over, and the replica goes then.
+- A write that needs the replica's room waits up to 2 s for that reading. If it takes longer, writes fail with ENOSPC until it is over, and the replica goes then. [N113](N113-a-flapping-link-keeps-a-full-disks-replica.md) says how long that is for a large replica, and makes the reading outlast a lost link.
 - Protocol 15 has two more messages.

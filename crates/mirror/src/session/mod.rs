@@ -23,5 +23,5 @@ mod state;
 mod verify;
 
 pub use self::leaving::Leave;
-pub(crate) use self::readable::MayDrop;
+pub(crate) use self::readable::{AlreadyRead, MayDrop};
 pub(crate) use self::state::Session;

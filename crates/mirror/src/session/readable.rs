@@ -4,25 +4,43 @@
 
 use std::time::Duration;
 
-use twinvol_store::{Block, BlockSet};
+use twinvol_store::{Block, BlockSet, VersionId};
 
 use crate::api::{Asker, CommandId, Lane, LinkLoss, Refusal};
+use crate::meeting::Met;
 use crate::out::Out;
 use crate::reader::{Job, Reader, SessionJob};
 use crate::versions::Versions;
-use crate::wire::{ReadableMessage, require};
+use crate::wire::{DiskState, ReadableMessage, require};
 
-/// About so many blocks go into one question, and at most so many into one read.
+/// About so many blocks go into one question. A read takes whole chunks of it, until it has so many.
 const BLOCKS_ASKED: usize = 4096;
 const BLOCKS_READ: u64 = 256;
+/// So many go into the first question about a replica.
+const FIRST_ASKED: u64 = 256;
+/// What the peer has read may rot afterwards. So a reading that has stood still for this long starts afresh.
+const LONGEST_BREAK: Duration = Duration::from_secs(600);
+
+/// How far the peer had come with the replica's blocks when the link was lost.
+pub(crate) struct AlreadyRead {
+    replica: VersionId,
+    peers_files: (u64, Option<u64>),
+    blocks: BlockSet,
+    answered_at: Duration,
+}
 
 /// On the node whose disk is full.
 struct Asking {
     since: Duration,
-    /// The blocks from which each version has yet to be asked about.
+    /// The block from which the volume has yet to be asked about.
     volume_from: Option<u32>,
-    replica_from: Option<u32>,
-    awaits_peer: bool,
+    /// Of the replica's blocks.
+    left: BlockSet,
+    /// It grows with each question, so that a short session gets an answer from a slow disk too.
+    question_blocks: u64,
+    unanswered: Option<BlockSet>,
+    read: BlockSet,
+    answered_at: Duration,
     is_readable: bool,
     /// Each is an `empty`. Without any, a write wants the replica's room.
     commands: Vec<(CommandId, Option<Asker>)>,
@@ -45,6 +63,8 @@ pub(crate) enum MayDrop {
 pub(crate) struct Readable {
     asking: Option<Asking>,
     reading: Option<Reading>,
+    /// From earlier sessions, until a write wants the room again.
+    inherited: Option<AlreadyRead>,
     /// No write waits for another try before then.
     failed_until: Duration,
 }
@@ -57,30 +77,68 @@ impl Asking {
             (entries, self.volume_from) = contents.page(volume, from, BLOCKS_ASKED);
             return Some(entries.into_iter().map(|(block, _)| block).collect());
         }
-        let (from, replica) = (self.replica_from?, versions.replica()?);
-        self.replica_from = contents.reach_of_differences([replica, volume], from, BLOCKS_ASKED);
-        let to = self.replica_from.unwrap_or(u32::MAX).min(versions.volume_blocks());
-        Some(contents.differences(replica, volume, from.min(to)..to))
+        // Either version may have been written since the reading began, so it ends with another look.
+        if self.left.is_empty() {
+            let unread = BlockSet::from(0..versions.volume_blocks()).without(&self.read);
+            self.left = contents.differences_among(versions.replica()?, volume, &unread);
+        }
+        let mut blocks = BlockSet::new();
+        while blocks.len() < self.question_blocks && !self.left.is_empty() {
+            let more = u32::try_from(self.question_blocks - blocks.len()).expect("it is capped");
+            blocks.union_with(&self.left.take_first(more));
+        }
+        self.question_blocks = (2 * self.question_blocks).min(BLOCKS_ASKED as u64);
+        (!blocks.is_empty()).then_some(blocks)
     }
 }
 
 impl Readable {
-    pub(crate) fn ask_about_replica(&mut self, out: &mut Out) -> &mut Self {
+    fn ask(&mut self, out: &mut Out) -> &mut Asking {
         out.goes_on |= self.asking.is_none();
-        self.asking.get_or_insert(Asking {
+        self.asking.get_or_insert_with(|| Asking {
             since: out.now,
             volume_from: None,
-            replica_from: Some(0),
-            awaits_peer: false,
+            left: BlockSet::new(),
+            question_blocks: FIRST_ASKED,
+            unanswered: None,
+            read: BlockSet::new(),
+            answered_at: out.now,
             is_readable: true,
             commands: Vec::new(),
+        })
+    }
+
+    pub(crate) fn ask_about_replica(&mut self, versions: &Versions, out: &mut Out) {
+        let inherited = self.inherited.take().filter(|it| {
+            versions.replica() == Some(it.replica) && out.now < it.answered_at + LONGEST_BREAK
         });
-        self
+        let asking = self.ask(out);
+        if let Some(it) = inherited {
+            (asking.read, asking.answered_at) = (it.blocks, it.answered_at);
+        }
+    }
+
+    /// It says nothing of other files, or of a disk that has been out since.
+    pub(super) fn inherit(&mut self, read: Option<AlreadyRead>, met: &Met) {
+        self.inherited = read
+            .filter(|it| it.peers_files == met.peers_files && met.theirs.disk != DiskState::Out);
+    }
+
+    pub(super) fn bequeath(&mut self, versions: &Versions, met: &Met) -> Option<AlreadyRead> {
+        let replica = versions.replica()?;
+        let Some(asking) = &mut self.asking else { return self.inherited.take() };
+        asking.is_readable.then(|| AlreadyRead {
+            replica,
+            peers_files: met.peers_files,
+            blocks: std::mem::take(&mut asking.read),
+            answered_at: asking.answered_at,
+        })
     }
 
     /// A command that finds another waiting shares its outcome.
     pub(crate) fn ask_about_both(&mut self, out: &mut Out, id: CommandId, asker: Option<Asker>) {
-        let asking = self.ask_about_replica(out).asking.as_mut().expect("it has just begun");
+        self.inherited = None;
+        let asking = self.ask(out);
         if asking.commands.is_empty() {
             asking.volume_from = Some(0);
         }
@@ -93,14 +151,15 @@ impl Readable {
             && self.asking.as_ref().is_none_or(|it| now < it.since + versions.config().peer_search)
     }
 
-    /// The peer's pulse has holes, and will show when those are mended.
+    /// The peer's pulse has holes, and will show when those are mended. More may have rotted beside them.
     pub(super) fn peer_has_holes(&mut self) {
-        self.failed_until = Duration::ZERO;
+        (self.failed_until, self.inherited) = (Duration::ZERO, None);
     }
 
     pub(super) fn receive(
         &mut self,
         versions: &Versions,
+        now: Duration,
         message: ReadableMessage,
     ) -> Result<(), LinkLoss> {
         match message {
@@ -109,9 +168,10 @@ impl Readable {
                 self.reading = Some(Reading { left, is_under_way: false, is_readable: true });
             }
             ReadableMessage::Answer { is_readable } => {
-                let asking = self.asking.as_mut().filter(|it| it.awaits_peer);
-                let asking = asking.ok_or(LinkLoss::BadMessage)?;
-                (asking.awaits_peer, asking.is_readable) = (false, is_readable);
+                let asking = self.asking.as_mut().ok_or(LinkLoss::BadMessage)?;
+                let blocks = asking.unanswered.take().ok_or(LinkLoss::BadMessage)?;
+                asking.read.union_with(&blocks);
+                (asking.answered_at, asking.is_readable) = (now, is_readable);
             }
         }
         Ok(())
@@ -119,10 +179,10 @@ impl Readable {
 
     /// Asks the next question, if there is one.
     pub(crate) fn poll_asking(&mut self, versions: &Versions, out: &mut Out) -> Option<MayDrop> {
-        let asking = self.asking.as_mut().filter(|it| !it.awaits_peer)?;
+        let asking = self.asking.as_mut().filter(|it| it.unanswered.is_none())?;
         if let Some(blocks) = asking.next_blocks(versions).filter(|_| asking.is_readable) {
-            asking.awaits_peer = !blocks.is_empty();
-            match asking.awaits_peer {
+            asking.unanswered = (!blocks.is_empty()).then(|| blocks.clone());
+            match asking.unanswered.is_some() {
                 true => out.send(Lane::Control, ReadableMessage::Ask(blocks)),
                 false => out.goes_on = true,
             }
