@@ -24,6 +24,7 @@ A leader that has written nothing alone applies it as a write in doubt, like one
 That second try is a lone write, which takes effect only once, and only it is acknowledged. So whenever the leader has written for a guest, that guest is outdated. It becomes so at the same moment as before.
 
 A trial that is never sent again ends like any write in flight: it stays if the leader's volume does, and otherwise goes into a copy of writes in flight.
+A newer write could at first pass a trial, which was [N119](N119-a-guests-second-try-lands-on-a-newer-write.md).
 
 ## Tests
 
