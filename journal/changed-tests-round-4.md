@@ -17,6 +17,8 @@ whether the new one is as strict, and whether it is wider than its argument. Eve
 | N78, N80, N81, N84 | Sound. N78 allows only a notice, and N81 only one turn more | |
 | a9c029e | Only stricter | |
 
+Those five narrowings (54a2c4b) were then read by somebody else, and each only takes cases out of its excuse.
+
 **The history is still bounded**, by 16,384 generations, as the guarantees say. It passes 4,096 only if more than 2,048 old ones are named. With room for 200, and 200 cuts that each left a write in doubt,
 it had up to 268 generations, with under 1,000 parents in all. The oracle's bound stays loose in a long schedule: a history that was kept three times too long failed 1 of 500.
 The exact bound is held by the incidents in `history.rs` and by a unit test. That the copies' tips never name too many was not shown.

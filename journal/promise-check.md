@@ -7,6 +7,17 @@ or the daemon. The checks of the first design, with the old numbers above 36, ar
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
 Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
 
+## During the third landing of fixes
+
+| Commit | Run | Result |
+|---|---|---|
+| 72656f3, 4a57bce | A new independent harness with a checker of its own, seeds 9000 to 9025, about 13 million requests | No lost write and no wrong answer. It showed N54, N65, H3 and N100. It does not check B6, B12, B13, O20 to O22 or O29, and is not part of the project |
+| 72656f3 | Independent tests of the core, the clients and the operator's tools | N90 to N97, N106, N108 and N109 |
+| Each fix | Independent attempts to break it | Faults in the fixes of H3, N70, N109 and N111, and N110 to N116 and N118 to N121. The fixes of N113, N118 and N119, and R9's last rules, were attacked little or not at all |
+| 72656f3 | The simulator: 200,000 ordinary, 120,000 `--restores`, 50,000 `--swarm` and 120,000 variations | Three grave failures: N73, N88 and N89 |
+| 7750877 | The simulator, from seed 70,000,000: 60,000 ordinary, 10,000 `--swarm`, and 30,000 each of `--restores`, `--holds` and variations | No grave failure. Four schedules had lesser ones, and so did neighbours of the `known` stories (N74) |
+| 14a9e86 | The planted bugs | 86 of 88 were caught, and the other two now have [tests](changed-tests-round-4.md#the-planted-bugs) |
+
 ## After the second landing of fixes
 
 These runs used release builds of 9f8051c and new seeds, side by side on a 32-core virtual machine. Three fixes in the daemon came later: two of N48, and one of H16.

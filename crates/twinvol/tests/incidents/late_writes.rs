@@ -2,7 +2,7 @@
 //! old writes must never land on top of the new ones.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use twinvol_rig::nbd::{Client, Error, Request, Stream};
@@ -447,6 +447,38 @@ fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_p
             node.resume();
             node.client().write(0, &[8; 4096]).unwrap();
             std::thread::sleep(Duration::from_millis(100));
+        }
+    });
+}
+
+/// N120.
+#[test]
+#[should_panic = "a bystander is starved"]
+fn nor_do_they_starve_a_bystander_after_short_stalls() {
+    let pair = depot().nbd_over_tcp().start();
+    let (is_over, sales) = (&AtomicBool::new(false), &AtomicU64::new(0));
+    std::thread::scope(|scope| {
+        let _end = RaiseOnDrop(is_over);
+        for node in pair.nodes().into_iter().cycle().take(6) {
+            let mut client = node.client();
+            scope.spawn(move || {
+                while !is_over.load(Ordering::Relaxed) && client.write(0, &[7; 4096]).is_ok() {}
+            });
+        }
+        let mut bystander = pair.a.client();
+        scope.spawn(move || {
+            while !is_over.load(Ordering::Relaxed) && bystander.write(1 << 20, &[8; 4096]).is_ok() {
+                sales.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+        for _ in 0..40 {
+            for _ in 0..8 {
+                assert!(pair.b.pause());
+                std::thread::sleep(Duration::from_millis(20));
+                pair.b.resume();
+                std::thread::sleep(Duration::from_millis(250));
+            }
+            assert!(sales.swap(0, Ordering::Relaxed) >= 60, "a bystander is starved");
         }
     });
 }
