@@ -1,6 +1,6 @@
 # N121: `accept` also writes off the sales that have come back
 
-Status: open
+Status: fixed
 Found by: an independent tester of the fix of N112.
 
 ## How it showed
@@ -13,12 +13,14 @@ The accepted loss's time did cover them, and health warned of an unreadable copy
 Since [N112](N112-a-newer-backup-ends-a-servers-loss.md), such a loss stays open when its writes come back, and still names them. `accept` gives up all that it names, and only the next meeting takes that back.
 N112's fix stays, since its bug needed no `accept` and no second fault.
 
+## Fix
+
+An open loss names only the writes that are still gone. Those that have come back are taken out of it, at a meeting and when an operator accepts a disk that has them, and are watched like those of a loss that has ended (`find_lost_writes` in `versions/accepting.rs`).
+
 ## Tests
 
-`sales_that_came_back_before_such_a_loss_was_accepted_can_be_lost_anew` is expected to fail.
+`sales_that_came_back_before_such_a_loss_was_accepted_can_be_lost_anew` was the expected failure, and now passes with the `accept` on either node. `so_can_those_that_came_back_and_were_accepted_without_the_link` covers an `accept` before any meeting. Both fail without the fix, and the original case passes.
 
-## What is left
+## Cost
 
-No fix has been tried. `find_losses` could take the writes out of such a loss once they are on a disk, and watch them as it does those of a loss that has ended.
-
-The same tester saw a loss reported a second time, after an `accept` on the restored node while its peer was down. That errs on the safe side, is older than N112, and has no test.
+If such sales go again before the `accept`, there is a second loss beside the first. One `accept` ends both.
