@@ -33,7 +33,7 @@ Found by: the review of fd06d48.
 3. Each pulse says how much its node holds, and `empty` is refused if that would not fit on the emptied disk. Keeping a copy of writes in flight is right, and the help now says "divergence copies".
 4. `export` needs only `DIR/data`.
 5. The advice depends on whether the peer is linked, and on whose disk is out.
-7. A start takes over the lock and the Unix sockets of a process that has ended. The new disk's files are open only in the threads that write to them, which have a table of descriptors of their own (`disk/apart.rs`). So after a kill, too, their locks end exactly when those writes have.
+7. A start takes over the lock and the Unix sockets of a process that has ended. The new disk's files are open only in the threads that write to them, which have a table of descriptors of their own (`system/apart.rs`). So after a kill, too, their locks end exactly when those writes have.
    The independent promise check then found that any live lock on the same inode number of another disk, such as a second node's, kept the start out. The device is now compared too (`a_lock_on_the_same_inode_number_of_another_disk_does_not_count`).
 8. Nothing is reserved there, and `blocks` is only extended.
 9. It accepts 8 MiB.

@@ -71,7 +71,9 @@ fn respond(
 }
 
 pub(crate) fn reload_keys(handle: &Handle, directory: &Directory, roster: &Roster) -> Result<()> {
-    let (settings, key) = (directory.settings()?, directory.key()?);
+    let directory = directory.clone();
+    let read = move || anyhow::Ok((directory.settings()?, directory.key()?));
+    let (settings, key) = handle.apart.spawn("keys", read).wait()??;
     roster.replace(&key, &settings.operators)?;
     handle.set_credentials(Credentials::new(&key, &settings.trusted_keys)?)
 }

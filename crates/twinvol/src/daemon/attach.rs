@@ -1,29 +1,48 @@
-//! The slow half of `twinvol attach`, which runs on the caller's thread: opening whatever is now in
+//! The slow half of `twinvol attach`, which runs on a thread of its own: opening whatever is now in
 //! the data directory. The event loop then swaps it in.
 
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
+use mio::{Registry, Waker};
 use twinvol_mirror::{Asker, Config, Identity, Opened};
 
 use super::gauge::Gauge;
 use super::handle::{Call, Handle};
 use super::place::DISPLACED;
+use super::token;
 use crate::directory::Lock;
 use crate::directory::settings::Reserve;
-use crate::disk::Files;
+use crate::disk::{self, DiskEngine, Engine, Files};
 
 pub(super) const NOT_NEEDED: &str = "this node's disk is still in service, so there is \
     nothing to replace; see `twinvol status`";
 
-/// What it takes to open a store for this node.
+/// What it takes to open a store for this node. Its descriptors are the same in every table.
 pub(super) struct Opener {
-    pub(super) lock: Lock,
+    pub(super) starter: Starter,
+    pub(super) lock: Arc<Lock>,
     pub(super) attempts: Mutex<Attempts>,
     pub(super) identity: Identity,
     pub(super) config: Config,
     pub(super) reserve: Reserve,
+}
+
+/// What it takes to put a store's files into service.
+#[derive(Clone)]
+pub(super) struct Starter {
+    pub(super) choice: DiskEngine,
+    pub(super) registry: Arc<Registry>,
+    pub(super) waker: Arc<Waker>,
+}
+
+impl Starter {
+    /// For the thread that has opened the files. See [`apart`](crate::system::apart).
+    pub(super) fn engine(&self, files: Files) -> io::Result<Box<dyn Engine>> {
+        disk::engine(self.choice, files, &self.registry, token::DISK, self.waker.clone())
+    }
 }
 
 /// The directory of each attach that is under way, by device and inode, and the latest last. One that
@@ -32,19 +51,22 @@ pub(super) type Attempts = Vec<Arc<Option<(u64, u64)>>>;
 
 pub(super) struct NewDisk {
     pub(super) store: Opened,
-    pub(super) files: Files,
+    pub(super) engine: Box<dyn Engine>,
     pub(super) gauge: Gauge,
     /// Tells these files from any others, and from copies of them.
     pub(super) home: Option<u64>,
     pub(super) memo_shares_disk: bool,
-    /// An earlier attach has yet to end.
-    pub(super) another_hangs: bool,
 }
 
 impl Handle {
     /// Returns whether the directory was empty, so that the node is now filled from its peer.
     pub fn attach(&self, asker: &Asker) -> Result<bool> {
-        let (directory, Opener { lock, attempts, identity, config, reserve }) =
+        let (handle, asker) = (self.clone(), asker.clone());
+        self.apart.spawn("attach", move || handle.attach_here(&asker)).wait()?
+    }
+
+    fn attach_here(&self, asker: &Asker) -> Result<bool> {
+        let (directory, Opener { starter, lock, attempts, identity, config, reserve }) =
             (&self.directory, &*self.opener);
         let data = directory.data();
         log!("{asker} asks to attach {}", data.display());
@@ -80,15 +102,8 @@ impl Handle {
         let is_latest = attempts().last().is_some_and(|it| Arc::ptr_eq(it, &attempt));
         ensure!(is_latest, "a later attach has taken this one's place; see `twinvol status`");
         let meter = gauge.meter.clone();
-        let another_hangs = attempts().iter().filter(|it| Arc::strong_count(it) > 1).count() > 1;
-        let disk = Box::new(NewDisk {
-            store,
-            files,
-            gauge,
-            home: config.home,
-            memo_shares_disk,
-            another_hangs,
-        });
+        let engine = starter.engine(files)?;
+        let disk = Box::new(NewDisk { store, engine, gauge, home: config.home, memo_shares_disk });
         self.call(|answer| Call::Attach(disk, answer)).wait()??;
         *self.meter.lock().expect("nothing panics with it") = meter;
         directory.note_mount();

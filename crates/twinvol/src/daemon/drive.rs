@@ -1,22 +1,10 @@
 //! The disk as the event loop has it: let go of when it fails, and replaced by `twinvol attach`.
 
-use std::io;
-use std::sync::Arc;
-
-use mio::{Registry, Waker};
 use twinvol_store::disk::{DiskError, Op, OpId, Outcome};
 
-use super::token;
-use crate::disk::{self, Apart, DiskEngine, Engine, Files};
-use crate::system::closer;
+use crate::disk::Engine;
 
 pub(super) struct Drive {
-    choice: DiskEngine,
-    /// `None` if the system does not allow it.
-    apart: Option<Apart>,
-    /// An earlier disk may still hold one of this process's threads.
-    is_beside_hung_disk: bool,
-    waker: Arc<Waker>,
     /// `None` once a failed disk has finished all that it was given.
     engine: Option<Box<dyn Engine>>,
     outstanding: usize,
@@ -27,55 +15,8 @@ pub(super) struct Drive {
 }
 
 impl Drive {
-    pub(super) fn new(
-        choice: DiskEngine,
-        apart: Option<Apart>,
-        files: Files,
-        registry: &Registry,
-        waker: Arc<Waker>,
-    ) -> io::Result<Drive> {
-        Ok(Drive {
-            engine: Some(disk::engine(choice, files, registry, token::DISK, waker.clone())?),
-            choice,
-            apart,
-            is_beside_hung_disk: false,
-            waker,
-            outstanding: 0,
-            failure: None,
-            refused: Vec::new(),
-        })
-    }
-
-    /// To take this one's place. It delivers none of this one's outcomes. `another_hangs`: an attach
-    /// is stuck on a third.
-    pub(super) fn successor(
-        &self,
-        files: Files,
-        another_hangs: bool,
-        registry: &Registry,
-    ) -> io::Result<Drive> {
-        let (choice, apart, waker) = (self.choice, self.apart.clone(), self.waker.clone());
-        if self.outstanding == 0 && !self.is_beside_hung_disk && !another_hangs {
-            return Drive::new(choice, apart, files, registry, waker);
-        }
-        closer::prepare_to_end_beside_hung_disk();
-        let engine = disk::engine_beside_hung_disk(
-            apart.as_ref(),
-            files,
-            registry,
-            token::DISK,
-            waker.clone(),
-        )?;
-        Ok(Drive {
-            engine: Some(engine),
-            choice,
-            apart,
-            is_beside_hung_disk: true,
-            waker,
-            outstanding: 0,
-            failure: None,
-            refused: Vec::new(),
-        })
+    pub(super) fn new(engine: Box<dyn Engine>) -> Drive {
+        Drive { engine: Some(engine), outstanding: 0, failure: None, refused: Vec::new() }
     }
 
     /// From now on every operation fails, and the files are closed as soon as they are idle, so
@@ -115,15 +56,11 @@ impl Drive {
             finished(id, Err(DiskError::Io(why.into())));
         }
         if self.outstanding == 0 {
-            self.close();
+            self.engine = None;
         }
     }
 
     pub(super) fn shrink(&mut self) {
         self.engine.iter_mut().for_each(|engine| engine.shrink());
-    }
-
-    pub(super) fn close(&mut self) {
-        self.engine.take().into_iter().for_each(disk::close);
     }
 }

@@ -2,16 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token, Waker};
-use rustix::event::EventfdFlags;
-use twinvol_store::disk::{File, Op, OpId, Outcome};
+use mio::Waker;
+use twinvol_store::disk::{Op, OpId, Outcome};
 
-use super::apart::{Apart, DESCRIPTORS};
 use super::buffer::Pool;
 use super::job::Job;
 use super::syncs::Syncs;
@@ -24,26 +20,18 @@ const UNPOISONED: &str = "nothing panics while it holds the queue";
 
 pub(super) struct Threads {
     shared: Arc<Shared>,
-    crew: Crew,
+    /// Asks for another thread. Only one with the files' table of descriptors can start that.
+    hires: mpsc::Sender<()>,
     pool: Pool,
     queued: Vec<(OpId, Job)>,
     outstanding: usize,
     syncs: Syncs,
 }
 
-enum Crew {
-    Here(Arc<Tools>),
-    /// See [`Apart`]. Only one of those threads can start another.
-    Apart {
-        hires: mpsc::Sender<()>,
-        _bell: OwnedFd,
-    },
-}
-
 /// What the threads work with.
 struct Tools {
     files: Arc<Files>,
-    wake: Box<dyn Fn() -> io::Result<()> + Send + Sync>,
+    waker: Arc<Waker>,
 }
 
 #[derive(Default)]
@@ -63,40 +51,19 @@ struct Queue {
 impl Threads {
     pub(super) fn new(files: Arc<Files>, waker: Arc<Waker>) -> io::Result<Threads> {
         let (shared, pool) = (Arc::<Shared>::default(), files.pool.clone());
-        let tools = Arc::new(Tools { files, wake: Box::new(move || waker.wake()) });
-        shared.add_thread(&tools)?;
-        Ok(Threads::with(shared, Crew::Here(tools), pool))
-    }
-
-    /// The threads open the files for themselves, so the caller should close its own.
-    pub(super) fn apart(
-        apart: &Apart,
-        files: &Files,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<Threads> {
-        let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        registry.register(&mut SourceFd(&bell.as_raw_fd()), token, Interest::READABLE)?;
-        let (shared, (hires, hired)) = (Arc::<Shared>::default(), mpsc::channel());
-        let theirs = shared.clone();
-        let hire = move |[files @ .., bell]: [OwnedFd; DESCRIPTORS]| {
-            let files = Arc::new(Files::from_descriptors(files));
-            let wake = move || Ok(rustix::io::write(&bell, &1u64.to_ne_bytes()).map(drop)?);
-            let tools = Arc::new(Tools { files, wake: Box::new(wake) });
+        let (tools, (hires, hired)) = (Arc::new(Tools { files, waker }), mpsc::channel());
+        let (queued, syncs, theirs) = (Vec::new(), Syncs::default(), shared.clone());
+        let threads = Threads { shared, hires, pool, queued, outstanding: 0, syncs };
+        theirs.add_thread(&tools)?;
+        std::thread::Builder::new().name("disk".into()).spawn(move || {
             for () in hired {
                 if theirs.lock().threads < MAX_THREADS {
-                    // If not even one can be had, the node sees a hung disk.
+                    // If the system refuses another thread, those that exist do the work.
                     let _ = theirs.add_thread(&tools);
                 }
             }
-        };
-        let [blocks, a, b, spare] = files.descriptors();
-        apart.run([blocks, a, b, spare, bell.as_fd()], Box::new(hire))?;
-        Ok(Threads::with(shared, Crew::Apart { hires, _bell: bell }, files.pool.clone()))
-    }
-
-    fn with(shared: Arc<Shared>, crew: Crew, pool: Pool) -> Threads {
-        Threads { shared, crew, pool, queued: Vec::new(), outstanding: 0, syncs: Syncs::default() }
+        })?;
+        Ok(threads)
     }
 }
 
@@ -117,11 +84,7 @@ impl Engine for Threads {
         drop(queue);
         (0..count.min(MAX_THREADS)).for_each(|_| self.shared.work_arrived.notify_one());
         if lacking > 0 {
-            // If the system refuses another thread, those that exist do the work.
-            match &self.crew {
-                Crew::Here(tools) => _ = self.shared.add_thread(tools),
-                Crew::Apart { hires, .. } => _ = hires.send(()),
-            }
+            let _ = self.hires.send(());
         }
         false
     }
@@ -144,11 +107,6 @@ impl Engine for Threads {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        // The process may end before the threads have closed the files, and another disk that hangs
-        // would then keep them open, and locked against the next daemon.
-        if let (Crew::Here(tools), 0) = (&self.crew, self.outstanding) {
-            File::ALL.into_iter().for_each(|file| _ = tools.files.get(file).unlock());
-        }
         self.shared.lock().closed = true;
         self.shared.work_arrived.notify_all();
     }
@@ -173,7 +131,7 @@ impl Shared {
             queue.finished.push((id, outcome));
             if queue.finished.len() == 1 {
                 drop(queue);
-                (tools.wake)().expect("an eventfd takes every write");
+                tools.waker.wake().expect("an eventfd takes every write");
             }
         }
     }

@@ -10,6 +10,7 @@ use mio::{Poll, Token, Waker};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use twinvol::disk::{DiskEngine, Files, engine};
+use twinvol_rig::nbd::Client;
 use twinvol_rig::{Builder, Node, PATIENCE, Pair, Process, Side, run, tied_command, wait_until};
 use twinvol_store::disk::{Disk, File, Op, OpId};
 
@@ -176,6 +177,23 @@ fn pid_of(node: &Node) -> Pid {
     Pid::from_raw(node.pid().unwrap().cast_signed()).unwrap()
 }
 
+fn start_successor(node: &Node) -> Node {
+    let successor = Node::new(node.settings.clone());
+    successor.spawn();
+    wait_until("it listens", || {
+        assert!(successor.is_running(), "no start: {}", successor.log_tail(1));
+        successor.log().matches("listening on").count() == 2
+    });
+    successor.wait_for("connected");
+    successor
+}
+
+fn assert_disconnected(mut client: Client) {
+    client.set_timeout(PATIENCE).unwrap();
+    let (asked, error) = (Instant::now(), client.read(0, 4096).unwrap_err());
+    assert!(asked.elapsed() < PATIENCE / 2, "the old daemon's client stays connected: {error}");
+}
+
 fn restart_beside_a_replaced_disk(depot: Builder, signal: Signal) {
     end_beside_a_replaced_disk(depot, |node| {
         kill_process(pid_of(node), signal).unwrap();
@@ -196,18 +214,10 @@ fn end_beside_a_replaced_disk(depot: Builder, end: impl FnOnce(&Node)) {
     pair.a.run("attach", &[]).ok();
     pair.assert_level(&record);
 
-    let mut client = pair.a.client();
+    let client = pair.a.client();
     end(&pair.a);
-    let successor = Node::new(pair.a.settings.clone());
-    successor.spawn();
-    wait_until("it listens", || {
-        assert!(successor.is_running(), "no start: {}", successor.log_tail(1));
-        successor.log().matches("listening on").count() == 2
-    });
-    successor.wait_for("connected");
-    client.set_timeout(PATIENCE).unwrap();
-    let (asked, error) = (Instant::now(), client.read(0, 4096).unwrap_err());
-    assert!(asked.elapsed() < PATIENCE / 2, "the old daemon's client stays connected: {error}");
+    let successor = start_successor(&pair.a);
+    assert_disconnected(client);
     record.write(&successor, 5..15);
     record.assert_on(&pair.b);
     assert_mentions(&successor.run("serve", &[]).refused(), "already running");
@@ -233,9 +243,7 @@ fn and_one_that_serves_over_tcp() {
     restart_beside_a_replaced_disk(depot().nbd_over_tcp(), Signal::KILL);
 }
 
-/// Open bug N65: nothing is left to close the sockets of the process that cannot end.
 #[test]
-#[should_panic = "no start: twinvol: cannot listen on"]
 fn even_if_every_process_of_its_service_is_killed() {
     end_beside_a_replaced_disk(depot().nbd_over_tcp(), |node| {
         let parent = format!("\nPPid:\t{}\n", node.pid().unwrap());
@@ -249,6 +257,85 @@ fn even_if_every_process_of_its_service_is_killed() {
         }
         kill_process(pid_of(node), Signal::KILL).unwrap();
     });
+}
+
+/// No `attach` has come, and the disk is replaced only once the daemon has ended.
+fn end_on_a_hung_disk(config: &str, signal: Signal) {
+    wait_for_turn();
+    let disk = Mount::small(256 * MIB);
+    let depot = depot().nbd_over_tcp().config(&format!("{IDLE}\n{config}"));
+    let pair = with_data_in(depot, Side::A, &disk.join("data"));
+    let _frozen = Frozen::new(&disk);
+    let mut record = Record::written(&pair.a, 0..10);
+    pair.a.wait_for("failed");
+
+    let client = pair.a.client();
+    kill_process(pid_of(&pair.a), signal).unwrap();
+    assert_disconnected(client);
+    let blocks = fs::File::open(disk.join("data/blocks")).unwrap();
+    assert!(blocks.try_lock().is_err(), "a recovery could begin under a write");
+    fit_a_new_disk(&pair);
+    let successor = start_successor(&pair.a);
+    record.write(&successor, 5..15);
+    record.assert_on(&pair.b);
+    assert!(!has_finding(&successor, "NOT_LISTENING"));
+}
+
+#[test]
+fn a_daemon_that_is_killed_on_a_hung_disk_lets_go_of_its_clients_and_ports() {
+    end_on_a_hung_disk("", Signal::KILL);
+}
+
+#[test]
+fn so_does_one_whose_disk_is_served_by_threads() {
+    end_on_a_hung_disk("disk_engine = 'threads'", Signal::KILL);
+}
+
+#[test]
+fn and_one_that_crashes_there() {
+    end_on_a_hung_disk("", Signal::ABORT);
+}
+
+/// Its late write would land among those of the next daemon.
+fn end_on_a_hung(file: &str) {
+    let thread = file.trim_end_matches(".log");
+    wait_for_turn();
+    let disk = Mount::small(64 * MIB);
+    let pair = depot().nbd_over_tcp().init();
+    fs::write(disk.join(file), "").unwrap();
+    symlink(disk.join(file), pair.a.settings.dir.join(file)).unwrap();
+    pair.start();
+    let record = Record::written(&pair.a, 0..10);
+    pair.wait_for("connected");
+    let client = pair.a.client();
+    let frozen = Frozen::new(&disk);
+    pair.b.stop();
+    let mut writer = pair.a.client();
+    writer.set_timeout(Duration::from_millis(500)).unwrap();
+    let _it_may_wait_for_the_memo = writer.write(100 * MIB, &[1; 4096]);
+    wait_until("the disk holds that thread", || {
+        let threads = fs::read_dir(format!("/proc/{}/task", pair.a.pid().unwrap())).unwrap();
+        let mut stats = threads.flatten().flat_map(|it| fs::read_to_string(it.path().join("stat")));
+        stats.any(|stat| stat.contains(&format!("({thread}) D ")))
+    });
+
+    kill_process(pid_of(&pair.a), Signal::KILL).unwrap();
+    assert_disconnected(client);
+    assert_mentions(&refusal(pair.a.twinvol("serve")), "is locked");
+    drop(frozen);
+    pair.a.kill();
+    pair.start();
+    record.assert_on(&pair.a);
+}
+
+#[test]
+fn one_whose_memo_hangs_lets_go_of_its_clients_but_keeps_the_next_daemon_out() {
+    end_on_a_hung("memo");
+}
+
+#[test]
+fn and_so_does_one_whose_audit_log_hangs() {
+    end_on_a_hung("audit.log");
 }
 
 #[test]
