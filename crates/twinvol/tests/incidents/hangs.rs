@@ -107,8 +107,12 @@ fn an_attach_that_is_stuck_on_the_hung_disk_does_not_keep_a_new_one_out() {
     let has_it_open =
         |file: fs::DirEntry| fs::read_link(file.path()).is_ok_and(|it| it.ends_with("blocks"));
     wait_until("it has opened the hung disk's files too", || {
-        let files = fs::read_dir(format!("/proc/{}/fd", pair.a.pid().unwrap())).unwrap();
-        files.flatten().map(has_it_open).filter(|&it| it).count() > 2
+        let threads = fs::read_dir(format!("/proc/{}/task", pair.a.pid().unwrap())).unwrap();
+        let mut attaches = threads.flatten().map(|thread| thread.path()).filter(|thread| {
+            fs::read_to_string(thread.join("comm")).is_ok_and(|name| name == "attach\n")
+        });
+        let files = attaches.next().and_then(|thread| fs::read_dir(thread.join("fd")).ok());
+        files.is_some_and(|files| files.flatten().any(has_it_open))
     });
 
     fit_a_new_disk(&pair);
