@@ -1,22 +1,42 @@
 # N120: TCP writers of the same blocks hold everybody up, and can split a sound pair
 
-Status: open
+Status: fixed
 Found by: an independent tester of the mends of N97.
 
 ## How it showed
 
 TCP clients on both nodes of a shared volume kept writing the same blocks. After one stall of 20 ms, a bystander fell from 165 writes a second to 7, and a node left its peer as too slow.
-With such a stall every 0.27 s, the pair diverged within a minute in 6 runs of 6. Unix sockets are not affected, and nor is 72656f3. No loss was seen.
+With such a stall every 0.27 s, the pair diverged within a minute in 6 runs of 6. Unix sockets were not affected, and nor was 72656f3. No loss was seen.
 
 ## Cause
 
-[N97](N97-a-dead-tcp-client-passes-for-alive.md) caused it, and stays, since the old bug lost an acknowledged write. By reading: a write that is over 10 ms old waits for its client's acknowledgement, which that delays by 40 ms.
-All writes wait behind it, and so become that old in turn. The waits are also charged to the peer.
+[N97](N97-a-dead-tcp-client-passes-for-alive.md) caused it. A write waits for its client's acknowledgement, which that delays by 40 ms, if another got its *place* more than 10 ms after that client was last seen.
+All writes waited behind the first. So each got its place 40 ms after the one before, and made the next one wait in turn. Six writers made a round every 130 to 220 ms, for as long as they went on. The waits were also charged to the peer.
+
+## Fix
+
+What matters is whether the other write *began* after the client had gone. Being held up does not make it newer.
+
+- A write is dated by when it had reached the node (`requests/unseen.rs`). The leader's question says how long ago all earlier writes had begun, and the follower needs a sign of life only since then.
+- A follower cannot date the leader's writes, and does not stop them by waiting. If only those are in the way, it forwards the write at once, in a form that makes the leader ask. The proof is then needed once, where it was needed twice.
+- When writes are held up for a client of this node, all its TCP writers are asked at once.
+- The follower's answer says how long it waited for its client, and neither node adds that to its peer's debt (`node/patience.rs`).
 
 ## Tests
 
-`nor_do_they_starve_a_bystander_after_short_stalls` is expected to fail.
+`nor_do_they_starve_a_bystander_after_short_stalls` has real processes, and fails without the fix. `unseen.rs` has two more unit tests.
+In the original cases the bystander now makes 100 to 280 writes a second on a busy machine, and the pair stays connected. Unix sockets did about a tenth better at the same time.
+The original cases of N97, [N114](N114-a-dead-clients-write-after-a-resync.md), [N115](N115-dead-connections-one-after-another.md) and [N116](N116-a-live-client-on-a-slow-network.md) still pass.
+Clients that died at random moments around stalls and resets, beside such writers, replaced no newer write in 142 rounds. With 72656f3 they did in 13 of 41.
 
-## What is left
+## Cost
 
-No fix has been tried. One could ask all waiting clients at once, without the 100 ms of [N115](N115-dead-connections-one-after-another.md), and keep these waits out of `node/patience.rs`.
+- Protocol 16: the question and its answer each have one more field.
+- A follower's client whose write meets only the leader's has 1.5 s to acknowledge, where it first had 30 s. If it is dead, a further write to those blocks holds up both nodes for that long, and not only the follower.
+- If the link's round trip is over 10 ms, such writers still wait for one acknowledgement in each round. At 12 ms, they and the bystanders made half to two thirds of what Unix sockets did.
+- A leader's wait for its own client still counts on the follower. It comes once for each stall.
+
+## Changed tests
+
+The expected failure went on for up to 86 s, and wanted 28 writes a second from a bystander on the leader. It now runs for 9 s beside a pair with Unix sockets, under the same load and stalls.
+A bystander on each node must make a quarter of what its twin makes, which is more than 28 a second unless the machine is very busy, and no writer may fail.

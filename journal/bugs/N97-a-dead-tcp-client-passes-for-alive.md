@@ -21,7 +21,7 @@ Every TCP client is now in doubt at all times. **It is known to have been there 
 - What the link brings is dated by when the link had been read, since the process may be stopped in the middle of a turn.
 - A long trim remembers which writes it has looked at, or it would use up the four bytes that can go ahead of its reply.
 
-[N114](N114-a-dead-clients-write-after-a-resync.md) closed a gap in this. [N115](N115-dead-connections-one-after-another.md) and [N116](N116-a-live-client-on-a-slow-network.md) were caused by it.
+[N114](N114-a-dead-clients-write-after-a-resync.md) closed a gap in this. [N115](N115-dead-connections-one-after-another.md), [N116](N116-a-live-client-on-a-slow-network.md) and [N120](N120-tcp-writers-of-one-block-starve-each-other.md) were caused by it. Since N120, a write is dated by its arrival, and not by its place.
 
 ## Tests
 

@@ -17,7 +17,7 @@ use super::state::Node;
 use crate::api::{Lane, LinkLoss};
 use crate::out::Out;
 use crate::session::Session;
-use crate::wire::{LeaseMessage, require};
+use crate::wire::{LeaseMessage, micros, require};
 
 /// Whatever the link timeout is. Writes wait this long for a peer that is killed, and after a start.
 const LONGEST: Duration = Duration::from_secs(5);
@@ -52,10 +52,6 @@ struct Ask {
     heard: Duration,
     is_dated: bool,
     is_urgent: bool,
-}
-
-fn micros(time: Duration) -> u64 {
-    u64::try_from(time.as_micros()).unwrap_or(u64::MAX)
 }
 
 impl Lease {

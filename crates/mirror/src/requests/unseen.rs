@@ -4,6 +4,9 @@
 //! close, or never come because the host has died. So the driver says when each was last *seen*. A write
 //! waits if another connection has written its blocks since then, and since it was sent, until its client
 //! is seen again. `late` asks the same of a write that is forwarded.
+//!
+//! The other write is dated by when it had arrived, and not by when it got its place. Or else each wait
+//! would make the writes behind it look new to each other, and they would all wait in turn, for ever.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -22,23 +25,52 @@ const SAME_MOMENT: Duration = Duration::from_millis(10);
 pub(super) struct Unseen {
     /// When each such client was last known to be there.
     last_seen: BTreeMap<ClientId, Duration>,
-    /// The latest writes: when each got its place, and for which client, unless for the peer's.
-    recent: VecDeque<(Duration, Option<ClientId>, Range<u32>)>,
-    /// How many have left `recent`, and the time of the last.
+    /// The latest writes, in the order in which they got their places.
+    recent: VecDeque<Placed>,
+    /// How many have left `recent`, and a time by which they had all begun.
     forgotten: (u64, Duration),
     /// All that the peer has sent was read by then, which may be long after the turn's time.
     link_read_by: Duration,
 }
 
+struct Placed {
+    begun_by: Duration,
+    /// The same for it and all before it.
+    all_begun_by: Duration,
+    writer: Writer,
+    blocks: Range<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writer {
+    Client(ClientId),
+    /// A client of the node that this one follows.
+    Leader,
+    Other,
+}
+
+/// The writes that may have begun after a write's client had gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Rivals {
+    None,
+    /// If the write is forwarded, the leader can be left to ask about these.
+    Leaders,
+    Any,
+}
+
 /// How far one write has come with this.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Vetting {
+    /// It had reached this node by then. That is known once the turn has read the link.
+    pub(super) arrived_by: Option<Duration>,
     /// None of so many first writes is in its way. A long trim need not look at them for each piece.
     cleared: u64,
     /// While it is parked: when that began.
     pub(super) waits_since: Option<Duration>,
     /// It keeps its place from then on, or a live client could be overtaken for ever. So it waits only once.
     pub(super) has_waited: bool,
+    /// As of its last judgement, it may be forwarded only so that the leader asks about it.
+    pub(super) is_left_to_leader: bool,
 }
 
 impl Vetting {
@@ -63,8 +95,11 @@ impl Unseen {
     /// See [`crate::Event::LinkRead`]. What the link has brought in this turn is no older than that.
     pub(super) fn link_read(&mut self, now: Duration, by: Duration) {
         self.link_read_by = by;
-        let of_this_turn = self.recent.iter_mut().rev().take_while(|(time, ..)| *time >= now);
-        of_this_turn.for_each(|(time, ..)| *time = by.max(*time));
+        let of_this_turn = self.recent.iter_mut().rev().take_while(|it| it.all_begun_by >= now);
+        for write in of_this_turn {
+            write.all_begun_by = by.max(write.all_begun_by);
+            write.begun_by = write.all_begun_by;
+        }
     }
 
     /// No write that this node knows of began later.
@@ -72,17 +107,42 @@ impl Unseen {
         now.max(self.link_read_by)
     }
 
-    pub(super) fn placed(&mut self, now: Duration, client: Option<ClientId>, blocks: Range<u32>) {
+    /// This write had begun by then, and so had all that have their places before it.
+    pub(super) fn all_begun_by(&self, now: Duration, write: &Vetting) -> Duration {
+        self.and_all_before(write.arrived_by.unwrap_or(self.latest(now)))
+    }
+
+    fn and_all_before(&self, begun_by: Duration) -> Duration {
+        self.recent.back().map_or(begun_by, |last| begun_by.max(last.all_begun_by))
+    }
+
+    pub(super) fn placed(
+        &mut self,
+        now: Duration,
+        client: Option<ClientId>,
+        blocks: Range<u32>,
+        write: &Vetting,
+    ) {
+        let writer = client.map_or(Writer::Other, Writer::Client);
+        self.remember(write.arrived_by.unwrap_or(self.latest(now)), writer, blocks);
+    }
+
+    pub(super) fn leader_wrote(&mut self, now: Duration, blocks: Range<u32>) {
+        self.remember(self.latest(now), Writer::Leader, blocks);
+    }
+
+    fn remember(&mut self, begun_by: Duration, writer: Writer, blocks: Range<u32>) {
         if self.recent.len() == RECENT_WRITES {
-            let (time, ..) = self.recent.pop_front().expect("it is full");
-            self.forgotten = (self.forgotten.0 + 1, time);
+            let oldest = self.recent.pop_front().expect("it is full");
+            self.forgotten = (self.forgotten.0 + 1, oldest.all_begun_by);
         }
-        self.recent.push_back((self.latest(now), client, blocks));
+        let all_begun_by = self.and_all_before(begun_by);
+        self.recent.push_back(Placed { begun_by, all_begun_by, writer, blocks });
     }
 
     /// Any block may have changed without [`Self::placed`] being told, so every older write needs proof.
     pub(super) fn lost_track(&mut self, now: Duration) {
-        self.placed(now, None, 0..u32::MAX);
+        self.placed(now, None, 0..u32::MAX, &Vetting::default());
     }
 
     /// From when on the sender may have been gone. `None` if the driver would have seen that.
@@ -94,21 +154,28 @@ impl Unseen {
         self.in_doubt_from(caller).is_some_and(|from| from <= time)
     }
 
-    /// Whether this write might land on one that was made after its client had gone.
-    pub(super) fn must_wait(&self, caller: Caller, blocks: &Range<u32>, it: &mut Vetting) -> bool {
+    /// What this write might land on.
+    pub(super) fn rivals(&self, caller: Caller, blocks: &Range<u32>, it: &mut Vetting) -> Rivals {
         let Some(from) = self.in_doubt_from(caller).filter(|_| !it.has_waited) else {
-            return false;
+            return Rivals::None;
         };
         let (forgotten, forgotten_time) = self.forgotten;
         let placed = forgotten + self.recent.len() as u64;
         let uncleared = self.recent.iter().rev().zip(it.cleared..placed).map(|(write, _)| write);
-        let mut newer = uncleared.take_while(|(time, ..)| *time >= from);
-        let must_wait = (forgotten > it.cleared && forgotten_time >= from)
-            || newer.any(|(_, by, other)| *by != Some(caller.client) && overlap(other, blocks));
-        if !must_wait {
+        let mut rivals = (uncleared.take_while(|other| other.all_begun_by >= from))
+            .filter(|other| other.begun_by >= from && overlap(&other.blocks, blocks))
+            .filter(|other| other.writer != Writer::Client(caller.client))
+            .peekable();
+        if forgotten > it.cleared && forgotten_time >= from {
+            Rivals::Any
+        } else if rivals.peek().is_none() {
             it.cleared = placed;
+            Rivals::None
+        } else if rivals.all(|other| other.writer == Writer::Leader) {
+            Rivals::Leaders
+        } else {
+            Rivals::Any
         }
-        must_wait
     }
 }
 
@@ -131,21 +198,42 @@ mod tests {
     #[test]
     fn a_write_that_the_link_brought_after_a_pause_in_mid_turn_is_newer() {
         let mut unseen = seen_at(0);
-        unseen.placed(at(101), None, 5..6);
-        assert!(!unseen.must_wait(CALLER, &(5..6), &mut Vetting::default()));
+        unseen.placed(at(101), None, 5..6, &Vetting::default());
+        assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), Rivals::None);
         unseen.link_read(at(101), at(300));
-        assert!(unseen.must_wait(CALLER, &(5..6), &mut Vetting::default()));
+        assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), Rivals::Any);
+    }
+
+    #[test]
+    fn a_write_that_was_held_up_is_as_old_as_its_arrival() {
+        let mut unseen = seen_at(0);
+        unseen.leader_wrote(at(400), 9..10);
+        for (arrived, rivals) in [(105, Rivals::None), (115, Rivals::Any)] {
+            let held_up = Vetting { arrived_by: Some(at(arrived)), ..Vetting::default() };
+            unseen.placed(at(500), Some(2), 5..6, &held_up);
+            assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), rivals);
+        }
+    }
+
+    #[test]
+    fn what_is_left_to_the_leader_still_counts_at_the_next_try() {
+        let (mut unseen, mut vetting) = (seen_at(0), Vetting::default());
+        unseen.leader_wrote(at(200), 5..6);
+        assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Leaders);
+        assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Leaders);
+        unseen.lost_track(at(200));
+        assert_eq!(unseen.rivals(CALLER, &(5..6), &mut vetting), Rivals::Any);
     }
 
     #[test]
     fn a_long_trim_does_not_wait_for_writes_that_it_has_looked_at() {
-        let (mut unseen, mut vetting) = (seen_at(0), Vetting::default());
+        let (mut unseen, mut vetting, new) = (seen_at(0), Vetting::default(), Vetting::default());
         for piece in 0..10 {
-            assert!(!unseen.must_wait(CALLER, &(piece..10), &mut vetting));
-            (0..3000).for_each(|_| unseen.placed(at(200), Some(2), 20..21));
+            assert_eq!(unseen.rivals(CALLER, &(piece..10), &mut vetting), Rivals::None);
+            (0..3000).for_each(|_| unseen.placed(at(200), Some(2), 20..21, &new));
         }
-        assert!(unseen.must_wait(CALLER, &(0..10), &mut Vetting::default()));
-        unseen.placed(at(200), Some(2), 9..10);
-        assert!(unseen.must_wait(CALLER, &(9..10), &mut vetting));
+        assert_eq!(unseen.rivals(CALLER, &(0..10), &mut Vetting::default()), Rivals::Any);
+        unseen.placed(at(200), Some(2), 9..10, &new);
+        assert_eq!(unseen.rivals(CALLER, &(9..10), &mut vetting), Rivals::Any);
     }
 }

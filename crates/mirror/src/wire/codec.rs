@@ -1,5 +1,7 @@
 //! From messages to bytes and back.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes};
 
 use super::messages::{ClientMessage, Hash, Message, Ordered, ResyncMessage};
@@ -7,6 +9,10 @@ use crate::api::LinkLoss;
 
 pub(crate) fn hash(data: &[u8]) -> Hash {
     *blake3::hash(data).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+pub(crate) fn micros(time: Duration) -> u64 {
+    u64::try_from(time.as_micros()).unwrap_or(u64::MAX)
 }
 
 /// For the checks that a message must pass before it is acted on.

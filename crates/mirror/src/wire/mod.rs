@@ -10,5 +10,5 @@ mod golden;
 mod messages;
 pub(crate) mod twins;
 
-pub(crate) use self::codec::{hash, require};
+pub(crate) use self::codec::{hash, micros, require};
 pub(crate) use self::messages::*;
