@@ -451,36 +451,46 @@ fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_p
     });
 }
 
-/// N120.
+/// The same load on Unix sockets shows what the machine can do at that time.
 #[test]
-#[should_panic = "a bystander is starved"]
 fn nor_do_they_starve_a_bystander_after_short_stalls() {
-    let pair = depot().nbd_over_tcp().start();
-    let (is_over, sales) = (&AtomicBool::new(false), &AtomicU64::new(0));
+    let pairs = [depot().nbd_over_tcp().start(), depot().start()];
+    let (is_over, sales) = (&AtomicBool::new(false), <[[AtomicU64; 2]; 2]>::default());
     std::thread::scope(|scope| {
         let _end = RaiseOnDrop(is_over);
-        for node in pair.nodes().into_iter().cycle().take(6) {
-            let mut client = node.client();
-            scope.spawn(move || {
-                while !is_over.load(Ordering::Relaxed) && client.write(0, &[7; 4096]).is_ok() {}
-            });
+        for (pair, sales) in pairs.iter().zip(&sales) {
+            for node in pair.nodes().into_iter().cycle().take(6) {
+                let mut client = node.client();
+                scope.spawn(move || {
+                    while !is_over.load(Ordering::Relaxed) {
+                        client.write(0, &[7; 4096]).expect("a live client is served");
+                    }
+                });
+            }
+            for side in Side::BOTH {
+                let (mut bystander, index) = (pair.node(side).client(), side.index());
+                scope.spawn(move || {
+                    while !is_over.load(Ordering::Relaxed) {
+                        bystander.write((1 + index as u64) << 20, &[8; 4096]).unwrap();
+                        sales[index].fetch_add(1, Ordering::Relaxed);
+                    }
+                });
+            }
         }
-        let mut bystander = pair.a.client();
-        scope.spawn(move || {
-            while !is_over.load(Ordering::Relaxed) && bystander.write(1 << 20, &[8; 4096]).is_ok() {
-                sales.fetch_add(1, Ordering::Relaxed);
+        for stall in 0..32 {
+            // One stall does not always set it off.
+            if stall == 12 {
+                sales.as_flattened().iter().for_each(|it| it.store(0, Ordering::Relaxed));
             }
-        });
-        for _ in 0..40 {
-            for _ in 0..8 {
-                assert!(pair.b.pause());
-                std::thread::sleep(Duration::from_millis(20));
-                pair.b.resume();
-                std::thread::sleep(Duration::from_millis(250));
-            }
-            assert!(sales.swap(0, Ordering::Relaxed) >= 60, "a bystander is starved");
+            pairs.iter().for_each(|pair| assert!(pair.b.pause()));
+            std::thread::sleep(Duration::from_millis(20));
+            pairs.iter().for_each(|pair| pair.b.resume());
+            std::thread::sleep(Duration::from_millis(250));
         }
     });
+    let [tcp, unix] = sales.map(|it| it.map(AtomicU64::into_inner));
+    println!("{tcp:?} against {unix:?}");
+    assert!((0..2).all(|side| 4 * tcp[side] >= unix[side]), "a bystander is starved");
 }
 
 #[test]
