@@ -119,7 +119,7 @@ fn resolution_for(
     let Some((node, report)) = diverged else {
         return Err(match pair.condition {
             Condition::Diverging => (Outcome::Failed, Refusal::NoLink.to_string()),
-            other => (Outcome::Unchanged, format!("it is {}, not diverged", other.name())),
+            other => nothing_to_do(pair, format!("it is {}, not diverged", other.name())),
         });
     };
     let names = [report.status.node.clone(), report.status.peer.clone().unwrap_or_default()];
@@ -134,6 +134,15 @@ fn resolution_for(
         }
     };
     Ok((node.clone(), Resolution { winner, ..wish.clone() }))
+}
+
+/// A node that is out of sight may have written, or made a copy.
+fn nothing_to_do(pair: &Pair, reason: String) -> (Outcome, String) {
+    if pair.is_all_seen() {
+        return (Outcome::Unchanged, reason);
+    }
+    let problems = pair.problems.join(". ");
+    (Outcome::Failed, format!("only one node could be asked, and it has no link. {problems}"))
 }
 
 fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
@@ -186,7 +195,8 @@ pub(crate) fn plan_releases(
         if let Some(obstacle) = pair.obstacle() {
             steps.push(Step::none(&pair.pair, Outcome::Failed, obstacle));
         } else if copies.is_empty() {
-            steps.push(Step::none(&pair.pair, Outcome::Unchanged, "it holds no copy that matches"));
+            let (outcome, detail) = nothing_to_do(pair, "it holds no copy that matches".into());
+            steps.push(Step::none(&pair.pair, outcome, detail));
         } else {
             steps.extend(copies.into_iter().map(|copy| release(pair, copy)));
         }

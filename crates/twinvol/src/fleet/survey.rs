@@ -130,14 +130,20 @@ impl Pair {
         self.nodes.iter().filter_map(|node| node.endpoint.as_ref().zip(node.status.as_ref()))
     }
 
+    /// Both nodes answered, or the one that did is linked to the other.
+    pub(crate) fn is_all_seen(&self) -> bool {
+        self.answering().count() > 1 || self.answering().any(|(_, report)| report.status.linked)
+    }
+
     /// In one word. A node that could not be asked may hold a version of its own.
     pub(crate) fn holder(&self) -> String {
         let statuses = Vec::from_iter(self.answering().map(|(_, report)| &report.status));
         let holders = BTreeSet::from_iter(statuses.iter().flat_map(|it| &it.holders).cloned());
-        let sees_both = statuses.len() > 1 || statuses.iter().any(|status| status.linked);
         if !holders.is_empty() {
             Vec::from_iter(holders).join("+")
-        } else if statuses.iter().any(|status| status.access == Access::Exclusive) && sees_both {
+        } else if statuses.iter().any(|status| status.access == Access::Exclusive)
+            && self.is_all_seen()
+        {
             "none".into()
         } else if !statuses.is_empty() && statuses.iter().all(|it| it.access == Access::Shared) {
             "shared".into()

@@ -214,6 +214,20 @@ fn many_pairs_are_resolved_and_released_with_a_result_for_each() {
 }
 
 #[test]
+fn a_pair_with_a_node_out_of_sight_is_not_said_to_need_nothing() {
+    let fleet = Fleet::new();
+    let york = fleet.enlist("york", depot());
+    diverge_by_turns(&york, 0..10, 5..20);
+    york.b.kill();
+    york.a.wait_for("separated");
+    for command in [&["resolve", "--winner", "a"][..], &["release"]] {
+        let (code, steps) = fleet.json(&[command, &["--all", "--yes"]].concat());
+        assert_eq!((code, outcomes(&steps).as_str()), (1, "york failed"));
+        assert_mentions(&steps.to_string(), "only one node could be asked");
+    }
+}
+
+#[test]
 fn what_appears_after_the_plan_was_shown_is_left_alone() {
     let fleet = Fleet::new();
     let [hull, york] = ["hull", "york"].map(|name| fleet.enlist(name, depot()));
