@@ -379,7 +379,8 @@ fn a_new_copy_with_an_old_date_is_not_released_for_its_age() {
 
     twinvol_rig::wait_until("it is old enough", || release(&["--dry-run"]) == "york planned");
     pair.b.stop();
-    assert_eq!(release(&["--dry-run"]), "york unchanged", "one clock is not enough");
+    pair.a.wait_for("separated");
+    assert_eq!(release(&["--dry-run"]), "york failed", "one clock is not enough");
     pair.b.start();
     pair.wait_for("connected");
     assert_eq!(release(&["--yes"]), "york done");
