@@ -40,7 +40,7 @@ fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
 /// The whole machine. A memo that stayed would give it away.
 fn roll_back(node: &Node, snapshot: &Path) {
     roll_back_store(node, &snapshot.join("data"));
-    std::fs::copy(snapshot.join("memo"), node.settings.dir.join("memo")).unwrap();
+    roll_back_memo(node, &snapshot.join("memo"));
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Lives {
     }
 
     fn put_back_memo(&self, memo: &Path) {
-        fs::copy(memo, self.pair.b.settings.dir.join("memo")).unwrap();
+        roll_back_memo(&self.pair.b, memo);
     }
 }
 

@@ -187,6 +187,23 @@ pub(crate) fn roll_back_store(node: &Node, data: &Path) {
     }
 }
 
+/// The same for the memo. A snapshot would bring back the file's times too, which a test cannot. So each
+/// slot gets the next sequence number, which gives no time to hold them against.
+pub(crate) fn roll_back_memo(node: &Node, memo: &Path) {
+    let hash = |body: &[u8]| aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, body);
+    let mut file = std::fs::read(memo).unwrap();
+    for slot in file.chunks_mut(64 << 10) {
+        let (sum, body) = slot.split_at_mut(32);
+        let length = 12 + u32::from_be_bytes(body[8..12].try_into().unwrap()) as usize;
+        if let Some(body) = body.get_mut(..length).filter(|it| hash(it).as_ref() == sum) {
+            let sequence = u64::from_be_bytes(body[..8].try_into().unwrap());
+            body[..8].copy_from_slice(&(sequence + 1).to_be_bytes());
+            sum.copy_from_slice(hash(body).as_ref());
+        }
+    }
+    std::fs::write(node.settings.dir.join("memo"), file).unwrap();
+}
+
 /// Kills the node, and starts it on a copy of `backup`.
 pub(crate) fn restore(node: &Node, backup: &Path) {
     node.kill();
