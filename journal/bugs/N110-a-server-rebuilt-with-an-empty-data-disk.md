@@ -25,5 +25,5 @@ The hello of protocol 15 has one more field. A memo that is moved with `cp`, or 
 
 ## What it cannot do
 
-A memo that is overwritten in place keeps its birth time. With a new data disk, that leaves the same bytes as a node that sold nothing and lost only its disk, which must need no operator.
-Nor does it help on a file system without birth times, or if the rebuilt server's clock was behind the last meeting when the memo was copied.
+A memo that is overwritten in place keeps its birth time, and is found out by [N123](N123-a-backup-that-is-written-over-the-files.md). That also says what is left on a file system without birth times.
+It does not help if the rebuilt server's clock was behind the last meeting when the memo was copied.
