@@ -3,7 +3,7 @@
 Status: open
 Found by: the simulator, in fresh seeds, and among the neighbours of its stories.
 
-All the seeds that this file once listed have been traced. N75 to N77 were bugs, and are fixed. N78 to N85 were mistakes of the oracle. Two kinds of those are left, and later runs found more. None loses a write or gives a wrong answer.
+All the seeds that this file once listed have been traced. N75 to N77 were bugs, and are fixed. N78 to N85 were mistakes of the oracle. So were those of [N122](N122-four-mistakes-of-the-oracle.md), and [N128](N128-a-hung-memo-brings-a-loss-back.md) is fixed. Five kinds are left. None loses a write or gives a wrong answer.
 
 ## A client is fenced for its own first write
 
@@ -14,27 +14,31 @@ The same happens if the memo still says that the client once opened the volume w
 
 ## A copy of writes in flight holds an acknowledged write
 
-A diverged node acknowledges a write, its peer merges, and the node is killed before its store says that the write was confirmed (seed 58071328). The write is then in doubt, and a merge may have replaced such a write, so its blocks are also kept in a copy. The volume has them too, and an operator releases the copy.
+A diverged node acknowledges a write, its peer merges, and the node is killed before its store says that the write was confirmed (seeds 58071328, 71022639 and 71064176 `--swarm`). The write is then in doubt, and a merge may have replaced such a write, so its blocks are also kept in a copy. The volume has them too, and an operator releases the copy.
 The memo's stamp names that write. But a stamp can also name a write that was only in flight, so it does not prove that the copy is needless.
 
-## Not yet traced
+## A write fails as late after a hung disk
 
-Any of these may be a mistake of the oracle.
+A follower switches, and the link is lost before the leader hears of that, so the leader's marks still have the writes that it mirrored meanwhile. The follower's disk then hangs for five seconds under a write to one of those blocks, and it sends that write as a guest (`overtaken-without-need`).
+The leader refuses a late write in every block that it has marked. The client gets an error, and nothing has changed. Only a meeting of two disks clears such marks, since what a disk that is out says may not be durable.
 
-| Story | What the oracle says | At 72656f3 |
-|---|---|---|
-| `overtaken-without-need` | A write fails as late beside a format and a hung disk | It fails too |
-| `a-guests-connection-is-closed-without-need` | A guest's first write also ends in a copy of writes in flight, and its connection is closed | It passes, so N54's fix is the likely cause |
-| `a-false-divergence-after-two-restores` | The pair diverges, although one side has no write of its own | It fails too |
-| `outdated-after-a-fill-beside-a-hung-memo` | A disk that was filled while its memo hung is outdated after a power loss | It fails too |
+## Clients are closed a second time after an `accept`
 
-Seed 69529472 of `--holds` gives a needless error at bf0e466, and did not shrink.
+A node's disk drops out under a mirrored write, and the node makes that write again as a guest. Its disk comes back, outdated, and an operator accepts it while the peer is out of reach (`a-guests-connection-is-closed-without-need`; seeds 71000329, 71097799 and 71086183 `--holds`).
+The `accept` puts the whole volume into the stamp, with the write that was in flight, since on a backup that may be an acknowledged sale. The peer has that write under another number.
+So when they meet, the node's volume seems to go back, and it closes its clients, which fences any holders. The write ends in the volume and in a copy of writes in flight.
+To leave it out of the stamp would let a reader see such a sale of a backup go.
+
+## A divergence over a write that both nodes have
+
+A follower's write reaches the leader just before a cut, and the follower makes it again alone. Its machine goes back to before that, and the pair becomes level with the leader's form of the write. Then a backup with the lone form is put back (`a-false-divergence-after-two-restores`).
+The leader's form is no longer in doubt, so each side has a write that the other lacks by its number. Both are kept until a `resolve`, and the old disk serves nothing meanwhile.
 
 ## Tests
 
-Those four stories, `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
+Those three stories, `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
 `a-first-write-that-no-memo-has` showed that fence on a node whose disk is out, which [N54](N54-a-guests-unanswered-write.md) has ended.
 
 ## What is left
 
-All of them. Each errs on the safe side.
+All five. Each errs on the safe side, and each rule that would end one gives up a protection.
