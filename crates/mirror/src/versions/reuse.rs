@@ -6,7 +6,7 @@
 //! The node that numbered them then numbers them anew, and the pair is diverged.
 //!
 //! The memo keeps a digest with its stamp and with the peer's, so that the same holds for writes that have gone with a disk.
-//! A lone write that a memo names is missed, unless the disk that gave out its number *vouches* for it, by a
+//! A lone write that a memo names is missed, unless the disk that has its number *vouches* for it, by a
 //! trail or a [pin](super::pins).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -135,10 +135,23 @@ impl Versions {
         node == Some(&self.ledger.identity.node)
     }
 
-    /// Only the disk that numbered a lone write has pins for it. A generation's first write needs none.
+    fn is_lone(&self, write: Stamp) -> bool {
+        self.history.get(write.generation).is_some_and(|it| it.node.is_some())
+    }
+
+    /// Of a write that this disk has by its number. Only lone ones have pins, and a generation's first needs none.
     fn vouches(&self, write: Stamp, digest: Digest) -> Option<bool> {
-        (self.is_own_lone(write) && write.count > 1)
-            .then(|| self.trails.vouches(self.contents(), write, digest))?
+        (self.is_lone(write) && write.count > 1)
+            .then(|| self.trails.vouches(self.contents(), write, digest))
+    }
+
+    /// The peer is asked about these at each meeting, before this disk can fetch anything under their numbers.
+    pub(super) fn pin_before_fetching(&mut self, named: &[Unsent]) {
+        for it in named.iter().filter(|it| it.write.count > 1) {
+            if let Some(digest) = it.digest.filter(|_| self.is_lone(it.write)) {
+                self.trails.pin_before_fetching(self.store.contents(), it.write, digest);
+            }
+        }
     }
 
     /// For the start of a feed, since the hello may be older than the volume's last lone writes.
@@ -418,7 +431,7 @@ impl Versions {
             return;
         }
         for &Unsent { write, .. } in named {
-            if let Some(digest) = self.trails.digest(write).filter(|_| self.is_own_lone(write)) {
+            if let Some(digest) = self.trails.digest(write).filter(|_| self.is_lone(write)) {
                 self.trails.pin_for_memo(write, digest);
             }
         }
@@ -432,12 +445,11 @@ impl Versions {
                 other.write.generation != write.generation || other.write.count <= write.count
             });
             let is_due = is_last && write.count > 1 && self.history.has(self.tip(), write);
-            // A disk that has fetched a write has no pin for it, but then it has been sent.
             let by_pins = || self.vouches(write, digest).or((!it.is_sent()).then_some(false));
             match it.agrees(self.trails.get(write.generation)).or_else(|| is_due.then(by_pins)?) {
                 Some(false) => self.miss(it),
                 // The memo's disk may go on failing.
-                Some(true) if self.is_own_lone(write) => self.trails.pin_for_memo(write, digest),
+                Some(true) if self.is_lone(write) => self.trails.pin_for_memo(write, digest),
                 Some(true) | None => {}
             }
         }
@@ -446,7 +458,8 @@ impl Versions {
     /// The same for the peer's writes that a memo has only heard of. This disk may have fetched others.
     pub(super) fn check_heard_against_disk(&mut self, heard: &[Unsent]) {
         for it in heard {
-            let differs = it.agrees(self.trails.get(it.write.generation)) == Some(false);
+            let agrees = it.agrees(self.trails.get(it.write.generation));
+            let differs = agrees.or_else(|| self.vouches(it.write, it.digest?)) == Some(false);
             if differs && !self.is_own_lone(it.write) && self.history.has(self.tip(), it.write) {
                 self.hear_peers_stamp(&Tip::from_iter([it.renamed()]), 1);
             }
@@ -462,6 +475,7 @@ impl Versions {
         self.memo.added.unsent.retain(|it| unsent.iter().all(|other| other.write != it.write));
         let (found, missed): (Vec<_>, Vec<_>) = (unsent.into_iter())
             .partition(|it| peer.agrees(it).unwrap_or(it.is_sent() || it.write.count == 1));
+        self.pin_before_fetching(&found);
         let found = found.into_iter().map(|it| Unsent { unix_seconds: None, ..it });
         self.memo.added.unsent.extend(found);
         missed.iter().for_each(|it| self.miss(it));

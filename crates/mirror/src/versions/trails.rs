@@ -154,21 +154,14 @@ impl Trails {
         self.get(write.generation).filter(|it| it.is_lone)?.digest(write.count)
     }
 
-    /// Of a lone write of this node's: whether it is the one that this disk gave that number to.
-    /// `None` if it has not come so far in that generation, or has only fetched it and has no digest of it.
-    pub(super) fn vouches(
-        &self,
-        contents: &Contents,
-        write: Stamp,
-        digest: Digest,
-    ) -> Option<bool> {
-        if let Some(ours) = self.digest(write) {
-            return Some(ours == digest);
+    /// Whether this disk can show that the lone write which it has under that number is this very one.
+    pub(super) fn vouches(&self, contents: &Contents, write: Stamp, digest: Digest) -> bool {
+        match self.digest(write) {
+            Some(ours) => ours == digest,
+            None => {
+                [&self.for_memo, &self.for_peer].iter().any(|it| it.has(contents, write, digest))
+            }
         }
-        if [&self.for_memo, &self.for_peer].iter().any(|it| it.has(contents, write, digest)) {
-            return Some(true);
-        }
-        (self.numbered(contents, write.generation) >= write.count).then_some(false)
     }
 
     /// How many writes this disk has numbered in a lone generation of this node's.
@@ -203,6 +196,19 @@ impl Trails {
     /// The memo may name this write, and this disk is known to have it.
     pub(super) fn pin_for_memo(&mut self, write: Stamp, digest: Digest) {
         self.for_memo.add(write, digest);
+    }
+
+    /// The memo names this write, and the disk may come to fetch it without its digest. So that cannot wait.
+    pub(super) fn pin_before_fetching(
+        &mut self,
+        contents: &Contents,
+        write: Stamp,
+        digest: Digest,
+    ) {
+        if !self.for_memo.has(contents, write, digest) {
+            self.for_memo.add(write, digest);
+            (self.has_changed, self.are_memos_pins_due) = (true, true);
+        }
     }
 
     pub(super) fn get(&self, generation: GenerationId) -> Option<&Trail> {
@@ -249,6 +255,7 @@ impl Trails {
     pub(super) fn insert(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
         let generation = trail.generation;
         self.unsaved.remove(&generation);
+        self.are_memos_pins_due |= trail.is_lone && trail.first > 1;
         self.all.insert(generation, trail);
         self.has_changed = true;
         let (mut lone, mut digests, mut mirrored) = (0, 0, 0);
