@@ -19,8 +19,10 @@ when a node begins a session as follower or guest, and when its feed begins, sin
 
 ## Tests
 
-`nor_does_one_that_waited_for_the_quota_while_a_resync_brought_a_newer_one` has real processes, and fails without the fix. The original case now loses nothing. The other occasions have no test of their own, and the simulator has no TCP.
+`nor_does_one_that_waited_for_the_quota_while_a_resync_brought_a_newer_one` has real processes, and fails without the fix. The original case now loses nothing. `unseen.rs` among the simulator's incidents has a guest, `attach`, a merge and the start of a feed. Each of those fails without its own call of `lost_track`. The random schedules have no TCP.
 
 ## Cost
 
 A TCP write that is pending at one of those moments waits for its client's acknowledgement, whatever its blocks. That takes one of the four bytes that can go ahead of its reply, so a write that stays unanswered through several sessions can get its client closed.
+In the simulator, a link that is reset 16 to 80 ms into every session has one write's client asked up to 42 times. With real processes, over 20 runs with such flaps closed nobody: a node whose link goes again at once writes alone, and then leads.
+To ask only if the leader has others' writes was considered and not built. A follower leaves the leader's writes to the leader's question ([N120](N120-tcp-writers-of-one-block-starve-each-other.md)), which is safe only because each new session needs proof anyway.

@@ -53,7 +53,8 @@ enum Writer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Rivals {
     None,
-    /// If the write is forwarded, the leader can be left to ask about these.
+    /// If the write is forwarded, the leader can be left to ask about these. It knows only those of this
+    /// session, but [`Unseen::lost_track`] has been called since any other.
     Leaders,
     Any,
 }

@@ -83,6 +83,23 @@ impl World {
         }
     }
 
+    /// This connection is on TCP, and is known to be there now. After that it may go unseen.
+    pub fn see_client(&mut self, side: Side, client: ClientId) {
+        let at = self.clock(side, self.now);
+        self.deliver(side, Event::ClientSeen { client, at });
+    }
+
+    /// A request that has just been sent stays in its socket, as if the quota were used up.
+    pub fn leave_unread(&mut self, side: Side, request: RequestId) -> Event {
+        let is_it =
+            |event: &mut Event| matches!(event, Event::Request { id, .. } if *id == request);
+        self.machines[side].inbox.pop_if(is_it).expect("the node has yet to read it")
+    }
+
+    pub fn read_at_last(&mut self, side: Side, request: Event) {
+        self.deliver(side, request);
+    }
+
     pub fn start_write(&mut self, side: Side, cells: Range<usize>) -> RequestId {
         let (offset, _) = self.layout().span(&cells);
         let data = content::encode(self.oracle.next_write(), cells.clone());

@@ -1,0 +1,170 @@
+//! A TCP client dies unseen. Its write must wait for a sign of life, however the newer one has come.
+
+use twinvol_mirror::{RequestError, RequestId, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Pair, WriteId};
+
+use crate::{diverged_pair, filled_pair, millis};
+
+const BLOCK: u32 = 9;
+
+/// The client in use turns out to be on TCP, and is there now.
+fn tcp_client(pair: &mut Pair, side: Side) {
+    let client = pair.connect(side).unwrap();
+    pair.run_for(millis(100));
+    pair.see_client(side, client);
+}
+
+/// A client of `side` sends a write that is left unread until `overtake` has written that block.
+#[track_caller]
+fn strand(mut pair: Pair, side: Side, overtake: impl FnOnce(&mut Pair) -> WriteId) {
+    pair.use_client(side, 1);
+    tcp_client(&mut pair, side);
+    let write = pair.begin_write(side, BLOCK);
+    let unread = pair.leave_unread(side, write);
+    pair.use_client(side, 0);
+    pair.run_for(millis(50));
+    let newer = overtake(&mut pair);
+    pair.read_at_last(side, unread);
+    assert_waits(pair, side, write, newer);
+}
+
+#[track_caller]
+fn assert_waits(mut pair: Pair, side: Side, write: RequestId, newer: WriteId) {
+    pair.run_for(millis(1000));
+    assert_eq!(pair.take_outcome(write), None, "nothing has shown that its client is there");
+    pair.use_client(side, 1);
+    let client = pair.connection(side).unwrap();
+    assert!(pair.node(side).unwrap().waits_to_see(client).next().is_some(), "so it is asked");
+    pair.close_connection(side);
+    pair.run_for(millis(100));
+    assert_eq!(Side::BOTH.map(|side| pair.read(side, BLOCK)), [newer; 2]);
+}
+
+#[test]
+fn if_it_came_through_the_feed() {
+    for side in Side::BOTH {
+        strand(filled_pair(1), side, |pair| pair.write(side.peer(), BLOCK));
+    }
+}
+
+/// After a minute, the leader has no reason of its own to ask.
+#[test]
+fn if_it_was_made_before_its_node_began_a_session_as_a_guest() {
+    strand(filled_pair(2), B, |pair| {
+        pair.break_disk(B);
+        let newer = pair.write(A, BLOCK);
+        pair.reset_link();
+        pair.run_for(millis(70_000));
+        assert!(pair.status(B).serving_through_peer);
+        newer
+    });
+}
+
+#[test]
+fn if_it_was_made_while_its_node_was_a_guest() {
+    let mut pair = filled_pair(3);
+    pair.break_disk(B);
+    pair.write(B, 1);
+    strand(pair, B, |pair| pair.write(A, BLOCK));
+}
+
+#[test]
+fn if_it_was_made_alone_before_a_switch() {
+    for side in Side::BOTH {
+        strand(filled_pair(4), side, |pair| {
+            pair.separate();
+            let newer = pair.write(side.peer(), BLOCK);
+            pair.heal_until(State::Connected);
+            newer
+        });
+    }
+}
+
+#[test]
+fn if_a_merge_or_a_resolve_brought_it() {
+    for (winner, merge) in [(A, true), (B, true), (A, false)] {
+        strand(diverged_pair(5), B, |pair| {
+            let newer = pair.write(A, BLOCK);
+            pair.resolve(winner, merge).unwrap();
+            pair.heal_until(State::Connected);
+            newer
+        });
+    }
+}
+
+#[test]
+fn if_it_was_made_alone_in_a_session_whose_feed_had_yet_to_begin() {
+    let mut pair = filled_pair(6);
+    pair.split_writing(A, &[1, 2, 3], &[]);
+    pair.limit_resync(Some(0));
+    pair.set_link_latency(millis(10));
+    pair.heal_link();
+    pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
+    // The feed begins once the leader hears that its marks have arrived.
+    pair.block_towards(A, true);
+    strand(pair, B, |pair| {
+        let newer = pair.write(A, BLOCK);
+        pair.block_towards(A, false);
+        pair.run_for(millis(1000));
+        newer
+    });
+}
+
+/// Nothing tells the node what is on a disk that it is given.
+#[test]
+fn if_its_node_has_been_given_a_disk() {
+    let mut pair = filled_pair(7);
+    let older = pair.read(A, BLOCK);
+    pair.separate();
+    strand(pair, A, |pair| {
+        pair.break_disk(A);
+        pair.try_write(A, 1).unwrap_err();
+        assert!(pair.attach(A, false));
+        pair.run_for(millis(3000));
+        older
+    });
+}
+
+#[test]
+fn if_it_was_made_while_the_write_stood_behind_a_guests_trial() {
+    let (mut pair, _) = trial_waiting_for_the_memo(8);
+    pair.use_client(B, 1);
+    tcp_client(&mut pair, B);
+    let write = pair.begin_write(B, BLOCK);
+    pair.run_for(millis(50));
+    let newer = pair.write(A, BLOCK);
+    pair.hang_memo(B, false);
+    assert_waits(pair, B, write, newer);
+}
+
+/// It is late, as if the data disk had stalled.
+#[test]
+fn one_that_the_memo_holds_up_there_for_long_fails_though_its_client_still_waits() {
+    for (hang, is_late) in [(100, false), (900, true), (3000, true)] {
+        let (mut pair, trial) = trial_waiting_for_the_memo(9);
+        pair.use_client(B, 1);
+        let [held, behind] = [BLOCK, BLOCK + 1].map(|block| pair.begin_write(B, block));
+        pair.run_for(millis(50));
+        let newer = pair.write(A, BLOCK);
+        pair.run_for(millis(hang));
+        pair.hang_memo(B, false);
+        pair.wait_for(trial).unwrap();
+        pair.wait_for(behind).expect("nobody else has written that block");
+        assert_eq!(pair.wait_for(held).err(), is_late.then_some(RequestError::Overtaken));
+        assert_eq!(pair.read(A, BLOCK) == newer, is_late);
+    }
+}
+
+/// B is a guest, and its memo hangs from when its first write is on its way. Returns that write.
+fn trial_waiting_for_the_memo(seed: u64) -> (Pair, RequestId) {
+    let mut pair = filled_pair(seed);
+    pair.break_disk(B);
+    pair.write(A, 1);
+    pair.run_for(millis(1000));
+    pair.set_link_latency(millis(10));
+    let trial = pair.begin_write(B, BLOCK);
+    pair.run_for(millis(8));
+    pair.hang_memo(B, true);
+    (pair, trial)
+}
