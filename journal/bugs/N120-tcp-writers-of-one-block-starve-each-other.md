@@ -38,5 +38,5 @@ Clients that died at random moments around stalls and resets, beside such writer
 
 ## Changed tests
 
-The expected failure went on for up to 86 s, and wanted 28 writes a second from a bystander on the leader. It now runs for 9 s beside a pair with Unix sockets, under the same load and stalls.
+The expected failure went on for up to 86 s, and wanted 28 writes a second from a bystander on the leader. It now runs for 9 s beside a pair with Unix sockets, under the same load, and the stalls take turns between the nodes.
 A bystander on each node must make a quarter of what its twin makes, which is more than 28 a second unless the machine is very busy, and no writer may fail.

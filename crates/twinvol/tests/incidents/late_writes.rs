@@ -482,9 +482,10 @@ fn nor_do_they_starve_a_bystander_after_short_stalls() {
             if stall == 12 {
                 sales.as_flattened().iter().for_each(|it| it.store(0, Ordering::Relaxed));
             }
-            pairs.iter().for_each(|pair| assert!(pair.b.pause()));
+            let side = Side::BOTH[stall % 2];
+            pairs.iter().for_each(|pair| assert!(pair.node(side).pause()));
             std::thread::sleep(Duration::from_millis(20));
-            pairs.iter().for_each(|pair| pair.b.resume());
+            pairs.iter().for_each(|pair| pair.node(side).resume());
             std::thread::sleep(Duration::from_millis(250));
         }
     });
