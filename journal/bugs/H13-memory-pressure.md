@@ -43,9 +43,13 @@ A monitor that is locked in memory timed how long the device had requests and co
 | Both, with a pool of 96 MiB | 3.7, 5.8, 3.5, 8.8, 5.3 | No |
 | Both, with the whole pool | 3.4, 2.6, 3.6, 6.0, without one page fault | No |
 | The package, with the pool on a thread and `sched_yield` replaced | 8.7, 3.4 | No |
+| A test build of 4758c70, with `sleep` and the bounded channels replaced too | 16.4 | Not looked at |
+| The same with [N65](N65-the-nbd-port-of-a-killed-daemon.md)'s fix | 9.0, 5.7, 6.6 | Not looked at |
 
 The original case cannot judge this. Its monitor is an ordinary program, which the pressure stops too, and it counts its own pause. It passed the run with 53 s, and reported up to 44 s in runs whose device never stood still for 9.
-The kernel's reserve is a share of `vm.min_free_kbytes`, so it is finite. Real hardware and newer kernels were not tried, and the guests were not run again after `sleep` and the bounded channels were replaced.
+The kernel's reserve is a share of `vm.min_free_kbytes`, so it is finite. Real hardware and newer kernels were not tried.
+The last two rows ran at a host load of 40 to 60. The 16.4 s are over the original case's limit of 10, and were not explained; in that run the guest's kernel throttled its real-time threads, and a second run could not log in.
+In both rows the pair separated for a few seconds under the pressure, and was level again by itself.
 
 ## Cost
 

@@ -31,6 +31,9 @@ All are in `hangs`. `even_if_every_process_of_its_service_is_killed` was expecte
 A script also ended a loaded node 38 times with SIGKILL, SIGABRT or SIGTERM, nearly always on a frozen ext4: while it served, started or attached, and beside one or two frozen disks.
 It ran unprivileged, with each engine, and with `unshare` filtered out. After a kill or a crash the clients and the three TCP ports were free within 0.1 s. The next daemon always started, and every block read back right.
 
+In a Debian 12 guest with the unit and the kernel's client, `systemctl kill -s KILL` beside a frozen data disk failed the client's next write at once, and freed the link's port.
+Systemd cannot reap such a process, and so ran through its watchdog and five stop timeouts. It started the next daemon after 8.5 minutes, on a new disk, and that began its resync.
+
 ## Cost
 
 Each operation of io_uring wakes one more thread on its way in, and may on its way out. On a pair in memory, on a machine with a load of 65, three runs of test builds gave a median write of 206 µs instead of 157, and 46,000 writes/s instead of 57,000 with 128 in flight.

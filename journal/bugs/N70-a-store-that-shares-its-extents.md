@@ -33,6 +33,14 @@ A backup that shares extents on XFS comes to take its full size. While it is bei
 
 The first of those tests now waits until `NO_RESERVE` has cleared before it fills the disk, since the copying takes time. Without the fix there is no such warning, so it runs as it did, and fails.
 
+## Cures that were weighed, and not built
+
+These are from reading the code; none was tried.
+
+- **Give up the `reserve`.** It is only a limit on fetches, and no file that could be removed. A real one would not remove the corner: a snapshot can make every block of the store need a new one, which only a reserve as large as the store covers, and whatever filled the disk would take the freed space too.
+- **Refuse the writes, and go on reading.** Writes already get ENOSPC, and the node comes back by itself once there is room. But its store holds the refused writes, which are not durable and must not be read. To read around them, the core would need a second view of the volume, in a node that can record nothing about its readers.
+- **Rewrite a btrfs store at the start.** The start would take as long as a copy of the store, and need room for two. The new files would also pass for a restored backup, so a node that is cut off would stop selling. The next snapshot would undo it all.
+
 ## What is left
 
 Btrfs cannot unshare a range, and takes `NOCOW` only for an empty file. The node would have to copy its whole store into new files before it starts, which has not been built.
