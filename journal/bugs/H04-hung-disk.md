@@ -22,7 +22,10 @@ io_uring started operations on the caller's thread. Each report asked the file s
 ## Tests
 
 The four incidents in `hangs.rs`. The two of `attach` fail on fd06d48. So does `an_idle_node_whose_file_system_hangs...`, but sooner, since that file system has no `fallocate`.
-`the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory` fails without `ASYNC`. The three original cases pass, two of them once a new disk is really mounted, since `attach` now refuses a bare mount point.
+`the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory` fails without `ASYNC`.
+
+Of the review's three scripts, `hung_disk_loop.py` passes. `hung_statfs.py` and `hung_statfs_idle.py` are wrong: they unmount the hung disk and run `attach` without mounting a new one, which is refused since [L17](L17-a-missing-mount.md).
+With a `mount` before the `attach`, both fail on fd06d48 and pass on 4758c70.
 
 ## Cost
 

@@ -49,7 +49,8 @@ Found by: the review of fd06d48.
 8. `an_idle_node_whose_file_system_hangs_says_so_and_takes_a_new_disk`, whose file system has none
 9. `a_status_has_room_for_the_most_copies_of_writes_in_flight`
 
-Each fails without its fix, though the last was not seen to. The original cases of 1, 2 and 7 pass, that of 7 once a new disk is really mounted; the others had none.
+Each fails without its fix, though the last was not seen to. The review has scripts for 1, 2 and 7, and the first two pass.
+`restart-after-a-hung-disk.py` is wrong: it runs `attach` on a bare mount point, which is refused since [L17](L17-a-missing-mount.md). With a `mount` before that, it fails on fd06d48 and passes on 4758c70.
 
 ## Cost
 

@@ -24,7 +24,8 @@ A node can still come to run in the bare directory, if it never had the mount an
 ## Tests
 
 The five tests in `missing_mount.rs`, which all fail with the binary of fd06d48. The last one checks the order of the runbook's steps, and follows them after sales in a cut; with that binary it fails only because there is no note to delete.
-The original case can no longer run to its end, since the node refuses the start with which it begins.
+The review's `missing_mount.py` is wrong: it expects the node to start without its mount, which is now refused, and it then takes the runbook's old steps.
+A copy that demands the refusal, deletes `data-mount` and takes the present steps finds all ten sales on both nodes, on 4758c70.
 
 ## Cost
 

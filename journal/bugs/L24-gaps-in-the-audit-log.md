@@ -29,7 +29,7 @@ In the simulator: `writes_that_come_back_after_an_accept_are_logged_as_found_and
 The release's failed 5 of 5 times in the review, and was not reverted here.
 The other four were seen to fail without theirs.
 
-The original cases pass. That of the hung disk passed until L17 was fixed; it now stops at its `attach` of an unmounted directory, which is refused.
+Two of the review's three scripts pass. `audit-behind-a-hung-disk.py` is wrong: it runs `attach` on a bare mount point, which is refused since [L17](L17-a-missing-mount.md). With a `mount` before that, it fails on fd06d48 and passes on 4758c70.
 
 ## Cost
 
