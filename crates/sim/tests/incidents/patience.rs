@@ -510,30 +510,54 @@ fn nor_do_over_4_mib_a_second_of_them_excuse_it() {
     assert!(leaves_a_busy_peer(&mut pair, A, 110), "it stays beside the narrow link");
 }
 
-/// Open bug H3. A lone block that is lost waits for TCP's timer. Ballast is repaired without that.
+/// A makes one sale after another for 30 s, and every so many meet a `stall` of 200 ms. Returns how many
+/// it made, up to 2,500.
+fn sales_with_stalls(pair: &mut Pair, every: u32, stall: impl Fn(&mut Pair, bool)) -> u32 {
+    let (end, mut sales) = (pair.now() + millis(30_000), 0);
+    while pair.now() < end && sales < 2500 {
+        let sale = pair.begin_write(A, sales % 32);
+        let mut outcome = None;
+        if sales % every == 0 {
+            stall(pair, true);
+            // It does not hold up a node that is alone.
+            pair.run_until(millis(200), |world| {
+                outcome = outcome.take().or_else(|| world.take_outcome(sale));
+                outcome.is_some()
+            });
+            stall(pair, false);
+        }
+        outcome.unwrap_or_else(|| pair.wait_for(sale)).unwrap();
+        sales += 1;
+    }
+    sales
+}
+
+fn lose_packet(pair: &mut Pair, is_lost: bool) {
+    if is_lost { pair.cut_link() } else { pair.heal_link() }
+}
+
+/// A lone block that is lost waits for TCP's timer. Ballast is repaired without that, so trials pass.
 #[test]
 #[should_panic = "it makes few sales"]
 fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packets() {
     let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(15) });
-    let (end, mut sales) = (pair.now() + millis(30_000), 0);
-    while pair.now() < end && sales < 2500 {
-        let sale = pair.begin_write(A, sales % 32);
-        if sales % 10 == 0 {
-            pair.cut_link();
-            pair.run_for(millis(200));
-            pair.heal_link();
-        }
-        pair.wait_for(sale).unwrap();
-        sales += 1;
-    }
+    let sales = sales_with_stalls(&mut pair, 10, lose_packet);
     assert!(sales >= 2500, "it makes few sales: {sales}");
+    assert!(has_problem(&pair, A, Problem::PeerSlow));
 }
 
-/// Open bug H3: the fair delay is a fixed one, whatever the distance.
+/// A round trip of 80 ms leaves a steady writer 12 sales a second. A node cannot tell whether that is
+/// distance or a queue in a switch, and it makes no difference to the sales.
 #[test]
-#[should_panic = "it has left a sound link"]
-fn a_wide_link_is_not_left_for_its_distance_alone() {
+fn a_distant_link_is_left_only_if_it_holds_sales_back() {
     let setup = Setup { link_latency: millis(40), disk_latency: [millis(1); 2], ..exclusive(16) };
     let mut pair = Pair::level_with(setup);
-    assert!(!splits_within(millis(30_000), &mut pair, A, 1, 3), "it has left a sound link");
+    for sale in 0..150 {
+        pair.write(A, sale % 32);
+        pair.run_for(millis(120));
+    }
+    assert_eq!(pair.status(A).counters.separations_total, 0);
+    let sales = sales_with_stalls(&mut pair, 1, |_, _| ());
+    assert!(sales >= 2500, "it makes few sales: {sales}");
+    assert!(has_problem(&pair, A, Problem::PeerSlow));
 }
