@@ -40,14 +40,40 @@ and `a_distant_link_or_a_busy_machine_or_a_slow_disk_is_not_taken_for_a_narrow_l
 With real processes, four relays of 500 kB/s to 1.25 MB/s, with round trips of up to 90 ms, now stay connected. Beside one of 130 kB/s in one direction, with 640 kB/s of writes in the other, the node goes on alone after 14 s.
 So it does within 14 s behind four relays of 60 to 280 kB/s that pause before or after each piece, or are a token bucket.
 
+## Waits that outlasted the bound
+
+On half of all seeds `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` broke its bound of 10 s. A search over narrow links, flaps, the peer's load and nodes that are behind found more such waits. There were three causes.
+
+- A follower's write began its wait anew for its second trip over the link. It now counts from its arrival: `nor_does_a_sales_wait_begin_again_with_its_second_trip`.
+- What the link had carried quickly excused a wait that came afterwards, and a read waited 30 s. The wait now counts from its lowest point: `what_a_link_has_carried_does_not_excuse_a_wait_that_comes_afterwards`.
+- On each new link, what came in counted until the way out was seen to be backed up. It now counts only once the peer has what went out meanwhile, and not for a write that has outlasted a link: `nor_does_a_link_that_also_flaps_excuse_it_anew_each_time`.
+
+Each test fails without the fix. In 300 runs of that search the longest wait is now 7.0 s.
+
+## Lost packets
+
+At 10% packet loss one writer got 20 to 50 writes a second with health OK. Nine quick writes each earned the fair delay, and that paid for the tenth, which waited 200 ms for TCP's timer.
+Now, for a second after the link has stalled, no write earns more than it took. A stall is a pulse that shows bytes to have arrived only after one and a half heartbeats, so the peer's disk cannot cause one.
+The writes' waits then add up only while the node makes under a third of the writes that it would make alone.
+
+`a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packets` and `it_does_not_matter_which_way_they_are_lost` fail without that.
+`fewer_lost_packets_or_as_many_stalls_of_the_peers_disk_do_not_split_the_pair` has what must not split.
+With real processes at 10% loss, either node went on alone in 20 to 46 s. With syncs of 2 ms, where the loss left a seventh of the writes, the first give-up took 30 s and the second had not come after 60 s. At 1% the pair stayed connected.
+Six sound pairs that shared two cores with 24 busy loops, on a machine that was overloaded anyway, never had half a second on their accounts.
+
+On a link that is known to be narrow, what comes in now excuses nothing, so `nor_do_over_4_mib_a_second_of_them_excuse_it` passes. A wrong trial does not split a busy pair: the trials go on, and must keep failing until the limit is reached.
+
+## Distance is not a bug
+
+A steady writer leaves a link whose round trip exceeds the fair delay. A test that was expected to fail demanded that it stay at 80 ms, where it makes 12 writes a second and would make hundreds alone.
+That contradicts the requirement that a pair which is slowed to a small part of its speed goes on alone. A link that is 80 ms long delivers the same bytes at the same times as a short one behind a standing queue of 80 ms, so no node can stay on one and leave the other.
+And the lossy link, which must be left, allows three times as many writes. `a_distant_link_is_left_only_if_it_holds_sales_back` now demands that five sales a second stay mirrored, and that a steady writer goes on alone with `PEER_SLOW`.
+
 ## What is left
 
-Each of these has a test in `patience.rs` that is expected to fail.
-
-- At 10% packet loss one writer gets 20 to 50 writes a second, and health may stay OK. The fair 20 ms covers most of its mean wait, and the link is not found narrow, probably because TCP repairs ballast faster than a lone block.
-  The core cannot tell such stalls from those of a busy machine. The driver would have to report the socket's retransmissions, which has not been built. See `a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packets`.
-- While the peer's writes come in at over 4 MiB/s, they excuse the waits of one writer on a narrow way out. Ignoring them would make one wrong trial enough to split a busy pair. See `nor_do_over_4_mib_a_second_of_them_excuse_it`.
-- A sound link so distant that it adds more than the fair delay to a steady writer is left, as it was before the probes. See `a_wide_link_is_not_left_for_its_distance_alone`.
+While the peer's writes come in at over 4 MiB/s, they excuse the waits on a narrow way out until that is known to be narrow. With several writes in flight there are under four rounds a second, and no trial is made. See `nor_do_they_with_a_dozen_writes_in_flight`, which is expected to fail.
+With one writer the trials are close, and on 2 of 16 other seeds the node had not left after 30 s.
+A trial with so few rounds would ask hardly more of the link than the writes do, so it would also fail on sound links with long buffers. Both nodes have writers here, so each such mistake would be a divergence. That was not built.
 
 ## Cost
 
@@ -60,6 +86,9 @@ Each of these has a test in `patience.rs` that is expected to fail.
   A sound link that holds writes up carries up to about 1 MB more for each trial, with 5 s between trials. At 500 kB/s that cost one writer about a quarter of its writes, and one waited 0.4 s.
 - Behind a relay of 30 kB/s that pauses after each piece, the ballast makes the link time out, so trials do not end. The node then goes on alone only after about 27 s, and a write waits up to 6.5 s.
 - A link of over 400 kB/s, or a peer within the fair delay, can still hold one writer to 100 or 50 writes a second with health OK. Those are the lines between slow and sound.
+- A peer whose process stands still for over 150 ms again and again looks like a lossy link. One that did so half of the time, behind a round trip of 4 ms, was left once in a minute.
+- A write that has outlasted a link gives up after the limit, even if it only waits behind a long queue of the peer's.
+- A link whose buffers hold a second or more of the peer's writes may be left. So it could be before, and its leases run out anyway.
 - An empty node still waits without a bound, since it must catch up before it answers.
 
 ## Attempts that failed
@@ -80,3 +109,7 @@ Each of these has a test in `patience.rs` that is expected to fail.
 The case now must not split, in `nor_is_a_modest_link_behind_a_modest_relay`, and cases of 14 and 7 ms, in both orders, have its place.
 In the simulator, a reset on a link that takes more than 10 ms for a block now loses all that was under way, as the sender's buffers would. No random schedule has so slow a link.
 The first form of `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` passed without its fix, since the peer gave up first. It was written again with the same bound, and now fails without it.
+
+`a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packets` could never pass. It let 200 ms go by after every tenth write even when the node was alone, which allows 1,500 sales, and it demanded 2,500.
+The stall now ends when that write is answered. The seed, the times and the number are the same, it also demands `PEER_SLOW`, and it still fails on 4758c70, with 1,211 sales.
+`a_wide_link_is_not_left_for_its_distance_alone` was expected to fail, and is replaced as [said above](#distance-is-not-a-bug).

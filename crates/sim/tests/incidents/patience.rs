@@ -262,7 +262,55 @@ fn a_node_is_not_slowed_in_its_own_eyes_by_the_peers_many_writes() {
 
 #[test]
 fn heavy_traffic_inwards_does_not_excuse_a_narrow_way_out() {
+    sells_in_time_beside_heavy_traffic(roomy_on_a_link_of_100_mbit());
+}
+
+/// If the peer gives up first, the sales are made again as a follower's, with two trips over the link.
+#[test]
+fn nor_does_a_sales_wait_begin_again_with_its_second_trip() {
+    for seed in 2..6 {
+        sells_in_time_beside_heavy_traffic(Setup { seed, ..roomy_on_a_link_of_100_mbit() });
+    }
+}
+
+/// On each new link the way out is clear for a moment.
+#[test]
+fn nor_does_a_link_that_also_flaps_excuse_it_anew_each_time() {
     let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
+    pair.narrow_towards(A, millis(20));
+    let (began, sales) = (pair.now(), Vec::from_iter((600..750).map(|it| pair.begin_write(B, it))));
+    for tick in 1.. {
+        if pair.take_outcome(sales[149]).is_some() {
+            break;
+        }
+        assert!(pair.now() < began + LONGEST_WAIT, "a sale is still waiting");
+        pair.start_write(A, 0..480);
+        pair.run_for(millis(100));
+        pair.close_connection(A);
+        if tick % 7 == 0 {
+            pair.reset_link();
+        }
+    }
+}
+
+/// The first 90 MiB would take a fair link over 20 s.
+#[test]
+fn what_a_link_has_carried_does_not_excuse_a_wait_that_comes_afterwards() {
+    let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
+    pair.split_writing(A, &[799], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.set_link_time_per_block(SOUND);
+    let began = pair.now();
+    let reads = Vec::from_iter((0..40).map(|_| pair.start_read(B, Export::Volume, 0..768 * 3)));
+    reads[..30].iter().for_each(|&read| _ = pair.wait_for(read).unwrap());
+    pair.set_link_time_per_block(NARROW);
+    reads[30..].iter().for_each(|&read| _ = pair.wait_for(read).unwrap());
+    assert!(pair.now() < began + LONGEST_WAIT, "{:?}", pair.now() - began);
+}
+
+fn sells_in_time_beside_heavy_traffic(setup: Setup) {
+    let mut pair = Pair::level_with(setup);
     pair.narrow_towards(B, millis(100));
     let (began, sales) = (pair.now(), Vec::from_iter((600..750).map(|it| pair.begin_write(A, it))));
     while pair.take_outcome(sales[149]).is_none() {
@@ -499,15 +547,34 @@ fn the_peers_writes_do_not_prove_the_way_out_wide() {
     }
 }
 
-/// Open bug H3: the time that a fair link needs for what comes in excuses the whole wait.
+/// A fair link would need all the time for what comes in.
 #[test]
-#[should_panic = "it stays beside the narrow link"]
 fn nor_do_over_4_mib_a_second_of_them_excuse_it() {
     let mut setup = roomy_on_a_link_of_100_mbit();
     setup.disk_latency = [millis(1); 2];
     let mut pair = Pair::level_with(setup);
     pair.narrow_towards(B, millis(27));
     assert!(leaves_a_busy_peer(&mut pair, A, 110), "it stays beside the narrow link");
+}
+
+/// Open bug H3: with under four rounds of writes a second no trial is made, so the link is not found narrow.
+#[test]
+#[should_panic = "it stays beside the narrow link"]
+fn nor_do_they_with_a_dozen_writes_in_flight() {
+    let mut setup = roomy_on_a_link_of_100_mbit();
+    setup.disk_latency = [millis(1); 2];
+    let mut pair = Pair::level_with(setup);
+    pair.narrow_towards(B, millis(27));
+    let (end, mut sales) = (pair.now() + millis(30_000), Vec::new());
+    while pair.now() < end && pair.status(A).counters.separations_total == 0 {
+        pair.start_write(B, 36..36 + 160 * 3);
+        pair.run_for(millis(100));
+        sales.retain(|&sale| pair.take_outcome(sale).is_none());
+        if sales.is_empty() {
+            sales.extend((0..12).map(|block| pair.begin_write(A, block)));
+        }
+    }
+    assert!(pair.now() < end, "it stays beside the narrow link");
 }
 
 /// A makes one sale after another for 30 s, and every so many meet a `stall` of 200 ms. Returns how many
@@ -538,12 +605,29 @@ fn lose_packet(pair: &mut Pair, is_lost: bool) {
 
 /// A lone block that is lost waits for TCP's timer. Ballast is repaired without that, so trials pass.
 #[test]
-#[should_panic = "it makes few sales"]
 fn a_node_with_one_write_in_flight_goes_on_alone_beside_a_link_that_loses_packets() {
     let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(15) });
     let sales = sales_with_stalls(&mut pair, 10, lose_packet);
     assert!(sales >= 2500, "it makes few sales: {sales}");
     assert!(has_problem(&pair, A, Problem::PeerSlow));
+}
+
+#[test]
+fn it_does_not_matter_which_way_they_are_lost() {
+    for side in Side::BOTH {
+        let mut pair = Pair::level_with(Setup { disk_latency: [millis(1); 2], ..exclusive(17) });
+        let sales = sales_with_stalls(&mut pair, 10, |it, is_on| it.block_towards(side, is_on));
+        assert!(sales >= 2500 && has_problem(&pair, A, Problem::PeerSlow), "{side}: {sales}");
+    }
+}
+
+#[test]
+fn fewer_lost_packets_or_as_many_stalls_of_the_peers_disk_do_not_split_the_pair() {
+    let setup = || Setup { disk_latency: [millis(1); 2], ..exclusive(18) };
+    let mut pairs = [Pair::level_with(setup()), Pair::level_with(setup())];
+    sales_with_stalls(&mut pairs[0], 40, lose_packet);
+    sales_with_stalls(&mut pairs[1], 10, |pair, hangs| pair.hang_disk(B, hangs));
+    assert_eq!(pairs.map(|it| it.status(A).counters.separations_total), [0, 0]);
 }
 
 /// A round trip of 80 ms leaves a steady writer 12 sales a second. A node cannot tell whether that is
