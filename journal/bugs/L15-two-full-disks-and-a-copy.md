@@ -28,7 +28,7 @@ To refuse would fail the sales of every cut in which the second disk fills, alth
 ## Cost
 
 On the first node a full disk now fails writes, where it used to give up a copy's surroundings. While linked, its clients are served through the second; in a cut they get ENOSPC until somebody makes room.
-What the second node has given up is not fetched again, so those blocks stay on one disk until the copy is released, and `COPY_UNREADABLE` says so.
+What the second node has given up stays on one disk until it has room to fetch it again ([N125](N125-a-copy-that-gave-way-stays-on-one-disk.md)).
 
 ## Changed tests
 

@@ -204,6 +204,46 @@ fn of_two_full_disks_one_keeps_the_whole_copy() {
 }
 
 #[test]
+fn what_a_copy_gave_up_counts_as_on_one_disk_until_there_is_room_to_fetch_it_again() {
+    for (seed, restarts) in [(13, false), (14, true)] {
+        let setup = Setup { reserve_blocks: Some(4), ..Setup::new(seed, Layout::dense(32)) };
+        let mut pair = Pair::level_with(setup);
+        (0..32).for_each(|block| _ = pair.write(A, block));
+        pair.split_writing(A, &[1], &[2]);
+        heal_until_both_versions_are_whole(&mut pair);
+        let (losers, copy) = (volume(&mut pair, B), pair.resolve(A, false).unwrap().unwrap());
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(100));
+        overwrite_on_a_full_disk(&mut pair, B);
+        pair.run_for(millis(3000));
+        let given_up = only_copy(&pair, B).unreadable_blocks;
+        assert!(given_up > 0);
+        assert!(pair.status(A).unmirrored_blocks >= given_up);
+        assert!(pair.status(B).peer_unmirrored_blocks >= given_up);
+        assert!(has_problem(&pair, A, Problem::PeerBlocksLost));
+        if restarts {
+            pair.separate();
+            Side::BOTH.into_iter().for_each(|side| pair.power_cycle(side));
+            pair.run_for(millis(3000));
+            assert!(pair.status(A).unmirrored_blocks >= given_up);
+            pair.heal_link();
+        }
+
+        pair.limit_disk(B, None);
+        pair.run_for(millis(5000));
+        (0..32).for_each(|block| _ = pair.write(A, block));
+        assert_eq!(
+            (pair.status(A).unmirrored_blocks, pair.status(B).peer_unmirrored_blocks),
+            (0, 0)
+        );
+        assert!(!has_problem(&pair, A, Problem::PeerBlocksLost));
+        pair.separate();
+        pair.power_cycle(B);
+        assert_eq!(image(&mut pair, B, Export::Copy(copy)), losers);
+    }
+}
+
+#[test]
 fn and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it() {
     for (is_replaced, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut pair, copy, losers) = with_a_copy(12);
