@@ -31,6 +31,25 @@ fn both_nodes_say_that_writes_are_on_one_disk() {
 }
 
 #[test]
+fn a_disk_that_is_rescued_by_copying_does_not_diverge_over_its_writes_in_flight() {
+    let mut pair = filled_pair(4);
+    // A write reaches A's disk, and not B's.
+    let block = pair.layout().block(1);
+    pair.cut_link();
+    pair.start_write(A, block);
+    pair.run_for(millis(100));
+    pair.break_disk(A);
+    pair.start_command(A, Command::Unfence);
+    pair.run_for(millis(1000));
+    pair.heal_link();
+    pair.until(|world| world.node(A).unwrap().status().serving_through_peer);
+    let sale = pair.write(A, 2);
+    assert!(pair.attach_copies(A));
+    pair.run_for(millis(3000));
+    assert_eq!((pair.status(A).state, pair.read(A, 2)), (State::Connected, sale));
+}
+
+#[test]
 fn without_the_link_it_gives_errors_and_never_its_old_data() {
     let (mut pair, sale) = guest_that_wrote(2);
     pair.separate();
