@@ -3,7 +3,8 @@
 //! Each test asks for a structure, not just a magic number. The weakest, for an MBR, passes one block
 //! of random bytes in 2^44, and only the volume's first block is put to it.
 
-use twinvol_store::BLOCK_BYTES;
+use twinvol_store::disk::Disk;
+use twinvol_store::{BLOCK_BYTES, Contents, read_now};
 
 /// The blocks that [`recognise`] looks at.
 pub(crate) const TELLING_BLOCKS: [u32; 2] = [0, 16];
@@ -70,6 +71,19 @@ pub(crate) fn recognise(block: u32, data: &[u8; BLOCK_BYTES]) -> Option<&'static
         (has(data, 0, b"LUKS\xba\xbe\0") && matches!(data[7], 1 | 2), "a LUKS volume"),
     ];
     tests.into_iter().find_map(|(passes, name)| passes.then_some(name))
+}
+
+/// What any version in a store holds, since each may become the volume. The memo may be a new machine's,
+/// and a partition table is never written again.
+pub(crate) fn find_in_store(disk: &mut dyn Disk, contents: &Contents) -> Option<&'static str> {
+    let versions = [contents.volume()].into_iter().chain(contents.versions());
+    let mut seen = std::collections::BTreeSet::new();
+    let telling =
+        |version| TELLING_BLOCKS.map(|block| contents.slots_in(version, block..block + 1));
+    versions.flat_map(telling).flatten().filter(|it| seen.insert(it.1.slot)).find_map(|entry| {
+        let block = read_now(disk, vec![entry]).0.pop()?;
+        recognise(block.number, block.data?.first_chunk()?)
+    })
 }
 
 #[cfg(test)]
