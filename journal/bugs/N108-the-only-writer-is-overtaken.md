@@ -29,4 +29,4 @@ A start, a meeting and a switch each walk the history once more.
 
 ## What is left
 
-If both nodes' clients have written, then after a restart of the peer or after the switch, the marks do not say whose a block is. A late write is then refused in any of them, which is the safe side and part of X17. To tell them apart would take another saved set of blocks, and a change to the store and the link.
+If both nodes' clients have written, then after a restart of the peer or after the switch, the marks do not say whose a block is. A late write is then refused in any of them, which is the safe side and part of X17. To tell them apart would take another saved set of blocks, and a change to the store and the link. That is open as [N133](N133-a-guests-late-write-beside-its-hosts.md).

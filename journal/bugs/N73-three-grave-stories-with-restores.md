@@ -54,4 +54,4 @@ A later seed, 61920885 with `--restores`, showed a third kind: pages that a powe
 
 ## What is left
 
-Times are in whole seconds. So another life that has writes, and was level in the very second in which the lost volume last was, passes for its backup. Both machines would have to be restored within that second.
+Times are in whole seconds. So another life that has writes, and was level in the very second in which the lost volume last was, passes for its backup. Both machines would have to be restored within that second. That is open as [N131](N131-another-life-within-one-second.md).

@@ -342,6 +342,18 @@ fn nor_do_those_from_before_its_host_restarted() {
     assert_eq!(write_through_a_pause(&mut pair, 3), Err(RequestError::Overtaken));
 }
 
+/// N133.
+#[test]
+#[should_panic = "the host's clients never wrote that block"]
+fn nor_do_they_if_its_host_has_written_other_blocks_and_restarted() {
+    let (mut pair, _) = guest_that_wrote(15);
+    pair.write(A, 3);
+    pair.power_cycle(A);
+    pair.run_for(millis(3000));
+    let is_refused = write_through_a_pause(&mut pair, 1) == Err(RequestError::Overtaken);
+    assert!(!is_refused, "the host's clients never wrote that block");
+}
+
 /// A long trim goes in pieces, and its last comes after the switch.
 #[test]
 fn nor_do_those_that_its_switch_brings_back() {

@@ -1,0 +1,20 @@
+# N133: A guest's late write is refused in its own blocks if its host has written others
+
+Status: open
+Found by: a review of what [N108](N108-the-only-writer-is-overtaken.md) had left.
+
+## How it showed
+
+A node whose disk was out wrote a block through its peer, whose own client wrote another. The peer restarted. A write to the first block then sat through a pause of 1.5 s, and failed with EIO, although nobody else had written there. Nothing is lost, and the write succeeds if it is sent again.
+
+## Cause
+
+After a restart or a switch, only the history says whose the changed blocks are, and it can say that only for all of them together. So a late write is refused in any.
+
+## Tests
+
+`nor_do_they_if_its_host_has_written_other_blocks_and_restarted` is expected to fail.
+
+## What is left
+
+No fix has been tried. It takes another saved set of blocks, and so a change to the store and the link. To let such a write through without that could put it on top of a newer sale.
