@@ -37,6 +37,8 @@ A last save whose time reaches the disk without its bytes, or over a second late
 Three helpers, in `rollbacks.rs`, `two_lives.rs` and `memo.rs`, stood for a machine's snapshot by writing the old memo over the file. That is now found out, and a test cannot set an inode's time back.
 They now use `roll_back_memo`, which puts back the same memos under sequence numbers that give no time. No assertion has changed, and the node has as little to go by as before.
 
+`a_memo_that_is_touched_under_a_running_node_is_no_backup` at first touched the file once. That could fall within a second of an ordinary save, and then rightly caused no other, so the test failed now and then. It now touches until there is one.
+
 ## What it cannot do
 
 Take a node that is stopped just after a save, and one that sells on and then has that save written back while its clock shows the same second. Both have the same bytes, inodes and times, and the first must need no operator. The same holds at any time for a save that gives none.
