@@ -79,8 +79,7 @@ impl Asking {
         }
         // Either version may have been written since the reading began, so it ends with another look.
         if self.left.is_empty() {
-            let unread = BlockSet::from(0..versions.volume_blocks()).without(&self.read);
-            self.left = contents.differences_among(versions.replica()?, volume, &unread);
+            self.left = contents.differences_outside(versions.replica()?, volume, &self.read);
         }
         let mut blocks = BlockSet::new();
         while blocks.len() < self.question_blocks && !self.left.is_empty() {

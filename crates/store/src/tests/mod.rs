@@ -6,11 +6,11 @@ mod model;
 mod no_room;
 mod recovery;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use self::bench::{Bench, FIRST, data};
 use crate::disk::{Disk, DiskError, File, Op};
-use crate::{Mark, Record, Set, SetOp, offset_of};
+use crate::{BlockSet, Contents, Entry, Mark, Record, Set, SetOp, Slot, offset_of};
 
 #[test]
 fn overwriting_reuses_slots_and_leaves_the_files_bounded() {
@@ -25,6 +25,35 @@ fn overwriting_reuses_slots_and_leaves_the_files_bounded() {
     bench.rest();
     assert_eq!(bench.store.used_bytes(), offset_of(4));
     assert_eq!(bench.disk.values(4), [1997, 1998, 1999, 2000]);
+}
+
+/// No lookups are made either way, so this compares times: the best of many, each of a few milliseconds.
+#[test]
+fn differences_outside_a_scattered_set_cost_far_less_than_its_complement() {
+    const BLOCKS: u32 = 1 << 22;
+    let mut contents = Contents::default();
+    contents.finish_recovery();
+    contents.apply(&Record::Branch(FIRST));
+    let version = contents.newest();
+    // As dense as two sides' 18 million blocks in 4 TiB.
+    let mut read = BlockSet::from_iter((0..BLOCKS).step_by(30));
+    for block in read.iter() {
+        let entry = Entry { slot: Slot::at(2 + block), checksum: 0 };
+        contents.apply(&Record::Put { version, block, entry, mark: Mark::Fetched });
+    }
+    read.remove(300);
+    let best = |look: &dyn Fn() -> BlockSet| {
+        let time = |_| {
+            let start = Instant::now();
+            assert!(look() == BlockSet::from(300..301));
+            start.elapsed()
+        };
+        (0..50).map(time).min().expect("there were tries")
+    };
+    let complement = || BlockSet::from(0..BLOCKS).without(&read);
+    let among = best(&|| contents.differences_among(version, FIRST, &complement()));
+    let outside = best(&|| contents.differences_outside(version, FIRST, &read));
+    assert!(3 * outside < among, "{outside:?} against {among:?}");
 }
 
 #[test]
