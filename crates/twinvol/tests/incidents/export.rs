@@ -376,3 +376,16 @@ fn nor_does_one_that_has_lost_its_memo_and_is_stopped() {
         pair.a.run("export", &[text(&fresh), "--overwrite"]).ok();
     }
 }
+
+/// Both servers are new, so nothing but the backup shows that there ever was a volume.
+#[test]
+fn a_blank_volume_replaces_no_image_that_has_data() {
+    let pair = depot().start();
+    let blank = pair.scratch().join("blank.img");
+    (0..2).for_each(|_| _ = pair.a.run("export", &[text(&blank), "--overwrite"]).ok());
+    assert_mentions(&assert_backup_is_kept(&pair, &pair.a, &[]), "blank");
+    pair.a.stop();
+    assert_mentions(&assert_backup_is_kept(&pair, &pair.a, &[]), "blank");
+    let backup = pair.scratch().join("nightly.img");
+    pair.a.run("export", &[text(&backup), "--overwrite", "--salvage"]).ok();
+}
