@@ -1,11 +1,12 @@
 //! An operator makes a copy the volume.
 
-use twinvol_mirror::{Command, CopyId, Export, Refusal, State};
+use twinvol_mirror::{Answer, Command, CopyId, Export, Refusal, State};
 use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
 
 use crate::{
-    copies, diverged_pair, doubt_copies, heals_into_divergence, image, is_kept, millis, only_copy,
-    paused_resync, promote, volume,
+    copies, diff, diverged_pair, doubt_copies, heals_into_divergence, image, is_kept, millis,
+    only_copy, paused_resync, promote, volume,
 };
 
 #[test]
@@ -133,4 +134,32 @@ fn a_promotion_on_the_peer_does_not_make_an_acknowledged_sale_pass_for_one_in_fl
     let read = pair.read(B, 20);
     assert!(is_diverged || doubt_copies(&pair, B).is_empty(), "it reads {read} for {sale}");
     assert!(is_kept(&mut pair, B, 20, sale));
+}
+
+/// B's marks count from the copy, which A's volume never was, so they lack what B wrote before it.
+#[test]
+fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(400)));
+    pair.split_writing(A, &[1], &[2]);
+    pair.heal_until(State::Diverged);
+    let losers = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    pair.separate();
+    promote(&mut pair, B, losers, false).unwrap();
+    (10..300).for_each(|block| _ = pair.write(B, block));
+    pair.limit_disk(A, Some(0));
+    pair.heal_link();
+    pair.run_for(millis(3000));
+    match pair.command(B, Command::Compare) {
+        Ok(Answer::Compared(diff)) => assert!(diff.sides()[1].changed.contains(2), "B wrote it"),
+        answer => assert_eq!(answer.err(), Some(Refusal::NoSpace)),
+    }
+    assert_eq!(pair.resolve(A, false), Err(Refusal::NoSpace));
+
+    pair.limit_disk(A, None);
+    pair.run_for(millis(10_000));
+    assert!(diff(&mut pair)[1].contains(&2));
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    let listed = copies(&pair, B).into_iter().find(|it| it.id == copy).unwrap();
+    assert_eq!(listed.changed_blocks, 292);
 }
