@@ -10,7 +10,7 @@
 //! `state` has the session itself, and `peer` what it does with messages and in each turn. `holding`
 //! passes the hold. `copies` and `verify` are the work of a pair whose volumes are level.
 //! `readable` comes before a full disk gives up a version, and `leaving` before a node gives up
-//! a disk that works.
+//! a disk that works. `recording` follows a decision.
 
 mod copies;
 mod deciding;
@@ -19,6 +19,7 @@ mod holding;
 mod leaving;
 mod peer;
 mod readable;
+mod recording;
 mod state;
 mod verify;
 

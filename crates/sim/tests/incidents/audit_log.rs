@@ -1,6 +1,6 @@
 //! What is in the two audit logs when a disk fails under a decision.
 
-use twinvol_mirror::{Act, Command, State};
+use twinvol_mirror::{Act, Command, CopyId, State};
 use twinvol_sim::Pair;
 use twinvol_sim::Side::{self, A, B};
 
@@ -58,4 +58,66 @@ fn a_release_that_meets_a_dead_disk_is_in_both_logs_once() {
         pair.run_for(millis(2000));
         assert_eq!(count(&pair, |act| matches!(act, Act::Release { .. })), [1, 1]);
     }
+}
+
+fn with_a_copy() -> (Pair, CopyId) {
+    let mut pair = diverged();
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(2000));
+    (pair, copy)
+}
+
+fn releases_after_a_new_disk(pair: &mut Pair, side: Side) -> [usize; 2] {
+    pair.lose_power_and_all_in_flight(side);
+    pair.hang_memo(side, false);
+    pair.hang_audit_logs(false);
+    pair.empty_disk(side);
+    pair.start(side);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(2000));
+    count(pair, |act| matches!(act, Act::Release { .. }))
+}
+
+/// As a daemon does, it waits for the records before it says that the release is done.
+#[test]
+fn a_release_that_is_reported_as_done_is_in_both_logs_once_though_a_disk_then_goes() {
+    for (side, is_log_slow) in [(A, false), (B, false), (B, true)] {
+        let (mut pair, copy) = with_a_copy();
+        pair.hang_audit_logs(is_log_slow);
+        pair.hang_memo(side, !is_log_slow);
+        pair.command(A, Command::Release(copy)).unwrap();
+        let wait = if side == A { Command::AwaitMemo } else { Command::AwaitPeersRecords };
+        let wait = pair.start_command(A, wait);
+        pair.run_for(millis(200));
+        assert!(pair.take_answer(wait).is_none());
+        if is_log_slow {
+            pair.write(B, 9);
+        }
+        pair.hang_audit_logs(false);
+        pair.hang_memo(side, false);
+        pair.until(|world| world.take_answer(wait).is_some());
+        assert_eq!(releases_after_a_new_disk(&mut pair, side), [1, 1]);
+    }
+}
+
+#[test]
+fn a_peers_log_that_is_behind_is_not_waited_for() {
+    let (mut pair, copy) = with_a_copy();
+    pair.hang_audit_logs(true);
+    pair.command(A, Command::Release(copy)).unwrap();
+    let wait = pair.start_command(A, Command::AwaitPeersRecords);
+    pair.run_for(millis(11_000));
+    assert!(pair.take_answer(wait).is_some());
+}
+
+/// N135: the power fails before the command could have been reported as done.
+#[test]
+#[should_panic = "the entry went with the disk"]
+fn a_release_that_is_cut_short_is_in_both_logs_though_a_disk_then_goes() {
+    let (mut pair, copy) = with_a_copy();
+    pair.hang_audit_logs(true);
+    pair.command(A, Command::Release(copy)).unwrap();
+    pair.run_for(millis(10));
+    assert_eq!(releases_after_a_new_disk(&mut pair, B), [1, 1], "the entry went with the disk");
 }

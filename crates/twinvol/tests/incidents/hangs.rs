@@ -529,3 +529,33 @@ fn a_decision_is_answered_only_once_the_audit_log_has_it() {
     assert!(release.wait(PATIENCE).unwrap().success());
     assert!(has_ended || fs::read_to_string(disk.join("audit.log")).unwrap().contains("release"));
 }
+
+/// Until then the entry is only on the other node's data disk, and a new one would never get it.
+#[test]
+fn nor_is_a_resolve_or_release_answered_before_the_other_nodes_log_has_it() {
+    wait_for_turn();
+    let disk = Mount::small(64 * MIB);
+    let pair = depot().init();
+    symlink(disk.join("audit.log"), pair.b.settings.dir.join("audit.log")).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    diverge_by_turns(&pair, 0..10, 0..20);
+    let copy = || pair.b.status()["copies"][0]["id"].as_str().map(str::to_owned);
+    let decide = |verb: &str, arguments: &[&str], is_made: &dyn Fn() -> bool, sale: u64| {
+        let frozen = Frozen::new(&disk);
+        let mut command = pair.a.twinvol(verb);
+        command.args(arguments).arg("--yes");
+        let (began, mut command) = (Instant::now(), Process::spawn(command));
+        wait_until("it has taken effect", is_made);
+        Record::written(&pair.b, sale..sale + 1);
+        let has_ended = command.wait(Duration::from_millis(500)).is_some();
+        // The log may have had a routine entry to sync for a second already.
+        assert!(!has_ended || began.elapsed() > Duration::from_secs(5), "b's log cannot have it");
+        drop(frozen);
+        assert!(command.wait(PATIENCE).unwrap().success());
+        let log = fs::read_to_string(disk.join("audit.log")).unwrap();
+        assert!(has_ended || log.contains(&format!(r#""event":"{verb}""#)));
+    };
+    decide("resolve", &["--winner", "a"], &|| pair.b.status()["state"] == "connected", 30);
+    decide("release", &[&copy().unwrap()], &|| copy().is_none(), 31);
+}
