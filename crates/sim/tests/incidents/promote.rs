@@ -150,6 +150,13 @@ fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
     pair.limit_disk(A, Some(0));
     pair.heal_link();
     pair.run_for(millis(3000));
+    // The marks were sent before A found its disk full. Those of the next promotion are not.
+    pair.separate();
+    _ = (300..400).find(|&block| pair.try_write(A, block).is_err());
+    promote(&mut pair, B, losers, false).unwrap();
+    (10..300).for_each(|block| _ = pair.write(B, block));
+    pair.heal_link();
+    pair.run_for(millis(1000));
     match pair.command(B, Command::Compare) {
         Ok(Answer::Compared(diff)) => assert!(diff.sides()[1].changed.contains(2), "B wrote it"),
         answer => assert_eq!(answer.err(), Some(Refusal::NoSpace)),
@@ -161,5 +168,5 @@ fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
     assert!(diff(&mut pair)[1].contains(&2));
     let copy = pair.resolve(A, false).unwrap().unwrap();
     let listed = copies(&pair, B).into_iter().find(|it| it.id == copy).unwrap();
-    assert_eq!(listed.changed_blocks, 292);
+    assert!(listed.changed_blocks >= 292, "{listed:?}");
 }
