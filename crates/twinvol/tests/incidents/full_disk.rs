@@ -411,12 +411,27 @@ fn a_shared_store_that_does_not_fit_twice_says_so_and_is_copied_under_load_once_
 }
 
 /// The files of a stopped node become what `cp` makes of them: on btrfs, `NOCOW` only if the disk's root is.
-fn copy_data(disk: &Mount, pair: &Pair) {
+fn stop_and_copy_data(disk: &Mount, pair: &Pair) {
     pair.a.stop();
     let (data, old) = (disk.join("data"), disk.join("old"));
     std::fs::rename(&data, &old).unwrap();
     tool("cp", &["-a", "--reflink=never", text(&old), text(&data)]);
     std::fs::remove_dir_all(old).unwrap();
+}
+
+fn copy_data(disk: &Mount, pair: &Pair) {
+    stop_and_copy_data(disk, pair);
+    pair.start();
+    pair.wait_for("connected");
+}
+
+/// So the start has to leave the files as they are. Removing `other` makes room.
+fn copy_data_without_room_for_another(disk: &Mount, pair: &Pair) {
+    stop_and_copy_data(disk, pair);
+    tool("btrfs", &["filesystem", "sync", text(&disk.join(""))]);
+    let free = rustix::fs::statvfs(disk.join("data")).map(|it| it.f_bavail * it.f_frsize).unwrap();
+    let left = std::fs::metadata(disk.join("data/blocks")).unwrap().len();
+    tool("fallocate", &["-l", &(free - left).to_string(), text(&disk.join("other"))]);
     pair.start();
     pair.wait_for("connected");
 }
@@ -434,7 +449,7 @@ fn a_store_on_btrfs_says_when_it_has_no_reserve() {
     tool("chattr", &["+C", text(&backup)]);
     tool("cp", &["--reflink=always", text(&disk.join("data/blocks")), text(&backup)]);
     assert_mentions(&wait_for_reserve(&pair.a, false), "shared with a backup");
-    copy_data(&disk, &pair);
+    copy_data_without_room_for_another(&disk, &pair);
     assert_mentions(&wait_for_reserve(&pair.a, false), "chattr +c");
 }
 
