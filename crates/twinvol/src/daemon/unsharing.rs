@@ -191,7 +191,8 @@ impl Worker {
         };
         if self.is_btrfs {
             let cause = if survey.iter().any(copies_on_write) {
-                "btrfs needs free space for each write to its files"
+                "btrfs needs free space for each write to its files, which a start mends only if \
+                 there is room for a copy of them"
             } else if self.was_shared {
                 "its files have been shared with a backup or snapshot, and removing that may not help"
             } else {

@@ -500,9 +500,57 @@ fn a_shared_store_on_xfs_takes_overwrites_if_the_disk_fills_before_it_is_copied(
     (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
 }
 
-/// Open bug N70: btrfs takes `NOCOW` only for an empty file.
+/// Open bug N70: btrfs cannot give a file its own copy of what a snapshot shares.
 #[test]
 #[should_panic = "Failed(28)"]
+fn a_store_in_a_btrfs_snapshot_takes_overwrites_on_a_full_disk() {
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let pair = alone_on(&disk, |pair| drop(Record::written(&pair.a, 0..5000)));
+    let (root, snapshot) = (disk.join(""), disk.join("snapshot"));
+    tool("btrfs", &["subvolume", "snapshot", "-r", text(&root), text(&snapshot)]);
+    fill_by_writing(&disk);
+    let mut client = pair.a.client();
+    (0..40).for_each(|_| client.write(0, &vec![1; 1 << 20]).unwrap());
+}
+
+#[test]
+fn the_nodes_own_copy_of_its_btrfs_store_is_no_restored_backup_but_a_copy_of_that_is() {
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let mut record = Record::default();
+    let pair = alone_on(&disk, |pair| record.write(&pair.a, 0..3000));
+    copy_data_without_room_for_another(&disk, &pair);
+    wait_for_reserve(&pair.a, false);
+    pair.b.stop();
+    record.write(&pair.a, 0..100);
+    pair.a.stop();
+    std::fs::remove_file(disk.join("other")).unwrap();
+    // As a start that was killed leaves it.
+    std::fs::write(disk.join("data/draft"), [1; 5000]).unwrap();
+    tool("btrfs", &["filesystem", "sync", text(&disk.join(""))]);
+    let home = || twinvol::disk::Files::home_in(&disk.join("data")).unwrap();
+    let before = home();
+    for _ in 0..2 {
+        pair.a.start();
+        wait_for_reserve(&pair.a, true);
+        record.assert_on(&pair.a);
+        record.write(&pair.a, 50..200);
+        pair.a.kill();
+    }
+    assert_eq!(home(), before);
+    assert!(!disk.join("data/draft").exists());
+
+    let (blocks, copy) = (disk.join("data/blocks"), disk.join("copy"));
+    tool("cp", &["-a", "--reflink=never", text(&blocks), text(&copy)]);
+    std::fs::rename(copy, blocks).unwrap();
+    assert_ne!(home(), before);
+    pair.start();
+    pair.assert_level(&record);
+}
+
+/// Btrfs takes `NOCOW` only for an empty file, so the start has to copy the store.
+#[test]
 fn a_store_that_was_copied_to_btrfs_takes_overwrites_on_a_full_disk() {
     wait_for_turn();
     let disk = Mount::small_btrfs(400 * MIB);

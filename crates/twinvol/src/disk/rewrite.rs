@@ -1,0 +1,148 @@
+//! Replacing files that btrfs copies on write with ones that it overwrites in place.
+//!
+//! `cp` does not keep `NOCOW`, and btrfs takes that only for an empty file. So each such file is copied,
+//! and the copy is synced and renamed over it. The two have the same bytes, and nothing is written to the
+//! store meanwhile, so whichever of them a crash leaves is the same store.
+
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
+use std::path::Path;
+
+use nix::libc;
+use rustix::fs::{AtFlags, IFlags, Mode, OFlags, XattrFlags};
+use twinvol_store::disk::{Disk, File, Op};
+
+use super::files::{Files, add_flag, birth};
+use crate::units::size;
+
+/// An attribute of each copy: its own [`birth`], and that of the file which it has replaced. Without
+/// it the copy would pass for a restored backup. It says nothing of a copy that someone else makes.
+pub(super) const STANDS_FOR: &str = "user.twinvol.stands_for";
+const DRAFT: &str = "draft";
+const STEP_BYTES: usize = 1 << 20;
+
+/// Which file this is, or has taken the place of. `read` gets its [`STANDS_FOR`].
+pub(super) fn identity(
+    file: &fs::Metadata,
+    read: impl FnOnce(&mut [u8]) -> rustix::io::Result<usize>,
+) -> Option<u64> {
+    let (own, mut mark) = (birth(file)?, [0; 16]);
+    let is_marked = read(&mut mark) == Ok(mark.len()) && mark[..8] == own.to_le_bytes();
+    Some(if is_marked { u64::from_le_bytes(mark[8..].try_into().ok()?) } else { own })
+}
+
+pub(super) fn identity_of(file: &fs::File) -> Option<u64> {
+    identity(&file.metadata().ok()?, |mark| rustix::fs::fgetxattr(file, STANDS_FOR, mark))
+}
+
+pub(super) fn is_copy(file: &fs::File) -> bool {
+    identity_of(file) != file.metadata().ok().as_ref().and_then(birth)
+}
+
+fn copies_on_write(file: &fs::File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|found| found.f_type == libc::BTRFS_SUPER_MAGIC)
+        && rustix::fs::ioctl_getflags(file).is_ok_and(|flags| !flags.contains(IFlags::NOCOW))
+}
+
+impl Files {
+    /// No operation may be under way. A file that cannot be copied stays in service, and health says so.
+    /// After an error nothing may be written, since a crash might bring the old file back.
+    pub fn rewrite(&mut self, data: &Path, reserve: impl Fn(u64) -> u64) -> io::Result<()> {
+        let due: Vec<_> =
+            File::ALL.into_iter().filter(|&it| copies_on_write(self.get(it))).collect();
+        if due.is_empty() {
+            return Ok(());
+        }
+        // Another disk may be mounted at that path at any time.
+        let directory = fs::File::open(data)?;
+        let remove_draft = || _ = rustix::fs::unlinkat(&directory, DRAFT, AtFlags::empty());
+        remove_draft();
+        let mut left = 0;
+        for &file in &due {
+            let found = self.get(file).metadata()?;
+            if found.nlink() == 0 {
+                // By a daemon that was killed, while this one waited for the file's lock.
+                return Err(io::Error::other("a file was replaced meanwhile; start again"));
+            }
+            left += found.len();
+        }
+        log!("btrfs needs free space for each write to this store; copying its {}", size(left));
+        for file in due {
+            if let Err(error) = self.replace(file, &directory, &mut left, &reserve) {
+                log!("WARNING: data/{} stays as it is: {error}", file.name());
+                remove_draft();
+                return Ok(());
+            }
+            directory.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// If it fails, the old file is still in place and in use.
+    fn replace(
+        &mut self,
+        file: File,
+        directory: &fs::File,
+        left: &mut u64,
+        reserve: impl Fn(u64) -> u64,
+    ) -> io::Result<()> {
+        let old = self.get(file).metadata()?;
+        let ensure_alone = || {
+            let found = rustix::fs::statat(directory, file.name(), AtFlags::SYMLINK_NOFOLLOW)?;
+            let is_alone =
+                (found.st_dev, found.st_ino, found.st_nlink) == (old.dev(), old.ino(), 1);
+            is_alone.then_some(()).ok_or(io::Error::other("it is a link, or has been moved"))
+        };
+        // Or the copy would cause the very failure. Others take space too, so each step asks.
+        let ensure_room = |bytes: u64| {
+            let found = rustix::fs::fstatvfs(directory)?;
+            let reserve = reserve(found.f_blocks.saturating_mul(found.f_frsize));
+            let fits =
+                found.f_bavail.saturating_mul(found.f_frsize) >= bytes.saturating_add(reserve);
+            fits.then_some(()).ok_or(io::Error::other("there is no room for a copy"))
+        };
+        let open = |flags| {
+            let (flags, mode) = (flags | OFlags::RDWR | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
+            rustix::fs::openat(directory, DRAFT, flags, mode).map(fs::File::from)
+        };
+        ensure_alone()?;
+        ensure_room(*left)?;
+        let (draft, spare) = (open(OFlags::CREATE | OFlags::EXCL)?, open(OFlags::NOFOLLOW)?);
+        draft.try_lock()?;
+        let flags = rustix::fs::ioctl_getflags(&draft)? - IFlags::COMPRESSED;
+        rustix::fs::ioctl_setflags(&draft, flags)?;
+        rustix::fs::ioctl_setflags(&draft, flags | IFlags::NOCOW)?;
+        if copies_on_write(&draft) {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        if self.is_direct() {
+            add_flag(&draft, OFlags::DIRECT)?;
+        }
+        let _ = add_flag(&draft, OFlags::NOATIME);
+
+        for offset in (0..old.len()).step_by(STEP_BYTES) {
+            ensure_room(*left)?;
+            let read = Op::Read { file, offset, bytes: STEP_BYTES };
+            let bytes = self.run(read).map_err(io::Error::other)?;
+            // Zeros too: the store has looked for holes already, and counts on having the rest.
+            draft.write_all_at(&bytes, offset)?;
+            *left = left.saturating_sub((old.len() - offset).min(STEP_BYTES as u64));
+        }
+        draft.set_len(old.len())?;
+
+        let names = birth(&draft.metadata()?).zip(identity_of(self.get(file)));
+        let (own, replaced) = names.ok_or(ErrorKind::Unsupported)?;
+        let mark = [own.to_le_bytes(), replaced.to_le_bytes()].concat();
+        rustix::fs::fsetxattr(&draft, STANDS_FOR, &mark, XattrFlags::empty())?;
+        let _only_root_may = fchown(&draft, Some(old.uid()), Some(old.gid()));
+        if draft.metadata().is_ok_and(|new| (new.uid(), new.gid()) == (old.uid(), old.gid())) {
+            draft.set_permissions(Permissions::from_mode(old.mode() & 0o777))?;
+        }
+        draft.sync_all()?;
+        ensure_alone()?;
+        rustix::fs::renameat(directory, DRAFT, directory, file.name())?;
+        self.put(file, draft, spare);
+        Ok(())
+    }
+}
