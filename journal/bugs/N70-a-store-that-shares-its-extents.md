@@ -34,6 +34,7 @@ A first version left out the zeros. The store had already looked for holes by th
 All are in `full_disk`. `a_store_that_was_backed_up_on_its_own_xfs_takes_overwrites_on_a_full_disk` was expected to fail until then. `a_shared_store_that_does_not_fit_twice_says_so_and_is_copied_under_load_once_it_does` and `a_store_on_btrfs_says_when_it_has_no_reserve` hold the rest.
 `a_store_on_btrfs_has_no_reserve_after_a_snapshot_until_it_is_copied` fails without the mark, and shows that the warning's advice works. No test has a bad sector.
 `a_store_that_was_copied_to_btrfs_takes_overwrites_on_a_full_disk` was expected to fail, and passes unchanged. `the_nodes_own_copy_of_its_btrfs_store_is_no_restored_backup_but_a_copy_of_that_is` holds the attribute.
+By hand, 48 starts were killed at random times around the copying, and many had their disk's cache dropped too. No sale was missing.
 
 ## Cost
 

@@ -8,6 +8,7 @@ use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
+use std::time::SystemTime;
 
 use nix::libc;
 use rustix::fs::{AtFlags, IFlags, Mode, OFlags, XattrFlags};
@@ -140,6 +141,8 @@ impl Files {
             draft.set_permissions(Permissions::from_mode(old.mode() & 0o777))?;
         }
         draft.sync_all()?;
+        // Or a rename that comes after a slow sync would look like a restore, which sets this time back.
+        draft.set_modified(SystemTime::now())?;
         ensure_alone()?;
         rustix::fs::renameat(directory, DRAFT, directory, file.name())?;
         self.put(file, draft, spare);
