@@ -380,7 +380,10 @@ fn a_new_copy_with_an_old_date_is_not_released_for_its_age() {
     twinvol_rig::wait_until("it is old enough", || release(&["--dry-run"]) == "york planned");
     pair.b.stop();
     pair.a.wait_for("separated");
-    assert_eq!(release(&["--dry-run"]), "york failed", "one clock is not enough");
+    // It would fail for want of the link too, if the copy had been chosen.
+    let (_, steps) = fleet.json(&["release", "york", "--older-than", "8s", "--dry-run"]);
+    assert_eq!(outcomes(&steps), "york failed");
+    assert!(steps[0]["action"].is_null(), "one clock is not enough: {steps}");
     pair.b.start();
     pair.wait_for("connected");
     assert_eq!(release(&["--yes"]), "york done");
