@@ -38,5 +38,6 @@ Clients that died at random moments around stalls and resets, beside such writer
 
 ## Changed tests
 
-The expected failure went on for up to 86 s, and wanted 28 writes a second from a bystander on the leader. It now runs for 9 s beside a pair with Unix sockets, under the same load, and the stalls take turns between the nodes.
-A bystander on each node must make a quarter of what its twin makes, which is more than 28 a second unless the machine is very busy, and no writer may fail.
+The expected failure wanted 60 writes from a bystander on the leader in each of 40 rounds of eight stalls, which a stall of the machine's own disk can prevent. It now runs beside a pair with Unix sockets, under the same load, and the stalls take turns between the nodes.
+A bystander on each node must make those 60 in every round, or else a third of what its twin makes, and a quarter of that in all. No writer may fail, and neither node may leave the other as too slow.
+A form with 32 stalls and one total was [weaker](../changed-tests-round-5.md).

@@ -456,6 +456,7 @@ fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_p
 fn nor_do_they_starve_a_bystander_after_short_stalls() {
     let pairs = [depot().nbd_over_tcp().start(), depot().start()];
     let (is_over, sales) = (&AtomicBool::new(false), <[[AtomicU64; 2]; 2]>::default());
+    let mut totals = [(0, 0); 2];
     std::thread::scope(|scope| {
         let _end = RaiseOnDrop(is_over);
         for (pair, sales) in pairs.iter().zip(&sales) {
@@ -477,21 +478,26 @@ fn nor_do_they_starve_a_bystander_after_short_stalls() {
                 });
             }
         }
-        for stall in 0..32 {
-            // One stall does not always set it off.
-            if stall == 12 {
-                sales.as_flattened().iter().for_each(|it| it.store(0, Ordering::Relaxed));
+        // One stall does not always set it off.
+        for _ in 0..40 {
+            for side in Side::BOTH.into_iter().cycle().take(8) {
+                pairs.iter().for_each(|pair| assert!(pair.node(side).pause()));
+                std::thread::sleep(Duration::from_millis(20));
+                pairs.iter().for_each(|pair| pair.node(side).resume());
+                std::thread::sleep(Duration::from_millis(250));
             }
-            let side = Side::BOTH[stall % 2];
-            pairs.iter().for_each(|pair| assert!(pair.node(side).pause()));
-            std::thread::sleep(Duration::from_millis(20));
-            pairs.iter().for_each(|pair| pair.node(side).resume());
-            std::thread::sleep(Duration::from_millis(250));
+            for index in 0..2 {
+                let [tcp, unix] = sales.each_ref().map(|it| it[index].swap(0, Ordering::Relaxed));
+                // Only a machine that slows the twin too excuses fewer than 60.
+                assert!(tcp >= (unix / 3).min(60), "a bystander is starved: {tcp} against {unix}");
+                totals[index] = (totals[index].0 + tcp, totals[index].1 + unix);
+            }
         }
     });
-    let [tcp, unix] = sales.map(|it| it.map(AtomicU64::into_inner));
-    println!("{tcp:?} against {unix:?}");
-    assert!((0..2).all(|side| 4 * tcp[side] >= unix[side]), "a bystander is starved");
+    assert!(totals.iter().all(|&(tcp, unix)| 4 * tcp > unix), "a bystander is starved: {totals:?}");
+    for node in pairs[0].nodes() {
+        assert!(!node.log().contains("answers, but too slowly"), "it has left a sound peer");
+    }
 }
 
 #[test]
