@@ -26,7 +26,7 @@ In seed 69529472 `--holds`, a sector of a copy went bad on one node, unnoticed. 
 The only sound form of the block thus went by an operator's order. Both nodes count the block as lost and fail its reads, and the volume from before the promotion is kept as a copy.
 The oracle still counted on the released copy for a repair.
 
-**The changed test.** For excuse 13, a copy that a node has released is no spare, unless that node's volume may have the same data. The story is `a-spare-block-goes-with-a-released-copy`.
+**The changed test.** For excuse 13, a copy that a node has released is no spare, unless that node's volume may have the same data, or another of its copies surely has. The story is `a-spare-block-goes-with-a-released-copy`.
 
 ## A holder that was away was fenced
 

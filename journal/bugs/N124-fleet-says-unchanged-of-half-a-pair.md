@@ -25,4 +25,4 @@ A command for the whole fleet exits with 1 while any node is down, as it already
 
 ## Changed tests
 
-`a_new_copy_with_an_old_date_is_not_released_for_its_age` expected `unchanged` while one node was stopped, although nobody could know that the copy was too young. It now expects `failed`. It still demands that nothing is planned.
+`a_new_copy_with_an_old_date_is_not_released_for_its_age` expected `unchanged` while one node was stopped, although nobody could know that the copy was too young. It now expects `failed`. It also demands that no copy is chosen, since that would fail too, for want of the link.
