@@ -20,7 +20,7 @@ No copy lacked the block in its map. A `resolve` is refused until both feeds hav
 ## Tests
 
 `promote::diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk` fails without the fix, and also checks the copy that a later `resolve` makes.
-Its first form promoted only once, and passed without the fix, since the marks were sent before the disk was found full. With two promotions, the size of the copy is a lower bound.
+Its first form promoted only once, and passed without the fix, since the marks were sent before the disk was found full.
 
 ## Cost
 

@@ -168,5 +168,5 @@ fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
     assert!(diff(&mut pair)[1].contains(&2));
     let copy = pair.resolve(A, false).unwrap().unwrap();
     let listed = copies(&pair, B).into_iter().find(|it| it.id == copy).unwrap();
-    assert!(listed.changed_blocks >= 292, "{listed:?}");
+    assert_eq!(listed.changed_blocks, 292);
 }
