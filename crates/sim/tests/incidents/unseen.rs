@@ -1,6 +1,8 @@
 //! A TCP client dies unseen. Its write must wait for a sign of life, however the newer one has come.
 
-use twinvol_mirror::{RequestError, RequestId, State};
+use twinvol_mirror::{
+    ClientId, Command, Export, LosersClients, RequestError, RequestId, Resolution, State,
+};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Pair, WriteId};
 
@@ -167,4 +169,77 @@ fn trial_waiting_for_the_memo(seed: u64) -> (Pair, RequestId) {
     pair.run_for(millis(8));
     pair.hang_memo(B, true);
     (pair, trial)
+}
+
+/// B's client is on TCP. Its write was on its way to A when the link was cut, and now waits for it.
+fn interrupted_and_parked(seed: u64) -> (Pair, ClientId) {
+    let mut pair = filled_pair(seed);
+    pair.split_writing(A, &[1], &[]);
+    pair.heal_until(State::Connected);
+    pair.use_client(B, 1);
+    tcp_client(&mut pair, B);
+    let client = pair.connection(B).unwrap();
+    pair.cut_link();
+    pair.begin_write(B, BLOCK);
+    pair.use_client(B, 0);
+    pair.run_for(millis(50));
+    // Its rival is abandoned, so no write is left to wait behind it.
+    pair.begin_write(B, BLOCK);
+    pair.run_for(millis(50));
+    pair.close_connection(B);
+    pair.separate();
+    pair.heal_until(State::Connected);
+    assert!(!holds_others_up(&pair, client));
+    (pair, client)
+}
+
+/// The daemon then gives that client 1.5 s, and not 30 s.
+#[track_caller]
+fn holds_others_up(pair: &Pair, client: ClientId) -> bool {
+    pair.node(B).unwrap().waits_to_see(client).next().expect("its write waits").1
+}
+
+#[test]
+fn a_read_of_its_block_counts_as_waiting_behind_it() {
+    let (mut pair, client) = interrupted_and_parked(10);
+    pair.read(A, BLOCK);
+    pair.read(B, BLOCK + 1);
+    assert!(!holds_others_up(&pair, client));
+    let cells = pair.layout().block(BLOCK);
+    pair.start_read(B, Export::Volume, cells);
+    pair.run_for(millis(50));
+    assert!(holds_others_up(&pair, client));
+}
+
+#[test]
+fn so_does_a_stop() {
+    let (mut pair, client) = interrupted_and_parked(11);
+    pair.start_command(B, Command::Stop);
+    pair.run_for(millis(50));
+    assert!(holds_others_up(&pair, client));
+}
+
+#[test]
+fn and_a_resolve_whichever_node_wins() {
+    for winner in Side::BOTH {
+        let (mut pair, client) = interrupted_and_parked(12);
+        pair.split_writing(A, &[1, 2], &[2, 3]);
+        crate::heal_until_both_versions_are_whole(&mut pair);
+        assert!(!holds_others_up(&pair, client));
+        let (winner, clients) = (winner.name().into(), LosersClients::Keep);
+        let resolution = Resolution { winner, merge: false, force: false, clients };
+        pair.start_command(A, Command::Resolve(resolution));
+        pair.run_for(millis(500));
+        assert!(holds_others_up(&pair, client));
+    }
+}
+
+#[test]
+fn a_switch_a_freeze_and_a_verify_do_not_wait_for_it() {
+    let (mut pair, client) = interrupted_and_parked(13);
+    pair.split_writing(A, &[1, 2], &[]);
+    pair.heal_until(State::Connected);
+    pair.command(B, Command::Freeze).unwrap();
+    pair.command(B, Command::Verify).unwrap();
+    assert!(!holds_others_up(&pair, client));
 }

@@ -31,7 +31,7 @@ const PROGRESS_BYTES: usize = 1 << 20;
 const WRITES_PER_TURN: usize = 4;
 /// A client is closed if a write waits this long for it to be seen.
 const ACKNOWLEDGES_WITHIN: Duration = Duration::from_secs(30);
-/// The same if other writes wait too. The leader must not come to take this node for slow.
+/// The same if anything else waits too. The leader must not come to take this node for slow.
 const ACKNOWLEDGES_FOR_OTHERS_WITHIN: Duration = Duration::from_millis(1500);
 /// It gets this long from the question in any case, since the daemon may have stood still before that.
 const LEAST_TO_ANSWER: Duration = Duration::from_secs(1);
