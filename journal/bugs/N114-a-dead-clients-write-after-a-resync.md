@@ -23,6 +23,5 @@ when a node begins a session as follower or guest, and when its feed begins, sin
 
 ## Cost
 
-A TCP write that is pending at one of those moments waits for its client's acknowledgement, whatever its blocks. That takes one of the four bytes that can go ahead of its reply, so a write that stays unanswered through several sessions can get its client closed.
-In the simulator, a link that is reset 16 to 80 ms into every session has one write's client asked up to 42 times. With real processes, over 20 runs with such flaps closed nobody: a node whose link goes again at once writes alone, and then leads.
+A TCP write that is pending at one of those moments waits for its client's acknowledgement, whatever its blocks. That takes one of the four bytes that can go ahead of its reply, so a write that stays unanswered through several sessions can fail. That is [N139](N139-a-tcp-client-can-be-asked-only-four-times.md).
 To ask only if the leader has others' writes was considered and not built. A follower leaves the leader's writes to the leader's question ([N120](N120-tcp-writers-of-one-block-starve-each-other.md)), which is safe only because each new session needs proof anyway.

@@ -31,7 +31,7 @@ Every TCP client is now in doubt at all times. **It is known to have been there 
 ## Cost
 
 - A write over TCP that meets another connection's write to its blocks, and is 10 ms old, waits for its client's acknowledgement. An idle client delays that by 40 ms. If a further write to those blocks comes, all writes wait behind it.
-- A client is closed if it keeps its own write waiting for 30 s, or others for 1.5 s. That includes a live one that has acknowledged all four bytes that can go ahead, is asked a fifth time, and has no reply coming.
+- A client is closed if it keeps its own write waiting for 30 s, or others for 1.5 s. A live one that has acknowledged all four bytes that can go ahead, is asked a fifth time, and has no reply coming, gets EIO instead ([N139](N139-a-tcp-client-can-be-asked-only-four-times.md)).
 - Each turn makes one more system call for each TCP client that has yet to acknowledge a reply. In one run of fio on a busy machine, random writes were within 6% of 72656f3. Four clients on two nodes that all wrote one block made 330 writes a second, where they made 530.
 - A client that dies, and is succeeded within 10 ms of its last sign of life, counts as having written at the same moment as its successor. Without that, all writes that merely meet would wait.
 

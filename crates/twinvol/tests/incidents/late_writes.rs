@@ -628,3 +628,46 @@ fn a_silent_tcp_client_of_the_follower_does_not_part_the_pair() {
     Record::default().try_write(&mut till, [3000, 1]).unwrap();
     assert_eq!(pair.a.count("separations_total"), separations);
 }
+
+/// A guest cannot write alone, and each of its sessions needs a sign of life, which takes a byte.
+/// Returns the client, and what became of its write.
+fn outlast_five_sessions() -> (Pair, Client, Result<(), Error>) {
+    let pair = depot().cuttable().nbd_over_tcp().config(NEVER_GIVE_UP);
+    let pair = pair.config("peer_search = '60s'").start();
+    std::fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    pair.b.wait_for("failed");
+    Record::written(&pair.b, [0]);
+    let (mut client, data) = (pair.b.client(), &vec![7; 32 << 20]);
+    pair.link().narrow(500);
+    client.halves().0.send(1, Request::Write { offset: 0, data, fua: false }).unwrap();
+    for _ in 0..8 {
+        // It is the length of a session, in which the client acknowledges its byte.
+        std::thread::sleep(Duration::from_millis(300));
+        pair.a.kill();
+        pair.link().heal();
+        pair.b.wait_until("the link is lost", PATIENCE, |it| it["linked"] == false);
+        pair.link().narrow(500);
+        pair.a.start();
+        pair.b.wait_until("they have met", PATIENCE, |it| it["serving_through_peer"] == true);
+    }
+    pair.link().heal();
+    // With this behind it, the first write's client has 1.5 s and not 30 s.
+    pair.b.client().write(0, &[8; 4096]).unwrap();
+    let reply = client.halves().1.receive();
+    let outcome = reply.and_then(|it| it.result.map(drop).map_err(Error::Failed));
+    (pair, client, outcome)
+}
+
+#[test]
+fn a_live_tcp_client_that_has_acknowledged_all_four_early_bytes_is_not_closed() {
+    let (_pair, mut client, _) = outlast_five_sessions();
+    client.write(0, &[9; 4096]).expect("it is still connected");
+}
+
+/// It can be asked only four times (N139).
+#[test]
+#[should_panic = "a live client's write failed"]
+fn a_live_tcp_clients_write_that_outlasts_five_sessions_succeeds() {
+    let (.., outcome) = outlast_five_sessions();
+    assert!(!matches!(outcome, Err(Error::Failed(_))), "a live client's write failed");
+}

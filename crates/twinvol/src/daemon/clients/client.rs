@@ -344,7 +344,14 @@ impl Client {
         }
         let asked = self.asked_ahead.or(self.asked_since);
         if now > deadline && asked.is_some_and(|since| now > since + LEAST_TO_ANSWER) {
-            return Err(io::Error::other("it does not show that it is still there"));
+            if self.presence.is_asked() || self.has_unsent() {
+                return Err(io::Error::other("it does not show that it is still there"));
+            }
+            // It has acknowledged all that it was sent, so it is not to blame.
+            log!("WARNING: failed a write whose TCP client cannot be asked again if it is there");
+            node.handle(now, twinvol_mirror::Event::ClientCannotBeAsked(client));
+            (self.asked_ahead, self.asked_since) = (None, Some(now));
+            return Ok(());
         }
         self.ask_with_next_byte(now)?;
         // After four bytes of one reply, only the rest of that can ask it.
