@@ -11,7 +11,7 @@ use crate::wire::{LeavingMessage, Message};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Leave {
     Granted,
-    /// The peer has yet to answer.
+    /// Both disks are being read, or the peer has yet to answer.
     Pending,
     Refused,
 }
@@ -21,7 +21,11 @@ pub enum Leave {
 pub(crate) struct Leaving(Option<Leave>);
 
 impl Leaving {
-    pub(crate) fn ask(&mut self, out: &mut Out, leads: bool) -> Leave {
+    pub(super) fn is_refused(&self) -> bool {
+        self.0 == Some(Leave::Refused)
+    }
+
+    pub(super) fn ask(&mut self, out: &mut Out, leads: bool) -> Leave {
         *self.0.get_or_insert_with(|| {
             if leads {
                 return Leave::Granted;

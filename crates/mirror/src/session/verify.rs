@@ -74,12 +74,26 @@ pub(super) struct Verifier {
     commands: Vec<CommandId>,
     run: Option<Run>,
     copies: Option<Copies>,
+    /// Once [`Self::has_run`] has been asked: its answer.
+    has_run: Option<bool>,
 }
 
 impl Verifier {
     /// A command that finds a comparison running shares its result.
     pub(super) fn start(&mut self, out: &mut Out, leads: bool, command: CommandId) {
         self.commands.push(command);
+        self.ask(out, leads);
+    }
+
+    /// Whether a comparison has ended since the first call, which starts one.
+    pub(super) fn has_run(&mut self, out: &mut Out, leads: bool) -> bool {
+        if self.has_run.is_none() {
+            self.ask(out, leads);
+        }
+        *self.has_run.get_or_insert(false)
+    }
+
+    fn ask(&mut self, out: &mut Out, leads: bool) {
         if leads {
             self.running(out);
         } else {
@@ -244,6 +258,9 @@ impl Verifier {
     }
 
     fn answer(&mut self, out: &mut Out, result: &Verification) {
+        if self.has_run == Some(false) {
+            (self.has_run, out.goes_on) = (Some(true), true);
+        }
         self.commands.drain(..).for_each(|id| out.answer(id, Ok(Answer::Verified(result.clone()))));
     }
 

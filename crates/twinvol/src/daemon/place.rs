@@ -14,7 +14,8 @@ use crate::disk::Files;
 
 pub(super) const DISPLACED: &str = "the files that this node writes to are no longer in DIR/data, \
     and may have writes that the other node lacks, so do not restart it; put them back, or wait \
-    until the pair is level, when the node lets go of them, and then run `twinvol attach`";
+    until the pair is level and the node has let go of them, and then run `twinvol attach`; \
+    a restart gives up whatever only they have";
 
 #[derive(Clone)]
 pub(super) struct Place {

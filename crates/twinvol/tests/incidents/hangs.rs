@@ -559,3 +559,42 @@ fn nor_is_a_resolve_or_release_answered_before_the_other_nodes_log_has_it() {
     decide("resolve", &["--winner", "a"], &|| pair.b.status()["state"] == "connected", 30);
     decide("release", &[&copy().unwrap()], &|| copy().is_none(), 31);
 }
+
+#[test]
+fn deleted_files_with_lone_sales_are_not_closed_by_an_attach_while_their_disk_hangs() {
+    wait_for_turn();
+    let disk = Mount::small(256 * MIB);
+    let pair = with_data_in(depot().config(IDLE), Side::A, &disk.join("data"));
+    pair.b.stop();
+    let record = Record::written(&pair.a, 0..10);
+    fs::remove_dir_all(disk.join("data")).unwrap();
+    fit_a_new_disk(&pair);
+    wait_until("it has noticed", || has_finding(&pair.a, "DISK_DISPLACED"));
+    let frozen = Frozen::new(&disk);
+    assert_mentions(&pair.a.run("attach", &[]).refused(), "do not restart it");
+    assert!(has_finding(&pair.a, "DISK_HUNG"));
+    drop(frozen);
+
+    pair.b.start();
+    wait_until("it has let go", || has_finding(&pair.a, "DISK_FAILED"));
+    pair.a.run("attach", &[]).ok();
+    pair.assert_level(&record);
+}
+
+#[test]
+fn deleted_files_are_kept_open_until_they_have_mended_what_has_rotted_on_the_peer() {
+    for side in Side::BOTH {
+        let pair = depot().config(IDLE).start();
+        let (node, peer) = (pair.node(side), pair.node(side.other()));
+        let [record, on_b] = diverge_by_turns(&pair, 0..10, 5..15);
+        resolve(&pair.a, "a", &[]).ok();
+        pair.wait_for("connected");
+        wait_for_rest(peer);
+        rot(peer, &record, 3);
+        rot(peer, &on_b, 12);
+        fs::remove_dir_all(data_dir(node)).unwrap();
+        node.run("attach", &[]).ok();
+        record.assert_on(peer);
+        on_b.assert_in(&mut open_copy(peer, &copy_of(peer, "b")), "the copy");
+    }
+}
