@@ -30,7 +30,7 @@ With real processes, `so_is_one_of_which_only_those_are_copied_and_without_their
 ## Cost
 
 An idle node looks at one more inode each second. A `chown` of a stopped node's memo reports a loss if the peer has been down too, as that of its data already did.
-A last save whose time reaches the disk without its bytes, or over a second late, looks like a restore. That takes a power loss within a save, or a restart while the memo's disk fails. The node then serves nothing until its peer vouches for it or an operator runs `accept`, and a peer that was down reports a loss.
+At first, a last save whose time reached the disk without its bytes, or over a second late, looked like a restore. [N145](N145-a-memo-that-failed-passes-for-a-backup.md) has mended that.
 
 ## Changed tests
 
