@@ -278,18 +278,23 @@ fn a_disk_that_fails_under_load_and_comes_back_intact_is_no_loss() {
     }
 }
 
-/// Both data disks die after one lone sale, and all that is left is last night's backup of `b`.
+/// Both data disks die after one lone sale, and all that is left is last night's backup of `b`. If the
+/// day may have ended within the backup's own second, the loss need not have a time (N131).
 #[test]
 fn a_day_of_mirrored_sales_is_not_reported_as_the_one_block_that_was_written_alone() {
     let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    for (writer, peer_returns) in [(A, true), (B, true), (B, false)] {
-        eprintln!("{writer:?} sells alone, and a returns: {peer_returns}");
+    let cases = [(A, true), (B, true), (B, false)];
+    for ((writer, peer_returns), is_next_day) in
+        cases.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        eprintln!("{writer:?} sells alone, a returns: {peer_returns}, a day later: {is_next_day}");
         let pair = servers();
         let evening = now();
         Record::written(&pair.a, 0..100);
         let backup = pair.scratch().join("backup");
         copy_dir(&snapshot(&pair, &pair.b).join("data"), &backup);
         let morning = now();
+        twinvol_rig::wait_until("the next second", || !is_next_day || now() > morning);
         Record::written(&pair.a, 1000..3000);
         pair.node(writer.other()).stop();
         Record::written(pair.node(writer), [5000]);
@@ -311,8 +316,9 @@ fn a_day_of_mirrored_sales_is_not_reported_as_the_one_block_that_was_written_alo
             let said: Option<u64> = entries.iter().map(|entry| entry["blocks"].as_u64()).sum();
             assert!(said.is_none_or(|said| said > 2000), "2001 blocks are gone: {entries:?}");
             for entry in entries {
-                let since = entry["since_unix_seconds"].as_u64().unwrap();
-                assert!((evening - 1..=morning).contains(&since), "{entry}");
+                let since = entry["since_unix_seconds"].as_u64();
+                let is_true = |since| (evening - 1..=morning).contains(&since);
+                assert!(since.map_or(!is_next_day, is_true), "{entry}");
             }
         }
     }
