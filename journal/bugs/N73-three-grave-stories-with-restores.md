@@ -52,6 +52,6 @@ The third story shows the first kind. `a-backup-after-a-refused-sync` (69003245 
 
 A later seed, 61920885 with `--restores`, showed a third kind: pages that a power loss has dropped, in a backup from before the next start. They are told of only when that backup is restored, so a plain power loss still excuses nothing. The story is `a-backup-after-a-power-loss`.
 
-## What is left
+## What was left
 
-Times are in whole seconds. So another life that has writes, and was level in the very second in which the lost volume last was, passes for its backup. Both machines would have to be restored within that second. That is open as [N131](N131-another-life-within-one-second.md).
+Another life that was level in the very second in which the lost volume last was passed for its backup. That is fixed as [N131](N131-another-life-within-one-second.md).

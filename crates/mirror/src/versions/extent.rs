@@ -97,10 +97,8 @@ impl Versions {
     /// Whether a time of being `level`, from the volumes that have `kept`, may be later than writes which
     /// a memo names. They may have been level in another life of the pair, without those writes.
     fn may_be_too_late(&self, kept: &Tip, level: Option<u64>, memo: &Past) -> bool {
-        // Times are in whole seconds, and a busy volume may be backed up in its last.
-        let is_busy = !self.history.contains(memo.unbroken_from, kept);
-        let is_earlier = level < memo.level || (level == memo.level && is_busy);
-        let is_backup = is_earlier && self.history.contains(kept, memo.unbroken_from);
+        // Times are in whole seconds, so one from the same second may be the later.
+        let is_backup = level < memo.level && self.history.contains(kept, memo.unbroken_from);
         !(is_backup || self.history.contains(kept, memo.base))
     }
 
