@@ -28,4 +28,4 @@ A start reads two more blocks, and as many for each copy that differs in them.
 
 ## What it cannot do
 
-If the telling block cannot be read at the start on either node, the layout is missed until the next. The new servers do not know the old ones' holders and fences, as after any loss of both memos.
+If the telling block cannot be read at the start on either node, the layout is missed until the next. The old disk's fences and losses are the subject of [N142](N142-an-old-disks-note-is-dropped.md).
