@@ -22,7 +22,7 @@ A memo ends only what it has known.
 ## Tests
 
 `an_old_disk_keeps_its_fences_and_losses_in_a_rebuilt_server_that_has_run` and `a_disk_of_another_volume_brings_its_fences_and_losses_only_once_it_is_accepted` fail without the fix.
-`but_a_backup_does_not_bring_back_a_lifted_fence_or_an_accepted_loss` guards the exception. All use real processes. None covers `attach`, the following of a peer, or writes that are out of reach.
+`but_a_backup_does_not_bring_back_a_lifted_fence_or_an_accepted_loss` guards the exception. `a_fence_comes_with_the_old_disk_that_is_attached_to_a_rebuilt_server` covers `attach`. All use real processes. None covers the following of a peer, or writes that are out of reach.
 
 ## Cost
 

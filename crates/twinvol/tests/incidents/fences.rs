@@ -66,6 +66,30 @@ fn a_fence_that_is_made_while_the_disk_is_out_outlasts_the_daemon() {
 }
 
 #[test]
+fn a_fence_comes_with_the_old_disk_that_is_attached_to_a_rebuilt_server() {
+    a_fence_outlasts(
+        |_| {},
+        |pair| {
+            let old = pair.scratch().join("old");
+            pair.a.stop();
+            copy_dir(&data_dir(&pair.a), &old);
+            pair.fit_new_disk(A);
+            for file in ["memo", "audit.log"] {
+                std::fs::remove_file(pair.a.settings.dir.join(file)).unwrap();
+            }
+            pair.a.start();
+            pair.wait_for("connected");
+            pair.data_disk(A).set_health(twinvol_drill::disk::Health::Failing);
+            Qemu::holding(&pair.b).quit();
+            pair.a.wait_for("failed");
+            pair.fit_new_disk(A);
+            copy_dir(&old, &data_dir(&pair.a));
+            pair.a.run("attach", &[]).ok();
+        },
+    );
+}
+
+#[test]
 fn a_fence_outlasts_any_number_of_other_clients() {
     let pair = depot().config("access = 'exclusive'\nhold_grace = '1h'").start();
     let _evicted = pair.a.client();
