@@ -14,10 +14,11 @@ Every condition but `diverging` counted as nothing to do, and `diverging` needs 
 ## Fix
 
 Both commands say `unchanged` only if both nodes answered, or the one that did has its link. Otherwise the result is `failed`, with the reason.
+An independent tester of that fix found two more such answers. So `resolve` also fails for a pair with a failed disk or a held replica, which may hide a divergence, and `release --older-than` for a copy whose age only one node gives.
 
 ## Tests
 
-`a_pair_with_a_node_out_of_sight_is_not_said_to_need_nothing` fails without the fix.
+`a_pair_with_a_node_out_of_sight_is_not_said_to_need_nothing` and `nor_is_one_that_holds_a_replica_or_a_copy_whose_age_only_one_node_gives` hold the fix.
 
 ## Cost
 

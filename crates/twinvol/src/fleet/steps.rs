@@ -15,7 +15,8 @@ use super::survey::Pair;
 use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
 use crate::directory::keys::SecretKey;
-use crate::report::CopyReport;
+use crate::report::health::REPLICA_HELD;
+use crate::report::{CopyReport, Report};
 use crate::units::blocks;
 
 /// Comparing or merging millions of blocks takes seconds.
@@ -119,6 +120,14 @@ fn resolution_for(
     let Some((node, report)) = diverged else {
         return Err(match pair.condition {
             Condition::Diverging => (Outcome::Failed, Refusal::NoLink.to_string()),
+            other
+                if pair.is_all_seen()
+                    && pair.answering().any(|(_, it)| may_hide_a_divergence(it)) =>
+            {
+                let detail =
+                    format!("it is {}, and may have diverged; mend that first", other.name());
+                (Outcome::Failed, detail)
+            }
             other => nothing_to_do(pair, format!("it is {}, not diverged", other.name())),
         });
     };
@@ -134,6 +143,10 @@ fn resolution_for(
         }
     };
     Ok((node.clone(), Resolution { winner, ..wish.clone() }))
+}
+
+fn may_hide_a_divergence(node: &Report) -> bool {
+    node.status.state == State::Failed || node.has(REPLICA_HELD)
 }
 
 /// A node that is out of sight may have written, or made a copy.
@@ -183,6 +196,7 @@ fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
 
 pub(crate) fn plan_releases(
     pairs: &[Pair],
+    is_by_age: bool,
     is_wanted: impl Fn(&Pair, &CopyReport) -> bool,
 ) -> Vec<Step> {
     let mut steps = Vec::new();
@@ -194,6 +208,9 @@ pub(crate) fn plan_releases(
             .collect();
         if let Some(obstacle) = pair.obstacle() {
             steps.push(Step::none(&pair.pair, Outcome::Failed, obstacle));
+        } else if is_by_age && pair.answering().count() < 2 && !pair.copies().is_empty() {
+            let detail = "only one node could be asked, and an age needs both nodes' clocks";
+            steps.push(Step::none(&pair.pair, Outcome::Failed, detail));
         } else if copies.is_empty() {
             let (outcome, detail) = nothing_to_do(pair, "it holds no copy that matches".into());
             steps.push(Step::none(&pair.pair, outcome, detail));

@@ -228,6 +228,28 @@ fn a_pair_with_a_node_out_of_sight_is_not_said_to_need_nothing() {
 }
 
 #[test]
+fn nor_is_one_that_holds_a_replica_or_a_copy_whose_age_only_one_node_gives() {
+    let fleet = Fleet::new();
+    let [hull, york] = ["hull", "york"].map(|name| fleet.enlist(name, depot()));
+    diverge_by_turns(&york, 0..10, 5..20);
+    york.wait_for_replicas();
+    york.b.run("untrust", &[york.key(Side::A)]).ok();
+    york.b.stop();
+    fs::remove_dir_all(data_dir(&york.b)).unwrap();
+    york.b.start();
+    york.a.wait_for("separated");
+    let (code, steps) = fleet.json(&["resolve", "york", "--winner", "a", "--yes"]);
+    assert_eq!((code, outcomes(&steps).as_str()), (1, "york failed"));
+
+    add_copy(&hull);
+    let inventory = fs::read_to_string(fleet.file("inventory")).unwrap();
+    let kept = inventory.lines().filter(|line| !line.contains(hull.key(Side::B)));
+    fs::write(fleet.file("inventory"), Vec::from_iter(kept).join("\n")).unwrap();
+    let (code, steps) = fleet.json(&["release", "hull", "--older-than", "0s", "--yes"]);
+    assert_eq!((code, outcomes(&steps).as_str()), (1, "hull failed"));
+}
+
+#[test]
 fn what_appears_after_the_plan_was_shown_is_left_alone() {
     let fleet = Fleet::new();
     let [hull, york] = ["hull", "york"].map(|name| fleet.enlist(name, depot()));

@@ -45,7 +45,7 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
             };
             let warning = "Each planned copy will be destroyed on each node that has it, for good.";
             act(&action, warning, |pairs, _| {
-                let mut steps = steps::plan_releases(pairs, is_wanted);
+                let mut steps = steps::plan_releases(pairs, older_than.is_some(), is_wanted);
                 steps.extend(steps::unknown_copies(pairs, &ids));
                 steps
             })
