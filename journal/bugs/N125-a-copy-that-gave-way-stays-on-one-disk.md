@@ -17,9 +17,12 @@ The pulse counts them among the node's holes, which the peer already keeps in it
 Once the volumes are level and there is room, the copy is fetched again (`regrow_a_copy`). A shrunk version goes on giving up whatever the volume overwrites, so a branch of it takes its place, and no format changes.
 The room must be twice what is needed, `reserve` included, so that a disk which is nearly full does not go back and forth.
 
+An independent tester found three faults in the first form of this fix, all while the blocks were being asked for. If the keeper's disk was new, the vain request was reported as a loss. The blocks were counted twice, and `promote --force` was refused.
+A hole that is asked for again now stays the hole that it was, in all three.
+
 ## Tests
 
-`what_a_copy_gave_up_counts_as_on_one_disk_until_there_is_room_to_fetch_it_again` fails without either half of the fix. The tester's case passes.
+`what_a_copy_gave_up_counts_as_on_one_disk_until_there_is_room_to_fetch_it_again` checks the counts and the copy that comes back. `to_ask_a_new_disk_for_them_in_vain_is_no_loss_and_no_bar_to_a_promotion` holds those mends. Both testers' cases pass.
 
 ## Cost
 

@@ -203,19 +203,25 @@ fn of_two_full_disks_one_keeps_the_whole_copy() {
     }
 }
 
+/// B's disk is full, and its copy has given up its surroundings.
+fn with_a_shrunk_copy(seed: u64) -> (Pair, CopyId, Vec<WriteId>) {
+    let setup = Setup { reserve_blocks: Some(4), ..Setup::new(seed, Layout::dense(32)) };
+    let mut pair = Pair::level_with(setup);
+    (0..32).for_each(|block| _ = pair.write(A, block));
+    pair.split_writing(A, &[1], &[2]);
+    heal_until_both_versions_are_whole(&mut pair);
+    let (losers, copy) = (volume(&mut pair, B), pair.resolve(A, false).unwrap().unwrap());
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(100));
+    overwrite_on_a_full_disk(&mut pair, B);
+    pair.run_for(millis(3000));
+    (pair, copy, losers)
+}
+
 #[test]
 fn what_a_copy_gave_up_counts_as_on_one_disk_until_there_is_room_to_fetch_it_again() {
     for (seed, restarts) in [(13, false), (14, true)] {
-        let setup = Setup { reserve_blocks: Some(4), ..Setup::new(seed, Layout::dense(32)) };
-        let mut pair = Pair::level_with(setup);
-        (0..32).for_each(|block| _ = pair.write(A, block));
-        pair.split_writing(A, &[1], &[2]);
-        heal_until_both_versions_are_whole(&mut pair);
-        let (losers, copy) = (volume(&mut pair, B), pair.resolve(A, false).unwrap().unwrap());
-        pair.heal_until(State::Connected);
-        pair.run_for(millis(100));
-        overwrite_on_a_full_disk(&mut pair, B);
-        pair.run_for(millis(3000));
+        let (mut pair, copy, losers) = with_a_shrunk_copy(seed);
         let given_up = only_copy(&pair, B).unreadable_blocks;
         assert!(given_up > 0);
         assert!(pair.status(A).unmirrored_blocks >= given_up);
@@ -240,6 +246,31 @@ fn what_a_copy_gave_up_counts_as_on_one_disk_until_there_is_room_to_fetch_it_aga
         pair.separate();
         pair.power_cycle(B);
         assert_eq!(image(&mut pair, B, Export::Copy(copy)), losers);
+    }
+}
+
+#[test]
+fn to_ask_a_new_disk_for_them_in_vain_is_no_loss_and_no_bar_to_a_promotion() {
+    for promotes in [false, true] {
+        let (mut pair, copy, losers) = with_a_shrunk_copy(15);
+        pair.limit_resync(Some(0));
+        pair.limit_disk(B, None);
+        pair.until(|world| world.node(B).unwrap().status().missing_blocks > 0);
+        assert_eq!(pair.status(B).peer_unmirrored_blocks, only_copy(&pair, B).unreadable_blocks);
+        pair.empty_disk(A);
+        pair.run_for(millis(2000));
+        if promotes {
+            promote(&mut pair, B, copy, true).unwrap();
+            assert_eq!(pair.read(B, 2), losers[2]);
+        }
+        pair.start(A);
+        pair.limit_resync(None);
+        pair.heal_until(State::Connected);
+        pair.run_for(millis(1000));
+        for side in Side::BOTH {
+            assert_eq!(pair.read_copy(side, copy, 2), losers[2]);
+            assert!(promotes || pair.status(side).losses.is_empty());
+        }
     }
 }
 
