@@ -46,9 +46,20 @@ On half of all seeds `heavy_traffic_inwards_does_not_excuse_a_narrow_way_out` br
 
 - A follower's write began its wait anew for its second trip over the link. It now counts from its arrival: `nor_does_a_sales_wait_begin_again_with_its_second_trip`.
 - What the link had carried quickly excused a wait that came afterwards, and a read waited 30 s. The wait now counts from its lowest point: `what_a_link_has_carried_does_not_excuse_a_wait_that_comes_afterwards`.
-- On each new link, what came in counted until the way out was seen to be backed up. It now counts only once the peer has what went out meanwhile, and not for a write that has outlasted a link: `nor_does_a_link_that_also_flaps_excuse_it_anew_each_time`.
+- On each new link, what came in counted until the way out was seen to be backed up. It now counts only once the peer has what went out meanwhile, and for a write that has outlasted a link only once the new link is a second old: `nor_does_a_link_that_also_flaps_excuse_it_anew_each_time`.
 
 Each test fails without the fix. In 300 runs of that search the longest wait is now 7.0 s.
+
+## Sound links that those rules left
+
+An independent tester found that 4388c9c made the follower leave a sound link of 6 MB/s behind the leader's deep queue, and the pair could diverge. Two rules caused it.
+
+- If the peer's word came over 0.5 s late, what had come in excused one second at most. But the link's buffers delay that word, and a write of 8 MiB counts only once it is whole, for two seconds at once. So the writes' debt grew by a quarter of a second each second.
+  The cap now applies only if the word is over 3 s late: `a_follower_stays_behind_a_deep_queue_on_a_link_with_long_buffers`.
+- What came in excused nothing for a write that had outlasted a link, so one reset was enough. It is now only put off, for the new link's first second. This has no test of its own: the simulated case that split without the fix, and not with it, is too slow in the oracle. A smaller one, whose way back was narrow during the reset, lost the link again either way, and was not traced.
+
+The first test fails on 4388c9c. With real processes, buffers of 1 to 1.8 MB and no fault, nobody gave up in 6 runs, where 4758c70 did in 3 of 6. Nor did anybody after one reset, or with a reset every 10 s.
+With a narrow way out, heavy traffic inwards and a reset every 0.3 to 4 s, the longest wait in 24 simulated runs was 6.9 s.
 
 ## Lost packets
 
@@ -75,6 +86,11 @@ While the peer's writes come in at over 4 MiB/s, they excuse the waits on a narr
 With one writer the trials are close, and on 2 of 16 other seeds the node had not left after 30 s.
 A trial with so few rounds would ask hardly more of the link than the writes do, so it would also fail on sound links with long buffers. Both nodes have writers here, so each such mistake would be a divergence. That was not built.
 
+A sound link is still left in two cases, and a pair with writers on both nodes can then diverge. Each has a test that is expected to fail.
+
+- Its buffers hold over 3 s of the peer's writes, which looks like a way out that is backed up: `so_it_does_if_the_buffers_hold_over_three_seconds`.
+- A reset cuts short a write that takes the link several seconds, such as 32 MiB at 6 MB/s. A message counts only once it is whole, so that time is not excused: `so_it_does_if_a_reset_cuts_a_very_large_write_short`. 4758c70 does the same. A fix needs the driver to report the bytes of unfinished messages.
+
 ## Cost
 
 - A pair that would have limped on with both disks now writes to one, for up to 30 s after the fault has ended. If both nodes have writers, that is a divergence.
@@ -87,8 +103,7 @@ A trial with so few rounds would ask hardly more of the link than the writes do,
 - Behind a relay of 30 kB/s that pauses after each piece, the ballast makes the link time out, so trials do not end. The node then goes on alone only after about 27 s, and a write waits up to 6.5 s.
 - A link of over 400 kB/s, or a peer within the fair delay, can still hold one writer to 100 or 50 writes a second with health OK. Those are the lines between slow and sound.
 - A peer whose process stands still for over 150 ms again and again looks like a lossy link. One that did so half of the time, behind a round trip of 4 ms, was left once in a minute.
-- A write that has outlasted a link gives up after the limit, even if it only waits behind a long queue of the peer's.
-- A link whose buffers hold a second or more of the peer's writes may be left. So it could be before, and its leases run out anyway.
+- A way out that is backed up by less than 3 s is excused by what comes in, until it is known to be narrow.
 - An empty node still waits without a bound, since it must catch up before it answers.
 
 ## Attempts that failed

@@ -33,6 +33,8 @@ pub(super) struct Lease {
     first_asked: Option<Duration>,
     /// Until then the peer acknowledges nothing alone. Of the latest, also how long it was.
     granted: Option<(Duration, Duration)>,
+    /// The end of the latest that had not already run out when it came.
+    held_until: Option<Duration>,
     /// It asks again by then, even if heartbeats are rarer.
     pub(super) next_ask: Duration,
 }
@@ -99,6 +101,9 @@ impl Node {
                 require(self.lease.first_asked.is_some() && asked_at <= now)?;
                 let until = asked_at + length - length / SPARE_PART;
                 self.lease.granted = Some((until, length));
+                if now < until {
+                    self.lease.held_until = Some(until);
+                }
             }
             LeaseMessage::Goodbye => {
                 self.grant = Grant::default();
@@ -150,7 +155,7 @@ impl Node {
     /// It has only just come to lack a lease, and will as a rule soon have one or have lost the link.
     /// A driver that puts off its reports meanwhile does not show each hiccup as a separation.
     pub fn is_unsure(&self) -> bool {
-        let since = self.lease.until().or(self.lease.first_asked).unwrap_or(self.parts.out.now);
+        let since = self.lease.held_until.or(self.lease.first_asked).unwrap_or(self.parts.out.now);
         let longest = MOST_UNSURE.min(self.parts.versions.config().link_timeout / 2);
         self.lacks_lease() && self.parts.out.now < since.max(self.timers.woke_at) + longest
     }

@@ -645,3 +645,79 @@ fn a_distant_link_is_left_only_if_it_holds_sales_back() {
     assert!(sales >= 2500, "it makes few sales: {sales}");
     assert!(has_problem(&pair, A, Problem::PeerSlow));
 }
+
+/// A sound link of 4.5 MB/s, whose buffers hold so many MiB on their way to the follower.
+fn pair_with_buffers(mib: usize) -> Pair {
+    let setup = Setup { layout: Layout::dense(16_400), ..roomy_on_a_link_of_100_mbit() };
+    let mut pair = Pair::level_with(setup);
+    pair.set_link_time_per_block(Duration::from_micros(900));
+    pair.buffer_towards(B, mib << 20);
+    pair
+}
+
+/// The follower makes one sale after another for `time`, and the link is lost no more often than it is reset.
+#[track_caller]
+fn stays_linked(pair: &mut Pair, time: Duration, reset_after: Option<Duration>) {
+    let (end, mut reset_at) = (pair.now() + time, reset_after.map(|it| pair.now() + it));
+    let mut sale = pair.begin_write(B, 0);
+    while pair.now() < end {
+        pair.run_for(millis(100));
+        if pair.take_outcome(sale).is_some() {
+            sale = pair.begin_write(B, 0);
+        }
+        if reset_at.take_if(|at| pair.now() >= *at).is_some() {
+            pair.reset_link();
+        }
+        let cuts = pair.status(B).counters.separations_total;
+        assert!(cuts <= reset_after.is_some().into(), "it leaves a sound link");
+    }
+}
+
+fn queue_up(pair: &mut Pair, mib: usize) {
+    (0..mib).for_each(|it| _ = pair.start_write(A, 3 + it * 768..3 + (it + 1) * 768));
+    pair.run_for(millis(100));
+}
+
+/// The leader's word that it has the sale is two seconds late.
+#[test]
+fn a_follower_stays_behind_a_deep_queue_on_a_link_with_long_buffers() {
+    let mut pair = pair_with_buffers(9);
+    queue_up(&mut pair, 64);
+    stays_linked(&mut pair, millis(15_000), None);
+}
+
+/// Open bug H3: so late a word is taken for a way out that is backed up.
+#[test]
+#[should_panic = "it leaves a sound link"]
+fn so_it_does_if_the_buffers_hold_over_three_seconds() {
+    let mut pair = pair_with_buffers(16);
+    queue_up(&mut pair, 64);
+    stays_linked(&mut pair, millis(15_000), None);
+}
+
+/// Open bug H3: a message counts only once it is whole, so what a reset cuts short excuses nothing.
+#[test]
+#[should_panic = "it leaves a sound link"]
+fn so_it_does_if_a_reset_cuts_a_very_large_write_short() {
+    let mut pair = pair_with_buffers(0);
+    pair.start_write(A, 3..15_000);
+    pair.run_for(millis(100));
+    stays_linked(&mut pair, millis(12_000), Some(millis(4000)));
+}
+
+/// Behind these buffers, each renewal of the lease has just run out when it arrives.
+#[test]
+fn a_node_does_not_put_off_its_reports_for_as_long_as_a_deep_queue_lasts() {
+    let mut pair = Pair::level_with(roomy_on_a_link_of_100_mbit());
+    pair.set_link_time_per_block(Duration::from_micros(680));
+    pair.buffer_towards(B, 4 << 20);
+    (0..400).for_each(|it| _ = pair.start_write(A, it % 24 * 96..(it % 24 + 1) * 96));
+    let mut was_sure = pair.now();
+    for _ in 0..600 {
+        pair.run_for(millis(10));
+        if !pair.node(A).unwrap().is_unsure() {
+            was_sure = pair.now();
+        }
+        assert!(pair.now() < was_sure + millis(1000), "it gives no report");
+    }
+}
