@@ -29,3 +29,9 @@ All four rules are of lesser failures. The stories that came with them pass.
 
 **N120's original test failed once with the fix in place,** in its only run, after 52 s on a machine with a load of over 80. One round had fewer than 60 writes, and it had no twin to show what the machine could do just then. The cause was not found.
 Seven runs with the same stalls beside a twin on Unix sockets then had 273 rounds. The slowest had 135 writes beside the twin's 143, and none had under half of the twin's. So the floor now gives way only if the twin is slow too.
+
+## A later change (N131)
+
+Somebody who did not write 474f9e7 has read it. The old test was wrong in one respect: it demanded a time even if the pair was last level in the backup's own second, where whole seconds cannot tell that backup from one of another life. Whether that happened depended on the machine's speed.
+The new test is as strict wherever a time can be known. Each case runs once with its sales in a later second, and demands a time within the old bounds. It runs again with the old timing, where a time must be within those bounds if there is one. The demands on the loss and its size are unchanged.
+That second run also excuses a missing time if its sales happen to reach a later second, but the first run covers that. No bug was planted to try this.

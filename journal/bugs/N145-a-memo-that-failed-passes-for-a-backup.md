@@ -32,4 +32,4 @@ There is one more file, and each save sets its time. No format changes, and an o
 ## What it cannot do
 
 A memo that is written back without its times goes unnoticed if no later save was stamped and the stamp is not written over. The sales that it lacks were then acknowledged while the memo's disk was failing, which X5 already excepts.
-The stamp is not synced, so a power loss can take it back by the half minute that the kernel may keep it. A backup from that half minute, restored in just that way before the next start, goes unnoticed too.
+The stamp is not synced, so a power loss can take it back by the half minute that the kernel may keep it. A backup from that half minute, restored in just that way before the next start, goes unnoticed too ([N149](N149-a-restore-after-a-power-loss-took-the-stamp.md)).

@@ -75,6 +75,7 @@ impl Gauge {
                 }
                 if let Some(asker) = asker {
                     let _it_has_given_up = space(&data).map(|space| asker.send(space));
+                    let _ = waker.wake();
                 }
                 set_busy(None);
             }
@@ -90,6 +91,15 @@ impl Gauge {
     /// Asks for a reading now.
     pub(super) fn refresh(&self) {
         let _ = self.meter.requests.try_send(None);
+    }
+
+    /// Asks for a look at the files. The answer comes after it, unless the file system hangs.
+    pub(super) fn ask_for_look(&self) -> Receiver<Space> {
+        let (asker, answer) = mpsc::channel();
+        if !self.meter.is_stuck() {
+            let _ = self.meter.requests.try_send(Some(asker));
+        }
+        answer
     }
 
     /// The newest, if there is one that has not been taken.
