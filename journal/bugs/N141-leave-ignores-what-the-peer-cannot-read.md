@@ -14,6 +14,7 @@ A level pair was taken to have everything twice.
 ## Fix
 
 Before a node asks for leave, the pair does what `verify` does: both read their volumes and copies, and mend each other. Leave is then refused while the peer lacks more blocks than this node has lost itself (`Session::ask_for_leave`). The node says `DISK_DISPLACED` meanwhile.
+An independent tester found that the reading was skipped if the files left `data/` a second time in one session. The node now forgets it when they come back. `files_that_leave_a_second_time_are_read_again` fails without that.
 
 ## Tests
 

@@ -93,6 +93,11 @@ impl Verifier {
         *self.has_run.get_or_insert(false)
     }
 
+    /// The next call of [`Self::has_run`] is a first one again.
+    pub(super) fn forget_run(&mut self) {
+        self.has_run = None;
+    }
+
     fn ask(&mut self, out: &mut Out, leads: bool) {
         if leads {
             self.running(out);

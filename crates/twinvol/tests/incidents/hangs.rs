@@ -582,6 +582,26 @@ fn deleted_files_with_lone_sales_are_not_closed_by_an_attach_while_their_disk_ha
 }
 
 #[test]
+fn files_that_leave_a_second_time_are_read_again() {
+    let pair = depot().config(NEVER_GIVE_UP).config("scrub_per_second = '0'").start();
+    let record = Record::written(&pair.a, 0..10);
+    let (data, away) = (data_dir(&pair.a), pair.scratch().join("away"));
+    // So the first reading cannot end before the files are back.
+    assert!(pair.b.pause());
+    fs::rename(&data, &away).unwrap();
+    wait_until("it has noticed", || has_finding(&pair.a, "DISK_DISPLACED"));
+    fs::rename(&away, &data).unwrap();
+    wait_until("they are back", || !has_finding(&pair.a, "DISK_DISPLACED"));
+    pair.b.resume();
+    pair.a.run("verify", &[]).ok();
+    wait_for_rest(&pair.b);
+    rot(&pair.b, &record, 3);
+    fs::remove_dir_all(data).unwrap();
+    pair.a.wait_for("failed");
+    record.assert_on(&pair.b);
+}
+
+#[test]
 fn deleted_files_are_kept_open_until_they_have_mended_what_has_rotted_on_the_peer() {
     for side in Side::BOTH {
         let pair = depot().config(IDLE).start();
