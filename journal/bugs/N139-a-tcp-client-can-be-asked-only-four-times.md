@@ -32,3 +32,4 @@ These were considered, and not built.
 ## Cost
 
 A client that reconnects by itself would have sent the write again, and now sees the error.
+Each such reply is a new question with 1.5 s of its own. So a dead client with several long trims under way can hold another client's write for 1.5 s for each of them. An independent tester measured about 3 s with two, where it had been 1.5 s.
