@@ -29,6 +29,12 @@ A file stays as it is, and `NO_RESERVE` with it, if the copies do not fit beside
 A new file would pass for a restored backup. So it has the attribute `user.twinvol.stands_for`, which names its own inode and birth time, and those of the file that it replaced. In anyone else's copy the first of those is wrong, and the attribute counts for nothing.
 A first version left out the zeros. The store had already looked for holes by then, and so failed on the full disk as before.
 
+Independent testers found three more faults in it, and each has a test in `full_disk` that fails without its mend.
+
+- The draft of an interrupted start was removed only after recovery, which could fail for want of that very space. Now any opening for writing removes it first, on any file system (`a_leftover_draft_is_removed_on_any_file_system`).
+- A rename that took over 1 s made `blocks` look backdated, and after a kill the node said `OLD_DISK`. The time is now set after the rename too (`the_nodes_own_copy_has_its_time_set_after_the_rename`). A kill between those two calls still has that effect.
+- The copy lost its ACL, whose mask then became the group's rights. It now gets the old file's ACL, or none if that had none (`the_nodes_own_copy_gives_nobody_more_access`).
+
 ## Tests
 
 All are in `full_disk`. `a_store_that_was_backed_up_on_its_own_xfs_takes_overwrites_on_a_full_disk` was expected to fail until then. `a_shared_store_that_does_not_fit_twice_says_so_and_is_copied_under_load_once_it_does` and `a_store_on_btrfs_says_when_it_has_no_reserve` hold the rest.
@@ -41,7 +47,7 @@ By hand, 48 starts were killed at random times around the copying, and many had 
 A backup that shares extents on XFS comes to take its full size. While it is being copied, each disk operation may wait for one slice. That was not measured on a large store. A btrfs snapshot of `data/` now raises a warning that only a copy of the store ends. So does a `cp --reflink` there, for which removing it would have been enough.
 
 The first start after a plain `cp` to btrfs takes as long as another copy, and the node serves nothing meanwhile. That was not measured on a large store. The new files have no holes, and btrfs neither compresses nor checksums them, as with a store that was made there.
-They lose their own ACLs and attributes. A release that does not know `stands_for` takes them for a restored backup.
+They lose their extended attributes, except for the ACL. A release that does not know `stands_for` takes them for a restored backup.
 
 ## Changed tests
 

@@ -12,6 +12,7 @@ use std::time::SystemTime;
 
 use nix::libc;
 use rustix::fs::{AtFlags, IFlags, Mode, OFlags, XattrFlags};
+use rustix::io::Errno;
 use twinvol_store::disk::{Disk, File, Op};
 
 use super::files::{Files, add_flag, birth};
@@ -21,6 +22,8 @@ use crate::units::size;
 /// it the copy would pass for a restored backup. It says nothing of a copy that someone else makes.
 pub(super) const STANDS_FOR: &str = "user.twinvol.stands_for";
 const DRAFT: &str = "draft";
+const ACL: &str = "system.posix_acl_access";
+const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
 const STEP_BYTES: usize = 1 << 20;
 
 /// Which file this is, or has taken the place of. `read` gets its [`STANDS_FOR`].
@@ -46,7 +49,25 @@ fn copies_on_write(file: &fs::File) -> bool {
         && rustix::fs::ioctl_getflags(file).is_ok_and(|flags| !flags.contains(IFlags::NOCOW))
 }
 
+/// With an ACL, a mode's group bits are its mask. So the mode means the same only with the same ACL,
+/// and not with one that a new file has inherited from its directory.
+fn copy_acl(from: &fs::File, to: &fs::File) -> rustix::io::Result<()> {
+    let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+    let copied = match rustix::fs::fgetxattr(from, ACL, &mut acl[..]) {
+        Ok(length) => return rustix::fs::fsetxattr(to, ACL, &acl[..length], XattrFlags::empty()),
+        Err(Errno::NODATA) => rustix::fs::fremovexattr(to, ACL),
+        Err(error) => Err(error),
+    };
+    if matches!(copied, Err(Errno::NODATA | Errno::NOTSUP)) { Ok(()) } else { copied }
+}
+
 impl Files {
+    /// What an interrupted [`Self::rewrite`] has left may take the space that recovery needs.
+    /// The store's files must be locked.
+    pub fn remove_draft(data: &Path) {
+        let _ = fs::remove_file(data.join(DRAFT));
+    }
+
     /// No operation may be under way. A file that cannot be copied stays in service, and health says so.
     /// After an error nothing may be written, since a crash might bring the old file back.
     pub fn rewrite(&mut self, data: &Path, reserve: impl Fn(u64) -> u64) -> io::Result<()> {
@@ -57,8 +78,6 @@ impl Files {
         }
         // Another disk may be mounted at that path at any time.
         let directory = fs::File::open(data)?;
-        let remove_draft = || _ = rustix::fs::unlinkat(&directory, DRAFT, AtFlags::empty());
-        remove_draft();
         let mut left = 0;
         for &file in &due {
             let found = self.get(file).metadata()?;
@@ -72,7 +91,7 @@ impl Files {
         for file in due {
             if let Err(error) = self.replace(file, &directory, &mut left, &reserve) {
                 log!("WARNING: data/{} stays as it is: {error}", file.name());
-                remove_draft();
+                let _ = rustix::fs::unlinkat(&directory, DRAFT, AtFlags::empty());
                 return Ok(());
             }
             directory.sync_all()?;
@@ -138,6 +157,7 @@ impl Files {
         rustix::fs::fsetxattr(&draft, STANDS_FOR, &mark, XattrFlags::empty())?;
         let _only_root_may = fchown(&draft, Some(old.uid()), Some(old.gid()));
         if draft.metadata().is_ok_and(|new| (new.uid(), new.gid()) == (old.uid(), old.gid())) {
+            copy_acl(self.get(file), &draft)?;
             draft.set_permissions(Permissions::from_mode(old.mode() & 0o777))?;
         }
         draft.sync_all()?;
@@ -145,6 +165,8 @@ impl Files {
         draft.set_modified(SystemTime::now())?;
         ensure_alone()?;
         rustix::fs::renameat(directory, DRAFT, directory, file.name())?;
+        // The rename may have been slow too. It is done, so nothing may fail from here on.
+        let _ = draft.set_modified(SystemTime::now());
         self.put(file, draft, spare);
         Ok(())
     }

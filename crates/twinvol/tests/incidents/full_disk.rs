@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
+use rustix::fs::inotify::{self, ReadFlags, WatchFlags};
 use serde_json::Value;
 use twinvol_rig::nbd::errno;
 use twinvol_rig::{Node, PATIENCE, Pair, Side, wait_until, within};
@@ -547,6 +548,75 @@ fn the_nodes_own_copy_of_its_btrfs_store_is_no_restored_backup_but_a_copy_of_tha
     assert_ne!(home(), before);
     pair.start();
     pair.assert_level(&record);
+}
+
+#[test]
+fn a_leftover_draft_is_removed_on_any_file_system() {
+    let pair = depot().start();
+    pair.a.stop();
+    let draft = data_dir(&pair.a).join("draft");
+    std::fs::write(&draft, [1; 5000]).unwrap();
+    pair.a.start();
+    pair.wait_for("connected");
+    assert!(!draft.exists());
+}
+
+/// Node A is stopped, and its next start has to copy its files.
+fn stopped_before_its_own_copy(disk: &Mount) -> Pair {
+    let pair = alone_on(disk, |pair| drop(Record::written(&pair.a, 0..3000)));
+    copy_data_without_room_for_another(disk, &pair);
+    wait_for_reserve(&pair.a, false);
+    pair.a.stop();
+    std::fs::remove_file(disk.join("other")).unwrap();
+    tool("btrfs", &["filesystem", "sync", text(&disk.join(""))]);
+    pair
+}
+
+#[test]
+fn the_nodes_own_copy_has_its_time_set_after_the_rename() {
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let pair = stopped_before_its_own_copy(&disk);
+    let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC);
+    let (watch, flags) = (watch.unwrap(), WatchFlags::MOVED_TO | WatchFlags::MODIFY);
+    inotify::add_watch(&watch, disk.join("data"), flags).unwrap();
+    pair.a.start();
+    wait_for_reserve(&pair.a, true);
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 4096];
+    let mut events = inotify::Reader::new(&watch, &mut buffer);
+    while !events.next().unwrap().events().contains(ReadFlags::MOVED_TO) {}
+    let next = events.next().unwrap();
+    assert_eq!(next.file_name(), Some(c"blocks"), "its time is not set after its rename");
+}
+
+#[test]
+fn the_nodes_own_copy_gives_nobody_more_access() {
+    const ACL: &str = "system.posix_acl_access";
+    wait_for_turn();
+    let disk = Mount::small_btrfs(400 * MIB);
+    let pair = stopped_before_its_own_copy(&disk);
+    // The owner and one other user may read and write, and the group may not.
+    let acl_for = |user: u32| {
+        let mut acl = vec![2, 0, 0, 0];
+        for (tag, rights, id) in [(1, 6, !0), (2, 6, user), (4, 0, !0), (16, 6, !0), (32, 0, !0)] {
+            acl.extend([[tag, 0, rights, 0], id.to_le_bytes()].concat());
+        }
+        acl
+    };
+    let (data, flags) = (disk.join("data"), rustix::fs::XattrFlags::empty());
+    rustix::fs::setxattr(data.join("blocks"), ACL, &acl_for(1234), flags).unwrap();
+    rustix::fs::setxattr(&data, "system.posix_acl_default", &acl_for(4321), flags).unwrap();
+    let access = || {
+        twinvol_store::disk::File::ALL.map(|file| {
+            let (path, mut acl) = (data.join(file.name()), [0; 64]);
+            let length = rustix::fs::getxattr(&path, ACL, &mut acl[..]);
+            (path.metadata().unwrap().mode(), length, acl)
+        })
+    };
+    let before = access();
+    pair.a.start();
+    wait_for_reserve(&pair.a, true);
+    assert_eq!(access(), before);
 }
 
 /// Btrfs takes `NOCOW` only for an empty file, so the start has to copy the store.
