@@ -3,7 +3,7 @@
 Status: open
 Found by: the simulator, in fresh seeds, and among the neighbours of its stories.
 
-All the seeds that this file once listed have been traced. N75 to N77 were bugs, and are fixed. N78 to N85 were mistakes of the oracle. So were those of [N122](N122-four-mistakes-of-the-oracle.md), and [N128](N128-a-hung-memo-brings-a-loss-back.md) is fixed. Five kinds are left. None loses a write or gives a wrong answer.
+All the seeds that this file once listed have been traced. N75 to N77 were bugs, and are fixed. N78 to N85 were mistakes of the oracle. So were those of [N122](N122-four-mistakes-of-the-oracle.md), and [N128](N128-a-hung-memo-brings-a-loss-back.md) is fixed. Six kinds are left. None loses a write or gives a wrong answer.
 
 ## A client is fenced for its own first write
 
@@ -28,17 +28,24 @@ A node's disk drops out under a mirrored write, and the node makes that write ag
 The `accept` puts the whole volume into the stamp, with the write that was in flight, since on a backup that may be an acknowledged sale. The peer has that write under another number.
 So when they meet, the node's volume seems to go back, and it closes its clients, which fences any holders. The write ends in the volume and in a copy of writes in flight.
 To leave it out of the stamp would let a reader see such a sale of a backup go.
+Seeds 75400622, 76400576, 80025067 and 80004651 `--swarm` are the same, with a disk that has failed or was full. The stories that begin `a-guest-is-closed-twice` are made from three of them; 80025067 shrinks to the one with a full disk, but seldom fails.
 
 ## A divergence over a write that both nodes have
 
 A follower's write reaches the leader just before a cut, and the follower makes it again alone. Its machine goes back to before that, and the pair becomes level with the leader's form of the write. Then a backup with the lone form is put back (`a-false-divergence-after-two-restores`).
 The leader's form is no longer in doubt, so each side has a write that the other lacks by its number. Both are kept until a `resolve`, and the old disk serves nothing meanwhile.
 
+## A divergence after an `accept` that was not needed
+
+A follower's write reaches the leader just before a cut, and the follower makes it again alone. Its disk then hangs, an operator accepts the loss of that write on the leader, and the disk comes back (seed 80000538, `a-false-divergence-after-an-accept`).
+A stamp that has been given up watches nothing, so the follower watches all that the leader's volume has beyond its own (`watch_what_is_left`). That includes the leader's form of the write, which is only in doubt. A write that the peer watches may have been acknowledged, so it counts as written, and the pair diverges until a `resolve`.
+The follower cannot tell from a hello which of those writes are in doubt, and one that is may still be a sale of its own on a backup. To watch less would let such a sale go unreported, so no change was tried.
+
 ## Tests
 
-Those three stories, `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
+The stories that are named above, `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
 `a-first-write-that-no-memo-has` showed that fence on a node whose disk is out, which [N54](N54-a-guests-unanswered-write.md) has ended.
 
 ## What is left
 
-All five. Each errs on the safe side, and each rule that would end one gives up a protection.
+All six. Each errs on the safe side, and each rule that would end one gives up a protection.
