@@ -14,7 +14,7 @@ N123 took any memo whose file is later than its last save for a backup. But a wr
 
 ## Fix
 
-After each durable save, and before it is reported, the empty file `memo-stamp` beside the memo is given that save's time. The time is stated, so it does not matter when that call lands.
+After each durable save, and before it is reported, the file `memo-stamp` beside the memo is given that save's time. The time is stated, so it does not matter when that call lands.
 A late write is the node's own unless the stamp is later than the newest memo in the file. No fault makes it so, not even a power loss within a save.
 A restore does: it either skips the stamp, which then names a later save, or writes over it, which gives it the present time. A restore that keeps the files' times is told as before, since it leaves the memo's two times apart and no write does. Without a stamp, the rule of N123 holds unchanged.
 
@@ -32,4 +32,4 @@ There is one more file, and each save sets its time. No format changes, and an o
 ## What it cannot do
 
 A memo that is written back without its times goes unnoticed if no later save was stamped and the stamp is not written over. The sales that it lacks were then acknowledged while the memo's disk was failing, which X5 already excepts.
-The stamp is not synced, so a power loss can take it back by the half minute that the kernel may keep it. A backup from that half minute, restored in just that way before the next start, goes unnoticed too ([N149](N149-a-restore-after-a-power-loss-took-the-stamp.md)).
+The stamp is not synced, so a power loss can take it back. Since [N149](N149-a-restore-after-a-power-loss-took-the-stamp.md) it counts only in the boot that set it, and this bug's alarm is back if a reboot comes before the next save.
