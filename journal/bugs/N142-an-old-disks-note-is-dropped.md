@@ -17,19 +17,18 @@ A memo ends only what it has known.
 
 - A memo that has never had a volume gives way to the note, as if the server had never run.
 - A newer memo of the same volume drops the note only if its runs show that it comes from it. Otherwise it takes over the note's fences, open losses and missed writes, but for those that have been given up. So does `attach`.
-- A memo keeps its first run beside its last 16. A note that is older than those is its own past only if it has that first run too.
+- At first a memo also kept its first run, and took any older note with that run for its own past. [N150](N150-a-backup-that-ran-elsewhere-long-ago.md) has ended that.
 - The note of another volume's disk stays in its store as it is, and does not count. It does once the node takes that volume, by an `accept` or by following a peer that has it. That `accept` does not end its losses, since it has not shown them.
 
 ## Tests
 
 `an_old_disk_keeps_its_fences_and_losses_in_a_rebuilt_server_that_has_run` and `a_disk_of_another_volume_brings_its_fences_and_losses_only_once_it_is_accepted` fail without the fix.
-`but_a_backup_does_not_bring_back_a_lifted_fence_or_an_accepted_loss` guards the exception. `a_fence_comes_with_the_old_disk_that_is_attached_to_a_rebuilt_server` covers `attach`. `so_it_does_however_often_that_server_has_been_started` fails without the first run, and `nor_does_one_from_many_starts_ago` guards its exception. All use real processes. None covers the following of a peer, or writes that are out of reach.
+`but_a_backup_does_not_bring_back_a_lifted_fence_or_an_accepted_loss` guards the exception. `a_fence_comes_with_the_old_disk_that_is_attached_to_a_rebuilt_server` covers `attach`. `so_it_does_however_often_that_server_has_been_started` and `nor_does_one_from_many_starts_ago` do so after 18 starts. All use real processes. None covers the following of a peer, or writes that are out of reach.
 
 ## Cost
 
 No format changes. A loss of writes that were taken over in this way has no time. A fence that was lifted on another server, or in another life, must be lifted again. So must one on a backup from before the oldest run that the memo had when it was upgraded.
 
-## What it cannot do
+## What it left
 
-A backup of this very node that ran elsewhere before its last 16 starts is taken for its own past ([N150](N150-a-backup-that-ran-elsewhere-long-ago.md)).
-Where the two are joined, only the note's fences are taken over, and not its holders ([N147](N147-an-old-disks-holders-are-forgotten.md)).
+[N147](N147-an-old-disks-holders-are-forgotten.md) and [N150](N150-a-backup-that-ran-elsewhere-long-ago.md) were gaps in this fix, and it caused [N154](N154-a-rebuilt-server-does-not-miss-its-audit-log.md).

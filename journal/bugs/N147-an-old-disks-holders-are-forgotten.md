@@ -1,6 +1,6 @@
 # N147: The holders that only an old disk knows are forgotten
 
-Status: open
+Status: fixed
 Found by: a review of what [N142](N142-an-old-disks-note-is-dropped.md) had left.
 
 ## How it shows
@@ -9,13 +9,24 @@ A client holds an exclusive volume, and its server is rebuilt. Another client wr
 
 ## Cause
 
-Where a note is joined to a memo, `Hold::keep_fences_of` takes over only the fenced clients.
+Where a note is joined to a memo, `Hold::keep_fences_of` took over only the fenced clients.
 
-## Why it is open
+## Fix
 
-Each holder that the memo does not know could be fenced. But the note is old, so that would also fence clients that have since left cleanly, and over TCP a new mount at their address. It could also fill the list of clients, which keeps new ones out. This was considered, and not tried.
-Nor would it close the gap, since the rebuilt server lets that client in until the old disk is back.
+Where a note is joined to a memo, each client that only the note remembers is fenced. Nothing has followed its cache meanwhile, so nothing shows that it is still good.
+A client that the memo knows too keeps what the memo says, unless the note has fenced it. So does one that is connected.
 
 ## Tests
 
-`a_holder_that_only_the_old_disk_knows_does_not_come_back_with_its_stale_cache`, with real processes, is expected to fail.
+`a_holder_that_only_the_old_disk_knows_does_not_come_back_with_its_stale_cache`, with real processes, fails without the fix.
+
+## Cost
+
+The note is old, so this also fences a client that has since left cleanly, or whose volume nobody has written, and over TCP a new mount at its address. `status` shows them, and `hold --unfence` lets them in.
+They count towards the 200 clients that a node remembers. A disk that is joined for another reason does the same, such as a backup that has run elsewhere.
+
+## What it cannot do
+
+Until the old disk is back, the rebuilt server lets that client in, and from then on knows it as a holder of its own.
+Take a server that is cut off, takes a holder, and loses both disks, and one that loses them before any client came. The disks that are left are the same, and so is the opening that follows. In the second run it is a new mount, which must be let in.
+The peer keeps no list of the other node's holders, so the same goes for a server that was linked. Unmount or restart a server's clients when you rebuild it.

@@ -1,6 +1,6 @@
 # N150: A backup that ran elsewhere over 16 starts ago loses what it learnt there
 
-Status: open
+Status: fixed
 Found by: a review of what [N142](N142-an-old-disks-note-is-dropped.md) had left.
 
 ## How it shows
@@ -9,12 +9,21 @@ A node's backup is started on a spare machine, and gains a fence or a loss there
 
 ## Cause
 
-A memo keeps its first run and its last 16. It takes a note from between them for its own past, if that comes from the same first run.
+A memo kept its first run and its last 16. It took a note from between them for its own past, if that came from the same first run.
 
-## Why it is open
+## Fix
 
-A bounded list cannot tell this note from that of a plain backup. To join both would bring back the lifted fences of every old backup, which is the far commoner case. This was considered, and not tried.
+A memo takes a note for its own past only if it still has that note's run. Any other note is joined to it, so no number of starts drops a fence or a loss.
+It keeps its last 64 runs, so that a plain backup is seldom joined, and no longer keeps its first.
 
 ## Tests
 
-`a_backup_that_ran_elsewhere_many_starts_ago_keeps_its_fences` is expected to fail.
+`a_backup_that_ran_elsewhere_many_starts_ago_keeps_its_fences` fails without the fix. `nor_does_one_from_many_starts_ago` still shows that a plain backup from 18 starts ago brings back no fence.
+
+## Cost
+
+A plain backup from over 64 starts ago brings back the fences that have been lifted since, and fences the holders that it names and the memo does not ([N147](N147-an-old-disks-holders-are-forgotten.md)). `hold --unfence` ends that.
+It can also bring back a loss whose acceptance the memo has forgotten. A memo that an older version kept has only its last 16 runs to begin with.
+The memo has nothing left that tells such a backup from one that ran elsewhere, so it keeps the fence and shows it.
+
+The memo grows by up to 600 bytes. No format changes, since the list has always had its length before it.
