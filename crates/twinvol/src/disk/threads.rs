@@ -54,8 +54,11 @@ impl Threads {
         let (tools, (hires, hired)) = (Arc::new(Tools { files, waker }), mpsc::channel());
         let (queued, syncs, theirs) = (Vec::new(), Syncs::default(), shared.clone());
         let threads = Threads { shared, hires, pool, queued, outstanding: 0, syncs };
-        theirs.add_thread(&tools)?;
+        let (report, started) = mpsc::channel();
+        // A new thread has its parent's name until it runs, and the lifeline goes by names. So this one
+        // starts all the others, and is waited for.
         std::thread::Builder::new().name("disk".into()).spawn(move || {
+            let _ = report.send(theirs.add_thread(&tools));
             for () in hired {
                 if theirs.lock().threads < MAX_THREADS {
                     // If the system refuses another thread, those that exist do the work.
@@ -63,6 +66,7 @@ impl Threads {
                 }
             }
         })?;
+        started.recv().map_err(io::Error::other)??;
         Ok(threads)
     }
 }
