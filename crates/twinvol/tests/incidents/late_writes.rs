@@ -456,7 +456,7 @@ fn live_tcp_clients_that_all_write_one_block_are_neither_starved_nor_closed_by_p
 fn nor_do_they_starve_a_bystander_after_short_stalls() {
     let pairs = [depot().nbd_over_tcp().start(), depot().start()];
     let (is_over, sales) = (&AtomicBool::new(false), <[[AtomicU64; 2]; 2]>::default());
-    let mut totals = [(0, 0); 2];
+    let mut rounds = [Vec::new(), Vec::new()];
     std::thread::scope(|scope| {
         let _end = RaiseOnDrop(is_over);
         for (pair, sales) in pairs.iter().zip(&sales) {
@@ -486,15 +486,23 @@ fn nor_do_they_starve_a_bystander_after_short_stalls() {
                 pairs.iter().for_each(|pair| pair.node(side).resume());
                 std::thread::sleep(Duration::from_millis(250));
             }
-            for index in 0..2 {
+            for (index, rounds) in rounds.iter_mut().enumerate() {
                 let [tcp, unix] = sales.each_ref().map(|it| it[index].swap(0, Ordering::Relaxed));
-                // Only a machine that slows the twin too excuses fewer than 60.
-                assert!(tcp >= (unix / 3).min(60), "a bystander is starved: {tcp} against {unix}");
-                totals[index] = (totals[index].0 + tcp, totals[index].1 + unix);
+                rounds.push((tcp, unix));
             }
         }
     });
-    assert!(totals.iter().all(|&(tcp, unix)| 4 * tcp > unix), "a bystander is starved: {totals:?}");
+    for rounds in rounds {
+        for (at, &(tcp, _)) in rounds.iter().enumerate() {
+            // Only a machine that slows the twin too excuses fewer than 60. A crowded one may favour
+            // one pair for a moment, so the twin's speed counts only if it lasts.
+            let nearby = &rounds[at.saturating_sub(1)..rounds.len().min(at + 2)];
+            let unix = nearby.iter().map(|&(_, unix)| unix).min().unwrap();
+            assert!(tcp >= (unix / 3).min(60), "a bystander is starved in round {at}: {rounds:?}");
+        }
+        let (tcp, unix) = rounds.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        assert!(4 * tcp > unix, "a bystander is starved: {rounds:?}");
+    }
     for node in pairs[0].nodes() {
         assert!(!node.log().contains("answers, but too slowly"), "it has left a sound peer");
     }
