@@ -56,7 +56,7 @@ An independent tester found that 4388c9c made the follower leave a sound link of
 
 - If the peer's word came over 0.5 s late, what had come in excused one second at most. But the link's buffers delay that word, and a write of 8 MiB counts only once it is whole, for two seconds at once. So the writes' debt grew by a quarter of a second each second.
   The cap now applies only if the word is over 3 s late: `a_follower_stays_behind_a_deep_queue_on_a_link_with_long_buffers`.
-- What came in excused nothing for a write that had outlasted a link, so one reset was enough. It is now only put off, for the new link's first second. This has no test of its own: the simulated case that split without the fix, and not with it, is too slow in the oracle. A smaller one, whose way back was narrow during the reset, lost the link again either way, and was not traced.
+- What came in excused nothing for a write that had outlasted a link, so one reset was enough. It is now only put off, for the new link's first second. `so_it_does_after_a_reset` has two cases, and each fails with the old rule put back. A case whose way back was narrow during the reset lost the link again either way, and was not traced.
 
 The first test fails on 4388c9c. With real processes, buffers of 1 to 1.8 MB and no fault, nobody gave up in 6 runs, where 4758c70 did in 3 of 6. Nor did anybody after one reset, or with a reset every 10 s.
 With a narrow way out, heavy traffic inwards and a reset every 0.3 to 4 s, the longest wait in 24 simulated runs was 6.9 s.
@@ -74,6 +74,18 @@ Six sound pairs that shared two cores with 24 busy loops, on a machine that was 
 
 On a link that is known to be narrow, what comes in now excuses nothing, so `nor_do_over_4_mib_a_second_of_them_excuse_it` passes. A wrong trial does not split a busy pair: the trials go on, and must keep failing until the limit is reached.
 
+## Health while the node stays
+
+An independent check of the promises found O16 broken. At 10% packet loss one writer made 44 sales a second with health OK for 25 s, since health spoke only once the node had left twice.
+
+Leaving needs much proof, because a mistake can diverge the pair. A warning does not, so it now has a measure of its own (`node/lag.rs`), which nothing else reads. Health says `PEER_LAGS` after three bad seconds in seven, and until seven have passed without one.
+In a bad second the writes wait for a third of the time longer than a fair peer would make them. What comes in excuses nothing there, and for some seconds after a stall no write earns more than it waited for the peer.
+
+With real processes at 10% loss, on either node, with disks in memory or on a busy disk, the warning came after 3.6 to 6.3 s in 6 runs of 6. Health was not OK again in their 30 s.
+The tests are `health_warns_of_lost_packets_long_before_the_node_leaves`, `and_of_a_narrow_way_out_that_the_peers_writes_excuse` and, with real processes, `health_warns_of_a_link_that_loses_packets_while_the_pair_still_mirrors`. The last fails on 4758c70.
+`that_warning_ends_by_itself_and_one_long_stall_does_not_cause_it` and the test after it have what must not warn.
+A first form let each quick write earn all that it took, and forgot a second in which the lease had lapsed. With real processes it was silent for up to 15 s at a time.
+
 ## Distance is not a bug
 
 A steady writer leaves a link whose round trip exceeds the fair delay. A test that was expected to fail demanded that it stay at 80 ms, where it makes 12 writes a second and would make hundreds alone.
@@ -81,6 +93,9 @@ That contradicts the requirement that a pair which is slowed to a small part of 
 And the lossy link, which must be left, allows three times as many writes. `a_distant_link_is_left_only_if_it_holds_sales_back` now demands that five sales a second stay mirrored, and that a steady writer goes on alone with `PEER_SLOW`.
 
 ## What is left
+
+A node is late to leave a lossy link, or stays, and only warns. Each quick write earns what it took, which includes its own commit, so a slower disk pays for more of each stall. See `a_node_with_a_slower_disk_leaves_a_lossy_link_too`, which is expected to fail.
+The warning's stricter sum could decide this too. That was not built: a peer whose process is short of time looks like a lossy link, and would be left sooner as well.
 
 While the peer's writes come in at over 4 MiB/s, they excuse the waits on a narrow way out until that is known to be narrow. With several writes in flight there are under four rounds a second, and no trial is made. See `nor_do_they_with_a_dozen_writes_in_flight`, which is expected to fail.
 With one writer the trials are close, and on 2 of 16 other seeds the node had not left after 30 s.
@@ -104,6 +119,7 @@ A sound link is still left in two cases, and a pair with writers on both nodes c
 - A link of over 400 kB/s, or a peer within the fair delay, can still hold one writer to 100 or 50 writes a second with health OK. Those are the lines between slow and sound.
 - A peer whose process stands still for over 150 ms again and again looks like a lossy link. One that did so half of the time, behind a round trip of 4 ms, was left once in a minute.
 - A way out that is backed up by less than 3 s is excused by what comes in, until it is known to be narrow.
+- `PEER_LAGS` also shows on a sound link, while a node's writes wait behind its peer's deep queue or for a peer that is short of time. It outlasts its cause by up to 7 s.
 - An empty node still waits without a bound, since it must catch up before it answers.
 
 ## Attempts that failed

@@ -630,6 +630,101 @@ fn fewer_lost_packets_or_as_many_stalls_of_the_peers_disk_do_not_split_the_pair(
     assert_eq!(pairs.map(|it| it.status(A).counters.separations_total), [0, 0]);
 }
 
+/// Open bug H3: the quick writes' own commits pay for much of each stall.
+#[test]
+#[should_panic = "it stays beside the lossy link"]
+fn a_node_with_a_slower_disk_leaves_a_lossy_link_too() {
+    let mut pair = Pair::level_with(Setup { disk_latency: [millis(3); 2], ..exclusive(15) });
+    let sales = sales_with_stalls(&mut pair, 10, lose_packet);
+    assert!(has_problem(&pair, A, Problem::PeerSlow), "it stays beside the lossy link: {sales}");
+}
+
+/// Runs `step` for 20 s. After the first 6 s, A must never be connected and without a problem.
+#[track_caller]
+fn warns_throughout(pair: &mut Pair, mut step: impl FnMut(&mut Pair)) {
+    let began = pair.now();
+    while pair.now() < began + millis(20_000) && !has_problem(pair, A, Problem::PeerSlow) {
+        step(pair);
+        let (status, time) = (pair.status(A), pair.now() - began);
+        let is_ok = status.state == State::Connected && status.problems.is_empty();
+        assert!(!is_ok || time < millis(6000), "health is OK after {time:?}");
+    }
+}
+
+/// One sale, of which every tenth meets a lost packet.
+fn lossy_sale(pair: &mut Pair, sales: &mut u32) {
+    let sale = pair.begin_write(A, *sales % 32);
+    if sales.is_multiple_of(10) {
+        pair.cut_link();
+        pair.run_for(millis(200));
+        pair.heal_link();
+    }
+    pair.wait_for(sale).unwrap();
+    *sales += 1;
+}
+
+#[test]
+fn health_warns_of_lost_packets_long_before_the_node_leaves() {
+    for disk in [1, 2, 3] {
+        let setup = Setup { disk_latency: [millis(disk); 2], ..exclusive(19) };
+        let (mut pair, mut sales) = (Pair::level_with(setup), 0);
+        warns_throughout(&mut pair, |pair| lossy_sale(pair, &mut sales));
+    }
+}
+
+#[test]
+fn and_of_a_narrow_way_out_that_the_peers_writes_excuse() {
+    let mut setup = roomy_on_a_link_of_100_mbit();
+    setup.disk_latency = [millis(1); 2];
+    let (mut pair, mut sales) = (Pair::level_with(setup), Vec::new());
+    pair.narrow_towards(B, millis(27));
+    warns_throughout(&mut pair, |pair| {
+        pair.start_write(B, 36..36 + 160 * 3);
+        pair.run_for(millis(100));
+        sales.retain(|&sale| pair.take_outcome(sale).is_none());
+        if sales.is_empty() {
+            sales.extend((0..12).map(|block| pair.begin_write(A, block)));
+        }
+    });
+}
+
+#[test]
+fn that_warning_ends_by_itself_and_one_long_stall_does_not_cause_it() {
+    let setup = Setup { disk_latency: [millis(1); 2], ..exclusive(20) };
+    let (mut pair, mut sales) = (Pair::level_with(setup), 0);
+    let end = pair.now() + millis(5000);
+    while !has_problem(&pair, A, Problem::PeerLags) {
+        lossy_sale(&mut pair, &mut sales);
+        assert!(pair.now() < end, "it does not warn");
+    }
+    pair.run_for(millis(7000));
+    pair.hang_disk(B, true);
+    let sale = pair.begin_write(A, 0);
+    pair.run_for(millis(3200));
+    pair.hang_disk(B, false);
+    pair.wait_for(sale).unwrap();
+    assert_eq!(pair.status(A).counters.separations_total, 0);
+    assert!(!has_problem(&pair, A, Problem::PeerLags));
+}
+
+#[test]
+fn nor_does_a_fair_distance_or_a_busy_machine_or_slow_disks_or_a_long_queue() {
+    let usual = |seed| Setup { disk_latency: [millis(1); 2], ..exclusive(seed) };
+    for side in Side::BOTH {
+        let cases = [
+            (Setup { link_latency: millis(6), ..usual(1) }, 1),
+            (Setup { burst: millis(4), ..usual(2) }, 1),
+            (Setup { disk_latency: [millis(20), millis(60)], ..usual(3) }, 1),
+            (Setup { link_time_per_block: Duration::from_micros(700), ..usual(4) }, 32),
+        ];
+        for (setup, depth) in cases {
+            let (seed, mut pair) = (setup.seed, Pair::level_with(setup));
+            assert!(!splits_within(millis(6000), &mut pair, side, depth, 3), "{seed}, {side}");
+            assert!(!has_problem(&pair, side, Problem::PeerLags), "{seed}, {side}");
+        }
+    }
+}
+
 /// A round trip of 80 ms leaves a steady writer 12 sales a second. A node cannot tell whether that is
 /// distance or a queue in a switch, and it makes no difference to the sales.
 #[test]
@@ -684,6 +779,16 @@ fn a_follower_stays_behind_a_deep_queue_on_a_link_with_long_buffers() {
     let mut pair = pair_with_buffers(9);
     queue_up(&mut pair, 64);
     stays_linked(&mut pair, millis(15_000), None);
+}
+
+/// The sale outlasts the link, and then waits behind the same queue on the new one.
+#[test]
+fn so_it_does_after_a_reset() {
+    for (buffers, queue) in [(1, 48), (2, 64)] {
+        let mut pair = pair_with_buffers(buffers);
+        queue_up(&mut pair, queue);
+        stays_linked(&mut pair, millis(15_000), Some(millis(1000)));
+    }
 }
 
 /// Open bug H3: so late a word is taken for a way out that is backed up.

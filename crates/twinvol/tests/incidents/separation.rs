@@ -132,6 +132,21 @@ fn so_does_one_with_a_single_writer_behind_a_relay_that_pauses_after_each_piece(
     }
 }
 
+/// The disks are in memory, so that only the link holds the writes up.
+#[test]
+fn health_warns_of_a_link_that_loses_packets_while_the_pair_still_mirrors() {
+    let disks = tempfile::TempDir::new_in("/dev/shm").unwrap();
+    let on_disk = |builder: Builder, side: Side| builder.dir(side, disks.path().join(side.name()));
+    let pair =
+        Side::BOTH.into_iter().fold(depot().cuttable().size_bytes(16 * MIB), on_disk).start();
+    let (mut client, began) = (pair.a.client(), Instant::now());
+    pair.link().lose(10);
+    while !pair.a.status()["findings"].to_string().contains("PEER_LAGS") {
+        assert!(began.elapsed() < PATIENCE, "health does not say that the writes are held up");
+        (0..10).for_each(|_| client.write(MIB, &[1; 4096]).unwrap());
+    }
+}
+
 #[test]
 fn a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers() {
     let pair = depot().cuttable().start();
