@@ -3,7 +3,7 @@
 Status: open
 Found by: the independent check of the promises.
 
-It is fixed for a command that has said done on a sound pair. What remains is at the end.
+It is fixed for a command that has said done on a sound pair, and for most that are cut short. What remains is at the end.
 
 ## How it showed
 
@@ -28,9 +28,21 @@ The decision's own messages could not be held back for this, since the loser's w
 
 Protocol 16 has two more messages. A resolve or release takes one more round trip and one more save of each memo, or up to 12 s more if the other node's log has just hung. No write waits for a log.
 
+## The second fix, for a command that is cut short
+
+No order of the two saves cures that alone: the memo first loses the entry, and the log first doubles it. So the memo now carries each resolve and release that the log lacks, and for a release the log waits for that memo (`versions/audit.rs`).
+A start puts them back into the outbox, and the log skips any that it has past the store's anchor. A store with a later anchor than the memo's is believed instead.
+
+`audit_log::a_release_that_is_cut_short_is_in_both_logs_though_a_disk_then_goes` and `a_decision_that_is_cut_short_is_in_both_logs_once_whichever_record_is_slow` fail without it.
+
+The memo has format 5 for this, together with [N132](N132-an-accepted-old-disk-passes-for-a-restored-server.md). A release reaches the log one save of the memo later, and the memo is saved once more after either entry.
+
 ## What remains
 
-The same two faults can still double or lose one node's entry if they come before the command is answered. So they can if the answer did not wait: the link failed at that moment, or that node's memo was late or its log behind.
-`audit_log::a_release_that_is_cut_short_is_in_both_logs_though_a_disk_then_goes` is expected to fail.
+For a release, the log stops waiting once the memo is late, after half a second. If the power then fails before the memo is saved, and the data disk goes too, the entry is logged twice. `audit_log::a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes` is expected to fail.
+To wait for ever would cure that, but a memo that has failed would then stop the whole log, and all its later entries would go with the data disk. A cure without that cost would have the log's writer know a decision by its id, which an entry for a resolve does not have. That has not been tried.
 
-No order of the two saves cures that: the memo first loses the entry, and the log first doubles it. The memo would have to carry the entries that the log lacks. That changes its format, and has not been tried.
+The log does not wait for the memo with a resolve. That was tried, and lost the entry on either node if the memo was slow, since the loser is never told again, and the winner only until the loser has heard that it knows.
+So a resolve's entry is still lost if the power fails before either the log or the memo has it, and the data disk goes. The winner's can be doubled if only its log has it, and the loser tells it again. No test shows these two.
+
+The memo has room for 8 such entries. If more are waiting for the log, the later ones still go with the data disk.

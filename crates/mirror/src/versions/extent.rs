@@ -70,6 +70,11 @@ impl Versions {
         if !std::mem::replace(&mut self.saving.has_been_level, true) {
             self.be_unbroken_from(&self.tip().clone());
         }
+        if !std::mem::replace(&mut self.saving.has_level_number, true) {
+            self.memo.kept.level_number = self.memo.number + 1;
+            self.memo.kept.replaced = Default::default();
+            if self.saving.has_met_replaced { self.save_memo() } else { self.save_memo_soon() }
+        }
         let now = Some(self.unix_time().as_secs());
         if std::mem::replace(&mut self.ledger.level_unix_seconds, now) != now {
             self.save_ledger();

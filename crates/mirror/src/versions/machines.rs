@@ -52,6 +52,10 @@ impl Versions {
         ids
     }
 
+    pub(crate) fn replaced_stamp(&self) -> &(Tip, u64) {
+        &self.memo.kept.replaced
+    }
+
     /// Names the peer's machine, if it has just been found to be new or a backup.
     pub(crate) fn replaced_machine(
         &mut self,
@@ -67,7 +71,11 @@ impl Versions {
         }
         let had =
             Vec::from_iter([self.seen_on_peer()].into_iter().chain(self.replica_tip()).cloned());
-        let knows = peer.copies.iter().chain([peer.stamp, peer.has_seen]);
+        // A machine that has not met this node since they were level is a backup, whatever it once knew.
+        let (replaced, last_met) = peer.replaced;
+        self.saving.has_met_replaced = !replaced.is_empty();
+        let replaced = Some(replaced).filter(|_| last_met >= self.memo.kept.level_number);
+        let knows = peer.copies.iter().chain([peer.stamp, peer.has_seen]).chain(replaced);
         let knows = knows.fold(peer.tip.clone(), |all, it| all.union(it));
         // A loss that this node has heard of is from before the two last met.
         let lost = its_news.open.iter().chain(&its_news.accepted).flat_map(|it| it.writes.stamps());
