@@ -113,11 +113,55 @@ fn a_peers_log_that_is_behind_is_not_waited_for() {
 
 /// N135: the power fails before the command could have been reported as done.
 #[test]
-#[should_panic = "the entry went with the disk"]
 fn a_release_that_is_cut_short_is_in_both_logs_though_a_disk_then_goes() {
     let (mut pair, copy) = with_a_copy();
     pair.hang_audit_logs(true);
     pair.command(A, Command::Release(copy)).unwrap();
     pair.run_for(millis(10));
     assert_eq!(releases_after_a_new_disk(&mut pair, B), [1, 1], "the entry went with the disk");
+}
+
+/// N135: the log is ahead of the memo, or behind it, on either node, and the disk comes back new or old.
+#[test]
+fn a_decision_that_is_cut_short_is_in_both_logs_once_whichever_record_is_slow() {
+    for case in 0..16 {
+        let [on_a, is_log_slow, is_release, is_old] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let side = if on_a { A } else { B };
+        let (mut pair, copy) = if is_release { with_a_copy() } else { (diverged(), CopyId(0)) };
+        let backup = pair.back_up(side);
+        pair.hang_audit_logs(is_log_slow);
+        pair.hang_memo(side, !is_log_slow);
+        if is_release {
+            pair.command(A, Command::Release(copy)).unwrap();
+        } else {
+            pair.resolve(A, false).unwrap();
+        }
+        pair.run_for(millis(50));
+        pair.lose_power_and_all_in_flight(side);
+        pair.hang_memo(side, false);
+        pair.hang_audit_logs(false);
+        if is_old {
+            pair.restore(&backup)
+        } else {
+            pair.empty_disk(side)
+        }
+        pair.start(side);
+        pair.run_for(millis(5000));
+        let entries = match is_release {
+            true => count(&pair, |act| matches!(act, Act::Release { .. })),
+            false => count(&pair, |act| matches!(act, Act::Resolve { .. })),
+        };
+        assert_eq!(entries, [1, 1], "case {case}");
+    }
+}
+
+/// N135: the log has stopped waiting for the memo.
+#[test]
+#[should_panic = "it is logged twice"]
+fn a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes() {
+    let (mut pair, copy) = with_a_copy();
+    pair.hang_memo(B, true);
+    pair.command(A, Command::Release(copy)).unwrap();
+    pair.run_for(millis(1000));
+    assert_eq!(releases_after_a_new_disk(&mut pair, B), [1, 1], "it is logged twice");
 }
