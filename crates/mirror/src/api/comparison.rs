@@ -29,6 +29,8 @@ pub struct Side {
     pub holds: bool,
     /// Its disk lacks writes that it once had, or its files are copies.
     pub is_old_disk: bool,
+    /// Its volume lacks writes that it once had, since an operator has promoted a copy.
+    pub is_promoted: bool,
     pub changed: BlockSet,
     /// By that node's clock. `None` if it has written nothing alone.
     pub first_write_unix_seconds: Option<u64>,
@@ -51,6 +53,9 @@ pub struct Preview {
     /// All that was written since that backup would leave the volume.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub winner_is_old_disk: bool,
+    /// The same for all that was written since the copy that the winner has promoted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub winner_is_promoted: bool,
 }
 
 impl Comparison {
@@ -70,7 +75,8 @@ impl Comparison {
         if let Some(obstacle) = &self.obstacle {
             Err(obstacle.clone())
         } else if resolution.merge
-            && (self.rule != Rule::BothWrote || self.sides.iter().any(|it| it.is_old_disk))
+            && (self.rule != Rule::BothWrote
+                || self.sides.iter().any(|it| it.is_old_disk || it.is_promoted))
         {
             Err(Refusal::CannotMerge)
         } else if let Some(reason) =
@@ -105,6 +111,7 @@ impl Comparison {
             to_winner_blocks: self.missing_blocks[won],
             copy_blocks: leaving.len(),
             winner_is_old_disk: winner.is_old_disk,
+            winner_is_promoted: winner.is_promoted,
         })
     }
 }

@@ -49,12 +49,13 @@ impl fmt::Display for Rule {
             Rule::OneWrote => "only one side wrote alone, so it is the source",
             Rule::EmptyDisk => "one node is empty, and is filled from the other",
             Rule::OldDisk => {
-                "one node's disk is an old one, and is brought level by comparing hashes"
+                "one volume has gone back, with an old disk or by a promote, so the nodes are brought \
+                 level by comparing hashes"
             }
             Rule::BothWrote => "both sides wrote alone",
             Rule::OldDiskWrote => {
-                "one node's disk is an old one, and holds writes that the other lacks; every block \
-                 with data counts as written by the newer side"
+                "one volume has gone back, with an old disk or by a promote, and has writes that the \
+                 other lacks; any block with data may count as written, whoever wrote it"
             }
             Rule::NoCurrentSource => {
                 "the disk with the newest data is gone, has failed, or is known to be an old one"

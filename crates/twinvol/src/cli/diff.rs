@@ -170,7 +170,7 @@ fn objection_to_merging(diff: &Diff) -> Option<String> {
     let by_both = |tally: &Tally| tally.changed_blocks.iter().all(|&count| count > 0);
     let mut partitions = diff.tables.iter().flat_map(|table| &table.partitions);
     if diff.rule != Some(Rule::BothWrote) {
-        Some("one disk is an old one, so nothing shows which side wrote which block".into())
+        Some("one volume has gone back, so nothing shows which side wrote which block".into())
     } else if diff.tables.len() > 1 {
         Some("the sides disagree about where the partitions are".into())
     } else if let Some(shared) = partitions.find(|partition| by_both(&partition.tally)) {

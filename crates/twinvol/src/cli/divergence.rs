@@ -58,6 +58,11 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
             "The disk of {winner} is an old one, such as a restored backup. All that was written since \
              then leaves the volume, also what both nodes had."
         ));
+    } else if plan.winner_is_promoted {
+        lines.push(format!(
+            "The volume of {winner} is a promoted copy. All that the copy lacks leaves the volume, \
+             also what both nodes had."
+        ));
     }
     if resolution.force {
         lines.push(

@@ -177,6 +177,9 @@ fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
     let mut parts = Vec::new();
     if plan.winner_is_old_disk {
         parts.push(format!("{winner}'s disk is an old one, and all later writes leave the volume"));
+    } else if plan.winner_is_promoted {
+        parts
+            .push(format!("{winner} has promoted a copy, and all that it lacks leaves the volume"));
     }
     for (node, count) in [(loser, plan.to_loser_blocks), (winner, plan.to_winner_blocks)] {
         if count > 0 {

@@ -44,6 +44,7 @@ mod page_cache;
 mod pages;
 mod power;
 mod prometheus;
+mod promotions;
 mod replicas;
 mod reserve;
 mod resync;
