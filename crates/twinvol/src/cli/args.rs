@@ -30,7 +30,7 @@ pub(super) struct Node {
 
 #[derive(Subcommand)]
 pub(super) enum Command {
-    /// Create a node, and print its public key
+    /// Create a node, and print its public key; what its old data disk holds is kept
     Init(Box<Init>),
     /// Accept the other node's public key
     Trust {

@@ -1,11 +1,12 @@
 //! What the README, the guide and the service's unit say, taken from those files and tried.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::Path;
 
+use serde_json::json;
 use tempfile::TempDir;
-use twinvol_rig::{Output, run, tied_command};
+use twinvol_rig::{Node, Output, PATIENCE, Pair, Settings, Side, run, tied_command};
 
 use crate::support::*;
 
@@ -124,4 +125,142 @@ fn a_closed_file_reaches_the_volume_before_the_client_is_detached() {
     }
     fs::copy(&image, &as_detached).unwrap();
     assert_eq!(fs::read(Mount::new(&as_detached).join("sale")).unwrap(), b"a sale");
+}
+
+/// Leaves `b` nothing but its data disk, as on a new server.
+fn lose_bs_server(pair: &Pair) {
+    pair.b.kill();
+    for file in
+        pair.b.files().into_iter().filter(|file| file.is_file() || file.ends_with("control"))
+    {
+        fs::remove_file(file).unwrap();
+    }
+}
+
+/// Types the guide's commands from the first after the mount up to `status`, and returns the last one.
+fn follow_the_guide_for_a_new_server(pair: &Pair) -> String {
+    let section = between(GUIDE, "\n## A new server with the old data disk", "\n## ");
+    assert!(!section.contains("mkfs"));
+    let (section, b) = (section.replace("\\\n", ""), &pair.b.settings);
+    let owner = b.dir.metadata().unwrap().uid();
+    let mut lines =
+        Vec::from_iter(section.lines().filter_map(|it| it.trim().split_once("$ sudo ")));
+    let (_, last) = lines.pop().unwrap();
+    let (mut key_of_a, mut key_of_b) = (String::new(), String::new());
+    for (prompt, line) in lines.into_iter().filter(|(_, line)| !line.contains("mount --mkdir")) {
+        let node = if prompt == "a" { &pair.a } else { &pair.b };
+        if line.starts_with("systemctl enable --now") {
+            b.config.iter().for_each(|toml| node.configure(toml));
+            node.start();
+            continue;
+        }
+        let command = (line.replace("/var/lib/twinvol/depot", "depot"))
+            .replace("-user twinvol", &format!("-uid {owner}"))
+            .replace("twinvol:", &format!("{owner}:{owner}"))
+            .replace("100GiB", &b.size_bytes.to_string())
+            .replace("0.0.0.0:7788", &b.listen)
+            .replace("a.example:7788", &b.peer)
+            .replace("unix:/run/twinvol/depot.sock", &b.nbd.to_string())
+            .replace("OLD_KEY_OF_B", pair.key(Side::B))
+            .replace("KEY_OF_A", key_of_a.trim())
+            .replace("KEY_OF_B", key_of_b.trim())
+            .replacen(" depot", &format!(" {}", text(&node.settings.dir)), 1);
+        let command =
+            command.strip_prefix("twinvol ").map(|it| format!("{BINARY} {it}")).unwrap_or(command);
+        let output = run(node.command("sh").args(["-c", &command]));
+        if line.starts_with("twinvol init") {
+            assert_mentions(&output.stderr, "is kept");
+            key_of_b = output.ok();
+        } else if line.starts_with("twinvol key") {
+            key_of_a = output.ok();
+        } else {
+            output.ok();
+        }
+    }
+    last.to_owned()
+}
+
+#[test]
+fn the_guide_brings_the_lone_sales_of_a_sound_data_disk_back_on_a_new_server() {
+    for has_other_owner in [false, true] {
+        let pair = Servers::start(depot());
+        let mut record = Record::written(&pair.a, 0..100);
+        pair.separate();
+        record.write(&pair.b, 50..150);
+        lose_bs_server(&pair);
+        if has_other_owner {
+            tool("chown", &["-R", &NOBODY.to_string(), text(&data_dir(&pair.b))]);
+        }
+        for command in ["serve", "status"] {
+            assert_mentions(&pair.b.run(command, &[]).refused(), "`twinvol init`, which keeps");
+        }
+
+        assert_eq!(follow_the_guide_for_a_new_server(&pair), "twinvol accept depot");
+        pair.rejoin("connected");
+        pair.assert_level(&record);
+        assert_critical(&pair.b, "MEMO_LOST");
+        pair.nodes().iter().for_each(|node| assert_eq!(node.status()["losses"], json!([])));
+        pair.b.run("accept", &["--yes"]).ok();
+        pair.b.wait_until("no ERR is left", PATIENCE, |status| status["health"] != "err");
+    }
+}
+
+#[test]
+fn and_both_versions_if_the_other_node_has_sold_too() {
+    let pair = Servers::start(depot());
+    Record::written(&pair.a, 0..100);
+    pair.separate();
+    let on_b = Record::written(&pair.b, 50..150);
+    lose_bs_server(&pair);
+    let on_a = Record::written(&pair.a, 100..200);
+
+    follow_the_guide_for_a_new_server(&pair);
+    pair.rejoin("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    pair.assert_level(&on_a);
+    on_b.assert_in(&mut open_copy(&pair.a, &copy_of(&pair.a, "b")), "the copy");
+}
+
+#[test]
+fn init_changes_nothing_on_an_old_data_disk_and_refuses_that_of_another_node() {
+    let pair = depot().start();
+    Record::written(&pair.b, 0..100);
+    lose_bs_server(&pair);
+    let listing = || {
+        let format = "%p %s %T@ %C@\n";
+        tool("find", &[text(&data_dir(&pair.b)), "-printf", format])
+    };
+    let (before, b) = (listing(), &pair.b.settings);
+    for wrong in [
+        Settings { name: "a".into(), ..b.clone() },
+        Settings { volume: "other".into(), ..b.clone() },
+        Settings { size_bytes: b.size_bytes / 2, ..b.clone() },
+    ] {
+        let refusal = Node::new(wrong).try_init().refused();
+        assert_mentions(&refusal, "do not erase");
+        assert_mentions(&refusal, "node b of volume depot");
+    }
+    pair.b.try_init().ok();
+    assert_eq!(listing(), before);
+}
+
+#[test]
+fn the_runbook_leads_back_from_the_loss_of_the_settings_alone() {
+    let pair = depot().start();
+    pair.a.stop();
+    let record = Record::written(&pair.b, 0..100);
+    pair.b.stop();
+    let (file, b) = (pair.b.config_file(), &pair.b.settings);
+    fs::remove_file(&file).unwrap();
+    let refusal = pair.b.try_init().refused();
+    assert!(RUNBOOK.contains(&format!("### {}\n", between(&refusal, "under \"", "\""))));
+
+    fs::copy(pair.a.config_file(), file).unwrap();
+    let Settings { listen, peer, nbd, .. } = b;
+    pair.b.configure(&format!(
+        "node = 'b'\nlisten = '{listen}'\npeer = '{peer}'\nnbd = '{nbd}'\ntrusted_keys = []"
+    ));
+    pair.b.trust(pair.key(Side::A));
+    pair.start();
+    pair.assert_level(&record);
 }
