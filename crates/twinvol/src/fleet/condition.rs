@@ -28,16 +28,11 @@ pub(crate) enum Condition {
 impl Condition {
     /// From the nodes that answered. If they disagree, the worse one counts.
     pub(super) fn of(nodes: &[&Report], has_problems: bool) -> Condition {
-        let has_written_alone = |node: &&Report| {
-            node.status.state == State::Separated && node.status.changed_blocks > 0
-        };
         let each = nodes.iter().map(|node| match node.status.state {
             State::Failed => Condition::Failed,
-            State::Diverged => Condition::Diverged,
-            State::Separated if nodes.len() == 2 && nodes.iter().all(has_written_alone) => {
-                Condition::Diverging
-            }
             _ if node.has(WRITES_LOST) => Condition::Loss,
+            State::Diverged => Condition::Diverged,
+            _ if are_diverging(nodes) => Condition::Diverging,
             _ if node.troubles().any(|found| found.severity == Health::Err) => Condition::Blocked,
             State::Joining => Condition::Joining,
             State::Separated if serves_old_data(&node.status) => Condition::Behind,
@@ -110,6 +105,13 @@ impl From<Condition> for &str {
     fn from(condition: Condition) -> Self {
         condition.name()
     }
+}
+
+/// They are cut off from each other, and both have written.
+pub(super) fn are_diverging(nodes: &[&Report]) -> bool {
+    let has_written_alone =
+        |node: &&Report| node.status.state == State::Separated && node.status.changed_blocks > 0;
+    nodes.len() == 2 && nodes.iter().all(has_written_alone)
 }
 
 pub(super) fn unmirrored_bytes(nodes: &[&Report]) -> u64 {

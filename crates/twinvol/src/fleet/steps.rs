@@ -10,7 +10,7 @@ use twinvol_mirror::{CopyId, LosersClients, Preview, Refusal, Resolution, State}
 use wildmatch::WildMatch;
 
 use super::ask::ask_all;
-use super::condition::Condition;
+use super::condition::are_diverging;
 use super::survey::Pair;
 use crate::control::admin::client::{Endpoint, Failure};
 use crate::control::{Query, Response};
@@ -118,8 +118,10 @@ fn resolution_for(
     }
     let diverged = pair.answering().find(|(_, report)| report.status.state == State::Diverged);
     let Some((node, report)) = diverged else {
+        let reports = Vec::from_iter(pair.answering().map(|(_, report)| report));
         return Err(match pair.condition {
-            Condition::Diverging => (Outcome::Failed, Refusal::NoLink.to_string()),
+            // Its condition may be a worse one.
+            _ if are_diverging(&reports) => (Outcome::Failed, Refusal::NoLink.to_string()),
             other
                 if pair.is_all_seen()
                     && pair.answering().any(|(_, it)| may_hide_a_divergence(it)) =>

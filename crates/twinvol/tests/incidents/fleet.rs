@@ -429,3 +429,44 @@ fn a_revocation_is_not_undone_by_another_command_at_the_same_moment() {
         operator(&["revoke", "new"]);
     }
 }
+
+fn pair_with_a_loss(fleet: &Fleet) -> Pair {
+    let pair = fleet.enlist("york", depot());
+    Record::written(&pair.a, 0..10);
+    pair.b.stop();
+    Record::written(&pair.a, 0..10);
+    pair.a.stop();
+    fs::remove_dir_all(data_dir(&pair.a)).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    pair.nodes().iter().for_each(|node| assert_critical(node, "WRITES_LOST"));
+    pair
+}
+
+#[test]
+fn an_open_loss_ranks_above_a_divergence_which_can_still_be_resolved() {
+    let fleet = Fleet::new();
+    let pair = pair_with_a_loss(&fleet);
+    diverge_by_turns(&pair, 0..10, 5..20);
+
+    let ask = |arguments: &[&str]| fleet.json(arguments).1;
+    assert_eq!(ask(&["status"])["pairs"][0]["condition"], "loss");
+    assert_eq!(outcomes(&ask(&["resolve", "--winner", "a", "--all", "--yes"])), "york done");
+}
+
+/// `resolve` must not take the higher rank to mean that there is nothing to do.
+#[test]
+fn and_above_one_that_is_still_to_come() {
+    let fleet = Fleet::new();
+    let pair = pair_with_a_loss(&fleet);
+    for node in pair.nodes() {
+        node.stop();
+        node.configure("peer = '127.0.0.1:1'");
+    }
+    pair.start();
+    pair.nodes().iter().for_each(|node| drop(Record::written(node, 0..10)));
+
+    assert_eq!(fleet.json(&["status"]).1["pairs"][0]["condition"], "loss");
+    let (code, steps) = fleet.json(&["resolve", "--winner", "a", "--all", "--yes"]);
+    assert_eq!((code, outcomes(&steps).as_str()), (1, "york failed"));
+}
