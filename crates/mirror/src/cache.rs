@@ -80,6 +80,13 @@ impl Cache {
                 || (may_be_earlier && self.lacks_any(versions, &served.tip, &versions.stamp())))
     }
 
+    /// Whether they were served writes of others, through the peer, that `tip` lacks.
+    pub(crate) fn is_ahead_of(&self, versions: &Versions, tip: &Tip) -> bool {
+        let (history, us) = (versions.history(), Some(&versions.ledger().identity.node));
+        let mut lacked = history.beyond(&self.version, tip).filter(|(id, _)| id.depth > 0);
+        lacked.any(|(id, _)| history.get(id).is_some_and(|it| it.writer.as_ref() != us))
+    }
+
     /// Whether it would be stale if this node were to follow its peer.
     pub(crate) fn is_superseded_by(&self, versions: &Versions, peer: &PeerView) -> bool {
         // A generation names only the node whose clients wrote it. These may be of earlier ones.
