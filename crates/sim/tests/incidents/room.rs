@@ -274,6 +274,78 @@ fn to_ask_a_new_disk_for_them_in_vain_is_no_loss_and_no_bar_to_a_promotion() {
     }
 }
 
+fn advice_on_the_copy(pair: &Pair, side: Side) -> String {
+    let mut problems = pair.status(side).problems.into_iter();
+    problems.find(|it| it.contains("cannot be read here")).expect("the copy has no holes")
+}
+
+/// N156.
+#[test]
+fn while_they_come_back_the_advice_is_to_try_the_other_node() {
+    let (mut pair, copy, losers) = with_a_shrunk_copy(16);
+    pair.limit_resync(Some(0));
+    pair.limit_disk(B, None);
+    pair.until(|world| world.node(B).unwrap().status().missing_blocks > 0);
+    let linked = advice_on_the_copy(&pair, B);
+    pair.separate();
+    pair.power_cycle(B);
+    assert_eq!(image(&mut pair, A, Export::Copy(copy)), losers);
+    for advice in [linked, advice_on_the_copy(&pair, B)] {
+        assert!(advice.contains("try the other node") && !advice.contains("lacks them too"));
+    }
+}
+
+#[test]
+fn so_it_is_for_a_block_of_a_copy_that_rots_in_a_cut() {
+    let (mut pair, copy, losers) = with_a_copy(16);
+    pair.write(A, 31);
+    pair.separate();
+    pair.run_for(millis(3000));
+    assert!((0..32).filter(|&block| pair.damage_block(B, block, true)).count() > 0);
+    (0..32).for_each(|block| _ = pair.try_read(B, Export::Copy(copy), block));
+    assert_eq!(image(&mut pair, A, Export::Copy(copy)), losers);
+    assert!(advice_on_the_copy(&pair, B).contains("try the other node"));
+}
+
+/// Since each copy was made, A has overwritten 100 blocks. B has a new disk, with so much room.
+fn with_a_new_disk_beside(copies: u32, room: Option<usize>) -> (Pair, Vec<CopyId>) {
+    let setup = Setup { reserve_blocks: Some(4), ..Setup::new(17, Layout::dense(128)) };
+    let mut pair = Pair::level_with(setup);
+    (0..100).for_each(|block| _ = pair.write(A, block));
+    let make = |_| {
+        pair.split_writing(A, &[1], &[2]);
+        heal_until_both_versions_are_whole(&mut pair);
+        let copy = pair.resolve(A, false).unwrap().unwrap();
+        pair.heal_until(State::Connected);
+        (0..100).for_each(|block| _ = pair.write(A, block));
+        copy
+    };
+    let copies = Vec::from_iter((0..copies).map(make));
+    pair.separate();
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.limit_disk(B, room);
+    pair.run_for(millis(1500));
+    pair.heal_link();
+    (pair, copies)
+}
+
+/// N158.
+#[test]
+fn all_that_a_new_disk_has_yet_to_fetch_of_a_copy_counts_as_on_one_disk() {
+    let (mut pair, _) = with_a_new_disk_beside(1, Some(170));
+    pair.run_for(millis(5000));
+    let lacking = pair.status(B).peer_unmirrored_blocks;
+    assert_eq!((lacking, pair.status(A).unmirrored_blocks), (100, 100));
+    pair.separate();
+    pair.power_cycle(A);
+    pair.run_for(millis(3000));
+    assert!(pair.status(A).unmirrored_blocks >= lacking);
+    pair.limit_disk(B, None);
+    pair.heal_and_settle();
+    assert_eq!(pair.status(A).unmirrored_blocks, 0);
+}
+
 #[test]
 fn and_the_other_keeps_it_while_that_disk_is_out_or_has_yet_to_get_it() {
     for (is_replaced, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
