@@ -29,4 +29,4 @@ They count towards the 200 clients that a node remembers. A disk that is joined 
 
 Until the old disk is back, the rebuilt server lets that client in, and from then on knows it as a holder of its own.
 Take a server that is cut off, takes a holder, and loses both disks, and one that loses them before any client came. The disks that are left are the same, and so is the opening that follows. In the second run it is a new mount, which must be let in.
-The peer keeps no list of the other node's holders, so the same goes for a server that was linked. Unmount or restart a server's clients when you rebuild it.
+For a server that was linked there is no such argument, and that is the open bug [N159](N159-a-rebuilt-server-lets-its-old-holder-in.md). Unmount or restart a server's clients when you rebuild it.
