@@ -43,7 +43,14 @@ There is a needless `OLD_DISK`, and a needless loss if the peer was down too, wh
 That run and this bug's leave the same: a memo and a stamp of one save, and a later time on the memo's file. One needs no operator and the other has lost sales, so the node tells the operator.
 The same alarm follows a `chown` of a stopped node's memo alone, if the blocks were written over a second after its last save.
 
-## What it cannot do
+## The memo's own disk
 
-If the memo has a disk of its own, and that alone loses power and is mounted again without a reboot, the stamp can go back and still count. A backup from the half minute before, written over the files without their times and without the stamp, then goes unnoticed.
-That leaves the same files as a write that failed in this boot. Only a sync of the stamp in every save would tell them apart.
+The first fix left one case. If the memo's disk alone lost power and was mounted again without a reboot, the stamp went back and still counted.
+The line now also names the mounting of its file system (`disk/mounting.rs`). For ext4, XFS and btrfs that is the inode of the file system's directory in `/sys/fs`, which is new each time that it is mounted afresh.
+The mount's own id would not do: each start of the service gets its own mounts, so the stamp would never count, and N145 would be back. It is used only on other file systems, and where neither is to be had, the stamp does not count.
+
+`so_is_one_whose_stamp_went_back_with_its_own_disk_in_the_same_boot` sets a real ext4 image back, and fails without this. `a_stamp_still_counts_under_another_mount_of_a_file_system_that_has_stayed_mounted` covers the three file systems.
+The test of the stamp alone was changed, because its lines had the old form and would all have been refused for that. They now have the new form, each with one fault, and there is one more for another mounting.
+
+It costs three or four more system calls in each save, which was not timed. The needless alarm under "Cost" now also follows if the memo's disk is mounted afresh after a failed write, by the same argument.
+On a file system other than those three, any restart of the packaged service after a failed write brings that alarm.
