@@ -15,7 +15,7 @@ A promoted volume lacks writes that both nodes once had, as a restored one does.
 
 The words of the two rules, and of the refusal to merge, name both causes. `resolve` tells the two apart from the hellos: only a promotion leaves a volume without a version that its own disk has seen on the peer. It then says that the winner is a promoted copy, and still warns of what leaves the volume. A promoted side whose disk is outdated or copied is called an old disk as before. `promote` says when the pair will diverge.
 
-The same report showed that the counts of written blocks are too high. That is N163.
+The same report showed that the counts of written blocks are too high. That is [N163](N163-maps-and-counts-after-a-promote.md).
 
 ## Test
 

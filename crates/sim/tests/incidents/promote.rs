@@ -170,3 +170,21 @@ fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
     let listed = copies(&pair, B).into_iter().find(|it| it.id == copy).unwrap();
     assert_eq!(listed.changed_blocks, 292);
 }
+
+/// N164.
+#[test]
+#[should_panic = "a partial copy is listed beside the whole one"]
+fn a_promote_during_a_paused_resync_leaves_no_partial_copy() {
+    let mut pair = diverged_pair(8);
+    let losers = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    pair.limit_resync(Some(0));
+    pair.split_writing(A, &[8], &[9]);
+    pair.heal_until(State::Diverged);
+    pair.run_for(millis(1000));
+    promote(&mut pair, B, losers, false).unwrap();
+    pair.limit_resync(None);
+    pair.run_for(millis(3000));
+    let is_partial = copies(&pair, A).iter().any(|copy| copy.partial);
+    assert!(!is_partial, "a partial copy is listed beside the whole one");
+}

@@ -1,7 +1,7 @@
 //! What the commands and the maps say after a `promote`.
 
 use serde_json::Value;
-use twinvol_rig::{Node, Pair};
+use twinvol_rig::{Node, PATIENCE, Pair};
 
 use crate::support::*;
 
@@ -41,4 +41,60 @@ fn a_promoted_copy_is_not_called_an_old_disk_and_promote_warns_of_the_divergence
         assert_mentions(&resolve(node, "a", &["--merge"]).refused(), "promoted");
     }
     assert_mentions(&prompt, "the pair is diverged");
+}
+
+/// The blocks in the copy's map of changes.
+fn map(node: &Node, id: &str) -> Vec<u64> {
+    let copy = node.copies().into_iter().find(|it| copy_id(it) == id).expect("it is listed");
+    let map = tool("nbdinfo", &["--json", "--map=x-twinvol:changed", &copy_uri(&copy).to_string()]);
+    let map: Vec<Value> = serde_json::from_str(&map).unwrap();
+    let blocks = |extent: &Value| {
+        let [first, count] = ["offset", "length"].map(|it| extent[it].as_u64().unwrap() / BLOCK);
+        first..first + count
+    };
+    map.iter().filter(|extent| extent["type"] != 0).flat_map(blocks).collect()
+}
+
+#[track_caller]
+fn assert_same_maps(pair: &Pair) {
+    pair.wait_for("connected");
+    for node in pair.nodes() {
+        node.wait_until("its copies are whole", PATIENCE, |status| {
+            status["copies"].as_array().unwrap().iter().all(|it| it["complete"] == true)
+        });
+    }
+    for copy in pair.a.copies() {
+        let [on_a, on_b] = pair.nodes().map(|node| map(node, copy_id(&copy)));
+        assert!(on_a == on_b, "one copy has two maps: {on_a:?} and {on_b:?}");
+    }
+}
+
+/// N163. b's replica of a becomes its version of the copy, and is compared with what b has by then.
+#[test]
+#[should_panic = "one copy has two maps"]
+fn the_copy_that_a_promoted_side_leaves_in_a_cut_has_one_map() {
+    let (pair, copy) = resolved_for_b();
+    promote(&pair.a, &copy);
+    pair.wait_for("diverged");
+    pair.wait_for_replicas();
+    pair.separate();
+    promote(&pair.a, &copy_of(&pair.a, "b"));
+    Record::written(&pair.b, 500..520);
+    pair.rejoin("connected");
+    assert_same_maps(&pair);
+}
+
+/// N163.
+#[test]
+#[should_panic = "blocks that both have count as written"]
+fn after_a_promote_diff_shows_only_the_blocks_in_which_the_volumes_differ() {
+    let (pair, copy) = resolved_for_b();
+    promote(&pair.a, &copy);
+    pair.wait_for("diverged");
+    pair.wait_for_replicas();
+    let diff = pair.a.run("diff", &["--json"]).json();
+    for side in diff["sides"].as_array().unwrap() {
+        let blocks = side["changed_blocks"].as_u64().unwrap();
+        assert!(blocks <= 45, "blocks that both have count as written: {blocks}");
+    }
 }
