@@ -87,6 +87,12 @@ impl Cache {
         lacked.any(|(id, _)| history.get(id).is_some_and(|it| it.writer.as_ref() != us))
     }
 
+    /// Whether the volume has writes beyond the cache, and beyond the `stamp` that names their latest.
+    pub(crate) fn is_behind_volume(&self, versions: &Versions, stamp: &Tip) -> bool {
+        let known = self.version.union(stamp);
+        versions.history().beyond(versions.tip(), &known).any(|(id, _)| id.depth > 0)
+    }
+
     /// Whether it would be stale if this node were to follow its peer.
     pub(crate) fn is_superseded_by(&self, versions: &Versions, peer: &PeerView) -> bool {
         // A generation names only the node whose clients wrote it. These may be of earlier ones.
