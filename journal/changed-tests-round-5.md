@@ -35,3 +35,17 @@ Seven runs with the same stalls beside a twin on Unix sockets then had 273 round
 Somebody who did not write 474f9e7 has read it. The old test was wrong in one respect: it demanded a time even if the pair was last level in the backup's own second, where whole seconds cannot tell that backup from one of another life. Whether that happened depended on the machine's speed.
 The new test is as strict wherever a time can be known. Each case runs once with its sales in a later second, and demands a time within the old bounds. It runs again with the old timing, where a time must be within those bounds if there is one. The demands on the loss and its size are unchanged.
 That second run also excuses a missing time if its sales happen to reach a later second, but the first run covers that. No bug was planted to try this.
+
+## The changes after 6e431fa
+
+Each was checked by somebody who did not write it.
+
+| What | Verdict |
+|---|---|
+| 60798eb, the oracle's lease (N151) | Right. Three planted faults of the lease are caught as often as before. No schedule showed a read on a lease that had run out, so a story for that was added |
+| 60798eb, holes that are asked for again (N151) | Right. The promotion of a copy that is really unfetched is still caught. An older gap remains: the oracle demands nothing of the forced promotion of a copy whose holes were reported as lost |
+| cfcbfbc, an accept during a meeting (N152) | Right. Two planted faults fail as many of 1,500 neighbours as before |
+| 8c3d35a, the memo's stamp (N149) | Right. The old test did not model a power loss, and its steps survive with a stronger assertion |
+| 4d32d88, the memo's 64 runs (N150) | Weaker: three tests no longer passed the limit |
+| ecfb975, N120's bystanders | Right, and as strict against the bug. Its floor is 1 to 8 writes lower on average |
+| 97e13a2, N132 and N135 | Right. It ends two expected failures and adds cases, which fail without the fixes |

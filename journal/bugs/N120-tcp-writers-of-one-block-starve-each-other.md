@@ -45,5 +45,6 @@ A form with 32 stalls and one total was [weaker](../changed-tests-round-5.md).
 That form could fail on a crowded machine, and the test was at fault. Five copies shared two cores with 24 busy loops, and one failed with 25 writes against the twin's 80.
 There both pairs make 20 to 45 writes in a round, but now and then the scheduler favours one pair for a moment: rounds had 26 against 464, and 123 against 29. The TCP pair made no fewer in such a round than in any other. With Unix sockets on both pairs, rounds had 29 against 69, and 82 against 33.
 So one round of the twin does not show what the machine could do for the other pair. The floor now goes by the twin's slowest of that round and the two beside it. It is still 60 wherever the twin keeps up 180, and the stalls, the load and the other demands are unchanged.
+An independent check agreed. With Unix sockets on both pairs, where this bug cannot occur, the old rule failed 3 of 4 such crowded runs, and the new one still failed 1. On 4758c70 the new form failed 4 of 4, and flagged 217 of the old rule's 218 starved rounds.
 The first form, which had no twin, once failed at a load of over 80. In the crowded runs Unix sockets made under 60 in nearly every round too, so load alone is enough to explain that.
 The new form passed in 5 crowded runs of 5, and fails on 4758c70 in 2 of 2, where most starved rounds have about 20 writes against 300 to 600.
