@@ -50,6 +50,7 @@ impl Gauge {
         let (sender, readings) = mpsc::channel();
         let (requests, requested) = queue::bounded(MAX_REQUESTS);
         let place = Place::of(files, &data)?;
+        let mut durable_home = files.home();
         let meter = Meter {
             requests,
             busy_since: Arc::default(),
@@ -67,7 +68,7 @@ impl Gauge {
                     request => request.ok().flatten(),
                 };
                 set_busy(Some(Instant::now()));
-                place.tend();
+                place.tend(&mut durable_home);
                 // If these fail, so does the disk, and the node finds that out for itself.
                 if let Ok(reading) = measure(&data, reserve) {
                     let _it_has_been_replaced = sender.send(reading);

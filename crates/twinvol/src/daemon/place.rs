@@ -50,10 +50,17 @@ impl Place {
 
     /// Looks, and turns a touch of `blocks` alone into one of the seal, which the node then records.
     /// A bare commit would heal that too, but would also wipe out the only trace of a real restore.
-    pub(super) fn tend(&self) {
+    ///
+    /// `durable` is the last home that is known to outlast a power loss.
+    pub(super) fn tend(&self, durable: &mut Option<u64>) {
         self.look();
         if !self.is_displaced() && Files::update_seal(&self.data).is_ok_and(|is_new| is_new) {
             self.look();
+        }
+        // The node's record is durable at once, and the time that it names must be so too.
+        let home = self.home();
+        if home.is_some() && home != *durable && Files::sync_seal(&self.data).is_ok() {
+            *durable = home;
         }
     }
 

@@ -185,6 +185,37 @@ impl Drop for Mount {
     }
 }
 
+/// An ext4 that commits its journal only when it is asked to, and can lose all that it has not synced.
+pub(crate) struct UnbackedDisk {
+    mount: Mount,
+    files: TempDir,
+}
+
+impl UnbackedDisk {
+    const OPTIONS: &str = "loop,commit=600";
+
+    pub(crate) fn new() -> UnbackedDisk {
+        let files = TempDir::with_prefix("twinvol-image-").unwrap();
+        let image = files.path().join("image");
+        File::create(&image).unwrap().set_len(256 << 20).unwrap();
+        Mount::format(&image);
+        UnbackedDisk { mount: Mount::with(&image, Self::OPTIONS), files }
+    }
+
+    pub(crate) fn join(&self, name: &str) -> PathBuf {
+        self.mount.join(name)
+    }
+
+    /// It is then mounted again in the same place. Whoever used it must have been killed.
+    pub(crate) fn lose_power(&self) {
+        let [image, durable] = ["image", "durable"].map(|name| self.files.path().join(name));
+        tool("cp", &["--sparse=always", text(&image), text(&durable)]);
+        assert!(self.mount.unmount(), "the disk is still in use");
+        fs::rename(durable, &image).unwrap();
+        tool("mount", &["-t", "ext4", "-o", Self::OPTIONS, text(&image), text(&self.join(""))]);
+    }
+}
+
 /// A file system whose device can fail or hang: ext4, loop, nbdfuse, and nbdkit's memory.
 pub(crate) struct FaultyDisk {
     mount: Mount,

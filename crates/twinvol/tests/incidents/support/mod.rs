@@ -23,7 +23,9 @@ use twinvol_rig::nbd::{Address, Client, Uri};
 use twinvol_rig::{Builder, Node, PATIENCE, Pair, run, tied_command};
 
 pub(crate) use browser::Browser;
-pub(crate) use disks::{FaultyDisk, FuseFile, Mount, ScratchedDisk, copy_part, partition};
+pub(crate) use disks::{
+    FaultyDisk, FuseFile, Mount, ScratchedDisk, UnbackedDisk, copy_part, partition,
+};
 pub(crate) use fleet::Fleet;
 pub(crate) use holds::{assert_critical, assert_held, wait_for_clients, wait_for_holders};
 pub(crate) use load::Load;
