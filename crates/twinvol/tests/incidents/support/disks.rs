@@ -155,14 +155,6 @@ impl Mount {
         within(Duration::from_secs(10), unmount)
     }
 
-    /// Afterwards `image` is mounted in the same place.
-    pub(crate) fn while_unmounted<T>(&self, image: &Path, work: impl FnOnce() -> T) -> T {
-        assert!(self.unmount(), "the disk is still in use");
-        let result = work();
-        tool("mount", &["-o", "loop", text(image), text(self.mount_point.path())]);
-        result
-    }
-
     /// The same file system in a second place.
     pub(crate) fn bind(&self) -> Mount {
         let mount_point = TempDir::with_prefix("twinvol-mount-").unwrap();
