@@ -29,7 +29,7 @@ With real processes, `so_is_one_of_which_only_those_are_copied_and_without_their
 
 ## Cost
 
-An idle node looks at one more inode each second. A `chown` of a stopped node's memo reports a loss if the peer has been down too, as that of its data already did.
+An idle node looks at one more inode each second. A `chown` of a stopped node's memo reports a loss if the peer has been down too, as that of its data already did. Since [N173](N173-a-touched-memo-stops-the-sales.md) that is so only if the stamp is touched too.
 At first, a last save whose time reached the disk without its bytes, or over a second late, looked like a restore. [N145](N145-a-memo-that-failed-passes-for-a-backup.md) has mended that.
 
 ## Changed tests

@@ -32,4 +32,4 @@ There is one more file, and each save sets its time. No format changes, and an o
 ## What it cannot do
 
 A memo that is written back without its times goes unnoticed if no later save was stamped and the stamp is not written over. The sales that it lacks were then acknowledged while the memo's disk was failing, which X5 already excepts.
-The stamp is not synced, so a power loss can take it back. Since [N149](N149-a-restore-after-a-power-loss-took-the-stamp.md) it counts only in the boot that set it, and this bug's alarm is back if a reboot comes before the next save.
+Since [N149](N149-a-restore-after-a-power-loss-took-the-stamp.md) the stamp also holds a line, and is synced in each save, so that a power loss cannot take it back.
