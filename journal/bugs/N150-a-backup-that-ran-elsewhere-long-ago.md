@@ -18,11 +18,15 @@ It keeps its last 64 runs, so that a plain backup is seldom joined, and no longe
 
 ## Tests
 
-`a_backup_that_ran_elsewhere_many_starts_ago_keeps_its_fences` fails without the fix. `nor_does_one_from_many_starts_ago` still shows that a plain backup from 18 starts ago brings back no fence.
+`a_backup_that_ran_elsewhere_many_starts_ago_keeps_its_fences` fails without the fix. `nor_does_one_from_many_starts_ago` shows that a plain backup brings back no fence after 63 more starts,
+and `one_start_more_and_the_fence_is_back_until_it_is_lifted_again` shows the cost below after 64.
+
+The fix had left three tests at 18 starts, which had been chosen to pass the old limit of 16. `nor_does_a_clone_of_its_disk_and_the_fences_and_the_log_stay_as_they_were` and `so_it_does_however_often_that_server_has_been_started` now make 66, with the same checks.
+`nor_does_one_from_many_starts_ago` cannot pass the limit any more, because that is the behaviour which the fix gave up. It went from 19 starts after the backup to 63, with the same check.
 
 ## Cost
 
-A plain backup from over 64 starts ago brings back the fences that have been lifted since, and fences the holders that it names and the memo does not ([N147](N147-an-old-disks-holders-are-forgotten.md)). `hold --unfence` ends that.
+A plain backup whose node has been started 64 times or more since brings back the fences that have been lifted since, and fences the holders that it names and the memo does not ([N147](N147-an-old-disks-holders-are-forgotten.md)). `hold --unfence` ends that.
 It can also bring back a loss whose acceptance the memo has forgotten. A memo that an older version kept has only its last 16 runs to begin with.
 The memo has nothing left that tells such a backup from one that ran elsewhere, so it keeps the fence and shows it.
 
