@@ -330,6 +330,38 @@ fn with_a_new_disk_beside(copies: u32, room: Option<usize>) -> (Pair, Vec<CopyId
     (pair, copies)
 }
 
+/// N157.
+#[test]
+fn a_disk_is_no_longer_full_once_the_copies_that_did_not_fit_are_released() {
+    for side in Side::BOTH {
+        let (mut pair, copies) = with_a_new_disk_beside(2, Some(170));
+        for copy in copies {
+            pair.run_for(millis(5000));
+            assert!(has_problem(&pair, B, Problem::DiskFull));
+            pair.command(side, Command::Release(copy)).unwrap();
+        }
+        pair.run_for(millis(3000));
+        assert_eq!(pair.status(B).state, State::Connected);
+        assert!(!has_problem(&pair, B, Problem::DiskFull), "it is still said to be full");
+    }
+}
+
+/// The room that the copy wanted would keep the node from mirroring, too.
+#[test]
+fn nor_is_it_if_it_had_filled_up_meanwhile() {
+    let (mut pair, copies) = with_a_new_disk_beside(1, Some(170));
+    pair.run_for(millis(5000));
+    pair.limit_disk(B, Some(0));
+    (100..128).for_each(|block| _ = pair.write(A, block));
+    pair.run_for(millis(3000));
+    assert!(has_problem(&pair, A, Problem::PeerDiskFull));
+    pair.limit_disk(B, Some(60));
+    pair.command(B, Command::Release(copies[0])).unwrap();
+    pair.run_for(millis(5000));
+    assert_eq!((pair.status(B).state, pair.status(A).unmirrored_blocks), (State::Connected, 0));
+    assert!(!has_problem(&pair, B, Problem::DiskFull));
+}
+
 /// N158.
 #[test]
 fn all_that_a_new_disk_has_yet_to_fetch_of_a_copy_counts_as_on_one_disk() {
