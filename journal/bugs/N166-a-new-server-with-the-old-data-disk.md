@@ -16,7 +16,7 @@ The guide's only steps for a new server began with `mkfs` of the data disk. Afte
 
 `init` keeps a store that has neither settings nor a memo beside it, if its volume, node and size are those that were asked for. It only reads the store, and writes a key and the settings.
 So the daemon starts from the same files as after the undocumented way, and judges the disk as it did then. A store of another node, or one that cannot be opened, is refused with the words "do not erase".
-If the memo is there, only the settings were lost. `init` still refuses then, and names a new section of the runbook.
+If the memo is there, only the settings were lost. `init` still refuses then, and names a new section of the runbook. Since [N175](N175-init-removes-a-memo.md) it does so beside an empty data disk too.
 
 The guide has a section for the case. It warns before `mkfs`, and the runbook and the messages lead to it.
 

@@ -264,3 +264,49 @@ fn the_runbook_leads_back_from_the_loss_of_the_settings_alone() {
     pair.start();
     pair.assert_level(&record);
 }
+
+/// N175: only the memo knows of the sales that went with the disk.
+#[test]
+fn init_keeps_a_memo_beside_an_empty_data_disk_and_the_loss_is_reported() {
+    let pair = depot().start();
+    Record::written(&pair.a, 0..100);
+    pair.a.stop();
+    Record::written(&pair.b, 0..100);
+    pair.b.stop();
+    let (file, dir) = (pair.b.config_file(), &pair.b.settings.dir);
+    let settings = fs::read(&file).unwrap();
+    fs::remove_file(&file).unwrap();
+    fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+    fs::create_dir(data_dir(&pair.b)).unwrap();
+
+    let records = || ["memo", "audit.log", "key"].map(|name| fs::read(dir.join(name)).ok());
+    let before = records();
+    let init = pair.b.try_init();
+    assert!(records() == before, "init has changed the node's records");
+    assert_mentions(&init.refused(), "the settings are lost");
+
+    fs::write(file, settings).unwrap();
+    pair.start();
+    pair.wait_for("connected");
+    pair.nodes().iter().for_each(|node| assert_critical(node, "WRITES_LOST"));
+}
+
+#[test]
+fn a_node_that_is_made_again_goes_on_with_an_audit_log_that_was_left() {
+    let pair = depot().start();
+    let record = Record::written(&pair.a, 0..100);
+    pair.b.stop();
+    let log = pair.b.settings.dir.join("audit.log");
+    let before = fs::read(&log).unwrap();
+    assert!(!before.is_empty());
+    pair.b.wipe();
+    fs::write(&log, &before).unwrap();
+
+    pair.a.trust(&pair.b.init());
+    pair.b.trust(pair.key(Side::A));
+    pair.b.start();
+    pair.assert_level(&record);
+    pair.b.stop();
+    let after = fs::read(&log).unwrap();
+    assert!(after.len() > before.len() && after.starts_with(&before));
+}
