@@ -22,4 +22,4 @@ It asks in the order of the ranks. `fleet resolve` had gone by the condition `di
 
 ## Cost
 
-A script that selects pairs by the condition `diverged` no longer sees one that also has a loss.
+A script that selects pairs by the condition `diverged` no longer sees one that also has a loss. The same goes for `diverging`, which this fix hid altogether until [N176](N176-a-loss-hides-that-a-pair-is-diverging.md).

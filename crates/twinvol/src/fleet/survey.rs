@@ -15,6 +15,9 @@ use crate::control::{Query, Response};
 use crate::directory::keys::SecretKey;
 use crate::report::{CopyReport, Report};
 
+const DIVERGING: &str =
+    "it is also diverging: cut, and both nodes have written; restore the link, then resolve";
+
 /// A node's share of a row. The holder comes first.
 const SHOWN_CLIENTS: usize = 2;
 
@@ -121,6 +124,10 @@ impl Pair {
             problems.push(STRANGERS.into());
         }
         let condition = Condition::of(&reports, !problems.is_empty());
+        // No node can report that, and a worse condition would hide it.
+        if condition != Condition::Diverging && condition::are_diverging(&reports) {
+            problems.push(DIVERGING.into());
+        }
         let unmirrored_bytes = condition::unmirrored_bytes(&reports);
         Pair { pair, condition, unmirrored_bytes, problems, nodes }
     }

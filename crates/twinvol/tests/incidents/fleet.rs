@@ -470,3 +470,20 @@ fn and_above_one_that_is_still_to_come() {
     let (code, steps) = fleet.json(&["resolve", "--winner", "a", "--all", "--yes"]);
     assert_eq!((code, outcomes(&steps).as_str()), (1, "york failed"));
 }
+
+/// N176: only the fleet can know that, and the condition no longer says it.
+#[test]
+fn a_pair_with_a_loss_is_still_said_to_be_diverging() {
+    let fleet = Fleet::new();
+    let pair = pair_with_a_loss(&fleet);
+    for node in pair.nodes() {
+        node.stop();
+        node.configure("peer = '127.0.0.1:1'");
+    }
+    pair.start();
+    let problems = || fleet.json(&["status"]).1["pairs"][0]["problems"].to_string();
+    Record::written(&pair.a, 0..10);
+    assert!(!problems().contains("diverging"));
+    Record::written(&pair.b, 0..10);
+    assert_mentions(&problems(), "diverging");
+}
