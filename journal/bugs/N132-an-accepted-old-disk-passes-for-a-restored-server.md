@@ -20,10 +20,12 @@ A backup from just after the `accept` has that stamp too. So the stamp comes wit
 
 One run that the needless alarm covered by chance now passes: b is backed up after the `accept`, sells, and is rolled back with its memo, all before the two are level again and unheard by a. That leaves the same bytes on every disk as the run above, which needs no alarm. It is the limit that docs/guarantees.md gives for a whole machine that is rolled back.
 
+It also passes after the two are level again, if b won the resolve: b then sells unheard by a, and is rolled back to that backup. The backup has all of the volume that the two went on with, so the same limit applies. If a won, the rollback is found.
+
 ## Tests
 
 `an_old_disk_that_is_accepted_in_a_divergence_does_not_pass_for_a_restored_server` fails without the fix. It now also restarts both nodes, and lets them meet twice.
-`a_server_that_is_restored_to_just_after_such_an_accept_is_still_found` holds the alarm that must stay.
+`a_server_that_is_restored_to_just_after_such_an_accept_is_still_found` holds the alarm that must stay. In it a wins the resolve; with b as the winner, no loss is reported.
 
 ## Cost
 
