@@ -3,7 +3,7 @@
 Status: open
 Found by: the independent check of the promises.
 
-It is fixed for a command that has said done on a sound pair, and for most that are cut short. What remains is at the end.
+It is fixed for a power loss that comes after the command has said done on a sound pair, and for most commands that are cut short. Exit status 0 alone does not prove that both logs have the entry. What remains is at the end.
 
 ## How it showed
 
@@ -43,6 +43,16 @@ For a release, the log stops waiting once the memo is late, after half a second.
 To wait for ever would cure that, but a memo that has failed would then stop the whole log, and all its later entries would go with the data disk. A cure without that cost would have the log's writer know a decision by its id, which an entry for a resolve does not have. That has not been tried.
 
 The log does not wait for the memo with a resolve. That was tried, and lost the entry on either node if the memo was slow, since the loser is never told again, and the winner only until the loser has heard that it knows.
-So a resolve's entry is still lost if the power fails before either the log or the memo has it, and the data disk goes. The winner's can be doubled if only its log has it, and the loser tells it again. No test shows these two.
+So a resolve's entry is still lost if the power fails before either the log or the memo has it, and the data disk goes. The winner's can be doubled if only its log has it, and the loser tells it again. No test shows that doubling.
+
+The loss is not rare in that window. An independent tester hit 30 resolves with a power loss that also cost a data disk, and 5 of them lost their entry. In two of those the command had exited 0.
+There it was the other node that lost power: the wait for its records ends with the link, and the command then says done, since the decision stands.
+`audit_log::a_resolve_that_is_reported_as_done_is_in_the_log_of_a_peer_that_lost_power_and_its_disk` is expected to fail.
+
+An entry that the memo carries can be dropped too, with no power loss. The node's log cannot be written, a release exits 0, and the data disk is then restored from a backup.
+The log never gets the entry if the node was first started on an empty disk, or if the log had been retired since the backup. The other node's log has it. The tester saw both with a release; a resolve goes through the same code.
+`Outbox::take_from_memo` believes a store whose anchor counts more entries than the memo's `after_entries`. But that count goes back: an empty disk's anchor is 0, and a new log counts from 1.
+`audit::so_it_does_if_an_empty_disk_was_tried_first` is expected to fail. No test shows the retired log.
+No fix has been tried. To keep the larger count while the same deeds are carried should cure the empty disk, but counts of two logs would still be compared. For the retired log, the memo and the anchor must say which log they count, which changes their formats.
 
 The memo has room for 8 such entries. If more are waiting for the log, the later ones still go with the data disk.

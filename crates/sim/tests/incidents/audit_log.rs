@@ -165,3 +165,26 @@ fn a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes() {
     pair.run_for(millis(1000));
     assert_eq!(releases_after_a_new_disk(&mut pair, B), [1, 1], "it is logged twice");
 }
+
+/// N135: the wait for the other node's records ends with the link, and the command then says done.
+#[test]
+#[should_panic = "the resolve is in one log only"]
+fn a_resolve_that_is_reported_as_done_is_in_the_log_of_a_peer_that_lost_power_and_its_disk() {
+    let mut pair = diverged();
+    pair.hang_audit_logs(true);
+    pair.hang_memo(B, true);
+    pair.resolve(A, false).unwrap();
+    let wait = pair.start_command(A, Command::AwaitPeersRecords);
+    pair.run_for(millis(50));
+    pair.lose_power_and_all_in_flight(B);
+    pair.hang_memo(B, false);
+    pair.hang_audit_logs(false);
+    pair.run_for(millis(11_000));
+    assert!(pair.take_answer(wait).is_some(), "the daemon would still be waiting");
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(2000));
+    let entries = count(&pair, |act| matches!(act, Act::Resolve { .. }));
+    assert_eq!(entries, [1, 1], "the resolve is in one log only");
+}
