@@ -6,7 +6,8 @@ Found by: the simulator, in seed 82526693 `--holds` at 6e431fa, and among that s
 ## How it showed
 
 Node a was behind, and its client formatted the volume through b, while a write of b's own client was still in flight. The link was cut, and a holder on a read a's old volume, which lacked that write.
-After the heal, a took b's volume. The holder was not fenced, and went on writing from a cache that lacked an acknowledged write. This was not shown with real processes, since it needs the format within the few milliseconds of that write.
+After the heal, a took b's volume. The holder was not fenced, and went on writing from a cache that lacked an acknowledged write.
+An independent tester then showed it on 4758c70 with real processes, using an unanswered write and `resync --pause`.
 
 ## Cause
 
@@ -15,21 +16,30 @@ The node then served its own volume after a cut, while its record of the holders
 
 ## Fix
 
-When a node with holders comes to serve its own volume after a cut or a start, they are fenced if their cache names a write of others that this volume lacks (`Cache::is_ahead_of`). That holds however the write came to be left out of the grant.
+The hold notes that its clients are served through the peer, as they may have been before a start. When the node's own disk serves them again, it asks whether that volume lacks something that they may have cached.
+That is a write of the other node's which the cache names (`Cache::is_ahead_of`), or anything in the version on which a lone holder opened. If so, and the node is alone, they are fenced. If it is linked, the pair's volume lacks that write, and the cache forgets it.
 
 ## Tests
 
-The stories `a-holder-is-let-in-as-its-node-is-cut-off`, `a-holder-reads-the-old-volume-and-writes-on-the-new` and `a-holder-reads-the-old-volume-and-then-the-new` fail without the fix. None of 32,000 neighbours had a grave failure with it.
+The stories `a-holder-is-let-in-as-its-node-is-cut-off`, `a-holder-reads-the-old-volume-and-writes-on-the-new` and `a-holder-reads-the-old-volume-and-then-the-new` fail without the fix. None of 20,000 neighbours had a grave failure with it.
+The last three tests of the simulator's `stale_caches.rs` fail with its first form. The tester's cases with real processes all pass.
 
 ## Cost
 
-Such a holder needs `hold --unfence`, even if it has read nothing, or the link comes back at once. It takes a write of the other node's that was in flight or in doubt when the hold was granted, and a cut or a restart before the switch.
+Such a holder needs `hold --unfence`, even if it has read nothing, or the link comes back at once. It takes a write that was in flight or in doubt when the hold was granted, and a cut before the switch.
+
+## What is left
+
+The version on which a holder opened is kept only in memory. After a restart of the daemon, an unanswered write of an earlier client of the same node passes for the holder's own, and may then come and go under it, as a write that nobody was told of may on any disk.
 
 ## Changed test
 
-The oracle called that fence needless, which is a lesser failure. It now allows one for a client that has held through the peer since the pair was last level, while its node serves alone and may lack a write of the other node's that the peer's disk may have.
+The oracle called that fence needless, which is a lesser failure. It now allows one for a client that has held through the peer since the pair was last level, while its node serves alone and may lack another client's write from that time which the peer's disk may have.
 The node cannot tell what a client has cached. The story is `a-holder-loses-an-unanswered-write-of-the-peers`.
+An independent check found the first form of this rule too wide, since it also excused an outdated node. The narrower rule is that checker's, with earlier clients of the same node added, and `an-outdated-nodes-holder-outlasts-a-cut` holds it.
 
-## An attempt that failed
+## Attempts that failed
 
 The first seed looked like a mistake of the oracle, since its client had read nothing. With the oracle changed to allow for that, five of 20,000 neighbours still failed, and those showed the bug. That change was dropped.
+
+The first form of the fix asked only at the moment of a cut. An independent tester found that it missed an `attach` after the cut, and writes of the node's own earlier clients. It also fenced at an `attach` with the link up, and at a plain cut long after a write had gone with a disk.

@@ -29,6 +29,14 @@ pub(crate) struct Served {
     pub(crate) tip: Tip,
     /// The peer's clients are served the same.
     pub(crate) is_linked: bool,
+    /// Whose disk their requests go to. None while those wait or fail.
+    pub(crate) from: Option<Disk>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Disk {
+    Own,
+    Peers,
 }
 
 impl Cache {
