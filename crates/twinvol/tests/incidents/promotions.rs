@@ -98,3 +98,21 @@ fn after_a_promote_diff_shows_only_the_blocks_in_which_the_volumes_differ() {
         assert!(blocks <= 45, "blocks that both have count as written: {blocks}");
     }
 }
+
+/// N160. The map of the last copy has 400 to 409, of which b knows nothing. b has written more than that.
+#[test]
+fn the_copy_that_a_second_promote_makes_has_one_map() {
+    let (pair, copy) = resolved_for_b();
+    pair.separate();
+    Record::written(&pair.a, 400..410);
+    promote(&pair.a, &copy);
+    let former = pair.a.copies().into_iter().rfind(|it| it["replica"] != true).unwrap();
+    pair.rejoin("diverged");
+    pair.wait_for_replicas();
+    Record::written(&pair.b, 500..520);
+    pair.separate();
+    promote(&pair.a, &former);
+    pair.rejoin("diverged");
+    resolve(&pair.a, "a", &[]).ok();
+    assert_same_maps(&pair);
+}
