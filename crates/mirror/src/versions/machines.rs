@@ -56,6 +56,12 @@ impl Versions {
         &self.memo.kept.replaced
     }
 
+    /// The writes of the copies that the memo lists, whether or not this disk has them.
+    pub(crate) fn noted_copies(&self) -> Tip {
+        let tips = self.memo.copies.iter().flat_map(|it| &it.tip);
+        self.history.shortened(&tips.flat_map(Tip::stamps).collect())
+    }
+
     /// Names the peer's machine, if it has just been found to be new or a backup.
     pub(crate) fn replaced_machine(
         &mut self,
@@ -63,14 +69,17 @@ impl Versions {
         disk_id: u64,
         is_new: bool,
         its_news: &LossNews,
+        its_noted_copies: &Tip,
     ) -> Vec<LossId> {
         if is_new && peer.stamp.is_empty() {
             // An empty disk has nothing to go on with, and this node's own may yet come back.
             let is_news = !self.ledger.empty && !self.is_accounted_for((disk_id, 0));
             return Vec::from_iter(is_news.then_some((disk_id, 0)));
         }
-        let had =
-            Vec::from_iter([self.seen_on_peer()].into_iter().chain(self.replica_tip()).cloned());
+        // A version that it has set aside is not in its stamp, and a new disk lists no copy of it.
+        let had = [self.seen_on_peer()].into_iter().chain(self.replica_tip());
+        let had = had.filter(|tip| !self.history.contains(its_noted_copies, tip));
+        let had = Vec::from_iter(had.cloned());
         // A machine that has not met this node since they were level is a backup, whatever it once knew.
         let (replaced, last_met) = peer.replaced;
         self.saving.has_met_replaced = !replaced.is_empty();

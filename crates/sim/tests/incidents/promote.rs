@@ -188,3 +188,58 @@ fn a_promote_during_a_paused_resync_leaves_no_partial_copy() {
     let is_partial = copies(&pair, A).iter().any(|copy| copy.partial);
     assert!(!is_partial, "a partial copy is listed beside the whole one");
 }
+
+/// `B` has promoted its losing copy, and both nodes have every version. Its memo outlasts its data disk.
+fn promoted_pair(seed: u64) -> Pair {
+    let mut pair = diverged_pair(seed);
+    let losers = pair.resolve(A, false).unwrap().unwrap();
+    pair.heal_and_settle();
+    promote(&mut pair, B, losers, false).unwrap();
+    pair.run_for(millis(3000));
+    assert!(pair.both_are(State::Diverged));
+    pair.set_memo_goes_too(false);
+    pair
+}
+
+fn losses_after_a_start(pair: &mut Pair) -> [usize; 2] {
+    [B, A].into_iter().for_each(|side| pair.start(side));
+    pair.run_for(millis(5000));
+    Side::BOTH.map(|side| pair.status(side).losses.len())
+}
+
+/// N162. Only the memo of `B` still names the version that it had in common with `A`.
+#[test]
+fn a_new_data_disk_after_a_promote_is_no_loss_beside_a_node_that_was_down() {
+    let mut pair = promoted_pair(7);
+    pair.kill(A);
+    pair.empty_disk(B);
+    assert_eq!(losses_after_a_start(&mut pair), [0, 0]);
+}
+
+#[test]
+fn but_a_sale_that_went_with_that_disk_is() {
+    for memo_goes_too in [false, true] {
+        let mut pair = promoted_pair(7);
+        pair.kill(A);
+        pair.write(B, 9);
+        pair.set_memo_goes_too(memo_goes_too);
+        pair.empty_disk(B);
+        assert_eq!(losses_after_a_start(&mut pair), [1, 1]);
+    }
+}
+
+/// The memo of the backup names every copy, but not the sale that `A` has seen since.
+#[test]
+fn and_so_is_a_machine_that_goes_back_to_just_after_the_promote() {
+    let mut pair = promoted_pair(7);
+    pair.set_memo_goes_too(true);
+    let backup = pair.back_up(B);
+    pair.write(B, 8);
+    pair.run_for(millis(1500));
+    pair.kill(A);
+    pair.write(B, 9);
+    pair.restore(&backup);
+    pair.set_memo_goes_too(false);
+    pair.empty_disk(B);
+    assert_eq!(losses_after_a_start(&mut pair), [1, 1]);
+}
