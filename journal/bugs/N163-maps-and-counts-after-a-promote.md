@@ -21,7 +21,7 @@ Marks count from a version that both nodes had. Once a volume has gone back behi
 
 ## What is left
 
-`status` and `diff` now say that any block may count as written ([N161](N161-a-promoted-copy-is-called-an-old-disk.md)). These were weighed and not built.
+`status` and `diff` now say that any block may count as written ([N161](N161-a-promoted-copy-is-called-an-old-disk.md)), and the map that could lack blocks is fixed ([N160](N160-two-maps-of-one-copy.md)). These were weighed and not built.
 
 - To cut the marks down to the blocks that differ. The same marks say what a feed must send, and what a copy keeps when it shrinks for room, so a mistake there loses writes.
 - To let no replica with void marks stand in for a copy. Every `resolve` against a restored or promoted side would then leave two copies.
