@@ -27,6 +27,8 @@ pub(crate) struct Cache {
 /// The version that a node's holders are served now.
 pub(crate) struct Served {
     pub(crate) tip: Tip,
+    /// What they get of it through the peer. A failed disk's last writes may be on neither.
+    pub(crate) peers_tip: Tip,
     /// The peer's clients are served the same.
     pub(crate) is_linked: bool,
     /// Whose disk their requests go to. None while those wait or fail.
