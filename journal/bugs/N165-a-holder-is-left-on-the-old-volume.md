@@ -22,7 +22,7 @@ That is a write of the other node's which the cache names (`Cache::is_ahead_of`)
 ## Tests
 
 The stories `a-holder-is-let-in-as-its-node-is-cut-off`, `a-holder-reads-the-old-volume-and-writes-on-the-new` and `a-holder-reads-the-old-volume-and-then-the-new` fail without the fix. None of 20,000 neighbours had a grave failure with it.
-The last three tests of the simulator's `stale_caches.rs` fail with its first form. The tester's cases with real processes all pass.
+`a_holder_is_fenced_if_an_old_disk_takes_back` and the two tests after it fail with its first form. The tester's cases with real processes all pass.
 
 ## Cost
 
@@ -30,12 +30,12 @@ Such a holder needs `hold --unfence`, even if it has read nothing, or the link c
 
 ## What is left
 
-The version on which a holder opened is kept only in memory. After a restart of the daemon, an unanswered write of an earlier client of the same node passes for the holder's own, and may then come and go under it, as a write that nobody was told of may on any disk.
+The version on which a holder opened is kept only in memory. That gap is [N185](N185-a-restart-forgets-what-a-holder-opened.md).
 
 ## Changed test
 
 The oracle called that fence needless, which is a lesser failure. It now allows one for a client that has held through the peer since the pair was last level, while its node serves alone and may lack another client's write from that time which the peer's disk may have.
-The node cannot tell what a client has cached. The story is `a-holder-loses-an-unanswered-write-of-the-peers`.
+The node cannot tell what a client has cached. The stories `a-holder-is-fenced-for-the-peers-unanswered-write` and `a-holder-is-fenced-for-an-earlier-clients-unanswered-write` need the rule.
 An independent check found the first form of this rule too wide, since it also excused an outdated node. The narrower rule is that checker's, with earlier clients of the same node added, and `an-outdated-nodes-holder-outlasts-a-cut` holds it.
 
 ## Attempts that failed
@@ -43,3 +43,4 @@ An independent check found the first form of this rule too wide, since it also e
 The first seed looked like a mistake of the oracle, since its client had read nothing. With the oracle changed to allow for that, five of 20,000 neighbours still failed, and those showed the bug. That change was dropped.
 
 The first form of the fix asked only at the moment of a cut. An independent tester found that it missed an `attach` after the cut, and writes of the node's own earlier clients. It also fenced at an `attach` with the link up, and at a plain cut long after a write had gone with a disk.
+The second form counted a failed disk's last writes in the version on which a holder opened, and so fenced it for a write that was on neither disk. Another tester found that, and `nor_for_a_write_that_failed_with_the_disk_and_is_on_neither` fails on it.

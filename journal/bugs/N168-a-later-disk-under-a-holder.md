@@ -28,3 +28,8 @@ A needless fence in one order of faults: a node is killed under a holder's write
 ## An attempt that failed
 
 The first compared the volume with the stamp after the start. That has by then taken in the disk's own settled writes.
+
+## A fault in the first fix
+
+An independent tester found the needless fence after a clean stop too, in 14 of 24 rounds, since a stop left the holder's unanswered writes out of the memo. A stop now saves the cache.
+`nor_for_its_own_unanswered_writes_before_a_clean_stop` fails without that, and the tester's case then passed 36 of 36 rounds.
