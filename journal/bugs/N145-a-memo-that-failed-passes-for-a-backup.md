@@ -33,3 +33,4 @@ There is one more file, and each save sets its time. No format changes, and an o
 
 A memo that is written back without its times goes unnoticed if no later save was stamped and the stamp is not written over. The sales that it lacks were then acknowledged while the memo's disk was failing, which X5 already excepts.
 Since [N149](N149-a-restore-after-a-power-loss-took-the-stamp.md) the stamp also holds a line, and is synced in each save, so that a power loss cannot take it back.
+A stall that began within the stamp's own save still passed for a restore until [N179](N179-a-stall-within-the-stamp.md).
