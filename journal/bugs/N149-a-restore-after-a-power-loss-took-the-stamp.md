@@ -14,7 +14,7 @@ The stamp was not synced, so it could again name the backup's save. The memo's l
 ## Fix
 
 The stamp is synced in each save, after the memo and before the save is reported. So no power loss sets it back, whether of the machine or of the memo's disk alone.
-It holds one line: the time of that save, and the time at which the line was written. The line is overwritten in place, so on ext4 its sync waits for no journal.
+It holds one line: the time of that save, the time at which the line was written, and since [N178](N178-a-stamp-vouches-after-a-clock-step.md) the save's sequence. The line is overwritten in place, so on ext4 its sync waits for no journal.
 
 The stamp does not count if its inode has changed over a second after its line. A restore that kept the stamp's time, and not the memo's, went unnoticed without any power loss.
 The exception is a stamp that is dated later than its line says, beside a memo whose last change was a plain write. A fault within the stamp's own save leaves that.
@@ -48,4 +48,6 @@ Those are the medians of two runs of a debug build, on loop devices of a heavily
 ## What it cannot do
 
 If a snapshot takes the memo's disk back, the stamp goes with the memo, and a backup of the same moment that is written over the data without its times goes unnoticed. That is X3 in [promises.md](../../docs/promises.md).
+The memo's time is late there, and the failed attempts reported it. But take a node that idles from the backup's moment, takes a write, and loses power within the save, as in [N172](N172-a-power-loss-within-a-save-of-the-memo.md).
+It too has the backup's contents under late times, beside an untouched stamp that names the backup's save. It has lost nothing and must sell, so no rule can serve both.
 If the stamp cannot be written while the memo can, the sales go on, and the stamp may vouch for an older memo until a save reaches it.

@@ -3,7 +3,7 @@
 Status: open
 Found by: an independent tester of the first fix of [N149](N149-a-restore-after-a-power-loss-took-the-stamp.md).
 
-The refusal to sell is fixed. What is open is a needless report of a loss after the memo has been moved.
+The refusal to sell is fixed, but for the cases under "What it cannot do". What is open is a needless report of a loss after the memo has been moved.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ The loss is older. Since [N123](N123-a-backup-that-is-written-over-the-files.md)
 ## Fix
 
 A clean stop ends with one more save of the memo, so the blocks are no younger than that.
-A stamp that is untouched, and names no later save, now vouches for the memo whatever has changed its file. So a `chmod`, `touch` or link of the memo alone costs nothing, also after a kill.
+A stamp that is untouched, and names no later save, now vouches for the memo whatever has changed its file. So a `chmod`, `touch` or link of the memo alone costs nothing, also after a kill. That caused [N178](N178-a-stamp-vouches-after-a-clock-step.md).
 
 ## Tests
 
@@ -42,4 +42,5 @@ The stamp that stayed behind the link could vouch for it. That was not built, be
 ## What it cannot do
 
 A `chown` of both the memo and its stamp is reported in the same way. Take a node that sells on, and then has both files put back with their times while a snapshot takes its data disk back. It leaves the same bytes and times, and has lost sales.
-After a crash, such a `chown` or a move also gives `OLD_DISK`, if the node wrote its blocks over a second after its last save. A restore that keeps the times of only those two files looks the same.
+Such a `chown` or a move also gives `OLD_DISK` whenever the node wrote its blocks over a second after its last save. That is so after some crashes, and after a clean stop whose last save failed:
+a tester got it with `chattr +i` on both files before the stop, and `chattr -i` after it. A restore that keeps the times of only those two files looks the same.
