@@ -46,6 +46,8 @@ Each was checked by somebody who did not write it.
 | 60798eb, holes that are asked for again (N151) | Right. The promotion of a copy that is really unfetched is still caught. An older gap remains: the oracle demands nothing of the forced promotion of a copy whose holes were reported as lost |
 | cfcbfbc, an accept during a meeting (N152) | Right. Two planted faults fail as many of 1,500 neighbours as before |
 | 8c3d35a, the memo's stamp (N149) | Right. The old test did not model a power loss, and its steps survive with a stronger assertion |
-| 4d32d88, the memo's 64 runs (N150) | Weaker: three tests no longer passed the limit |
+| 4d32d88, the memo's 64 runs (N150) | Weaker: three tests no longer passed the limit. 0bf61eb mends that, and was found right |
 | ecfb975, N120's bystanders | Right, and as strict against the bug. Its floor is 1 to 8 writes lower on average |
 | 97e13a2, N132 and N135 | Right. It ends two expected failures and adds cases, which fail without the fixes |
+| 18fdb55, the oracle's fences (N165) | Too wide: it excused a planted fence of an outdated node's holder. 2f38890 narrows it, and was found right but slightly wide, so an earlier client's write must now be unanswered too |
+| f7d1d64, the synced stamp (N149, N173) | Right, since the old tests did not model a power loss. It drops the test of a snapshot of the memo's disk, which is no longer found out, and one step had caught a real restore after a step of the clock |

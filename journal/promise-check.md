@@ -19,7 +19,8 @@ The harnesses here have checkers of their own, and are not part of the project. 
 | 4758c70, 1707b40, 7596207 | The simulator, from seeds 72,000,000, 80,000,000 and 81,000,000 | Four grave variations at the first, which pass now, and two grave seeds with `--restores` at the last |
 | 6e431fa | A third independent harness, seeds 9506 and 9507: 362 runs and 1,154,066 requests | 97 promises held and none was broken. It does not check B6, B12, B13, G50, O1, O5 or O29. It excuses O10, which [L17](bugs/L17-a-missing-mount.md) narrowed. On fd06d48 it shows seven kinds of bug, and misses many others |
 | 6e431fa | The drill, one pass, seed 9601; the database drill, seed 9602 | Passed: 98 rounds with 91,875 acknowledged writes and 64 power losses; 40 rounds with 37,187 sales |
-| 6e431fa | The simulator, from seed 82,000,000: 300,000 ordinary, and 100,000 each of `--restores`, `--swarm`, `--holds` and variations | Four grave failures, of which two were the oracle's (N151). 27 had lesser ones |
+| 6e431fa | The simulator, from seed 82,000,000: 300,000 ordinary, and 100,000 each of `--restores`, `--swarm`, `--holds` and variations | Four grave failures: two of the oracle (N151), N165 and N168. 27 had lesser ones |
+| 6e431fa, and each later fix | Independent tests of the core, the clients and the operator's tools, and attempts to break each fix | Most of N154 to N185. They found faults in the fixes of N125, N147, N149, N165, N167 and N168 |
 
 ## During the third landing of fixes
 

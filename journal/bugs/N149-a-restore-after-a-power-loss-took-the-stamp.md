@@ -42,8 +42,8 @@ Both are replaced by the first test above, with the same demand of `WRITES_LOST`
 
 ## Cost
 
-Each reply waits for one more sync of a page, the third in a row. One write in flight took 8.8 and 11.9 ms in place of 6.0 and 8.4 when connected, and 7.9 and 6.2 ms in place of 3.1 and 4.2 when alone.
-Those are the medians of two runs of a debug build, on loop devices of a heavily loaded machine, so they give only the order. The benchmark was not run again. No release has the stamp, and an older version ignores it.
+Each reply waits for one more sync of a page, the third in a row. Between 7596207 and 59fde8f, one write in flight fell from 829 to 672 a second, and a saturated pair from 45,785 to 33,974 ([the figures](../../docs/benchmark.md#what-the-fixes-of-the-bugs-cost)).
+No release has the stamp, and an older version ignores it.
 
 ## What it cannot do
 
