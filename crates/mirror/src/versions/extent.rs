@@ -118,8 +118,8 @@ impl Versions {
     /// From its hello, for the writes of its stamp.
     pub(crate) fn hear_peers_time(&mut self, peer: &PeerView) {
         // An outdated volume may have writes of another life, which are older than its memo's time.
-        let has_more = !peer.has_stamp && !self.history.contains(self.tip(), peer.tip);
-        if has_more && peer.level_unix_seconds.is_some() {
+        // If it has never been level, they may be of any age.
+        if !peer.has_stamp && !self.history.contains(self.tip(), peer.tip) {
             self.watch_since(peer.level_unix_seconds);
         }
         if self.history.contains(self.tip(), peer.stamp) {
