@@ -6,7 +6,7 @@
 //! finding durable before it gives its standing, and the machine changes its stamp only
 //! after that.
 
-use super::accepting::{LossNews, WriteOff, given_up_writes};
+use super::accepting::{LossNews, given_up_writes};
 use super::catalogue::Listing;
 use super::losses::id_of;
 use super::memo::{LossId, NotedLoss};
@@ -39,17 +39,24 @@ impl Versions {
         had: impl Iterator<Item = &'a Tip> + Clone,
         knows: &Tip,
         lost: &Tip,
-        write_offs: &[WriteOff],
+        news: &LossNews,
     ) -> Vec<LossId> {
-        let given_up = given_up_writes(write_offs, &self.history);
+        let given_up = given_up_writes(&news.write_offs, &self.history);
         let with_losses = knows.union(lost).union(&given_up);
         let unexplained = self.forgotten(machine, had.clone(), &with_losses);
         let mut ids = self.forgotten(machine, had, knows);
         ids.retain(|&id| !self.is_accounted_for(id));
         if unexplained.is_empty() {
-            self.set_written_off(std::mem::take(&mut ids), true);
+            self.pass_machine(std::mem::take(&mut ids), &news.open);
         }
         ids
+    }
+
+    /// These names of a machine need no report from this node. But one of its `open` losses may bear such a
+    /// name, from a meeting that this node has forgotten. A write-off would pass for an `accept` of that.
+    fn pass_machine(&mut self, mut ids: Vec<LossId>, open: &[NotedLoss]) {
+        ids.retain(|&id| open.iter().all(|it| it.other != Some(id)));
+        self.set_written_off(ids, true);
     }
 
     pub(crate) fn replaced_stamp(&self) -> &(Tip, u64) {
@@ -90,7 +97,7 @@ impl Versions {
         let lost = its_news.open.iter().chain(&its_news.accepted).flat_map(|it| it.writes.stamps());
         let lost = lost.filter(|&it| !self.is_accounted_for(id_of(it))).collect();
         let machine = name(disk_id, self.ledger.level_unix_seconds);
-        self.newly_forgotten(machine, had.iter(), &knows, &lost, &its_news.write_offs)
+        self.newly_forgotten(machine, had.iter(), &knows, &lost, its_news)
     }
 
     /// If this node `was_down`, it cannot know what went with the peer's old machine. That is a loss,
@@ -102,6 +109,7 @@ impl Versions {
         mut machine: Vec<LossId>,
         was_down: bool,
         known: &[NotedLoss],
+        its_open: &[NotedLoss],
     ) -> bool {
         machine.retain(|&id| !self.is_accounted_for(id));
         let before = self.memo.losses.len();
@@ -113,7 +121,7 @@ impl Versions {
             }
         }
         machine.retain(|&id| !self.is_accounted_for(id));
-        self.set_written_off(machine, true);
+        self.pass_machine(machine, its_open);
         self.memo.losses.len() > before
     }
 
@@ -161,13 +169,14 @@ impl Versions {
         let knows =
             self.whole_versions().chain(noted).chain([&self.memo.stamp, self.seen_on_peer()]);
         let knows = knows.fold(Tip::default(), |all, it| all.union(it));
-        let LossNews { open, accepted, write_offs } = self.loss_news();
-        let lost = open.iter().chain(&accepted).flat_map(|it| it.writes.stamps()).collect();
+        let news = self.loss_news();
+        let lost =
+            news.open.iter().chain(&news.accepted).flat_map(|it| it.writes.stamps()).collect();
         let is_accepted = self.ledger.was_restored
             && !had.iter().any(|it| self.has_sales_since_accept(it, &knows));
         // The peer names this machine too, for its loss.
         let machine = name(!self.ledger.disk_id, peer.level_unix_seconds);
-        let ids = self.newly_forgotten(machine, had.into_iter(), &knows, &lost, &write_offs);
+        let ids = self.newly_forgotten(machine, had.into_iter(), &knows, &lost, &news);
         if ids.is_empty() || self.ledger.empty {
             return false;
         }
