@@ -28,3 +28,5 @@ None. No format or message changes.
 ## An attempt that was set aside
 
 Recording the peer's open losses of its machine straight from the hello also passed the story and its variations. But it would record them before the meeting has shown that the two nodes share a volume.
+
+The write-off in `meet_first_machine`, when a node founds a volume, has no such guard. No story shows a fault there.
