@@ -51,3 +51,6 @@ Each was checked by somebody who did not write it.
 | 97e13a2, N132 and N135 | Right. It ends two expected failures and adds cases, which fail without the fixes |
 | 18fdb55, the oracle's fences (N165) | Too wide: it excused a planted fence of an outdated node's holder. 2f38890 narrows it, and was found right but slightly wide, so an earlier client's write must now be unanswered too |
 | f7d1d64, the synced stamp (N149, N173) | Right, since the old tests did not model a power loss. It drops the test of a snapshot of the memo's disk, which is no longer found out, and one step had caught a real restore after a step of the clock |
+| d8f45c5, the oracle's fences (N165); 8b03dea, an argument of the stamp's test (N178) | Right. The first only narrows an excuse, and the second changes no assertion |
+| 031e513, the oracle's cache of a new holder (N186) | The old rule was wrong, but the new one hid a planted bug. The checker's narrower rule has its place |
+| 9254813, the oracle's time for being current (N180) | Right, by reading |

@@ -17,3 +17,5 @@ The 3 s now count from the last part of a long message that the node has heard. 
 B has heard the same in both, and in the second it is linked and current. No other check has changed, and a link that is silent, or carries short messages, has the same 3 s as before.
 
 The story is `a-long-message-outlasts-its-sender.txt`. It failed before the change. Varying it found [N184](N184-a-start-beside-a-peer-that-hears-the-old-link.md).
+
+An independent check accepted the change. It noted that the simulated link has discarded that message at the reset, and still reports its progress. To cancel those events would be the tighter correction.
