@@ -20,7 +20,13 @@ The harnesses here have checkers of their own, and are not part of the project. 
 | 6e431fa | A third independent harness, seeds 9506 and 9507: 362 runs and 1,154,066 requests | 97 promises held and none was broken. It does not check B6, B12, B13, G50, O1, O5 or O29. It excuses O10, which [L17](bugs/L17-a-missing-mount.md) narrowed. On fd06d48 it shows seven kinds of bug, and misses many others |
 | 6e431fa | The drill, one pass, seed 9601; the database drill, seed 9602 | Passed: 98 rounds with 91,875 acknowledged writes and 64 power losses; 40 rounds with 37,187 sales |
 | 6e431fa | The simulator, from seed 82,000,000: 300,000 ordinary, and 100,000 each of `--restores`, `--swarm`, `--holds` and variations | Four grave failures: two of the oracle (N151), N165 and N168. 27 had lesser ones |
-| 6e431fa, and each later fix | Independent tests of the core, the clients and the operator's tools, and attempts to break each fix | Most of N154 to N185. They found faults in the fixes of N125, N147, N149, N165, N167 and N168 |
+| 6e431fa, and each later fix | Independent tests of the core, the clients and the operator's tools, and attempts to break each fix | Most of N154 to N188. They found faults in the fixes of N125, N145, N147, N149, N165, N167 and N168. The fixes of N177 and N182 were not attacked, N160 and N181 were only read, and no attempt reached N169's |
+| fda890d, 59fde8f | The simulator, from seeds 83,000,000 and 85,000,000: 430,000 ordinary, 150,000 each of `--restores`, `--holds` and variations, and 130,000 `--swarm` | Nine grave failures, none of them in an ordinary schedule: N177, N180 to N182, N186 and N187. Their neighbours showed N183 and N184 |
+| 8d66bcf | The planted bugs, with 3,000 seeds; the six fuzzers, 240 s each | All 88 bugs were caught. The fuzzers found nothing |
+| **163add2, the last change to the product** | The third harness, seed 9610: 186 runs and 461,651 requests | 97 promises held, none was broken, and the same seven were not checked |
+| 163add2 | The drill, one pass, seed 9611; the database drill, seed 9612 | Passed: 96 rounds with 148,394 acknowledged writes and 41 power losses; 40 rounds with 27,714 sales |
+| 163add2 | The storm: 100 pairs, 40 flaps in 150 s, seed 9613, on a machine at 95% of its CPU | Every promise held, over 948,571 writes. It missed the limit of 6 threads (10). Eight nodes missed that on growth of memory, and two that of 4 generations for a split (4.03) |
+| 163add2 | The simulator, from seed 88,000,000: 60,000 ordinary, and 30,000 each of `--restores`, `--swarm`, `--holds` and variations | **One grave variation** (N189). Five had lesser failures |
 
 ## During the third landing of fixes
 

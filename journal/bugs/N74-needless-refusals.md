@@ -49,3 +49,7 @@ The stories that are named above, `fenced-without-need` and `a-doubt-copy-with-n
 ## What is left
 
 All six. Each errs on the safe side, and each rule that would end one gives up a protection.
+
+## Not traced
+
+About one fresh schedule in 20,000 still has a lesser failure, and those of the last runs were not traced. Among them are 82081139 `--restores`, 82193320 and 79008613 `--holds` at 6e431fa or later, and 73500494 `--lasting`, a false divergence.
