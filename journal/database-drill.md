@@ -1,7 +1,7 @@
 # The database drill
 
 **Problem.** The block-level drill cannot see a sale that is lost while every block is right. `make database-drill` checks at the user's level, with PostgreSQL
-and SQLite on ext4. It was written independently, without reading the implementation. [The promises](../crates/drill/PROMISES.md#who-may-write-the-database-drill)
+and SQLite on ext4. It was written independently, without reading the implementation. [The promises](../testing/drill/PROMISES.md#who-may-write-the-database-drill)
 say what it plays and checks.
 
 ## Runs

@@ -2,7 +2,7 @@
 
 The drill passed on fd06d48 with all of [these bugs](bugs/) in it, because it never made the requests and faults behind them. Nineteen scenarios now do.
 They were written by somebody who did not write the product, and know it through NBD, the command line and the documents.
-[PROMISES.md](../crates/drill/PROMISES.md#scenarios-on-a-pair-of-their-own) says what each does, and has the new promises, 49 to 55.
+[PROMISES.md](../testing/drill/PROMISES.md#scenarios-on-a-pair-of-their-own) says what each does, and has the new promises, 49 to 55.
 
 Each is long, so the short drill plays what it did, and draws the same numbers from its seed. The full drill has a larger deck, so its seeds now deal differently. No existing scenario, rule or excuse was changed.
 Each gets a pair of its own, since some leave a volume exclusive, a loss standing or a setting changed, and the drill's backups and lists of copies would carry that into later rounds.

@@ -1,7 +1,7 @@
 # The independent promise check
 
 `crates/drill` records what clients send and get back while real nodes fail under load, and checks that record against
-[48 promises](../crates/drill/PROMISES.md). It was written, and ported to [fetch-then-switch](fetch-then-switch.md), without reading the store, the mirror
+[48 promises](../testing/drill/PROMISES.md). It was written, and ported to [fetch-then-switch](fetch-then-switch.md), without reading the store, the mirror
 or the daemon. The checks of the first design, with the old numbers above 36, are in this file at commit 3511fa8.
 
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
@@ -108,7 +108,7 @@ changed check, are in [the list of changes](changed-tests-round-3-drills.md). Th
 | 6 | `stall`, round 129, D14 | With no fault, a node fell silent for 0.7 s during `verify`, just after its holder was killed. The logs do not show whether it was starved or blocked | **Open**; not seen again |
 | 7 | `late-hang`, pair 5, round 19, promise 37 | One node's disk hung for 0.8 s, during a cut of 0.76 s. The peer wrote alone. The first node's held-up writes were then applied on top of those, and acknowledged to clients that were still waiting. That order is a legal one, since the writes overlapped in time, but 37 forbids it. The node seems to have met its peer before it called its own disk hung, which is what marks such writes as late | **Open**; 1 of 16 such rounds in the last two whole runs |
 
-Two gaps against the requirements are in the design itself, and are [listed as not checked](../crates/drill/PROMISES.md#not-checked-here). A data disk that is rolled back by
+Two gaps against the requirements are in the design itself, and are [listed as not checked](../testing/drill/PROMISES.md#not-checked-here). A data disk that is rolled back by
 less than a second may be served alone. So may an outdated disk, if the node's whole directory failed with it. `--depth 128` and `--auto-merge` were not run on the new core.
 
 ### The simulator under the five rules
@@ -210,6 +210,6 @@ a second `level` in the audit log, and was taken back.
 
 ## Not covered
 
-- What [PROMISES.md](../crates/drill/PROMISES.md#not-checked-here) lists. Above all, a *diverged* node whose disk dies does not serve its clients, even with the link up.
+- What [PROMISES.md](../testing/drill/PROMISES.md#not-checked-here) lists. Above all, a *diverged* node whose disk dies does not serve its clients, even with the link up.
 - Thin in a whole run: 29 (8 observations), 15 (about 30), and power losses just before a switch (about 3). 28 cannot be reached.
 - No bugs were planted in the new core to see that the drill catches them.

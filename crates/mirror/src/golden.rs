@@ -4,7 +4,7 @@
 
 use std::fmt::Write;
 
-use crate::history::{Generation, GenerationId, Stamp, Tip};
+use twinvol_history::{Generation, GenerationId, Stamp, Tip};
 
 /// Every field of a sample differs from its neighbours, so that a swap shows.
 pub(crate) fn stamp(from: u64) -> Stamp {

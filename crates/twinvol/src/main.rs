@@ -1,6 +1,159 @@
-#[global_allocator]
-static ALLOCATOR: twinvol::system::memory::Allocator = twinvol::system::memory::Allocator;
+//! The `twinvol` command. Results go to standard output, and all else to standard error.
 
-fn main() -> std::process::ExitCode {
-    twinvol::cli::main()
+/// `println!`, but a closed pipe is an error instead of a panic.
+macro_rules! say {
+    ($($format:tt)*) => {
+        std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($format)*)))?
+    };
+}
+
+mod args;
+mod audit;
+mod demo;
+mod diff;
+mod divergence;
+mod export;
+mod fleet;
+mod health;
+mod hold;
+mod inspect;
+mod manual;
+mod operators;
+mod recovery;
+mod setup;
+
+use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use twinvol_host::directory::Directory;
+use twinvol_host::system::memory::Allocator;
+use twinvol_host::system::service;
+use twinvol_mirror::Refusal;
+
+use self::args::{Cli, Command};
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
+fn main() -> ExitCode {
+    let command = match Cli::try_parse().map(|cli| cli.command) {
+        Ok(Command::Health(node)) => return health::check(&node.directory()),
+        Ok(command) => command,
+        Err(usage) => return health::bad_usage(&usage).unwrap_or_else(|| usage.exit()),
+    };
+    let outcome = run(command);
+    twinvol_host::log::flush();
+    let Err(error) = outcome else { exit(0) };
+    // Output that is piped into `head` ends this way, and there is nothing to explain.
+    let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
+    if outermost.is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {
+        eprintln!("twinvol: {}", format!("{error:#}").trim_end());
+        service::advice(&error).inspect(|advice| eprintln!("{advice}"));
+    }
+    exit(1)
+}
+
+/// Skips the C libraries' destructors. A thread that was given up on may still be in a TLS
+/// handshake, and the TLS library aborts if its random generator has been taken down under it.
+fn exit(status: i32) -> ! {
+    let _ = io::stdout().flush();
+    signal_hook::low_level::exit(status)
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Init(args) => setup::init(*args),
+        Command::Trust { node, key } => node.edit(|it| setup::trust(it, key)),
+        Command::Untrust { node, key } => node.edit(|it| setup::untrust(it, key)),
+        Command::Key(node) => setup::key(&node.directory()),
+        Command::RotateKey { node, finish: false, .. } => node.edit(setup::begin_rotation),
+        Command::RotateKey { node, finish: true, force } => {
+            node.edit(|it| setup::finish_rotation(it, force))
+        }
+        Command::Serve(node) => twinvol_daemon::serve(&node.directory()),
+        Command::Status { node, json, watch: false } => inspect::status(&node.directory(), json),
+        Command::Status { node, json, watch: true } => inspect::watch(&node.directory(), json),
+        Command::Health(_) => unreachable!("it has exit statuses of its own"),
+        Command::Events { node, now } => inspect::events(&node.directory(), now),
+        Command::Audit(args) => audit::audit(&args),
+        Command::Verify(node) => inspect::verify(&node.directory()),
+        Command::Resync { node, pace } => inspect::pace_resync(&node.directory(), &pace),
+        Command::Hold(args) => hold::run(&args),
+        Command::Diff { node, json, ranges } => diff::diff(&node.directory(), json, ranges),
+        Command::Resolve(args) => divergence::resolve(&args),
+        Command::Copies { node, json } => divergence::copies(&node.directory(), json),
+        Command::Release { node, id, yes } => divergence::release(&node.directory(), id, yes),
+        Command::Promote { node, id, force, consent } => {
+            recovery::promote(&node.directory(), id, force, &consent)
+        }
+        Command::Accept { node, blank, consent } => {
+            recovery::accept(&node.directory(), blank, &consent)
+        }
+        Command::Empty { node, consent } => recovery::empty(&node.directory(), &consent),
+        Command::Attach { node, json } => recovery::attach(&node.directory(), json),
+        Command::Export(args) => export::export(&args),
+        Command::Manuals { share } => manual::write_all(&share),
+        Command::Operator(command) => operators::run(command),
+        Command::Fleet(command) => fleet::run(command),
+        Command::Demo { keep } => demo::run(keep),
+    }
+}
+
+impl args::Node {
+    fn directory(&self) -> Directory {
+        Directory::new(service::locate(&self.dir))
+    }
+
+    /// For a command that rewrites the node's files. Root must not follow that user's links.
+    fn edit(&self, change: impl FnOnce(&Directory) -> Result<()>) -> Result<()> {
+        let directory = self.directory();
+        service::owner::take(directory.path())?;
+        let _one_at_a_time = directory.lock_settings()?;
+        change(&directory)
+    }
+}
+
+/// Says what will happen, and goes on only with the operator's consent.
+fn confirm(consequences: &str, yes: bool) -> Result<()> {
+    eprintln!("{consequences}");
+    if yes {
+        return Ok(());
+    }
+    ensure!(io::stdin().is_terminal(), "nothing was changed; pass --yes to go ahead unasked");
+    eprint!("Go ahead? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was changed");
+    Ok(())
+}
+
+/// Runs a command that shows something and then acts on exactly that. With `--yes` nobody is
+/// reading, so if the node's state is changing just then, it starts again and shows the new one.
+fn as_shown(yes: bool, mut show_and_act: impl FnMut() -> Result<()>) -> Result<()> {
+    const RETRIES: u32 = 25;
+    let passing = [Refusal::NotAsShown, Refusal::Unsettled].map(|it| it.to_string());
+    for _ in 0..if yes { RETRIES } else { 0 } {
+        match show_and_act() {
+            Err(error) if passing.contains(&error.to_string()) => {
+                std::thread::sleep(Duration::from_millis(200))
+            }
+            outcome => return outcome,
+        }
+    }
+    show_and_act()
+}
+
+/// The directory, fit to be pasted into a shell.
+fn shell_word(directory: &Directory) -> String {
+    let path = directory.path().display().to_string();
+    let is_plain = path.chars().all(|c| c.is_alphanumeric() || "/._-@".contains(c));
+    if is_plain { path } else { format!("'{}'", path.replace('\'', r"'\''")) }
+}
+
+fn print_json(value: &impl serde::Serialize) -> Result<()> {
+    say!("{}", serde_json::to_string_pretty(value)?);
+    Ok(())
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use twinvol_history::Tip;
+
 use crate::api::{Answer, ClientId, CommandId, Effect, Lane, Reply, RequestError, RequestId};
-use crate::history::Tip;
 use crate::out::Out;
 use crate::wire::ClientMessage;
 

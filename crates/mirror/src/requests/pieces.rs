@@ -6,9 +6,10 @@
 
 use std::ops::Range;
 
+use twinvol_history::Tip;
+
 use super::tries::Tries;
 use crate::change::Span;
-use crate::history::Tip;
 
 struct Done {
     span: Span,

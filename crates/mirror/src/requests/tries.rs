@@ -8,7 +8,8 @@
 //! A volume has a try if its history has that try's stamp. The write's own node knows the stamp if it
 //! has applied the write, and otherwise finds it among the receipts in the peer's next hello.
 
-use crate::history::{Stamp, Tip};
+use twinvol_history::{Stamp, Tip};
+
 use crate::meeting::Met;
 use crate::verdict::Verdict;
 use crate::versions::Versions;

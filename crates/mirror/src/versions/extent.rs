@@ -4,12 +4,12 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
+use twinvol_history::{Stamp, Tip};
 
 use super::memo::Memo;
 use super::settling::PeerView;
 use super::state::Versions;
 use crate::api::Loss;
-use crate::history::{Stamp, Tip};
 
 /// The writes that `tip` has and `base` lacks are in at most so many blocks. That stays true whatever
 /// becomes of either disk, but it bounds a loss only while some whole version has `base`.

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use twinvol_history::{GenerationId, History, Stamp};
 use twinvol_store::{Contents, NoteKey, Record, Store};
 
 use super::notes;
 use super::trails::{Digest, MAX_TRAILS};
-use crate::history::{GenerationId, History, Stamp};
 
 type Pin = [u8; 8];
 

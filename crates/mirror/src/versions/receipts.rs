@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use twinvol_history::Stamp;
 use twinvol_store::{Record, Store};
 
 use super::notes::RECEIPTS;
 use super::state::Versions;
-use crate::history::Stamp;
 use crate::wire::Label;
 
 /// Twice as many as the daemon admits requests.

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use twinvol_history::{GenerationId, Stamp, Tip};
 use twinvol_store::{Set, SetOp};
 
 use super::memo::Added;
@@ -20,7 +21,6 @@ use super::progress::blocks_of;
 use super::state::Versions;
 use super::trails::{Digest, MAX_TRAILS, Trail};
 use super::writing::Author;
-use crate::history::{GenerationId, Stamp, Tip};
 
 /// The peer writes in two lone generations at most, and its second life in one of its last.
 const MAX_HEARD: usize = 4;

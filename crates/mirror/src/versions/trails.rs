@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use twinvol_history::{GenerationId, History, Stamp, Tip};
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
 use super::notes::{
@@ -13,7 +14,6 @@ use super::notes::{
 };
 use super::pins::Pins;
 use crate::change::chained;
-use crate::history::{GenerationId, History, Stamp, Tip};
 
 /// In one trail. That is more than a cut can leave in doubt.
 pub(crate) const MAX_DIGESTS: usize = 4096;

@@ -1,17 +1,183 @@
-//! Many pairs at once, from an operator's machine, through the [admin API](crate::control::admin).
-//!
-//! Nothing is remembered between runs: there is the [`inventory`], and what the nodes say now.
-//! Whatever goes wrong with one node stays with that node.
-//!
-//! - [`ask`] puts a query to many nodes at once.
-//! - [`survey`] asks every node for its status, and [`condition`] ranks the pairs.
-//! - [`steps`] plans resolutions and releases, and carries out exactly what was planned.
-//! - [`site`] serves the survey as a page.
+//! `twinvol fleet`.
 
-mod ask;
-pub(crate) mod condition;
-pub(crate) mod inventory;
-pub(crate) mod key_file;
-pub(crate) mod site;
-pub(crate) mod steps;
-pub(crate) mod survey;
+mod args;
+mod tables;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use twinvol_admin::fleet::site::Site;
+use twinvol_admin::fleet::steps::{self, Outcome, Step};
+use twinvol_admin::fleet::survey::{Pair, survey};
+use twinvol_admin::fleet::{inventory, key_file};
+use twinvol_admin::http;
+use twinvol_admin::report::CopyReport;
+use twinvol_host::directory::Directory;
+use twinvol_host::directory::keys::SecretKey;
+use twinvol_host::directory::settings::HostPort;
+use twinvol_host::system::{memory, net, raise_open_file_limit};
+use twinvol_host::units;
+
+pub(super) use self::args::FleetCommand;
+use self::args::{Action, Fleet, KeyFile, Resolve};
+use super::{confirm, print_json};
+
+pub(super) fn run(command: FleetCommand) -> Result<()> {
+    // There is a socket and a thread for each node. Clearing huge pages for those threads' heaps
+    // would take a third of the time.
+    raise_open_file_limit();
+    memory::suit_store_of(0);
+    match command {
+        FleetCommand::Keygen(file) => keygen(&file.path()?),
+        FleetCommand::Line { node, pair, address } => line(&node.directory(), pair, address),
+        FleetCommand::Status { fleet, pairs, json } => status(&fleet, &pairs, json),
+        FleetCommand::Serve { fleet, http } => serve(&fleet, &http),
+        FleetCommand::Resolve(args) => resolve(args),
+        FleetCommand::Release { action, older_than, copy: ids, in_flight } => {
+            let now = units::unix_time();
+            let is_wanted = |pair: &Pair, copy: &CopyReport| {
+                older_than.is_none_or(|least| pair.age_of(copy, now) >= Some(least))
+                    && match ids.is_empty() {
+                        // They raise no alarm, so nobody may have looked whether one holds a sale.
+                        true => copy.in_flight == in_flight,
+                        false => ids.iter().any(|id| id.to_string() == copy.id),
+                    }
+            };
+            let warning = "Each planned copy will be destroyed on each node that has it, for good.";
+            act(&action, warning, |pairs, _| {
+                let mut steps = steps::plan_releases(pairs, older_than.is_some(), is_wanted);
+                steps.extend(steps::unknown_copies(pairs, &ids));
+                steps
+            })
+        }
+    }
+}
+
+impl KeyFile {
+    fn path(&self) -> Result<PathBuf> {
+        self.key.clone().map_or_else(|| key_file::default_path("operator.key"), Ok)
+    }
+}
+
+impl Fleet {
+    fn inventory_path(&self) -> Result<PathBuf> {
+        self.inventory.clone().map_or_else(|| key_file::default_path("inventory"), Ok)
+    }
+
+    fn inventory(&self, patterns: &[String]) -> Result<inventory::Inventory> {
+        inventory::select(inventory::read(&self.inventory_path()?)?, patterns)
+    }
+
+    fn secret_key(&self) -> Result<SecretKey> {
+        key_file::read(&self.key.path()?)
+    }
+}
+
+fn keygen(path: &Path) -> Result<()> {
+    say!("{}", key_file::read_or_create(path)?.public());
+    let path = path.display();
+    eprintln!("The secret half is in {path}. On each node: twinvol operator add DIR NAME KEY");
+    Ok(())
+}
+
+fn line(directory: &Directory, pair: Option<String>, address: Option<HostPort>) -> Result<()> {
+    let settings = directory.settings()?;
+    let admin = settings.admin.context(
+        "this node's admin API is off; set admin = \"HOST:PORT\" in twinvol.toml, and restart it",
+    )?;
+    let address = match (address, admin.literal()) {
+        (None, Some(any)) if any.ip().is_unspecified() => {
+            format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), any.port())
+        }
+        (given, _) => given.unwrap_or(admin).to_string(),
+    };
+    let (pair, key) = (pair.unwrap_or(settings.volume), directory.key()?.public());
+    say!("{pair} {address} {key} # {}", settings.node);
+    Ok(())
+}
+
+fn status(fleet: &Fleet, patterns: &[String], json: bool) -> Result<()> {
+    let pairs = survey(fleet.inventory(patterns)?, &fleet.secret_key()?, fleet.timeout);
+    if json {
+        let health = pairs.first().map(|worst| worst.condition.health());
+        print_json(&json!({ "health": health, "pairs": pairs }))?;
+    } else {
+        say!("{}", tables::status(&pairs));
+    }
+    let unasked = pairs.iter().flat_map(|pair| &pair.nodes).filter(|node| node.error.is_some());
+    let count = unasked.count();
+    ensure!(count == 0, "{count} node(s) could not be asked; each is shown with its reason");
+    Ok(())
+}
+
+fn serve(fleet: &Fleet, address: &HostPort) -> Result<()> {
+    // A missing inventory is better reported now than in a browser.
+    fleet.inventory(&[])?;
+    let site = Site::new(fleet.inventory_path()?, fleet.secret_key()?, fleet.timeout);
+    let listener = net::listen_tcp(address.resolve()?[0])
+        .with_context(|| format!("cannot listen on {address}; free it, or pass another --http"))?;
+    http::server::start(listener, move |path| site.route(path))?;
+    eprintln!("The fleet's page is at http://{address}/");
+    loop {
+        std::thread::park();
+    }
+}
+
+fn resolve(Resolve { action, winner, terms }: Resolve) -> Result<()> {
+    let wish = terms.resolution(winner);
+    let warning =
+        "Each planned pair will be resolved. What its loser wrote stays, in a divergence copy.";
+    act(&action, warning, |pairs, key| steps::plan_resolutions(pairs, &wish, key))
+}
+
+fn act(
+    action: &Action,
+    warning: &str,
+    plan: impl FnOnce(&[Pair], &SecretKey) -> Vec<Step>,
+) -> Result<()> {
+    let saved = action.plan.as_deref().map(read_plan).transpose()?;
+    let mut inventory = action.fleet.inventory(&action.pairs)?;
+    let mut steps = Vec::new();
+    if let Some(saved) = &saved {
+        inventory.retain(|pair, _| saved.iter().any(|step| step.pair == *pair));
+        let is_unlisted = |step: &&Step| {
+            let is_wanted = step.outcome == Outcome::Planned && action.pairs.is_empty();
+            is_wanted && !inventory.contains_key(&step.pair)
+        };
+        let reason = "the inventory has no such pair; use the one that the plan was made with";
+        let unlisted = saved.iter().filter(is_unlisted);
+        steps.extend(unlisted.map(|step| Step::none(&step.pair, Outcome::Failed, reason)));
+    }
+    let key = action.fleet.secret_key()?;
+    steps.extend(plan(&survey(inventory, &key, action.fleet.timeout), &key));
+    if let Some(saved) = &saved {
+        steps::keep_to(&mut steps, saved);
+    }
+    let sort = |steps: &mut [Step]| steps.sort_by_key(|step| (step.outcome, step.pair.clone()));
+    sort(&mut steps);
+
+    if !action.dry_run && steps.iter().any(|step| step.outcome == Outcome::Planned) {
+        confirm(&format!("{}\n{warning}", tables::steps(&steps)), action.yes)?;
+        steps::carry_out(&mut steps, &key);
+        sort(&mut steps);
+    }
+    if action.json {
+        print_json(&steps)?;
+    } else {
+        say!("{}", tables::steps(&steps));
+    }
+    if action.dry_run {
+        eprintln!("This was a dry run: nothing was changed.");
+    }
+    let count = steps.iter().filter(|step| step.outcome <= Outcome::Unknown).count();
+    ensure!(count == 0, "{count} failed, or may have; each is shown with its reason");
+    Ok(())
+}
+
+fn read_plan(path: &Path) -> Result<Vec<Step>> {
+    let read = || -> Result<_> { Ok(serde_json::from_slice(&std::fs::read(path)?)?) };
+    read().with_context(|| {
+        format!("cannot use {} as a plan; save one with --dry-run --json", path.display())
+    })
+}

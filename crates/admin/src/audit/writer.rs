@@ -1,0 +1,192 @@
+//! The thread that writes the log. The event loop never waits for it.
+//!
+//! A deed is written at once, which is enough to outlast a kill. It is synced at once too if it is
+//! grave, and otherwise within a second, so that a flap of the link costs one or two syncs.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, BufReader, Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use twinvol_host::directory::sync_directory;
+use twinvol_host::units;
+use twinvol_mirror::{Act, Anchor, Deed, Identity};
+
+use super::chain::{Chain, Line, MAX_UNSYNCED_BYTES, Unseen};
+use super::entry::{self, Event, SEAL_BYTES};
+
+const SYNC_DELAY: Duration = Duration::from_secs(1);
+/// Far fewer than the node's outbox holds.
+const MAX_UNSYNCED_DEEDS: usize = 16;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub struct Synced {
+    /// How many of the oldest deeds this covers.
+    pub deeds: usize,
+    pub anchor: Anchor,
+    /// It covers something whose removal the store should be able to prove at once.
+    pub grave: bool,
+    /// The log did not reach the previous anchor, and now says so.
+    pub broken: bool,
+}
+
+pub enum Job {
+    Append(Vec<Deed>),
+    /// The node has another store, with this anchor. As after a restart, the deeds that follow may
+    /// be in the log already, anywhere past it.
+    Rewind(Anchor),
+}
+
+pub enum Progress {
+    Synced(Synced),
+    Failed(anyhow::Error),
+    /// All later progress is about the new store's deeds.
+    Rewound,
+}
+
+/// The queue is bounded by the node's outbox, which holds each deed until `report` has covered it.
+pub fn start(log: Log, report: impl Fn(Progress) + Send + 'static) -> io::Result<Sender<Job>> {
+    let (sender, jobs) = mpsc::channel();
+    std::thread::Builder::new().name("audit".into()).spawn(move || run(log, &jobs, report))?;
+    Ok(sender)
+}
+
+fn run(mut log: Log, input: &Receiver<Job>, report: impl Fn(Progress)) {
+    let (mut deeds, mut due) = (Vec::new(), None::<Instant>);
+    loop {
+        let wait = due.map_or(Duration::MAX, |due| due.saturating_duration_since(Instant::now()));
+        let first = match input.recv_timeout(wait) {
+            Err(RecvTimeoutError::Disconnected) => return,
+            first => first.ok(),
+        };
+        for job in first.into_iter().chain(input.try_iter()) {
+            match job {
+                Job::Append(more) => deeds.extend(more),
+                Job::Rewind(anchor) => {
+                    // This is the old store's last chance, and the last check against its anchor.
+                    match log.write(&std::mem::take(&mut deeds), true) {
+                        Ok(synced) => synced.into_iter().map(Progress::Synced).for_each(&report),
+                        Err(error) => report(Progress::Failed(error)),
+                    }
+                    (log.anchor, due) = (anchor, None);
+                    report(Progress::Rewound);
+                }
+            }
+        }
+        if deeds.is_empty() {
+            continue;
+        }
+        let is_urgent = |deed: &Deed| deed.act.is_grave() || matches!(deed.act, Act::Stop {});
+        let sync = Instant::now() >= *due.get_or_insert(Instant::now() + SYNC_DELAY)
+            || deeds.len() >= MAX_UNSYNCED_DEEDS
+            || deeds.iter().any(is_urgent);
+        match log.write(&deeds, sync) {
+            Ok(None) => {}
+            Ok(Some(synced)) => {
+                (deeds, due) = (Vec::new(), None);
+                report(Progress::Synced(synced));
+            }
+            Err(error) => {
+                report(Progress::Failed(error));
+                std::thread::sleep(RETRY_DELAY);
+                due = Some(Instant::now());
+            }
+        }
+    }
+}
+
+pub struct Log {
+    pub path: PathBuf,
+    pub identity: Identity,
+    pub anchor: Anchor,
+}
+
+impl Log {
+    /// Sees to it that each of `deeds`, all that there are since the anchor, is in the log once.
+    ///
+    /// It starts from the file's name and the anchor each time. So a restart, a failed attempt and
+    /// a log that was replaced under the daemon are all the ordinary case.
+    pub fn write(&mut self, deeds: &[Deed], sync: bool) -> Result<Option<Synced>> {
+        let file =
+            OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(&self.path);
+        let synced = file.map_err(Into::into).and_then(|file| self.write_to(&file, deeds, sync));
+        let synced = synced.with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.anchor = synced.as_ref().map_or(self.anchor, |synced| synced.anchor);
+        Ok(synced)
+    }
+
+    fn write_to(&self, mut file: &File, deeds: &[Deed], sync: bool) -> Result<Option<Synced>> {
+        let (length, broken) = (file.metadata()?.len(), !self.reaches_anchor(file)?);
+        let start = if broken { Anchor::default() } else { self.anchor };
+        file.seek(SeekFrom::Start(start.bytes))?;
+        // In a broken log nothing counts as torn, so that none of the evidence is cut off.
+        let synced_bytes = if broken { length } else { start.bytes };
+        let mut chain = Chain::new(BufReader::new(file), start, length, synced_bytes);
+        // The log from `ours` on can be made again from the deeds.
+        let (mut unseen, mut ours, mut before) = (Unseen::new(deeds), None, start.bytes);
+        while let Some(line) = chain.next_line()? {
+            let is_ours = matches!(line, Line::Sound(entry) if !broken && unseen.see(&entry.event));
+            ours = is_ours.then(|| ours.unwrap_or(before));
+            before = chain.at.bytes;
+        }
+
+        let mut at = chain.at;
+        let finding = if broken {
+            let expected_head = hex::encode(self.anchor.head);
+            Some(Act::Break { expected_entries: self.anchor.entries, expected_head })
+        } else if at.bytes < length {
+            file.set_len(at.bytes)?;
+            Some(Act::Torn { bytes: length - at.bytes })
+        } else {
+            None
+        };
+        let finding =
+            finding.map(|act| Event::new(&Deed { unix_millis: units::unix_millis(), act }));
+        let sync = sync || finding.is_some();
+        let undo_to = ours.unwrap_or(at.bytes);
+        let append = || -> Result<()> {
+            if at.bytes > 0 && !ends_with(file, at.bytes, b"\n")? {
+                file.write_all(b"\n")?;
+                at.bytes += 1;
+            }
+            let mut unsynced_from = synced_bytes;
+            for event in finding.into_iter().chain(unseen.into_events()) {
+                let (line_start, line) = (at.bytes, entry::encode(&mut at, &self.identity, event));
+                if at.bytes - unsynced_from > MAX_UNSYNCED_BYTES {
+                    file.sync_data()?;
+                    unsynced_from = line_start;
+                }
+                file.write_all(line.as_bytes())?;
+            }
+            if sync {
+                file.sync_data()?;
+                if start.entries == 0 {
+                    sync_directory(self.path.parent().expect("it is in the node's directory"))?;
+                }
+            }
+            Ok(())
+        };
+        // After a failed sync a successful one proves nothing, so it is all written afresh.
+        append().inspect_err(|_| drop(file.set_len(undo_to)))?;
+        let grave = broken || deeds.iter().any(|deed| deed.act.is_grave());
+        Ok(sync.then_some(Synced { deeds: deeds.len(), anchor: at, grave, broken }))
+    }
+
+    fn reaches_anchor(&self, file: &File) -> io::Result<bool> {
+        let Anchor { entries, bytes, head } = self.anchor;
+        Ok(entries == 0 || ends_with(file, bytes, entry::seal(&head).as_bytes())?)
+    }
+}
+
+/// Whether the file's first `bytes` bytes exist, and end with `suffix`.
+fn ends_with(file: &File, bytes: u64, suffix: &[u8]) -> io::Result<bool> {
+    let found = &mut [0; SEAL_BYTES][..suffix.len()];
+    match file.read_exact_at(found, bytes.saturating_sub(suffix.len() as u64)) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        read => read.map(|()| found == suffix),
+    }
+}

@@ -1,0 +1,110 @@
+//! The command line's end of the control socket.
+
+use std::io::{BufRead, BufReader, ErrorKind, Read};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use twinvol_host::directory::Directory;
+use twinvol_host::system::{net, service};
+
+use super::{Query, Response, write_line};
+use crate::report::Report;
+
+/// For queries that a running daemon answers at once. The others take as long as they take.
+const PROMPT_ANSWER: Duration = Duration::from_secs(10);
+const LOST: &str = "the daemon went away before it answered; see its log, and `twinvol status`";
+
+pub struct Connection(BufReader<UnixStream>);
+
+impl Connection {
+    /// `None` if no daemon is running.
+    pub fn open(directory: &Directory) -> Result<Option<Connection>> {
+        let path = directory.control_socket();
+        match net::connect_unix(&path) {
+            Ok(stream) => Ok(Some(Connection(BufReader::new(stream)))),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) =>
+            {
+                Ok(None)
+            }
+            Err(error) => {
+                Err(error).with_context(|| format!("cannot reach the daemon at {}", path.display()))
+            }
+        }
+    }
+
+    pub fn require(directory: &Directory) -> Result<Connection> {
+        if let Some(connection) = Connection::open(directory)? {
+            return Ok(connection);
+        }
+        // A wrong directory is the more useful thing to hear about.
+        directory.settings()?;
+        let start = service::start_command(directory.path());
+        bail!("the daemon is not running; start it with `{start}`")
+    }
+
+    /// Returns the first response. A refusal is an error.
+    pub fn ask(&mut self, query: &Query) -> Result<Response> {
+        let prompt = matches!(
+            query,
+            Query::Status | Query::ReloadKeys | Query::Witness | Query::Events { only_now: true }
+        );
+        self.0.get_ref().set_read_timeout(prompt.then_some(PROMPT_ANSWER))?;
+        let decides = matches!(
+            query,
+            Query::ResolveWhileAwaited(..)
+                | Query::Withdraw
+                | Query::Release(_)
+                | Query::Promote { .. }
+                | Query::Accept(_)
+                | Query::TakeHold(_)
+                | Query::ReleaseHold(_)
+                | Query::Unfence(_)
+                | Query::Empty
+                | Query::Attach
+        );
+        let query = match std::env::var("SUDO_USER") {
+            Ok(user) if decides => Query::Sudo { user, query: query.clone().into() },
+            _ => query.clone(),
+        };
+        write_line(self.0.get_mut(), &query).context(LOST)?;
+        self.next_response()
+    }
+
+    pub fn next_response(&mut self) -> Result<Response> {
+        let mut line = String::new();
+        match self.0.read_line(&mut line) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                bail!("the daemon does not answer; it may be paused or still starting: see its log")
+            }
+            read => read.context(LOST)?,
+        };
+        match serde_json::from_str(&line) {
+            Ok(Response::Error(message)) => bail!(message),
+            Ok(response) => Ok(response),
+            Err(_) if !line.ends_with('\n') => bail!(LOST),
+            Err(error) => Err(unexpected().context(error)),
+        }
+    }
+
+    /// The bytes that follow a [`Response::Data`].
+    pub fn read_data(&mut self, into: &mut [u8]) -> Result<()> {
+        self.0.read_exact(into).context(LOST)
+    }
+
+    pub fn report(mut self) -> Result<Report> {
+        match self.ask(&Query::Status)? {
+            Response::Status(report) => Ok(*report),
+            _ => Err(unexpected()),
+        }
+    }
+}
+
+pub fn ask(directory: &Directory, query: &Query) -> Result<Response> {
+    Connection::require(directory)?.ask(query)
+}
+
+pub fn unexpected() -> anyhow::Error {
+    anyhow!("the daemon's answer makes no sense; if twinvol was upgraded, restart the daemon")
+}

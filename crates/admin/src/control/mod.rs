@@ -1,0 +1,131 @@
+//! The control socket, through which the command line reaches a running daemon.
+//!
+//! A connection carries one [`Query`] and its [`Response`], each a line of JSON. Only an export
+//! and the events have more than one response. [`admin`] offers some of the same over the network.
+
+pub mod admin;
+pub mod client;
+
+use std::io::{self, BufRead, Write};
+
+use serde::{Deserialize, Serialize};
+use twinvol_mirror::{
+    Acceptance, CopyId, DivergenceId, Preview, Resolution, ShownClients, Verification, Witness,
+};
+
+use crate::audit::Event;
+use crate::report::diff::Diff;
+use crate::report::{Range, Report};
+
+/// The longest real query names all of a node's clients, in a few kilobytes.
+const MAX_QUERY_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Query {
+    Status,
+    Diff {
+        max_ranges: usize,
+    },
+    /// What `ResolveExactly` would do.
+    Preview(Resolution),
+    /// Only if the pair is still in the divergence that a `Preview` named.
+    ResolveExactly(Resolution, DivergenceId),
+    /// The same on the control socket, but withdrawn if the caller goes while it waits. It has a name
+    /// of its own, so that an older daemon, which would not withdraw it, refuses it.
+    ResolveWhileAwaited(Resolution, DivergenceId),
+    /// Takes back a resolve that is still waiting, whoever asked for it.
+    Withdraw,
+    Release(CopyId),
+    Verify,
+    Promote {
+        copy: CopyId,
+        force: bool,
+    },
+    PreviewAccept,
+    /// Like the three after it, it carries what the operator was shown.
+    Accept(Acceptance),
+    /// From the other node's clients.
+    TakeHold(ShownClients),
+    /// From this node's.
+    ReleaseHold(ShownClients),
+    Unfence(ShownClients),
+    Empty,
+    /// Takes whatever is now in the data directory, in place of a disk that has failed.
+    Attach,
+    LimitResync {
+        bytes_per_second: Option<u64>,
+    },
+    /// Answered by any number of `Data` and `Unreadable`, and then `Done`. The rest is zeros.
+    Export {
+        copy: Option<CopyId>,
+    },
+    ReloadKeys,
+    /// Answered by any number of `Event`. With `only_now` they end, in `Done`.
+    Events {
+        only_now: bool,
+    },
+    /// What the store knows of the audit log.
+    Witness,
+    /// A query, and who the caller says is behind it.
+    Sudo {
+        user: String,
+        query: Box<Query>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Response {
+    Done,
+    /// A sentence for the operator.
+    Error(String),
+    Status(Box<Report>),
+    Diff(Box<Diff>),
+    Plan(Preview),
+    WouldAccept(Acceptance),
+    /// A resolve or promote is done, and this copy keeps what it set aside.
+    Decided {
+        copy: Option<CopyId>,
+    },
+    /// `empty` if there was no store, so that one was made.
+    Attached {
+        empty: bool,
+    },
+    Verified(Verification),
+    Event(Event),
+    Witness(Witness),
+    /// The bytes themselves follow the line.
+    Data(Range),
+    Unreadable(Range),
+}
+
+pub fn read_query(input: impl BufRead) -> io::Result<Query> {
+    let mut line = Vec::new();
+    input.take(MAX_QUERY_BYTES).read_until(b'\n', &mut line)?;
+    Ok(serde_json::from_slice(&line)?)
+}
+
+pub fn write_line(output: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    output.write_all(&line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_keeps_the_form_that_other_versions_use() {
+        let line = r#"{"plan":{"divergence":[7,8],"winner":"a","loser":"b","losers_clients":1,"to_loser_blocks":2,"to_winner_blocks":3,"copy_blocks":4}}"#;
+        let response: Response = serde_json::from_str(line).unwrap();
+        assert_eq!(serde_json::to_string(&response).unwrap(), line);
+    }
+
+    #[test]
+    fn a_query_without_end_is_refused() {
+        assert!(matches!(read_query(&b"\"status\"\n"[..]), Ok(Query::Status)));
+        assert!(read_query(io::BufReader::new(io::repeat(b' '))).is_err());
+    }
+}

@@ -1,0 +1,125 @@
+//! Which pairs need an operator first.
+
+use serde::Serialize;
+use twinvol_host::units::block_bytes;
+use twinvol_mirror::State;
+
+use crate::report::Report;
+use crate::report::health::{Health, WRITES_LOST, serves_old_data};
+
+/// A pair as a whole, the most endangered first. Scripts rely on these names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(into = "&str")]
+pub enum Condition {
+    Failed,
+    Loss,
+    Diverged,
+    Diverging,
+    Blocked,
+    Joining,
+    Unreachable,
+    Behind,
+    Separated,
+    Resyncing,
+    Attention,
+    Connected,
+}
+
+impl Condition {
+    /// From the nodes that answered. If they disagree, the worse one counts.
+    pub(super) fn of(nodes: &[&Report], has_problems: bool) -> Condition {
+        let each = nodes.iter().map(|node| match node.status.state {
+            State::Failed => Condition::Failed,
+            _ if node.has(WRITES_LOST) => Condition::Loss,
+            State::Diverged => Condition::Diverged,
+            _ if are_diverging(nodes) => Condition::Diverging,
+            _ if node.troubles().any(|found| found.severity == Health::Err) => Condition::Blocked,
+            State::Joining => Condition::Joining,
+            State::Separated if serves_old_data(&node.status) => Condition::Behind,
+            State::Separated => Condition::Separated,
+            State::Resyncing => Condition::Resyncing,
+            State::Connected if has_problems => Condition::Attention,
+            State::Connected => Condition::Connected,
+        });
+        each.min().unwrap_or(Condition::Unreachable)
+    }
+
+    pub fn name(self) -> &'static str {
+        self.described().0
+    }
+
+    /// What it means, and the next step.
+    pub fn advice(self) -> &'static str {
+        self.described().1
+    }
+
+    /// `Err` will not end by itself or with the link's return, or cannot be known to.
+    pub fn health(self) -> Health {
+        match self {
+            Condition::Connected => Health::Ok,
+            worse if worse <= Condition::Unreachable => Health::Err,
+            _ => Health::Warn,
+        }
+    }
+
+    fn described(self) -> (&'static str, &'static str) {
+        match self {
+            Condition::Failed => {
+                ("failed", "A disk is out of service. See to it, then run `twinvol attach`.")
+            }
+            Condition::Loss => (
+                "loss",
+                "Writes went with a disk. Bring it back, or run `twinvol accept` on the node.",
+            ),
+            Condition::Behind => (
+                "behind",
+                "Cut before it had caught up, one node serves old data. Restore the link.",
+            ),
+            Condition::Diverged => {
+                ("diverged", "Both nodes wrote. Choose a winner with `twinvol fleet resolve`.")
+            }
+            Condition::Diverging => {
+                ("diverging", "Cut, and both nodes have written. Restore the link, then resolve.")
+            }
+            Condition::Blocked => (
+                "blocked",
+                "A full disk, writes out of reach or the like need you. See the problem.",
+            ),
+            Condition::Unreachable => {
+                ("unreachable", "No node could be asked, so nothing is known. See why for each.")
+            }
+            Condition::Separated => {
+                ("separated", "Not mirroring. Restore the link or the other node.")
+            }
+            Condition::Joining => ("joining", "A new node has not met the other yet. Start both."),
+            Condition::Resyncing => ("resyncing", "Mirroring, and catching up by itself."),
+            Condition::Attention => {
+                ("attention", "Level, but a node has a problem or could not be asked.")
+            }
+            Condition::Connected => ("connected", "Level: each write is on both disks."),
+        }
+    }
+}
+
+impl From<Condition> for &str {
+    fn from(condition: Condition) -> Self {
+        condition.name()
+    }
+}
+
+/// They are cut off from each other, and both have written.
+pub(super) fn are_diverging(nodes: &[&Report]) -> bool {
+    let has_written_alone =
+        |node: &&Report| node.status.state == State::Separated && node.status.changed_blocks > 0;
+    nodes.len() == 2 && nodes.iter().all(has_written_alone)
+}
+
+pub(super) fn unmirrored_bytes(nodes: &[&Report]) -> u64 {
+    block_bytes(match nodes {
+        // It knows something of the one that could not be asked.
+        [Report { status, .. }] => {
+            status.unmirrored_blocks.saturating_add(status.peer_unmirrored_blocks)
+        }
+        _ => nodes.iter().map(|node| node.status.unmirrored_blocks).fold(0, u64::saturating_add),
+    })
+}

@@ -1,0 +1,71 @@
+//! `twinvol fleet serve`: the fleet's page, and one for each pair. It asks the nodes only while
+//! someone is looking, and only what a read-only key may ask.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use twinvol_host::directory::keys::SecretKey;
+
+use super::ask::ask_all;
+use super::inventory;
+use super::survey::{Pair, survey};
+use crate::control::{Query, Response};
+use crate::http::page;
+use crate::http::recent::Recent;
+use crate::http::server::Reply;
+use crate::report::diff::Diff;
+
+const SURVEY_LIFETIME: Duration = Duration::from_secs(4);
+
+pub struct Site {
+    inventory: PathBuf,
+    key: SecretKey,
+    timeout: Duration,
+    fleet: Recent<(), Vec<Pair>>,
+    pairs: Recent<String, (Pair, Vec<Diff>)>,
+}
+
+impl Site {
+    pub fn new(inventory: PathBuf, key: SecretKey, timeout: Duration) -> Site {
+        let (fleet, pairs) = (Recent::new(SURVEY_LIFETIME), Recent::new(SURVEY_LIFETIME));
+        Site { inventory, key, timeout, fleet, pairs }
+    }
+
+    /// The inventory is read each time, so that a change to it needs no restart.
+    pub fn route(&self, path: &str) -> Result<Reply> {
+        if let Some(asset) = page::asset(path) {
+            return Ok(asset);
+        }
+        let mut inventory = inventory::read(&self.inventory)?;
+        if path == "/" {
+            let pairs = self.fleet.get((), || survey(inventory, &self.key, self.timeout));
+            return Ok(page::fleet(&pairs));
+        }
+        let name = path.strip_prefix(page::PAIR_PATH).unwrap_or_default();
+        let Some(lines) = inventory.remove_entry(name) else {
+            return Ok(Reply::not_found("the inventory has no such pair; try /"));
+        };
+        let (pair, diffs) = &*self.pairs.get(name.to_owned(), || {
+            let pair = survey([lines].into(), &self.key, self.timeout).remove(0);
+            let diffs = self.diffs(&pair);
+            (pair, diffs)
+        });
+        Ok(page::pair(pair, diffs))
+    }
+
+    /// A diverged node knows what both wrote. A separated one knows only its own side.
+    fn diffs(&self, pair: &Pair) -> Vec<Diff> {
+        let writers = pair.answering().filter(|(_, report)| page::has_map(&report.status));
+        let questions = writers.map(|(node, _)| (node.clone(), Query::Diff { max_ranges: 0 }));
+        let mut diffs = Vec::new();
+        for answer in ask_all(&self.key, questions.collect(), self.timeout) {
+            match answer {
+                Ok(Response::Diff(diff)) if diff.overlap.is_some() => return vec![*diff],
+                Ok(Response::Diff(diff)) => diffs.push(*diff),
+                _ => {}
+            }
+        }
+        diffs
+    }
+}

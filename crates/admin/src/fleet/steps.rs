@@ -1,0 +1,318 @@
+//! Acting on many pairs: first a list of steps to show, and then those steps and no others.
+//!
+//! A step names the very divergence or copy that it is about, and the node refuses it if that is
+//! gone. So whatever appears while the operator is thinking is left alone.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinvol_host::directory::keys::SecretKey;
+use twinvol_host::units::blocks;
+use twinvol_mirror::{CopyId, LosersClients, Preview, Refusal, Resolution, State};
+use wildmatch::WildMatch;
+
+use super::ask::ask_all;
+use super::condition::are_diverging;
+use super::survey::Pair;
+use crate::control::admin::client::{Endpoint, Failure};
+use crate::control::{Query, Response};
+use crate::report::health::REPLICA_HELD;
+use crate::report::{CopyReport, Report};
+
+/// Comparing or merging millions of blocks takes seconds.
+const DECISION_LIMIT: Duration = Duration::from_secs(60);
+/// A resolve first waits for both replicas to be whole, and is allowed this slow a resync: 1 MiB/s.
+const SLOWEST_BLOCKS_PER_SECOND: u64 = 256;
+/// In place of a name, in a step that is about no one pair.
+const NO_PAIR: &str = "-";
+
+/// What `--json` prints, and `--plan` reads. Add fields, and never rename one.
+#[derive(Serialize, Deserialize)]
+pub struct Step {
+    pub pair: String,
+    pub outcome: Outcome,
+    /// Names the divergence or copy, and all of the decision. It holds no count that may grow, so
+    /// that a later run can tell whether it would do the same.
+    pub action: Option<String>,
+    /// What it does or did, or why not.
+    pub detail: String,
+    #[serde(skip)]
+    order: Option<(Endpoint, Query)>,
+    /// What must cross the pair's link before the order is answered.
+    #[serde(skip)]
+    awaited_blocks: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Failed,
+    /// It was asked for, but no answer came.
+    Unknown,
+    Planned,
+    Done,
+    /// The saved plan does not have it.
+    Skipped,
+    /// There was nothing to do.
+    Unchanged,
+}
+
+impl Outcome {
+    pub fn name(self) -> &'static str {
+        match self {
+            Outcome::Failed => "failed",
+            Outcome::Unknown => "unknown",
+            Outcome::Planned => "planned",
+            Outcome::Done => "done",
+            Outcome::Skipped => "skipped",
+            Outcome::Unchanged => "unchanged",
+        }
+    }
+}
+
+impl Step {
+    pub fn none(pair: &str, outcome: Outcome, detail: impl ToString) -> Step {
+        let (pair, detail) = (pair.into(), detail.to_string());
+        Step { pair, outcome, action: None, detail, order: None, awaited_blocks: 0 }
+    }
+
+    fn planned(pair: &str, action: String, detail: String, order: (Endpoint, Query)) -> Step {
+        let (action, order) = (Some(action), Some(order));
+        Step { action, order, ..Step::none(pair, Outcome::Planned, detail) }
+    }
+}
+
+/// `wish.winner` is a pattern, since each pair may have its own names for its nodes.
+pub fn plan_resolutions(pairs: &[Pair], wish: &Resolution, key: &SecretKey) -> Vec<Step> {
+    let (mut steps, mut candidates) = (Vec::new(), Vec::new());
+    for pair in pairs {
+        match resolution_for(pair, wish) {
+            Ok((node, resolution)) => candidates.push((&pair.pair, node, resolution)),
+            Err((outcome, detail)) => steps.push(Step::none(&pair.pair, outcome, detail)),
+        }
+    }
+    let previews = (candidates.iter())
+        .map(|(_, node, resolution)| (node.clone(), Query::Preview(resolution.clone())));
+    let answers = ask_all(key, previews.collect(), DECISION_LIMIT);
+    for ((pair, node, resolution), answer) in candidates.into_iter().zip(answers) {
+        steps.push(match answer {
+            Ok(Response::Plan(plan)) => {
+                let (action, detail) = describe(&plan, &resolution);
+                let query = Query::ResolveExactly(resolution, plan.divergence);
+                let awaited_blocks = plan.to_loser_blocks.saturating_add(plan.to_winner_blocks);
+                Step { awaited_blocks, ..Step::planned(pair, action, detail, (node, query)) }
+            }
+            Ok(_) => Step::none(pair, Outcome::Failed, Failure::Nonsense),
+            Err(failure) => Step::none(pair, Outcome::Failed, failure),
+        });
+    }
+    steps
+}
+
+fn resolution_for(
+    pair: &Pair,
+    wish: &Resolution,
+) -> Result<(Endpoint, Resolution), (Outcome, String)> {
+    if let Some(obstacle) = pair.obstacle() {
+        return Err((Outcome::Failed, obstacle));
+    }
+    let diverged = pair.answering().find(|(_, report)| report.status.state == State::Diverged);
+    let Some((node, report)) = diverged else {
+        let reports = Vec::from_iter(pair.answering().map(|(_, report)| report));
+        return Err(match pair.condition {
+            // Its condition may be a worse one.
+            _ if are_diverging(&reports) => (Outcome::Failed, Refusal::NoLink.to_string()),
+            other
+                if pair.is_all_seen()
+                    && pair.answering().any(|(_, it)| may_hide_a_divergence(it)) =>
+            {
+                let detail =
+                    format!("it is {}, and may have diverged; mend that first", other.name());
+                (Outcome::Failed, detail)
+            }
+            other => nothing_to_do(pair, format!("it is {}, not diverged", other.name())),
+        });
+    };
+    let names = [report.status.node.clone(), report.status.peer.clone().unwrap_or_default()];
+    let pattern = WildMatch::new(&wish.winner);
+    let winner = match names.each_ref().map(|name| pattern.matches(name)) {
+        [true, false] => names[0].clone(),
+        [false, true] => names[1].clone(),
+        _ => {
+            let [one, other] = names;
+            let detail = format!("its nodes are {one} and {other}; make --winner match just one");
+            return Err((Outcome::Failed, detail));
+        }
+    };
+    Ok((node.clone(), Resolution { winner, ..wish.clone() }))
+}
+
+fn may_hide_a_divergence(node: &Report) -> bool {
+    node.status.state == State::Failed || node.has(REPLICA_HELD)
+}
+
+/// A node that is out of sight may have written, or made a copy.
+fn nothing_to_do(pair: &Pair, reason: String) -> (Outcome, String) {
+    if pair.is_all_seen() {
+        return (Outcome::Unchanged, reason);
+    }
+    let problems = pair.problems.join(". ");
+    (Outcome::Failed, format!("only one node could be asked, and it has no link. {problems}"))
+}
+
+fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
+    let Resolution { winner, merge, force, clients } = resolution;
+    let Preview { divergence, loser, losers_clients, .. } = plan;
+    let action = format!(
+        "{winner} wins divergence {divergence}{}{}",
+        match (merge, force) {
+            (true, true) => ", merging by force",
+            (true, false) => ", merging",
+            (false, _) => "",
+        },
+        match clients {
+            LosersClients::Refuse => "",
+            LosersClients::Keep => ", keeping the loser's clients",
+            LosersClients::Disconnect => ", disconnecting the loser's clients",
+        }
+    );
+    let mut parts = Vec::new();
+    if plan.winner_is_old_disk {
+        parts.push(format!("{winner}'s disk is an old one, and all later writes leave the volume"));
+    } else if plan.winner_is_promoted {
+        parts
+            .push(format!("{winner} has promoted a copy, and all that it lacks leaves the volume"));
+    }
+    for (node, count) in [(loser, plan.to_loser_blocks), (winner, plan.to_winner_blocks)] {
+        if count > 0 {
+            parts.push(format!("it waits until {node} has fetched {}", blocks(count)));
+        }
+    }
+    if plan.copy_blocks == 0 {
+        parts.push("no copy is needed so far".into());
+    } else {
+        parts.push(format!("a copy keeps {} that {loser} wrote", blocks(plan.copy_blocks)));
+    }
+    if *losers_clients > 0 {
+        parts.push(format!("{loser} has {losers_clients} client(s)"));
+    }
+    (action, parts.join("; "))
+}
+
+pub fn plan_releases(
+    pairs: &[Pair],
+    is_by_age: bool,
+    is_wanted: impl Fn(&Pair, &CopyReport) -> bool,
+) -> Vec<Step> {
+    let mut steps = Vec::new();
+    for pair in pairs {
+        let copies: Vec<_> = pair
+            .copies()
+            .into_iter()
+            .filter(|copy| !copy.replica && is_wanted(pair, copy))
+            .collect();
+        if let Some(obstacle) = pair.obstacle() {
+            steps.push(Step::none(&pair.pair, Outcome::Failed, obstacle));
+        } else if is_by_age && pair.answering().count() < 2 && !pair.copies().is_empty() {
+            let detail = "only one node could be asked, and an age needs both nodes' clocks";
+            steps.push(Step::none(&pair.pair, Outcome::Failed, detail));
+        } else if copies.is_empty() {
+            let (outcome, detail) = nothing_to_do(pair, "it holds no copy that matches".into());
+            steps.push(Step::none(&pair.pair, outcome, detail));
+        } else {
+            steps.extend(copies.into_iter().map(|copy| release(pair, copy)));
+        }
+    }
+    steps
+}
+
+/// A failure for each copy that was asked for by name, and that none of these pairs has.
+pub fn unknown_copies(pairs: &[Pair], ids: &[CopyId]) -> Vec<Step> {
+    let is_held = |id: &String| pairs.iter().flat_map(Pair::copies).any(|copy| copy.id == *id);
+    let failure = |id| {
+        let reason = format!("no node that answered has copy {id}; check the id and the pair");
+        Step::none(NO_PAIR, Outcome::Failed, reason)
+    };
+    ids.iter().map(CopyId::to_string).filter(|id| !is_held(id)).map(failure).collect()
+}
+
+fn release(pair: &Pair, copy: &CopyReport) -> Step {
+    let action = format!("destroy copy {}", copy.id);
+    let able = pair.answering().find(|(_, report)| {
+        (report.status.linked || copy.in_flight)
+            && report.copies.iter().any(|held| held.id == copy.id)
+    });
+    let obstacle = match (able, copy.id.parse::<CopyId>()) {
+        (Some((node, _)), Ok(id)) => {
+            return Step::planned(
+                &pair.pair,
+                action,
+                copy.describe(),
+                (node.clone(), Query::Release(id)),
+            );
+        }
+        (None, _) => Refusal::NoLink.to_string(),
+        (_, Err(_)) => Failure::Nonsense.to_string(),
+    };
+    Step { action: Some(action), ..Step::none(&pair.pair, Outcome::Failed, obstacle) }
+}
+
+/// Leaves planned only what an earlier dry run planned too.
+pub fn keep_to(steps: &mut [Step], saved: &[Step]) {
+    for step in steps.iter_mut().filter(|step| step.outcome == Outcome::Planned) {
+        let is_same = |shown: &Step| {
+            (shown.outcome, &shown.pair, &shown.action) == (step.outcome, &step.pair, &step.action)
+        };
+        if !saved.iter().any(is_same) {
+            (step.outcome, step.order) = (Outcome::Skipped, None);
+            step.detail = "the saved plan does not have this; make a new one to include it".into();
+        }
+    }
+}
+
+/// All pairs at once, but a pair's steps one after another.
+pub fn carry_out(steps: &mut [Step], key: &SecretKey) {
+    loop {
+        let mut round: Vec<&mut Step> = Vec::new();
+        for step in steps.iter_mut().filter(|step| step.order.is_some()) {
+            if round.iter().all(|other| other.pair != step.pair) {
+                round.push(step);
+            }
+        }
+        if round.is_empty() {
+            return;
+        }
+        let awaited = round.iter().map(|step| step.awaited_blocks).fold(0, u64::max);
+        // The count is the node's word, and no volume has more blocks than this.
+        let awaited = awaited.min(u32::MAX.into());
+        let limit = DECISION_LIMIT + Duration::from_secs(awaited / SLOWEST_BLOCKS_PER_SECOND);
+        let orders = round.iter_mut().filter_map(|step| step.order.take()).collect();
+        let mut silent = Vec::new();
+        for (step, answer) in round.into_iter().zip(ask_all(key, orders, limit)) {
+            if answer.as_ref().is_err_and(|failure| !matches!(failure, Failure::Refused(_))) {
+                silent.push(step.pair.clone());
+            }
+            (step.outcome, step.detail) = conclude(answer, &step.detail);
+        }
+        // Each further step would wait out the whole limit.
+        for step in steps.iter_mut().filter(|step| silent.contains(&step.pair)) {
+            if step.order.take().is_some() {
+                step.outcome = Outcome::Failed;
+                step.detail = "not tried, as the node stopped answering; run this again".into();
+            }
+        }
+    }
+}
+
+fn conclude(answer: Result<Response, Failure>, planned: &str) -> (Outcome, String) {
+    match answer {
+        Ok(Response::Done) => (Outcome::Done, planned.into()),
+        Ok(Response::Decided { copy: None }) => (Outcome::Done, "no copy was needed".into()),
+        Ok(Response::Decided { copy: Some(id) }) => {
+            (Outcome::Done, format!("copy {id} keeps what the loser wrote"))
+        }
+        Ok(_) => (Outcome::Unknown, Failure::Nonsense.to_string()),
+        Err(failure) if failure.leaves_doubt() => (Outcome::Unknown, failure.to_string()),
+        Err(failure) => (Outcome::Failed, failure.to_string()),
+    }
+}

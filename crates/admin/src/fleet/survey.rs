@@ -1,0 +1,199 @@
+//! What every node says of itself now.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::Serialize;
+use twinvol_host::directory::keys::SecretKey;
+use twinvol_mirror::{Access, Freshness, State};
+
+use super::ask::ask_all_fairly;
+use super::condition::{self, Condition};
+use super::inventory::{Entry, Inventory, repeats};
+use crate::control::admin::client::{Endpoint, Failure};
+use crate::control::{Query, Response};
+use crate::report::{CopyReport, Report};
+
+const DIVERGING: &str =
+    "it is also diverging: cut, and both nodes have written; restore the link, then resolve";
+
+/// A node's share of a row. The holder comes first.
+const SHOWN_CLIENTS: usize = 2;
+
+/// What `fleet status --json` prints for each pair. Add fields, and never rename one.
+#[derive(Serialize)]
+pub struct Pair {
+    pub pair: String,
+    pub condition: Condition,
+    /// Acknowledged writes that are on one disk only, as far as the nodes that answered know.
+    pub unmirrored_bytes: u64,
+    /// Each names a node, what is wrong, and the next step.
+    pub problems: Vec<String>,
+    pub nodes: Vec<Member>,
+}
+
+/// One line of the inventory. It has a `status` or an `error`.
+#[derive(Serialize)]
+pub struct Member {
+    pub line: usize,
+    pub address: Option<String>,
+    pub error: Option<String>,
+    pub status: Option<Report>,
+    #[serde(skip)]
+    endpoint: Option<Endpoint>,
+}
+
+/// The endangered come first.
+pub fn survey(inventory: Inventory, key: &SecretKey, timeout: Duration) -> Vec<Pair> {
+    let endpoints = inventory.values().flatten().filter_map(|entry| entry.endpoint.clone().ok());
+    let questions: Vec<_> = endpoints.map(|endpoint| (endpoint, Query::Status)).collect();
+    let mut answers = ask_all_fairly(key, &questions, timeout).into_iter();
+    let mut first_lines = BTreeMap::new();
+    let mut member = |Entry { line, endpoint }| {
+        let answer = endpoint.clone().and_then(|endpoint: Endpoint| {
+            match answers.next().expect("each endpoint was asked") {
+                // One node under two addresses must not count, or be acted on, twice.
+                Ok(Response::Status(report)) => {
+                    match *first_lines.entry(endpoint.key).or_insert(line) {
+                        first if first == line => Ok(*report),
+                        first => Err(repeats(first)),
+                    }
+                }
+                Ok(_) => Err(Failure::Nonsense.to_string()),
+                Err(failure) => Err(failure.to_string()),
+            }
+        });
+        let (endpoint, error) = (endpoint.ok(), answer.as_ref().err().cloned());
+        let address = endpoint.as_ref().map(|endpoint| endpoint.address.to_string());
+        Member { line, address, error, status: answer.ok(), endpoint }
+    };
+    let mut pairs: Vec<_> = (inventory.into_iter())
+        .map(|(name, entries)| Pair::new(name, entries.into_iter().map(&mut member).collect()))
+        .collect();
+    pairs.sort_by_key(|pair| (pair.condition, Reverse(pair.unmirrored_bytes)));
+    pairs
+}
+
+impl Member {
+    /// The node's own name for itself, or else how the inventory has it.
+    pub fn name(&self) -> String {
+        let own = self.status.as_ref().map(|report| report.status.node.clone());
+        own.or_else(|| self.address.clone()).unwrap_or_else(|| format!("line {}", self.line))
+    }
+
+    /// What its state does not say: how fresh it is, unless it is current or diverged, and its clients.
+    pub fn notes(&self) -> Option<String> {
+        let status = &self.status.as_ref()?.status;
+        let freshness = match status.freshness {
+            _ if status.state == State::Diverged => None,
+            Freshness::Current => None,
+            Freshness::Behind => Some("behind"),
+            Freshness::PossiblyBehind => Some("possibly behind"),
+        };
+        let own = status.client_list.iter().filter(|client| client.node == status.node);
+        let mut clients = Vec::from_iter(own.map(|client| client.name.clone()));
+        if clients.len() > SHOWN_CLIENTS {
+            let more = clients.drain(SHOWN_CLIENTS..).count();
+            clients.push(format!("{more} more"));
+        }
+        let notes = [
+            freshness.map(str::to_owned),
+            status.serving_through_peer.then(|| "through its peer".to_owned()),
+            (!clients.is_empty()).then(|| clients.join(", ")),
+            (!status.fenced.is_empty()).then(|| format!("{} fenced", status.fenced.len())),
+        ];
+        let notes = Vec::from_iter(notes.into_iter().flatten());
+        (!notes.is_empty()).then(|| notes.join("; "))
+    }
+
+    fn problems(&self) -> impl Iterator<Item = String> {
+        let reported = self.status.iter().flat_map(Report::troubles).map(|found| &found.message);
+        self.error.iter().chain(reported).map(|problem| format!("{}: {problem}", self.name()))
+    }
+}
+
+impl Pair {
+    fn new(pair: String, nodes: Vec<Member>) -> Pair {
+        let reports: Vec<_> = nodes.iter().filter_map(|node| node.status.as_ref()).collect();
+        let mut problems: Vec<_> = nodes.iter().flat_map(Member::problems).collect();
+        if nodes.len() == 1 && !reports.is_empty() {
+            problems.push("the inventory has only one of its nodes; add the other's line".into());
+        }
+        if are_strangers(&reports) {
+            problems.push(STRANGERS.into());
+        }
+        let condition = Condition::of(&reports, !problems.is_empty());
+        // No node can report that, and a worse condition would hide it.
+        if condition != Condition::Diverging && condition::are_diverging(&reports) {
+            problems.push(DIVERGING.into());
+        }
+        let unmirrored_bytes = condition::unmirrored_bytes(&reports);
+        Pair { pair, condition, unmirrored_bytes, problems, nodes }
+    }
+
+    /// The nodes that answered.
+    pub fn answering(&self) -> impl Iterator<Item = (&Endpoint, &Report)> {
+        self.nodes.iter().filter_map(|node| node.endpoint.as_ref().zip(node.status.as_ref()))
+    }
+
+    /// Both nodes answered, or the one that did is linked to the other.
+    pub(crate) fn is_all_seen(&self) -> bool {
+        self.answering().count() > 1 || self.answering().any(|(_, report)| report.status.linked)
+    }
+
+    /// In one word. A node that could not be asked may hold a version of its own.
+    pub fn holder(&self) -> String {
+        let statuses = Vec::from_iter(self.answering().map(|(_, report)| &report.status));
+        let holders = BTreeSet::from_iter(statuses.iter().flat_map(|it| &it.holders).cloned());
+        if !holders.is_empty() {
+            Vec::from_iter(holders).join("+")
+        } else if statuses.iter().any(|status| status.access == Access::Exclusive)
+            && self.is_all_seen()
+        {
+            "none".into()
+        } else if !statuses.is_empty() && statuses.iter().all(|it| it.access == Access::Shared) {
+            "shared".into()
+        } else {
+            "?".into()
+        }
+    }
+
+    /// Why nothing may be done in this pair's name, if so.
+    pub(crate) fn obstacle(&self) -> Option<String> {
+        let reports: Vec<_> = self.answering().map(|(_, report)| report).collect();
+        if reports.is_empty() {
+            return Some(self.problems.join(". "));
+        }
+        are_strangers(&reports).then(|| STRANGERS.into())
+    }
+
+    /// The least age that any clock gives it: this machine's, or either node's own. It has none
+    /// unless both nodes say how long they have had it.
+    pub fn age_of(&self, copy: &CopyReport, now: Duration) -> Option<Duration> {
+        let ages = self.answering().map(|(_, report)| report.copy_ages_seconds.get(&copy.id));
+        let [Some(&one), Some(&other)] = Vec::from_iter(ages)[..] else { return None };
+        let by_date = now.as_secs().saturating_sub(copy.created_unix_seconds);
+        Some(Duration::from_secs(by_date.min(one).min(other)))
+    }
+
+    /// On either node, oldest first.
+    pub fn copies(&self) -> Vec<&CopyReport> {
+        let mut copies: Vec<&CopyReport> = Vec::new();
+        for copy in self.answering().flat_map(|(_, report)| &report.copies) {
+            if copies.iter().all(|listed| listed.id != copy.id) {
+                copies.push(copy);
+            }
+        }
+        copies
+    }
+}
+
+const STRANGERS: &str = "neither of these two nodes trusts the other's key; correct the \
+    inventory, or if they are meant to be a pair, run `twinvol trust` on each";
+
+/// Names prove nothing, as every depot may call its nodes `a` and `b`.
+fn are_strangers(reports: &[&Report]) -> bool {
+    let trusts = |one: &Report, other: &Report| one.trusted_keys.contains(&other.key);
+    matches!(reports, [one, other] if !trusts(one, other) && !trusts(other, one))
+}

@@ -1,0 +1,249 @@
+//! Whether a node needs an operator: OK, WARN or ERR, and why.
+//!
+//! Scripts and alerts rely on the identifiers: add to them, and never rename one. Each is
+//! explained in docs/monitoring.md.
+
+use serde::{Deserialize, Serialize};
+use twinvol_host::units::{blocks, size};
+use twinvol_mirror::{Freshness, Problem, Rule, State, Status};
+
+use super::{Damage, Report};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    #[default]
+    Ok,
+    /// Clients are served, but with less safety, or something awaits an operator.
+    Warn,
+    /// Requests fail or wait, acknowledged writes are or may be missing from the volume, or the pair
+    /// will not mirror again without an operator.
+    Err,
+}
+
+impl Health {
+    pub const ALL: [Health; 3] = [Health::Ok, Health::Warn, Health::Err];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Health::Ok => "OK",
+            Health::Warn => "WARN",
+            Health::Err => "ERR",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    pub id: String,
+    pub severity: Health,
+    /// Ends with the next step.
+    pub message: String,
+}
+
+/// A kind of finding.
+#[derive(Clone, Copy)]
+pub struct Check {
+    pub id: &'static str,
+    pub(crate) severity: Health,
+}
+
+impl Check {
+    pub fn finding(self, message: impl Into<String>) -> Finding {
+        Finding { id: self.id.to_owned(), severity: self.severity, message: message.into() }
+    }
+}
+
+macro_rules! checks {
+    ($($id:ident: $severity:ident,)*) => {
+        $(pub const $id: Check = Check { id: stringify!($id), severity: Health::$severity };)*
+        pub(crate) const CHECKS: &[Check] = &[$($id),*];
+    };
+}
+
+checks! {
+    DISK_FAILED: Err,
+    DISK_HUNG: Err,
+    DISK_DISPLACED: Err,
+    DISK_FULL: Err,
+    PEER_DISK_FULL: Err,
+    PEER_DISK_FAILED: Err,
+    OLD_DISK: Err,
+    JOINING: Err,
+    DIVERGED: Err,
+    MIRRORING_REFUSED: Err,
+    LINK_REFUSED: Err,
+    BLOCKS_LOST: Err,
+    TOO_MANY_COPIES: Err,
+    WRITES_LOST: Err,
+    WRITES_OUT_OF_REACH: Err,
+    REPLICA_HELD: Err,
+    WAS_DOWN: Err,
+    MEMO_LOST: Err,
+    SWITCH_WAITS: Err,
+    NO_NBD_SOCKET: Err,
+    PEER_SLOW: Warn,
+    PEER_LAGS: Warn,
+    PEER_BLOCKS_LOST: Warn,
+    SEPARATED: Warn,
+    SERVING_OLD_IMAGE: Warn,
+    RESYNCING: Warn,
+    RESYNC_PAUSED: Warn,
+    COPIES_HELD: Warn,
+    COPIES_PILE_UP: Warn,
+    COPY_UNREADABLE: Warn,
+    CLIENT_FENCED: Warn,
+    DAMAGE_SEEN: Warn,
+    SPACE_LOW: Warn,
+    NO_RESERVE: Warn,
+    NOT_LISTENING: Warn,
+    MEMO_LATE: Warn,
+    AUDIT_LOG_BEHIND: Warn,
+    AUDIT_LOG_BROKEN: Warn,
+}
+
+/// Findings that say no more than the state does.
+pub(crate) const OF_STATES: [Check; 6] =
+    [JOINING, DIVERGED, SEPARATED, SERVING_OLD_IMAGE, RESYNCING, RESYNC_PAUSED];
+
+pub fn of_problem((problem, sentence): (Problem, String)) -> Finding {
+    let check = match problem {
+        Problem::DiskFailed => DISK_FAILED,
+        Problem::DiskHung => DISK_HUNG,
+        Problem::DiskFull => DISK_FULL,
+        Problem::PeerDiskFull => PEER_DISK_FULL,
+        Problem::OldDisk => OLD_DISK,
+        Problem::MirroringRefused => MIRRORING_REFUSED,
+        Problem::PeerDiskFailed => PEER_DISK_FAILED,
+        Problem::PeerSlow => PEER_SLOW,
+        Problem::PeerLags => PEER_LAGS,
+        Problem::TooManyCopies => TOO_MANY_COPIES,
+        Problem::BlocksLost => BLOCKS_LOST,
+        Problem::PeerBlocksLost => PEER_BLOCKS_LOST,
+        Problem::CopyUnreadable => COPY_UNREADABLE,
+        Problem::WritesLost => WRITES_LOST,
+        Problem::WritesOutOfReach => WRITES_OUT_OF_REACH,
+        Problem::WasDown => WAS_DOWN,
+        Problem::SwitchWaits => SWITCH_WAITS,
+        Problem::ClientFenced => CLIENT_FENCED,
+        Problem::MemoLate => MEMO_LATE,
+        Problem::MemoLost => MEMO_LOST,
+        Problem::CopiesPileUp => COPIES_PILE_UP,
+    };
+    check.finding(sentence)
+}
+
+/// Adds what follows from the report's own figures, and sums up.
+pub fn assess(report: &mut Report) {
+    let more = [of_state, copies_held, replica_held, damage_seen, space_low].map(|of| of(report));
+    report.findings.extend(more.into_iter().flatten());
+    report.findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
+    report.health = report.findings.first().map_or(Health::Ok, |worst| worst.severity);
+}
+
+fn of_state(Report { status, .. }: &Report) -> Option<Finding> {
+    Some(match status.state {
+        // A failed node has a finding that says why.
+        State::Connected | State::Failed => return None,
+        State::Joining if are_both_emptied(status) => JOINING.finding(
+            "both nodes are empty, and serve nobody; check that DIR/data is mounted on each",
+        ),
+        State::Joining => JOINING.finding(
+            "this node is empty, and serves nobody; start the other node, and check the keys",
+        ),
+        State::Diverged => DIVERGED.finding(
+            "both nodes wrote while apart; see `twinvol diff`, and choose with `twinvol resolve`",
+        ),
+        State::Separated if serves_old_data(status) => SERVING_OLD_IMAGE.finding(
+            "this node is behind, and serves a volume that is older than the other node's; restore \
+             the link, or that node's disk",
+        ),
+        State::Separated => {
+            SEPARATED.finding("writes go to one disk only; restore the link or the other node")
+        }
+        State::Resyncing if status.resync_limit_bytes_per_second == Some(0) => {
+            RESYNC_PAUSED.finding("the resync is paused; run `twinvol resync --resume`")
+        }
+        State::Resyncing => {
+            RESYNCING.finding("some blocks are on one disk only; wait for the resync to finish")
+        }
+    })
+}
+
+pub(crate) fn are_both_emptied(status: &Status) -> bool {
+    status.state == State::Joining && status.linked && status.rule == Some(Rule::BothEmptied)
+}
+
+/// It knows that the other node has newer data, and cannot reach that.
+pub fn serves_old_data(status: &Status) -> bool {
+    status.freshness == Freshness::Behind && !status.serving_through_peer && !status.outdated
+}
+
+fn replica_held(report: &Report) -> Option<Finding> {
+    // A node with no room lists its replica too, though the source is there and has it all.
+    report.replica().filter(|_| !report.status.serving_through_peer).map(|replica| {
+        let advice = match report.status.state {
+            State::Failed => "see to this node's disk first",
+            _ if report.status.linked => "see to the disk that is full or out of service; if the other node's is gone for good, see `twinvol copies` and `twinvol promote`",
+            _ => "bring that node back, or if it is gone for good, see `twinvol copies` and `twinvol promote`",
+        };
+        REPLICA_HELD.finding(format!(
+            "replica {} has {}{} that {} wrote, and that this volume lacks; {advice}",
+            replica.id,
+            if replica.partial { "only part of the " } else { "" },
+            blocks(replica.changed_blocks),
+            replica.node
+        ))
+    })
+}
+
+fn copies_held(report: &Report) -> Option<Finding> {
+    let (copies, held) = (Vec::from_iter(report.held_copies()), report.blocks_in_copies());
+    (!copies.is_empty()).then(|| {
+        COPIES_HELD.finding(format!(
+            "{} keep{} {} that the volume lacks; see `twinvol copies`, recover what is needed, \
+             then `twinvol release`",
+            if copies.len() == 1 {
+                "a divergence copy".into()
+            } else {
+                format!("{} divergence copies", copies.len())
+            },
+            if copies.len() == 1 { "s" } else { "" },
+            blocks(held)
+        ))
+    })
+}
+
+fn damage_seen(report: &Report) -> Option<Finding> {
+    let Damage { damaged_blocks: damaged, repaired_blocks: repaired } = report.damage;
+    (damaged > 0).then(|| {
+        DAMAGE_SEEN.finding(format!(
+            "{damaged} block(s) of this disk failed their checksum since this node started, and \
+             {repaired} were repaired; run `twinvol verify`, and check the disk"
+        ))
+    })
+}
+
+/// Under a tenth of the disk, unless that would still hold the volume and one whole copy of it.
+fn space_low(report: &Report) -> Option<Finding> {
+    let space = report.space?;
+    let enough = (space.disk_bytes / 10).min(report.status.size_bytes.saturating_mul(2));
+    (space.room_bytes < enough).then(|| {
+        SPACE_LOW.finding(format!(
+            "there is room for only {} more; free space on this disk, or release a divergence copy",
+            size(space.room_bytes)
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_identifier_is_documented_with_its_severity() {
+        let manual = include_str!("../../../../docs/monitoring.md");
+        for check in super::CHECKS {
+            let row = format!("| `{}` | {} |", check.id, check.severity.name());
+            assert!(manual.contains(&row), "docs/monitoring.md lacks {row}");
+        }
+    }
+}

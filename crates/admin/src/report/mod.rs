@@ -1,0 +1,269 @@
+//! What a node tells operators. A [`Report`] is its status, [`health`] judges that, and [`summary`]
+//! puts it in words, with `access`. [`diff`] is what each side wrote, divided up by [`partitions`].
+//!
+//! These types are what `--json` prints. Scripts rely on their fields: add to them, and never
+//! rename one. `twinvol fleet` reads older nodes' reports, so a new field needs `#[serde(default)]`.
+
+pub mod access;
+pub mod diff;
+pub mod health;
+pub mod latency;
+pub mod partitions;
+pub mod summary;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use twinvol_host::directory::Space;
+use twinvol_host::directory::keys::PublicKey;
+use twinvol_host::directory::settings::Settings;
+use twinvol_host::units::{block_bytes, blocks, date};
+use twinvol_mirror::{CopyInfo, DoubtCopyInfo, State, Status};
+
+use self::health::{COPIES_HELD, Check, Finding, Health, OF_STATES};
+use self::latency::{Histogram, Requests};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    #[serde(flatten)]
+    pub status: Status,
+    pub version: String,
+    pub key: PublicKey,
+    pub trusted_keys: Vec<PublicKey>,
+    pub uri: String,
+    /// For probes and backups: it always opens, and never takes the hold.
+    #[serde(default)]
+    pub read_only_uri: String,
+    /// Why the last attempt to reach the other node failed.
+    pub dial_error: Option<String>,
+    pub resync_bytes_per_second: Option<u64>,
+    pub copies: Vec<CopyReport>,
+    /// By id: for how long this node has listed each, by its own clock.
+    #[serde(default)]
+    pub copy_ages_seconds: BTreeMap<String, u64>,
+    /// The worst of the findings, which come worst first.
+    pub health: Health,
+    pub findings: Vec<Finding>,
+    pub state_since_unix_seconds: Option<u64>,
+    /// `None` if the file system would not say.
+    pub space: Option<Space>,
+    /// The node's directory shows that it has had a volume, whatever its disk holds now.
+    #[serde(default)]
+    pub had_volume: bool,
+    /// The memo would fail together with the data, so the node could not then write through its peer.
+    #[serde(default)]
+    pub memo_shares_disk: bool,
+    /// On the disk that the node has now, since the daemon started.
+    #[serde(default)]
+    pub damage: Damage,
+    pub audit: AuditReport,
+    /// What of the length of the file `blocks` is neither data nor room.
+    #[serde(skip)]
+    pub overhead_bytes: u64,
+    #[serde(skip)]
+    pub requests: Requests,
+    #[serde(skip)]
+    pub syncs: Histogram,
+}
+
+impl Report {
+    /// The findings that say more than the state and the list of copies do.
+    pub fn troubles(&self) -> impl Iterator<Item = &Finding> {
+        let is_shown = |id| OF_STATES.iter().chain([&COPIES_HELD]).any(|check| check.id == id);
+        self.findings.iter().filter(move |finding| !is_shown(&finding.id))
+    }
+
+    /// The divergence copies, which await release. A listed replica goes by itself once the other
+    /// node is back, and writes in flight are no cause for alarm.
+    pub fn held_copies(&self) -> impl Iterator<Item = &CopyReport> {
+        self.copies.iter().filter(|copy| !copy.replica && !copy.in_flight)
+    }
+
+    /// The other node's volume, if that node is away and had writes that this volume lacks.
+    pub fn replica(&self) -> Option<&CopyReport> {
+        self.copies.iter().find(|copy| copy.replica)
+    }
+
+    /// Writes that only divergence copies hold.
+    pub(crate) fn blocks_in_copies(&self) -> u64 {
+        self.held_copies().map(|copy| copy.changed_blocks).fold(0, u64::saturating_add)
+    }
+
+    pub fn has(&self, check: Check) -> bool {
+        self.findings.iter().any(|finding| finding.id == check.id)
+    }
+}
+
+/// Blocks that failed their checksum.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Damage {
+    pub damaged_blocks: u64,
+    pub repaired_blocks: u64,
+}
+
+impl Damage {
+    /// On all the disks that the node has had since it started.
+    pub fn seen_by(Status { counters, .. }: &Status) -> Damage {
+        Damage {
+            damaged_blocks: counters.damaged_blocks_total,
+            repaired_blocks: counters.repaired_blocks_total,
+        }
+    }
+
+    pub fn since(self, earlier: Damage) -> Damage {
+        Damage {
+            damaged_blocks: self.damaged_blocks.saturating_sub(earlier.damaged_blocks),
+            repaired_blocks: self.repaired_blocks.saturating_sub(earlier.repaired_blocks),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AuditReport {
+    /// Synced in the audit log, and the last one's hash.
+    pub entries: u64,
+    pub head: String,
+    pub waiting: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub id: String,
+    /// Whose writes it holds.
+    pub node: String,
+    pub changed_blocks: u64,
+    pub uri: String,
+    pub created_unix_seconds: u64,
+    pub complete: bool,
+    pub unreadable_blocks: u64,
+    /// It never arrived whole, so it is no image of any one instant.
+    #[serde(default)]
+    pub partial: bool,
+    /// It is this node's replica of the other's volume, and is listed only while nothing feeds it.
+    #[serde(default)]
+    pub replica: bool,
+    /// It holds only the blocks of writes that were in flight.
+    #[serde(default)]
+    pub in_flight: bool,
+    /// The other node is not known to have all of it.
+    #[serde(default)]
+    pub on_one_disk: bool,
+}
+
+impl CopyReport {
+    /// Both kinds, oldest first.
+    pub fn list(
+        copies: Vec<CopyInfo>,
+        in_flight: Vec<DoubtCopyInfo>,
+        settings: &Settings,
+    ) -> Vec<CopyReport> {
+        let mut all =
+            Vec::from_iter(copies.into_iter().map(|copy| CopyReport::new(copy, settings)));
+        // The others keep their order, which is the same on both nodes whatever their clocks say.
+        for copy in
+            in_flight.into_iter().map(|copy| CopyReport::of_writes_in_flight(copy, settings))
+        {
+            let is_no_newer = |other: &CopyReport| {
+                !other.replica && other.created_unix_seconds <= copy.created_unix_seconds
+            };
+            all.insert(all.iter().rposition(is_no_newer).map_or(0, |at| at + 1), copy);
+        }
+        all
+    }
+
+    fn of_writes_in_flight(copy: DoubtCopyInfo, settings: &Settings) -> CopyReport {
+        CopyReport {
+            uri: settings.nbd_uri(Some(copy.id.parse().expect("the node spelt it"))),
+            id: copy.id,
+            node: copy.node,
+            changed_blocks: copy.blocks,
+            created_unix_seconds: copy.created_unix_seconds,
+            complete: !copy.arriving,
+            unreadable_blocks: copy.lost_blocks,
+            partial: false,
+            replica: false,
+            in_flight: true,
+            on_one_disk: copy.on_one_disk,
+        }
+    }
+
+    fn new(copy: CopyInfo, settings: &Settings) -> CopyReport {
+        CopyReport {
+            id: copy.id.to_string(),
+            node: copy.node,
+            changed_blocks: copy.changed_blocks,
+            uri: settings.nbd_uri(Some(copy.id)),
+            created_unix_seconds: copy.created_unix_seconds,
+            complete: copy.complete,
+            unreadable_blocks: copy.unreadable_blocks,
+            partial: copy.partial,
+            replica: copy.replica,
+            in_flight: false,
+            on_one_disk: copy.on_one_disk,
+        }
+    }
+
+    /// What it holds, and since when.
+    pub fn describe(&self) -> String {
+        let (amount, date) = (blocks(self.changed_blocks), date(self.created_unix_seconds));
+        match self.replica {
+            true => format!("{amount} that {} wrote, in this node's replica of it", self.node),
+            false if self.in_flight => {
+                format!("{amount} that were in flight on {}, set aside at {date}", self.node)
+            }
+            false => format!("{amount} that {} wrote, set aside at {date}", self.node),
+        }
+    }
+
+    /// What its reader should know.
+    pub fn caveats(&self) -> impl Iterator<Item = String> {
+        let unreadable = || format!("unreadable on this node: {}", blocks(self.unreadable_blocks));
+        [
+            self.partial.then(|| {
+                "partial: it never arrived whole, and mixes older and newer blocks".into()
+            }),
+            (!self.complete && !self.replica).then(|| "still being copied to this node".into()),
+            self.in_flight.then(|| "it holds those blocks alone".into()),
+            (self.on_one_disk && self.complete && !self.replica)
+                .then(|| "not yet whole on the other node".into()),
+            (self.unreadable_blocks > 0).then(unreadable),
+        ]
+        .into_iter()
+        .flatten()
+    }
+}
+
+/// How far a resync has come.
+pub struct Progress {
+    pub(crate) done_bytes: u64,
+    pub total_bytes: u64,
+}
+
+impl Progress {
+    /// A diverged pair has one too, until each node has all of the other's volume.
+    pub fn applies_to(status: &Status) -> bool {
+        status.state == State::Resyncing
+            || (status.state == State::Diverged && status.resync_remaining_blocks > 0)
+    }
+
+    pub fn of(status: &Status) -> Progress {
+        let remaining = block_bytes(status.resync_remaining_blocks);
+        let total_bytes = block_bytes(status.resync_total_blocks).max(remaining);
+        Progress { done_bytes: total_bytes - remaining, total_bytes }
+    }
+
+    pub fn percent(&self) -> u128 {
+        (u128::from(self.done_bytes) * 100).checked_div(self.total_bytes.into()).unwrap_or(100)
+    }
+
+    pub(crate) fn seconds_left(&self, bytes_per_second: u64) -> u64 {
+        (self.total_bytes - self.done_bytes).div_ceil(bytes_per_second)
+    }
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Range {
+    pub offset: u64,
+    pub length: u64,
+}

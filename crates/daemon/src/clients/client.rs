@@ -1,0 +1,545 @@
+//! One NBD connection.
+//!
+//! A client has *gone* once nobody can be waiting for its replies: its socket is closed or reset,
+//! or its input ends without `NBD_CMD_DISC`. libnbd sends that command, shuts down only its sending
+//! half, and waits, so such a client is served to the end. Over TCP that looks the same as a close,
+//! until a reply is refused. So there it counts as gone too, once there has been no reply to try for
+//! as long as it takes the peer to go on alone. Other ends are not seen at all: that is in `presence`.
+//!
+//! A client leaves *cleanly*, and so gives up the hold, if it sent `NBD_CMD_DISC` and all its writes
+//! were answered. QEMU and the kernel close the socket straight after that command.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use rustls::{ServerConfig, ServerConnection};
+use twinvol_host::system::net::Stream;
+use twinvol_mirror::{ClientId, Export, Node};
+use twinvol_nbd::{Command, Connection, Event, Request, TlsPolicy};
+
+use super::arrivals::Arrivals;
+use super::exports;
+use super::presence::{Input, Presence};
+use super::quota::{Load, MODEST, Quota};
+
+/// A payload longer than this must fit the quota before it is read.
+const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
+/// A client makes progress whenever it has moved this much. A trickle does not count.
+const PROGRESS_BYTES: usize = 1 << 20;
+const WRITES_PER_TURN: usize = 4;
+/// A client is closed if a write waits this long for it to be seen.
+const ACKNOWLEDGES_WITHIN: Duration = Duration::from_secs(30);
+/// The same if anything else waits too. The leader must not come to take this node for slow.
+const ACKNOWLEDGES_FOR_OTHERS_WITHIN: Duration = Duration::from_millis(1500);
+/// It gets this long from the question in any case, since the daemon may have stood still before that.
+const LEAST_TO_ANSWER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Reading,
+    /// For room in the quota.
+    Waiting,
+    /// The last plain text has yet to be sent.
+    StartingTls,
+    /// It has asked for the volume, and the node cannot be asked until it has a name.
+    Unnamed,
+    /// It waits for the node to open the volume, or to refuse.
+    Opening,
+    /// Nothing more is read. It ends when its requests have been answered.
+    Closing,
+}
+
+/// A request that is within the quota, on its way to the node.
+pub(super) struct Parsed {
+    pub(super) request: Request,
+    pub(super) load: Load,
+    pub(super) sent_after: Duration,
+}
+
+pub(super) struct Client {
+    /// Never reused, unlike its place in the table.
+    pub(super) serial: ClientId,
+    pub(super) stream: Stream,
+    pub(super) nbd: Connection,
+    /// What it has open, or is waiting to open.
+    pub(super) export: Option<Export>,
+    /// Of that export, when it was opened.
+    pub(super) edition: u64,
+    pub(super) is_writable: bool,
+    /// Of a client of the volume.
+    pub(super) who: Option<twinvol_mirror::Client>,
+    /// The log has said why it may not write.
+    pub(super) was_refused: bool,
+    /// Its requests that the node has.
+    pub(super) submitted: Load,
+    /// How many of those change the volume.
+    pub(super) unanswered_writes: u32,
+    /// It is in the list of clients to look at in each turn.
+    pub(super) active: bool,
+    /// When it connected, until it opens an export. Then, when it last made progress.
+    pub(super) progressed: Duration,
+    tls: Option<Arc<ServerConfig>>,
+    phase: Phase,
+    input: BytesMut,
+    arrivals: Arrivals,
+    presence: Presence,
+    /// When the node takes it to have been there last.
+    told_seen: Option<Duration>,
+    /// When it was last asked on behalf of the writes that wait for it.
+    asked_since: Option<Duration>,
+    /// When it was asked before its write's turn had come, until it answers.
+    asked_ahead: Option<Duration>,
+    /// The dates of the last read's bytes, and of the first byte of the next request.
+    read_sent_after: Duration,
+    request_sent_after: Duration,
+    /// All that the client will send has been read.
+    input_ended: bool,
+    /// It has sent `NBD_CMD_DISC`, which may still lie in `input`.
+    asked_to_disconnect: bool,
+    /// No request before that command is left unparsed.
+    reached_disconnect: bool,
+    is_tcp: bool,
+    last_sent: Duration,
+    /// Parsed, but not yet within the quota.
+    held_back: Option<Request>,
+    /// The size of the large payload that is being read.
+    reserved_bytes: usize,
+    /// What the quota was last told that the input and the unsent replies take.
+    charged_bytes: usize,
+    moved_bytes: usize,
+}
+
+impl Client {
+    pub(super) fn new(
+        serial: ClientId,
+        stream: Stream,
+        is_tcp: bool,
+        tls: Option<Arc<ServerConfig>>,
+        now: Duration,
+    ) -> Client {
+        Client {
+            serial,
+            stream,
+            nbd: Connection::new(if tls.is_some() { TlsPolicy::Required } else { TlsPolicy::Off }),
+            export: None,
+            edition: 0,
+            is_writable: false,
+            who: None,
+            was_refused: false,
+            submitted: Load::NONE,
+            unanswered_writes: 0,
+            active: false,
+            progressed: now,
+            tls,
+            phase: Phase::Reading,
+            input: BytesMut::new(),
+            arrivals: Arrivals::new(is_tcp),
+            presence: Presence::default(),
+            told_seen: None,
+            asked_since: None,
+            asked_ahead: None,
+            read_sent_after: Duration::ZERO,
+            request_sent_after: Duration::ZERO,
+            input_ended: false,
+            asked_to_disconnect: false,
+            reached_disconnect: false,
+            is_tcp,
+            last_sent: Duration::ZERO,
+            held_back: None,
+            reserved_bytes: 0,
+            charged_bytes: 0,
+            moved_bytes: 0,
+        }
+    }
+
+    /// What the event reports happened after `quiet`.
+    pub(super) fn note_readiness(&mut self, event: &mio::event::Event, quiet: Duration) {
+        // The first event also reports what came before the socket was watched.
+        if self.export.is_some() && !self.stream.is_readable() {
+            self.arrivals.was_empty(quiet);
+            self.presence.was_empty(quiet);
+        }
+        self.stream.note_readiness(event);
+    }
+
+    /// Passes on all requests that the quota allows, reading the socket once at most.
+    pub(super) fn receive(
+        &mut self,
+        now: Duration,
+        node: &Node,
+        quota: &mut Quota,
+        scratch: &mut [u8],
+        mut pass_on: impl FnMut(Parsed),
+    ) -> io::Result<()> {
+        if self.phase == Phase::Waiting {
+            self.phase = Phase::Reading;
+        }
+        let mut has_read = false;
+        while self.phase == Phase::Reading {
+            let event = match self.held_back.take() {
+                Some(request) => Event::Request(request),
+                None => self
+                    .nbd
+                    .poll(&mut self.input, &|| exports::list(node))
+                    .map_err(io::Error::other)?,
+            };
+            match event {
+                Event::Request(request) => {
+                    let load = Load::request(exports::cost(&request.command));
+                    // A large payload was admitted before it was read.
+                    if std::mem::take(&mut self.reserved_bytes) > 0 || self.admit(quota, load) {
+                        self.submitted += load;
+                        self.unanswered_writes += u32::from(matches!(
+                            request.command,
+                            Command::Write { .. }
+                                | Command::Trim { .. }
+                                | Command::WriteZeroes { .. }
+                        ));
+                        quota.exchange(Load::NONE, load);
+                        let sent_after =
+                            std::mem::replace(&mut self.request_sent_after, self.read_sent_after);
+                        pass_on(Parsed { request, load, sent_after });
+                    } else {
+                        self.held_back = Some(request);
+                    }
+                }
+                Event::NeedInput(_) if self.input_ended => self.phase = Phase::Closing,
+                Event::NeedInput(_) if has_read || !self.stream.is_readable() => break,
+                Event::NeedInput(bytes) => {
+                    has_read = true;
+                    if self.make_room(bytes, quota, scratch.len()) {
+                        self.read(now, scratch)?;
+                    }
+                }
+                Event::Opening(export) => {
+                    self.export = Some(exports::identify(&export));
+                    self.edition = exports::edition(node, exports::identify(&export));
+                    self.is_writable = !export.read_only;
+                    match self.export {
+                        Some(Export::Volume) => self.phase = Phase::Unnamed,
+                        _ => self.nbd.open(),
+                    }
+                }
+                Event::StartTls => self.phase = Phase::StartingTls,
+                Event::Closed => {
+                    self.phase = Phase::Closing;
+                    (self.asked_to_disconnect, self.reached_disconnect) = (true, true);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn make_room(&mut self, needed: usize, quota: &mut Quota, read_bytes: usize) -> bool {
+        if self.reserved_bytes == 0 {
+            let large = if needed > SMALL_PAYLOAD_BYTES { self.input.len() + needed } else { 0 };
+            if !self.admit(quota, Load::request(large)) {
+                return false;
+            }
+            if large > 0 {
+                self.reserved_bytes = large;
+                self.input.reserve(needed + read_bytes);
+                self.charge(quota);
+            }
+        }
+        true
+    }
+
+    fn read(&mut self, now: Duration, scratch: &mut [u8]) -> io::Result<()> {
+        self.read_sent_after = self.arrivals.before_read(now, || self.stream.unread_bytes())?;
+        if self.input.is_empty() && self.nbd.is_between_requests() {
+            self.request_sent_after = self.read_sent_after;
+        }
+        let count = self.read_once(scratch)?;
+        self.arrivals.after_read(now, count);
+        if !self.stream.is_readable() {
+            self.arrivals.was_empty(now);
+        }
+        Ok(())
+    }
+
+    fn read_once(&mut self, scratch: &mut [u8]) -> io::Result<usize> {
+        let append = |bytes: &[u8]| {
+            self.input.extend_from_slice(bytes);
+            Ok(())
+        };
+        let count = match self.stream.receive(scratch, append) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                self.input_ended = true;
+                0
+            }
+            count => count?,
+        };
+        self.moved_bytes += count;
+        self.presence.has_read(count);
+        Ok(count)
+    }
+
+    /// Once the client's input ends, this reads the rest of it, even past the quota, to see how.
+    pub(super) fn has_gone(&mut self, quota: &mut Quota, scratch: &mut [u8]) -> io::Result<bool> {
+        let ends = self.input_ended || self.stream.input_ends();
+        if self.export.is_none() || !ends {
+            return Ok(false);
+        }
+        if self.stream.is_hung_up() {
+            // Its last command may have come since the last read.
+            if self.phase == Phase::Reading && self.read_once(scratch).is_ok() {
+                self.reached_disconnect = self.nbd.disconnects_next(&self.input);
+            }
+            return Ok(true);
+        }
+        if !self.asked_to_disconnect {
+            if !quota.could_hold(Load::bytes(self.stream.unread_bytes()?)) {
+                return Err(io::Error::other("there is no room for its last requests"));
+            }
+            // These bytes keep the date of the last read, which is the earlier.
+            while !self.input_ended && self.stream.is_readable() {
+                self.read_once(scratch)?;
+            }
+            self.asked_to_disconnect = self.nbd.leads_to_disconnect(&self.input);
+            self.charge(quota);
+        }
+        Ok(!self.asked_to_disconnect)
+    }
+
+    /// For a client that is not known to have gone: tells the node when it was last there, and asks it
+    /// if a write waits for that, or if the daemon `asks_all`.
+    pub(super) fn check_presence(
+        &mut self,
+        now: Duration,
+        node: &mut Node,
+        asks_all: bool,
+    ) -> io::Result<()> {
+        if !self.writes_over_tcp() {
+            return Ok(());
+        }
+        let input = match self.stream.is_readable() && !self.reached_disconnect {
+            _ if self.input_ended || self.stream.input_ends() => Input::Ended,
+            true => Input::Unread,
+            false => Input::Empty,
+        };
+        self.presence.look(now, input, || self.stream.unread_bytes())?;
+        if self.presence.is_asked() {
+            self.presence.has_acknowledged(self.stream.acknowledged_bytes()?);
+        }
+        let (client, at) = (self.serial, self.presence.last_seen());
+        if self.told_seen.replace(at) != Some(at) {
+            node.handle(now, twinvol_mirror::Event::ClientSeen { client, at });
+        }
+        self.asked_ahead.take_if(|since| at >= *since || !self.presence.is_asked());
+        let deadline = |(since, holds_others)| match holds_others {
+            true => {
+                self.asked_ahead.map_or(since, |it| it.min(since)) + ACKNOWLEDGES_FOR_OTHERS_WITHIN
+            }
+            false => since + ACKNOWLEDGES_WITHIN,
+        };
+        let Some(deadline) = node.waits_to_see(client).map(deadline).min() else {
+            self.asked_since = None;
+            return self.ask_ahead(now, asks_all);
+        };
+        if self.phase == Phase::Closing && !self.reached_disconnect {
+            return Err(io::Error::other("it is too late to see if it is still there"));
+        }
+        let asked = self.asked_ahead.or(self.asked_since);
+        if now > deadline && asked.is_some_and(|since| now > since + LEAST_TO_ANSWER) {
+            if self.presence.is_asked() || self.has_unsent() {
+                return Err(io::Error::other("it does not show that it is still there"));
+            }
+            // It has acknowledged all that it was sent, so it is not to blame.
+            log!("WARNING: failed a write whose TCP client cannot be asked again if it is there");
+            node.handle(now, twinvol_mirror::Event::ClientCannotBeAsked(client));
+            (self.asked_ahead, self.asked_since) = (None, Some(now));
+            return Ok(());
+        }
+        self.ask_with_next_byte(now)?;
+        // After four bytes of one reply, only the rest of that can ask it.
+        if !self.presence.is_asked() && !self.has_unsent() && self.nbd.begin_reply_early() {
+            self.asked_since = Some(now);
+        }
+        self.asked_since.get_or_insert(now);
+        Ok(())
+    }
+
+    /// The connections of a host die together, and would otherwise be waited for one after another.
+    /// This takes only the first of the four bytes that can go ahead of a reply.
+    fn ask_ahead(&mut self, now: Duration, asks_all: bool) -> io::Result<()> {
+        if self.unanswered_writes == 0 {
+            self.asked_ahead = None;
+        } else if self.asked_ahead.is_some() {
+            self.ask_with_next_byte(now)?;
+        } else if asks_all {
+            self.ask_with_next_byte(now)?;
+            let is_asked = self.presence.is_asked()
+                || self.has_unsent()
+                || (!self.nbd.has_begun_reply() && self.nbd.begin_reply_early());
+            self.asked_ahead = is_asked.then_some(now);
+        }
+        Ok(())
+    }
+
+    /// On a slow network, the socket may hold seconds' worth of replies. The first of those bytes will do.
+    fn ask_with_next_byte(&mut self, now: Duration) -> io::Result<()> {
+        if self.presence.is_asked() {
+            let transmitted = self.stream.transmitted_bytes()?;
+            if transmitted < self.stream.sent_bytes() {
+                self.presence.is_still_unsent(now, transmitted);
+            }
+        }
+        Ok(())
+    }
+
+    fn writes_over_tcp(&self) -> bool {
+        let has_volume = self.export == Some(Export::Volume) && self.nbd.export().is_some();
+        self.is_tcp && has_volume && self.is_writable
+    }
+
+    /// What is read after a backlog can be as old as the client's last sign of life, however long the
+    /// socket was empty in between: the network may be slow, or lose packets.
+    pub(super) fn date(&self, sent_after: Duration) -> Duration {
+        self.presence.backlog_date().map_or(sent_after, |date| date.min(sent_after))
+    }
+
+    /// Its acknowledgements matter, and they cause no event.
+    pub(super) fn is_watched(&self) -> bool {
+        self.is_tcp && (self.unanswered_writes > 0 || self.presence.backlog_date().is_some())
+    }
+
+    pub(super) fn is_awaited_by(&self, node: &Node) -> bool {
+        self.is_watched() && node.waits_to_see(self.serial).next().is_some()
+    }
+
+    /// If it may have closed without our seeing that: the last time that it was surely there, or
+    /// would have been found out.
+    pub(super) fn in_doubt_since(&self) -> Option<Duration> {
+        let has_requests = self.submitted != Load::NONE || self.is_waiting();
+        let is_hidden = self.is_tcp && self.stream.input_ends() && !self.has_unsent();
+        (has_requests && is_hidden).then(|| self.last_sent.max(self.read_sent_after))
+    }
+
+    fn admit(&mut self, quota: &mut Quota, more: Load) -> bool {
+        self.charge(quota);
+        let allowed =
+            quota.allows(self.serial, self.submitted + Load::bytes(self.charged_bytes), more);
+        if !allowed {
+            self.phase = Phase::Waiting;
+        }
+        allowed
+    }
+
+    fn charge(&mut self, quota: &mut Quota) {
+        let ahead = if self.input_ended { self.input.len() } else { 0 };
+        let bytes = self.reserved_bytes + ahead + self.nbd.output().remaining();
+        quota.exchange(Load::bytes(self.charged_bytes), Load::bytes(bytes));
+        self.charged_bytes = bytes;
+    }
+
+    pub(super) fn send(&mut self, now: Duration, quota: &mut Quota) -> io::Result<()> {
+        if !self.is_waiting() {
+            quota.leave_queue(self.serial);
+        }
+        self.charge(quota);
+        if self.has_unsent() {
+            self.last_sent = now;
+            if self.submitted == Load::NONE && !self.stream.is_readable() {
+                self.arrivals.all_answered();
+            }
+        }
+        let sent_before = self.stream.sent_bytes();
+        for _ in 0..WRITES_PER_TURN {
+            self.moved_bytes += self.stream.send(self.nbd.output())?;
+        }
+        if self.is_tcp && (self.has_unsent() || self.stream.sent_bytes() > sent_before) {
+            self.presence.is_sent(now, sent_before);
+        }
+        self.charge(quota);
+        if self.phase == Phase::StartingTls && !self.nbd.has_output() {
+            let config = self.tls.clone().expect("TLS is offered only when it is configured");
+            self.stream.start_tls(ServerConnection::new(config).map_err(io::Error::other)?);
+            self.phase = Phase::Reading;
+        }
+        Ok(())
+    }
+
+    /// Called once a second or so.
+    pub(super) fn tidy(&mut self, now: Duration) {
+        let moved = std::mem::take(&mut self.moved_bytes);
+        if self.export.is_some() && (moved >= PROGRESS_BYTES || self.charged_bytes <= MODEST.bytes)
+        {
+            self.progressed = now;
+        }
+        if moved == 0 && self.reserved_bytes == 0 {
+            self.input = BytesMut::from(&self.input[..]);
+        }
+    }
+
+    /// The daemon ends this connection, so it is no clean disconnect.
+    pub(super) fn stop_reading(&mut self) {
+        (self.phase, self.reached_disconnect) = (Phase::Closing, false);
+    }
+
+    pub(super) fn is_unnamed(&self) -> bool {
+        self.phase == Phase::Unnamed
+    }
+
+    pub(super) fn set_name(&mut self, who: twinvol_mirror::Client) {
+        (self.phase, self.who) = (Phase::Opening, Some(who));
+    }
+
+    pub(super) fn is_opening(&self) -> bool {
+        self.phase == Phase::Opening
+    }
+
+    pub(super) fn open(&mut self) {
+        self.nbd.open();
+        self.read_on();
+    }
+
+    /// It may ask again, and is then a new client to the node.
+    pub(super) fn refuse(&mut self, now: Duration, reason: &str, new_serial: ClientId) {
+        self.nbd.refuse(reason);
+        (self.serial, self.export, self.who, self.progressed) = (new_serial, None, None, now);
+        self.read_on();
+    }
+
+    fn read_on(&mut self) {
+        self.phase = Phase::Reading;
+        // More may have been read along with the option.
+        self.stream.assume_readable();
+    }
+
+    pub(super) fn has_finished_cleanly(&self) -> bool {
+        self.reached_disconnect && self.unanswered_writes == 0
+    }
+
+    pub(super) fn is_waiting(&self) -> bool {
+        self.phase == Phase::Waiting
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        (self.phase == Phase::Reading && (self.stream.is_readable() || self.input_ended))
+            || (self.has_unsent() && self.stream.is_writable())
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        match self.phase {
+            Phase::Reading | Phase::StartingTls | Phase::Unnamed | Phase::Opening => false,
+            Phase::Waiting => self.stream.is_hung_up(),
+            Phase::Closing => {
+                self.stream.is_hung_up() || (self.submitted == Load::NONE && !self.has_unsent())
+            }
+        }
+    }
+
+    fn has_unsent(&self) -> bool {
+        self.nbd.has_output() || self.stream.has_backlog()
+    }
+
+    /// Requests that the node still has stay in the quota until it answers them.
+    pub(super) fn close(self, quota: &mut Quota) {
+        quota.exchange(Load::bytes(self.charged_bytes), Load::NONE);
+        quota.leave_queue(self.serial);
+        self.stream.close();
+    }
+}

@@ -1,0 +1,137 @@
+//! A client that has gone without `NBD_CMD_DISC` keeps its hold or its fence, since it may reconnect
+//! with its cache. One whose process has ended cannot, so the node is told of that at once.
+//!
+//! Only processes that have no connection are watched: the kernel's client outlives the
+//! `nbd-client` that connected it. A process that is ending closes its sockets first, so the end
+//! of its connection is too early to tell, and the kernel is asked to say when it is gone.
+
+use std::collections::HashMap;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::Duration;
+
+use mio::unix::SourceFd;
+use mio::{Interest, Registry};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use twinvol_host::system::process::{self, Process};
+
+use super::names::{find_nbd_client, is_nbd_client_key, parse_process_key};
+use crate::token;
+
+/// For a kernel that will not say, and for a process that the node has learnt of from its disk.
+const INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Departures {
+    boot_id: String,
+    /// By key. Each descriptor wakes the event loop when its process ends.
+    watched: HashMap<String, OwnedFd>,
+    /// By key: the process in which an `nbd-client` was last found to live on.
+    heirs: HashMap<String, Process>,
+    next_look: Duration,
+}
+
+impl Default for Departures {
+    fn default() -> Departures {
+        Departures {
+            boot_id: process::boot_id(),
+            watched: HashMap::new(),
+            heirs: HashMap::new(),
+            next_look: Duration::ZERO,
+        }
+    }
+}
+
+impl Departures {
+    pub(super) fn look_soon(&mut self) {
+        self.next_look = Duration::ZERO;
+    }
+
+    pub(super) fn deadline(&self) -> Duration {
+        self.next_look
+    }
+
+    /// Returns those of the `absent` keys whose processes have ended, and watches the rest.
+    pub(super) fn look(
+        &mut self,
+        now: Duration,
+        mut absent: Vec<String>,
+        registry: &Registry,
+    ) -> Vec<String> {
+        self.next_look = now + INTERVAL;
+        self.watched.retain(|key, _| absent.contains(key));
+        self.heirs.retain(|key, _| absent.contains(key));
+        absent.retain(|key| {
+            if is_nbd_client_key(key) {
+                return !self.lives_on(key, registry);
+            }
+            let Some((boot_id, pid, started)) = parse_process_key(key) else { return false };
+            if boot_id != self.boot_id {
+                return true;
+            }
+            // Watching comes first, so that no end can fall between the two.
+            if !self.watched.contains_key(key) {
+                self.watched.extend(watch(pid, registry).map(|watch| (key.clone(), watch)));
+            }
+            process::has_ended(pid, started)
+        });
+        self.watched.retain(|key, _| !absent.contains(key));
+        absent
+    }
+
+    /// The machine's processes are searched only when the one that was found has ended.
+    fn lives_on(&mut self, key: &str, registry: &Registry) -> bool {
+        let pid_of = |it: &Process| Pid::from_raw(it.pid.cast_signed()).expect("no pid is 0");
+        if self.heirs.get(key).is_some_and(|it| !process::has_ended(pid_of(it), Some(it.started))) {
+            return true;
+        }
+        self.watched.remove(key);
+        let Some(heir) = find_nbd_client(&self.boot_id, key) else { return false };
+        self.watched.extend(watch(pid_of(&heir), registry).map(|watch| (key.to_owned(), watch)));
+        self.heirs.insert(key.to_owned(), heir);
+        true
+    }
+}
+
+fn watch(pid: Pid, registry: &Registry) -> Option<OwnedFd> {
+    let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+    let mut source = SourceFd(&process.as_raw_fd());
+    registry.register(&mut source, token::DEPARTURES, Interest::READABLE).ok()?;
+    Some(process)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use mio::{Events, Poll};
+
+    use super::super::names::process_key;
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_process_wakes_the_loop_and_no_other_process_passes_for_it() {
+        let mut child = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let (pid, boot) = (child.id(), process::boot_id());
+        let started = Process::with(pid).unwrap().started;
+        let [same, start_unknown, same_pid, earlier_boot] = [
+            (&*boot, Some(started)),
+            (&boot, None),
+            (&boot, Some(started - 1)),
+            ("0", Some(started)),
+        ]
+        .map(|(boot, started)| process_key(boot, pid, started));
+        let (mut departures, mut poll) = (Departures::default(), Poll::new().unwrap());
+        let (alive, dead) = ([same, start_unknown], [same_pid, earlier_boot]);
+        let all = [&alive[..], &dead, &["address 10.0.0.1".into()]].concat();
+        assert_eq!(departures.look(Duration::ZERO, all, poll.registry()), dead);
+
+        child.kill().unwrap();
+        let mut events = Events::with_capacity(2);
+        poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
+        assert_eq!(events.iter().next().map(|event| event.token()), Some(token::DEPARTURES));
+        // Its parent has yet to notice.
+        assert_eq!(departures.look(Duration::ZERO, alive.to_vec(), poll.registry()), alive);
+        child.wait().unwrap();
+        assert_eq!(departures.look(Duration::ZERO, alive.to_vec(), poll.registry()), alive);
+        assert!(departures.watched.is_empty());
+    }
+}

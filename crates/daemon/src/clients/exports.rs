@@ -1,0 +1,103 @@
+//! The node's volume and copies as NBD exports, and its requests and replies in NBD's terms.
+
+use twinvol_host::directory::settings::{COPY_EXPORT_PREFIX, READ_ONLY_SUFFIX};
+use twinvol_mirror::{Export, Node, Reply, Request, RequestError};
+use twinvol_nbd::{self as nbd, Command, Connection, Errno, Ticket};
+
+pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
+    let identity = node.identity();
+    let volume = nbd::Export {
+        name: identity.volume.clone(),
+        description: format!("the mirrored volume, on node {}", identity.node),
+        size_bytes: identity.size_bytes,
+        read_only: false,
+    };
+    let read_only = nbd::Export {
+        name: format!("{}{READ_ONLY_SUFFIX}", identity.volume),
+        description: format!("{}, read-only", volume.description),
+        size_bytes: identity.size_bytes,
+        read_only: true,
+    };
+    let copies = node.copies().into_iter().map(|copy| nbd::Export {
+        name: format!("{COPY_EXPORT_PREFIX}{}", copy.id),
+        description: match copy.partial {
+            true => format!("partial copy: node {}'s volume, as far as it arrived", copy.node),
+            false => format!("divergence copy: the volume as node {} had it", copy.node),
+        },
+        size_bytes: identity.size_bytes,
+        read_only: true,
+    });
+    let doubt_copies = node.doubt_copies().into_iter().map(|copy| nbd::Export {
+        name: format!("{COPY_EXPORT_PREFIX}{}", copy.id),
+        description: "copy of writes in flight: their blocks, and zeros elsewhere".into(),
+        size_bytes: identity.size_bytes,
+        read_only: true,
+    });
+    [volume, read_only].into_iter().chain(copies).chain(doubt_copies).collect()
+}
+
+/// Takes one that [`list`] gave.
+pub(super) fn identify(export: &nbd::Export) -> Export {
+    match export.name.strip_prefix(COPY_EXPORT_PREFIX) {
+        Some(id) => Export::Copy(id.parse().expect("no volume's name has this prefix")),
+        None => Export::Volume,
+    }
+}
+
+/// See [`Node::edition_of`].
+pub(super) fn edition(node: &Node, export: Export) -> u64 {
+    if let Export::Copy(id) = export { node.edition_of(id) } else { 0 }
+}
+
+/// The memory that a command needs until it is answered.
+pub(super) fn cost(command: &Command) -> usize {
+    match command {
+        Command::Read { length, .. } => *length as usize,
+        Command::Write { data, .. } => data.len(),
+        Command::BlockStatus { .. } => 64 << 10,
+        Command::Flush | Command::Trim { .. } | Command::WriteZeroes { .. } => 0,
+    }
+}
+
+/// `None` for a flush: every write that has been answered is durable already.
+pub(super) fn request(export: Export, command: Command) -> Option<Request> {
+    Some(match command {
+        Command::Flush => return None,
+        Command::Read { offset, length } => Request::Read { export, offset, length },
+        Command::BlockStatus { offset, length } => Request::Extents { export, offset, length },
+        Command::Write { offset, data } => Request::Write { offset, data },
+        Command::Trim { offset, length } | Command::WriteZeroes { offset, length } => {
+            Request::Zero { offset, length }
+        }
+    })
+}
+
+pub(super) fn reply(nbd: &mut Connection, ticket: Ticket, result: Result<Reply, RequestError>) {
+    match result {
+        Ok(Reply::Done) => nbd.reply_done(ticket),
+        Ok(Reply::Data(parts)) => nbd.reply_read(ticket, parts),
+        Ok(Reply::Extents(extents)) => {
+            let convert = |extent: twinvol_mirror::Extent| nbd::Extent {
+                length: extent.length.into(),
+                hole: extent.zero,
+                changed: extent.changed,
+            };
+            nbd.reply_block_status(ticket, &extents.into_iter().map(convert).collect::<Vec<_>>());
+        }
+        Err(error) => nbd.reply_error(ticket, errno(error)),
+    }
+}
+
+pub(super) fn errno(error: RequestError) -> Errno {
+    match error {
+        RequestError::OutOfRange => Errno::Invalid,
+        RequestError::NoSpace => Errno::NoSpace,
+        RequestError::Held | RequestError::Fenced => Errno::NotPermitted,
+        RequestError::NoSuchExport
+        | RequestError::Unavailable
+        | RequestError::DiskFailed
+        | RequestError::Replaced
+        | RequestError::Abandoned
+        | RequestError::Overtaken => Errno::Io,
+    }
+}

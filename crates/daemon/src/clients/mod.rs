@@ -1,0 +1,462 @@
+//! The NBD server: many clients on the event loop, none of which can starve another.
+//!
+//! Each client gets one read in a turn, and a [`quota`] bounds what it can hold. Reading and
+//! submitting are two steps, so that the event loop can find out in between who has gone.
+
+mod arrivals;
+mod client;
+mod departures;
+mod exports;
+mod names;
+mod presence;
+mod quota;
+mod refusals;
+#[cfg(test)]
+mod tests;
+pub mod tls;
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Registry, Token, Waker};
+use rustls::ServerConfig;
+use slab::Slab;
+use socket2::Socket;
+use twinvol_admin::report::latency::{Operation, Requests};
+use twinvol_host::log::Throttle;
+use twinvol_host::system::net::{KEEPALIVE, Listener, Stream};
+use twinvol_mirror::{ClientId, Denial, Event, Export, Node, Reply, RequestError, RequestId};
+use twinvol_nbd::{Request, Ticket};
+
+use self::client::{Client, Parsed};
+use self::departures::Departures;
+use self::names::Names;
+use self::quota::{Load, Quota};
+use self::refusals::Refusals;
+use crate::token;
+
+const MAX_CLIENTS: usize = 1024;
+const ACCEPTS_PER_TURN: usize = 4;
+/// Anyone can begin a handshake, and one TLS hello may cost milliseconds. The rest wait their turn.
+const HANDSHAKES_PER_TURN: Duration = Duration::from_micros(500);
+/// How often a client's socket is looked at while a write waits for its acknowledgement.
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(2);
+/// Once writes have been held up for this long, every TCP client that has one is asked. If they wait
+/// for a client of this node, that is done at once, so that all acknowledgements are delayed together.
+const ASK_ALL_AFTER: Duration = Duration::from_millis(100);
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// A client that sits on memory for this long is closed, but only if others are waiting for it.
+/// A paused virtual machine is otherwise welcome to stay.
+const STALL_LIMIT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Clients {
+    /// Gone once the daemon is stopping.
+    listener: Option<Listener>,
+    tls: Option<Arc<ServerConfig>>,
+    link_timeout: Duration,
+    clients: Slab<Client>,
+    /// Those that may have something to do. An idle client costs a turn nothing.
+    active: Vec<usize>,
+    /// The key is the request's id.
+    submitted: Slab<Submitted>,
+    /// Each with its client's key.
+    parsed: Vec<(usize, Parsed)>,
+    /// Who has gone since the node was last told, and the keys of those that ask for the volume.
+    news: Vec<Event>,
+    openings: Vec<usize>,
+    names: Names,
+    departures: Departures,
+    refusals: Refusals,
+    quota: Quota,
+    /// See [`Node::writes_are_held_up`].
+    held_up_since: Option<Duration>,
+    last_serial: ClientId,
+    complaints: Throttle,
+    pub(crate) requests: Requests,
+}
+
+struct Submitted {
+    key: usize,
+    serial: ClientId,
+    ticket: Ticket,
+    load: Load,
+    operation: Operation,
+    since: Duration,
+}
+
+impl Clients {
+    pub(crate) fn new(
+        listener: Socket,
+        tls: Option<Arc<ServerConfig>>,
+        link_timeout: Duration,
+        registry: &Registry,
+        waker: Arc<Waker>,
+    ) -> io::Result<Clients> {
+        Ok(Clients {
+            listener: Some(Listener::new(listener, registry, token::NBD_LISTENER)?),
+            tls,
+            link_timeout,
+            clients: Slab::new(),
+            active: Vec::new(),
+            submitted: Slab::new(),
+            parsed: Vec::new(),
+            news: Vec::new(),
+            openings: Vec::new(),
+            names: Names::new(waker)?,
+            departures: Departures::default(),
+            refusals: Refusals::default(),
+            quota: Quota::default(),
+            held_up_since: None,
+            last_serial: 0,
+            complaints: Throttle::default(),
+            requests: Requests::default(),
+        })
+    }
+
+    /// What the event reports happened after `quiet`.
+    pub(crate) fn note_readiness(&mut self, event: &mio::event::Event, quiet: Duration) {
+        if event.token() == token::NBD_LISTENER {
+            self.listener.iter_mut().for_each(Listener::note_readiness);
+        } else if event.token() == token::DEPARTURES {
+            self.departures.look_soon();
+        } else if let Some(client) = self.activate(event.token().0 - token::CLIENTS.0) {
+            client.note_readiness(event, quiet);
+        }
+    }
+
+    /// Whether one on this machine has the volume open for writing.
+    pub(crate) fn has_local_writer(&self) -> bool {
+        let is_local = |client: &Client| client.who.as_ref().is_some_and(|who| who.is_local);
+        self.clients.iter().any(|(_, client)| client.is_writable && is_local(client))
+    }
+
+    pub(crate) fn deadline(&self, now: Duration, node: &Node) -> Duration {
+        let can_go_on =
+            |client: &Client| client.has_work() || (client.is_waiting() && self.quota.freed);
+        if !self.news.is_empty() || self.active.iter().any(|&key| can_go_on(&self.clients[key])) {
+            return Duration::ZERO;
+        }
+        let deadline = |listener: &Listener| listener.deadline().min(self.departures.deadline());
+        let is_awaited = self.active.iter().any(|&key| self.clients[key].is_awaited_by(node));
+        let next_look = if is_awaited { now + ACKNOWLEDGEMENT_INTERVAL } else { Duration::MAX };
+        self.listener.as_ref().map_or(Duration::MAX, deadline).min(next_look)
+    }
+
+    /// Reads new requests. [`Self::submit`] must follow.
+    pub(crate) fn receive(
+        &mut self,
+        now: Duration,
+        node: &Node,
+        registry: &Registry,
+        scratch: &mut [u8],
+    ) {
+        self.accept(now, registry);
+        while let Some(((key, serial), who)) = self.names.next_found() {
+            if self.activate(key).is_some_and(|it| it.serial == serial && it.is_unnamed()) {
+                self.introduce(key, who);
+            }
+        }
+        self.quota.freed = false;
+        if !self.active.is_empty() {
+            // They take turns at being first for what is left of the quota.
+            self.active.rotate_left(1);
+        }
+        let (mut failed, mut on_handshakes) = (Vec::new(), Duration::ZERO);
+        for index in 0..self.active.len() {
+            let key = self.active[index];
+            let client = &mut self.clients[key];
+            if client.export.is_none() && on_handshakes >= HANDSHAKES_PER_TURN {
+                continue;
+            }
+            let (was_unnamed, began) =
+                (client.is_unnamed(), client.export.is_none().then(Instant::now));
+            let pass_on = |parsed| self.parsed.push((key, parsed));
+            if let Err(error) = client.receive(now, node, &mut self.quota, scratch, pass_on) {
+                failed.push((key, error));
+            } else if client.is_unnamed() && !was_unnamed {
+                match self.names.identify((key, client.serial), &client.stream) {
+                    Ok(who) => who.into_iter().for_each(|who| self.introduce(key, who)),
+                    Err(error) => failed.push((key, error)),
+                }
+            }
+            on_handshakes += began.map_or(Duration::ZERO, |began| began.elapsed());
+        }
+        for (key, error) in failed {
+            self.close(now, key, Some(error));
+        }
+    }
+
+    fn introduce(&mut self, key: usize, who: twinvol_mirror::Client) {
+        self.clients[key].set_name(who);
+        self.openings.push(key);
+    }
+
+    pub(crate) fn answer_opening(
+        &mut self,
+        now: Duration,
+        id: ClientId,
+        result: Result<(), Denial>,
+    ) {
+        for key in self.keys_where(|client| client.serial == id && client.is_opening()) {
+            self.activate(key);
+            let client = &mut self.clients[key];
+            let Err(denial) = &result else { return client.open() };
+            let (who, reason) = (client.who.as_ref().expect("it was named"), denial.to_string());
+            self.refusals.log(now, &format!("to open the volume for {}", who.name), &reason);
+            self.requests.refused_openings += 1;
+            self.last_serial += 1;
+            client.refuse(now, &reason, self.last_serial);
+        }
+    }
+
+    /// Tells the node who has come and gone, and gives it the requests of the others.
+    pub(crate) fn submit(
+        &mut self,
+        now: Duration,
+        node: &mut Node,
+        registry: &Registry,
+        scratch: &mut [u8],
+    ) {
+        self.held_up_since = node.writes_are_held_up().then(|| self.held_up_since.unwrap_or(now));
+        let is_any_awaited =
+            || self.active.iter().any(|&key| self.clients[key].is_awaited_by(node));
+        let asks_all = self
+            .held_up_since
+            .is_some_and(|since| now >= since + ASK_ALL_AFTER || is_any_awaited());
+        let mut ended = Vec::new();
+        for &key in &self.active {
+            let client = &mut self.clients[key];
+            match client.has_gone(&mut self.quota, scratch) {
+                Ok(false)
+                    if client
+                        .in_doubt_since()
+                        .is_none_or(|since| now <= since + self.link_timeout) =>
+                {
+                    let outcome = client.check_presence(now, node, asks_all);
+                    ended.extend(outcome.err().map(|error| (key, Some(error))));
+                }
+                outcome => ended.push((key, outcome.err())),
+            }
+        }
+        for (key, failure) in ended {
+            self.close(now, key, failure);
+        }
+        if !self.news.is_empty() || !self.openings.is_empty() {
+            self.departures.look_soon();
+        }
+        self.news.drain(..).for_each(|event| node.handle(now, event));
+        // A node that has stopped must start no commit.
+        if self.listener.is_some() && now >= self.departures.deadline() {
+            for key in self.departures.look(now, node.absent_processes(), registry) {
+                node.handle(now, Event::ClientEnded { key });
+            }
+        }
+        // These come after, so that none is refused for the sake of a client that is dead. One that
+        // has itself gone in this turn takes no hold.
+        for client in self.openings.drain(..).filter_map(|key| self.clients.get(key)) {
+            let who = client.who.clone().expect("it was named").into();
+            let (client, writable) = (client.serial, client.is_writable);
+            node.handle(now, Event::Opening { client, who, writable });
+        }
+        let mut parsed = std::mem::take(&mut self.parsed);
+        parsed.drain(..).for_each(|(key, one)| self.submit_one(now, node, key, one));
+        self.parsed = parsed;
+    }
+
+    fn submit_one(&mut self, now: Duration, node: &mut Node, key: usize, parsed: Parsed) {
+        let Parsed { request: Request { ticket, command }, load, sent_after } = parsed;
+        // Nothing is accepted between the two steps, so the key has no new owner.
+        let Some(client) = self.clients.get_mut(key) else {
+            return self.quota.exchange(load, Load::NONE);
+        };
+        let export = client.export.expect("requests follow the handshake");
+        if client.edition != exports::edition(node, export) {
+            exports::reply(&mut client.nbd, ticket, Err(RequestError::Replaced));
+            client.submitted -= load;
+            self.quota.exchange(load, Load::NONE);
+        } else if let Some(request) = exports::request(export, command) {
+            let (serial, operation) = (client.serial, Operation::of(&request));
+            let sent_after = client.date(sent_after);
+            let submitted = Submitted { key, serial, ticket, load, operation, since: now };
+            let id = self.submitted.insert(submitted) as RequestId;
+            node.handle(now, Event::Request { id, client: serial, sent_after, request });
+        } else {
+            client.nbd.reply_done(ticket);
+            client.submitted -= load;
+            self.quota.exchange(load, Load::NONE);
+        }
+    }
+
+    pub(crate) fn reply(
+        &mut self,
+        now: Duration,
+        node: &Node,
+        id: RequestId,
+        result: Result<Reply, RequestError>,
+    ) {
+        let id = usize::try_from(id).expect("the id was a key");
+        let Submitted { key, serial, ticket, load, operation, since } = self.submitted.remove(id);
+        match result {
+            // Nobody saw it fail, so it should raise no alert.
+            Err(RequestError::Abandoned)
+                if self.clients.get(key).is_none_or(|client| client.serial != serial) => {}
+            Err(RequestError::Held | RequestError::Fenced) => self.requests.refused += 1,
+            _ => self.requests.record(operation, now.saturating_sub(since), result.is_err()),
+        }
+        self.quota.exchange(load, Load::NONE);
+        if self.activate(key).is_none_or(|client| client.serial != serial) {
+            return;
+        }
+        let client = &mut self.clients[key];
+        client.submitted -= load;
+        client.unanswered_writes -= u32::from(operation.is_change());
+        match result {
+            Err(error @ (RequestError::Held | RequestError::Fenced)) => {
+                let explanation = self.refusals.explain(now, node, error).to_owned();
+                client.nbd.reply_explained_error(ticket, exports::errno(error), &explanation);
+                if let Some(who) = &client.who
+                    && !std::mem::replace(&mut client.was_refused, true)
+                {
+                    self.refusals.log(now, &format!("the writes of {}", who.name), &explanation);
+                }
+            }
+            // A node that is stopping cannot wait for its peer. The connection is about to close, and a
+            // client that reconnects asks again for what is unanswered, but not for what has failed.
+            Err(RequestError::Unavailable) if self.listener.is_none() => {}
+            result => exports::reply(&mut client.nbd, ticket, result),
+        }
+    }
+
+    pub(crate) fn send(&mut self, now: Duration) {
+        let mut ended = Vec::new();
+        self.active.retain(|&key| {
+            let client = &mut self.clients[key];
+            let failure = client.send(now, &mut self.quota).err();
+            if failure.is_some() || client.is_finished() {
+                ended.push((key, failure));
+            }
+            client.active = client.has_work()
+                || client.is_waiting()
+                || client.is_watched()
+                || client.in_doubt_since().is_some();
+            client.active
+        });
+        for (key, failure) in ended {
+            self.close(now, key, failure);
+        }
+    }
+
+    /// One that is still waiting to open has seen nothing of the volume, so it may go on waiting.
+    pub(crate) fn disconnect_from_volume(&mut self, now: Duration) {
+        self.disconnect_where(now, |client| {
+            client.export == Some(Export::Volume) && client.nbd.export().is_some()
+        });
+    }
+
+    pub(crate) fn disconnect(&mut self, now: Duration, id: ClientId) {
+        self.disconnect_where(now, |client| client.serial == id);
+    }
+
+    /// Replies that are already due are sent if the socket takes them at once.
+    fn disconnect_where(&mut self, now: Duration, test: impl Fn(&Client) -> bool) {
+        for key in self.keys_where(test) {
+            let _ = self.clients[key].send(now, &mut self.quota);
+            self.clients[key].stop_reading();
+            self.close(now, key, None);
+        }
+    }
+
+    /// Each client is closed once the node has done with what it has submitted.
+    pub(crate) fn stop(&mut self) {
+        self.listener = None;
+        for key in self.keys_where(|_| true) {
+            self.activate(key).into_iter().for_each(Client::stop_reading);
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.clients.is_empty()
+    }
+
+    /// Called once a second or so.
+    pub(crate) fn tidy(&mut self, now: Duration) {
+        self.clients.iter_mut().for_each(|(_, client)| client.tidy(now));
+        let contended = std::mem::take(&mut self.quota.contended);
+        let overdue = |client: &Client| match client.export {
+            None => now > client.progressed + HANDSHAKE_LIMIT,
+            Some(_) => contended && now > client.progressed + STALL_LIMIT,
+        };
+        for key in self.keys_where(overdue) {
+            self.close(now, key, Some(io::Error::other("it has stalled")));
+        }
+    }
+
+    fn accept(&mut self, now: Duration, registry: &Registry) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let accepted = self.listener.as_mut().and_then(|listener| listener.accept(now));
+            let Some((socket, address)) = accepted else { return };
+            if let Err(error) = self.add(now, socket, !address.is_unix(), registry)
+                && self.complaints.allows(now)
+            {
+                log!("refused an NBD client: {error}");
+            }
+        }
+    }
+
+    fn add(
+        &mut self,
+        now: Duration,
+        socket: Socket,
+        tcp: bool,
+        registry: &Registry,
+    ) -> io::Result<()> {
+        if self.clients.len() >= MAX_CLIENTS {
+            let unopened = self.clients.iter().filter(|(_, client)| client.export.is_none());
+            let (oldest, _) = unopened
+                .min_by_key(|(_, client)| client.serial)
+                .ok_or_else(|| io::Error::other(format!("{MAX_CLIENTS} are connected already")))?;
+            self.close(now, oldest, None);
+        }
+        if tcp {
+            socket.set_tcp_nodelay(true)?;
+            // Or a client whose machine has died would keep the hold for good.
+            socket.set_tcp_keepalive(&KEEPALIVE)?;
+        }
+        let entry = self.clients.vacant_entry();
+        let stream = Stream::new(socket, registry, Token(token::CLIENTS.0 + entry.key()))?;
+        self.last_serial += 1;
+        entry.insert(Client::new(self.last_serial, stream, tcp, self.tls.clone(), now));
+        Ok(())
+    }
+
+    fn activate(&mut self, key: usize) -> Option<&mut Client> {
+        let client = self.clients.get_mut(key)?;
+        if !std::mem::replace(&mut client.active, true) {
+            self.active.push(key);
+        }
+        Some(client)
+    }
+
+    fn keys_where(&self, test: impl Fn(&Client) -> bool) -> Vec<usize> {
+        self.clients.iter().filter(|(_, client)| test(client)).map(|(key, _)| key).collect()
+    }
+
+    fn close(&mut self, now: Duration, key: usize, failure: Option<io::Error>) {
+        let client = self.clients.remove(key);
+        self.active.retain(|&other| other != key);
+        self.news.extend(client.export.map(|export| match export {
+            Export::Volume => {
+                Event::ClientLeft { client: client.serial, cleanly: client.has_finished_cleanly() }
+            }
+            _ => Event::ClientGone(client.serial),
+        }));
+        client.close(&mut self.quota);
+        if let Some(error) = failure
+            && !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)
+            && self.complaints.allows(now)
+        {
+            log!("closed an NBD client: {error}");
+        }
+    }
+}

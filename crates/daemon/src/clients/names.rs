@@ -1,0 +1,173 @@
+//! Who is at the other end of a connection. The node knows a holder, and fences one, by its key.
+//!
+//! A client is named before it gets the last reply of the handshake. `nbd-client` is still there
+//! then, though it ends as soon as it has handed its connections to the kernel.
+//!
+//! If it is to persist, it forks instead, and it is the child that connects again under the kernel's
+//! cache. Only `/etc/nbdtab` may say so. So every `nbd-client` is known by its command line, which
+//! names its device, and lives as long as any process of that user has that command line.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use mio::Waker;
+use rustix::process::Pid;
+use twinvol_host::system::net::Stream;
+use twinvol_host::system::process::{self, Process, TcpEnd};
+use twinvol_host::system::queue::{self, Producer};
+use twinvol_mirror::{Client, ClientId};
+
+use super::MAX_CLIENTS;
+
+pub(super) struct Names {
+    machine: Arc<Machine>,
+    searches: Producer<Search>,
+    found: Receiver<(Connection, Client)>,
+}
+
+/// Its place in the table, and its serial number.
+pub(super) type Connection = (usize, ClientId);
+
+/// For a TCP client on this machine.
+struct Search {
+    connection: Connection,
+    theirs: SocketAddr,
+    ours: SocketAddr,
+    /// Its name if no process is found.
+    address: Client,
+}
+
+/// Read once, since the event loop must not wait for a disk.
+struct Machine {
+    boot_id: String,
+    users: HashMap<u32, String>,
+}
+
+impl Names {
+    pub(super) fn new(waker: Arc<Waker>) -> io::Result<Names> {
+        let machine =
+            Arc::new(Machine { boot_id: process::boot_id(), users: process::user_names() });
+        let ((searches, asked), (results, found)) = (queue::bounded(MAX_CLIENTS), mpsc::channel());
+        let names = Names { machine: machine.clone(), searches, found };
+        std::thread::Builder::new().name("names".into()).spawn(move || {
+            let mut last_pid = None;
+            for search in asked {
+                let _the_loop_has_ended = results.send(machine.search(search, &mut last_pid));
+                let _ = waker.wake();
+            }
+        })?;
+        Ok(names)
+    }
+
+    /// `None`: that takes a search, whose result comes from [`Self::next_found`].
+    pub(super) fn identify(
+        &self,
+        connection: Connection,
+        stream: &Stream,
+    ) -> io::Result<Option<Client>> {
+        let socket = stream.socket();
+        let Some(ours) = socket.local_addr()?.as_socket() else {
+            let peer =
+                nix::sys::socket::getsockopt(socket, nix::sys::socket::sockopt::PeerCredentials)?;
+            return Ok(Some(self.machine.unix_peer(peer.pid().cast_unsigned(), peer.uid())));
+        };
+        let theirs = socket.peer_addr()?.as_socket().expect("it is a TCP socket");
+        let is_local = theirs.ip().to_canonical().is_loopback() || theirs.ip() == ours.ip();
+        let address = by_address(theirs, is_local, stream);
+        if !is_local {
+            return Ok(Some(address));
+        }
+        // Calling it by its address instead would let a fenced process write.
+        let queued = self.searches.try_send(Search { connection, theirs, ours, address });
+        queued.map(|()| None).map_err(|_| io::Error::other("too many are connecting at once"))
+    }
+
+    pub(super) fn next_found(&self) -> Option<(Connection, Client)> {
+        self.found.try_recv().ok()
+    }
+}
+
+/// A certificate stays the same when its host's address changes.
+fn by_address(address: SocketAddr, is_local: bool, stream: &Stream) -> Client {
+    let ip = address.ip().to_canonical();
+    let (key, name) = match stream.tls().and_then(|tls| tls.peer_certificates()?.first()) {
+        Some(certificate) => {
+            let hash = hex::encode(digest(&SHA256, certificate));
+            (format!("certificate {hash}"), format!("{ip} with certificate {}", &hash[..8]))
+        }
+        None => (format!("address {ip}"), ip.to_string()),
+    };
+    Client { key, is_process: false, is_local, name }
+}
+
+/// It says all that is needed to find the process again, after a restart of the daemon too.
+pub(super) fn process_key(boot_id: &str, pid: u32, started: Option<u64>) -> String {
+    format!("process {boot_id} {pid} {}", started.unwrap_or(0))
+}
+
+pub(super) fn parse_process_key(key: &str) -> Option<(&str, Pid, Option<u64>)> {
+    let (boot_id, rest) = key.strip_prefix("process ")?.split_once(' ')?;
+    let (pid, started) = rest.split_once(' ')?;
+    let pid = Pid::from_raw(pid.parse().ok().filter(|&pid| pid > 0)?)?;
+    Some((boot_id, pid, Some(started.parse().ok()?).filter(|&ticks| ticks != 0)))
+}
+
+const NBD_CLIENT: &str = "nbd-client";
+
+/// `None` unless it is an `nbd-client`.
+fn nbd_client_key(boot_id: &str, process: &Process) -> Option<String> {
+    let (uid, line) = (process.command == NBD_CLIENT).then(|| process.invocation())??;
+    let hash = hex::encode(&digest(&SHA256, &line).as_ref()[..8]);
+    Some(format!("{NBD_CLIENT} {boot_id} {uid} {hash}"))
+}
+
+pub(super) fn is_nbd_client_key(key: &str) -> bool {
+    key.split(' ').next() == Some(NBD_CLIENT)
+}
+
+/// One of the processes that such a key stands for. It looks at every process on the machine.
+pub(super) fn find_nbd_client(boot_id: &str, key: &str) -> Option<Process> {
+    Process::all().find(|it| nbd_client_key(boot_id, it).is_some_and(|its| its == key))
+}
+
+impl Machine {
+    fn user(&self, uid: u32) -> String {
+        self.users.get(&uid).map_or_else(|| format!("uid {uid}"), |name| format!("user {name}"))
+    }
+
+    fn process(&self, pid: u32, process: Option<Process>, uid: u32) -> Client {
+        let command = process.as_ref().map_or("a process", |it| &it.command);
+        let by_pid = || process_key(&self.boot_id, pid, process.as_ref().map(|it| it.started));
+        let by_command = process.as_ref().and_then(|it| nbd_client_key(&self.boot_id, it));
+        Client {
+            key: by_command.unwrap_or_else(by_pid),
+            is_process: true,
+            is_local: true,
+            name: format!("{command} (pid {pid}, {})", self.user(uid)),
+        }
+    }
+
+    /// The kernel gives no pid for a process outside this one's namespace.
+    fn unix_peer(&self, pid: u32, uid: u32) -> Client {
+        if pid != 0 {
+            return self.process(pid, Process::with(pid), uid);
+        }
+        let name = format!("a process in another namespace ({})", self.user(uid));
+        Client { key: format!("uid {uid}"), is_process: false, is_local: true, name }
+    }
+
+    fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Client) {
+        let Search { connection, theirs, ours, address } = search;
+        let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, address) };
+        if let Some(owner) = end.owner(*last_pid) {
+            return (connection, self.process(*last_pid.insert(owner.pid), Some(owner), end.uid));
+        }
+        let key = format!("{} uid {}", address.key, end.uid);
+        let name = format!("{} ({})", address.name, self.user(end.uid));
+        (connection, Client { key, name, ..address })
+    }
+}

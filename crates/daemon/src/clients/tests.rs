@@ -1,0 +1,155 @@
+//! One client on a real socket: the dates of its requests, and the ways in which it can end.
+
+use std::io::Write;
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+
+use bytes::BufMut;
+use mio::Poll;
+use twinvol_host::disk::Files;
+use twinvol_host::system::clock::Moment;
+use twinvol_mirror::{Config, Identity};
+use twinvol_store::Tuning;
+
+use super::*;
+use crate::waiter::Waiter;
+
+const WRITE: u16 = 1;
+const DISC: u16 = 2;
+
+struct Scene {
+    node: Node,
+    client: Client,
+    quota: Quota,
+    poll: Poll,
+    waiter: Waiter,
+    origin: Moment,
+}
+
+fn request(command: u16, payload: &[u8]) -> Vec<u8> {
+    let mut bytes = vec![0x25, 0x60, 0x95, 0x13, 0, 0];
+    bytes.put_u16(command);
+    bytes.put_bytes(0, 16);
+    bytes.put_u32(payload.len().try_into().unwrap());
+    bytes.put_slice(payload);
+    bytes
+}
+
+impl Scene {
+    /// Returns the client's end too, with the volume open.
+    fn new() -> (Scene, UnixStream) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = Files::create(directory.path()).unwrap();
+        let identity = Identity { volume: "v".into(), node: "a".into(), size_bytes: 1 << 20 };
+        Node::create(&mut files, &identity, &Tuning::default(), 1).unwrap();
+        let node = Node::open(&mut files, Config::default(), None, Box::new(|| fastrand::u64(..)))
+            .unwrap();
+        let ((ours, mut theirs), poll) = (UnixStream::pair().unwrap(), Poll::new().unwrap());
+        let stream = Stream::new(ours.into(), poll.registry(), Token(0)).unwrap();
+        let client = Client::new(1, stream, false, None, Duration::ZERO);
+        let origin = Moment::now();
+        let waiter = Waiter::new(origin, Some(Duration::ZERO));
+        let mut scene = Scene { node, client, quota: Quota::default(), poll, waiter, origin };
+        theirs.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
+        scene.turn();
+        assert!(scene.client.is_unnamed());
+        let who = twinvol_mirror::Client {
+            key: "k".into(),
+            is_process: false,
+            is_local: true,
+            name: "k".into(),
+        };
+        scene.client.set_name(who);
+        scene.client.open();
+        scene.turn();
+        (scene, theirs)
+    }
+
+    fn look(&mut self) {
+        self.waiter.wait(&mut self.poll, Duration::from_millis(2), true).unwrap();
+        let (events, quiet) = self.waiter.events();
+        events.for_each(|event| self.client.note_readiness(event, quiet));
+    }
+
+    /// Returns the dates of the requests that it read.
+    fn turn(&mut self) -> Vec<Duration> {
+        self.look();
+        let (now, mut dates) = (self.origin.elapsed(), Vec::new());
+        let note = |parsed: Parsed| dates.push(parsed.sent_after);
+        self.client.receive(now, &self.node, &mut self.quota, &mut [0; 1024], note).unwrap();
+        dates
+    }
+
+    fn has_gone(&mut self) -> bool {
+        self.client.has_gone(&mut self.quota, &mut [0; 1024]).unwrap()
+    }
+}
+
+#[test]
+fn a_request_is_dated_before_its_first_byte_and_after_the_last_idle_turn() {
+    let ((mut scene, mut socket), write) = (Scene::new(), request(WRITE, b"sale"));
+    let before_idle_turn = scene.origin.elapsed();
+    scene.turn();
+    let first_began = scene.origin.elapsed();
+    socket.write_all(&write[..28]).unwrap();
+    assert_eq!([scene.turn(), scene.turn()], [[], []]);
+    let second_began = scene.origin.elapsed();
+    socket.write_all(&[&write[28..], &write].concat()).unwrap();
+    let [first, second] = scene.turn()[..] else { panic!("both are whole") };
+    assert!((before_idle_turn..=first_began).contains(&first));
+    assert!((first_began..=second_began).contains(&second));
+}
+
+#[test]
+fn only_a_client_that_asked_to_disconnect_and_still_listens_has_not_gone() {
+    let decoy = request(DISC, &[]);
+    // The second is past the quota, so that the end of its input would not be read in its turn.
+    for writes in [1, 1500] {
+        for (asks, ending, has_gone) in [
+            (true, Shutdown::Write, false),
+            (true, Shutdown::Both, true),
+            (false, Shutdown::Write, true),
+            (false, Shutdown::Both, true),
+        ] {
+            let (mut scene, mut socket) = Scene::new();
+            socket.write_all(&request(WRITE, &decoy).repeat(writes)).unwrap();
+            let mut read = 0;
+            while read < writes && !scene.client.is_waiting() {
+                read += scene.turn().len();
+            }
+            assert_eq!((scene.has_gone(), read < writes), (false, writes > 1));
+            socket.write_all(if asks { &decoy } else { &[] }).unwrap();
+            socket.shutdown(ending).unwrap();
+            scene.turn();
+            assert_eq!(scene.has_gone(), has_gone, "{writes} {asks} {ending:?}");
+            if !has_gone {
+                scene.quota.exchange(std::mem::take(&mut scene.client.submitted), Load::NONE);
+                assert_eq!((read + scene.turn().len(), scene.has_gone()), (writes, false));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_client_leaves_cleanly_only_if_it_said_so_and_its_writes_were_answered() {
+    // The last command may be read with the rest, or only once the socket is seen to be closed.
+    for is_read_first in [true, false] {
+        for (is_answered, asks) in [(true, true), (true, false), (false, true)] {
+            let (mut scene, mut socket) = Scene::new();
+            socket.write_all(&request(WRITE, b"sale")).unwrap();
+            assert_eq!(scene.turn().len(), 1);
+            scene.client.unanswered_writes -= u32::from(is_answered);
+            socket.write_all(&if asks { request(DISC, &[]) } else { Vec::new() }).unwrap();
+            drop(socket);
+            if is_read_first {
+                scene.turn();
+            } else {
+                scene.look();
+            }
+            assert!(scene.has_gone());
+            assert_eq!(scene.client.has_finished_cleanly(), is_answered && asks);
+            scene.client.stop_reading();
+            assert!(!scene.client.has_finished_cleanly());
+        }
+    }
+}

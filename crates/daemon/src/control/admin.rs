@@ -1,0 +1,133 @@
+//! The node's end of the admin API. Each operator's query has a thread, off the event loop.
+
+use std::io::{self, BufReader, Write};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use socket2::Socket;
+use twinvol_admin::control::admin::Roster;
+use twinvol_admin::control::admin::lobby::{Guest, Lobby};
+use twinvol_admin::control::{Query, Response, read_query, write_line};
+use twinvol_host::directory::keys::PublicKey;
+use twinvol_host::directory::operators::Operator;
+use twinvol_host::system::net::Impatient;
+use twinvol_mirror::Asker;
+
+use crate::Handle;
+
+/// For each key, so that a stolen read-only one cannot lock the others out.
+const MAX_CONNECTIONS: usize = 8;
+const QUERY_LIMIT: Duration = Duration::from_secs(5);
+const SEND_LIMIT: Duration = Duration::from_secs(30);
+/// Keeps the answer to `Diff` to a few hundred kilobytes.
+const MAX_RANGES: usize = 1000;
+
+pub(crate) fn start(listener: Socket, roster: Roster, handle: Handle) -> io::Result<()> {
+    let lobby = Lobby::new(listener, roster.clone())?;
+    // Each serving thread holds the other reference to its entry.
+    let mut served: Vec<Arc<PublicKey>> = Vec::new();
+    let admit = move |guest, key| {
+        served.retain(|entry| Arc::strong_count(entry) > 1);
+        if served.iter().filter(|entry| ***entry == key).count() < MAX_CONNECTIONS {
+            let (key, roster, handle) = (Arc::new(key), roster.clone(), handle.clone());
+            served.push(key.clone());
+            let _closed_if_refused = thread::Builder::new().name("admin".into()).spawn(move || {
+                let _nobody_left_to_tell = serve(guest, *key, &roster, &handle);
+            });
+        }
+    };
+    thread::Builder::new().name("admin".into()).spawn(move || lobby.run(admit)).map(drop)
+}
+
+fn serve(guest: Guest, key: PublicKey, roster: &Roster, handle: &Handle) -> io::Result<()> {
+    let Guest { socket, tls: rustls::Connection::Server(mut tls), from, .. } = guest else {
+        unreachable!("the lobby only answers")
+    };
+    let mut socket = Impatient::new(&socket, QUERY_LIMIT);
+    let mut stream = rustls::Stream::new(&mut tls, &mut socket);
+    let query = read_query(BufReader::new(&mut stream));
+    let respond = || {
+        let query = query.context("the node did not understand; use the version that it runs")?;
+        // Looked up now, and not at the handshake, so that a revocation spares no open connection.
+        let operator = roster.operator(key).context("this key has just been revoked here")?;
+        authorise(&operator, &query)?;
+        let asker = Asker::new(&operator.name, &format!("key {key} from {from}"), None);
+        super::server::answer(query, &asker, handle)
+    };
+    let response = respond().unwrap_or_else(|error| Response::Error(format!("{error:#}")));
+    stream.sock.deadline = Instant::now() + SEND_LIMIT;
+    write_line(&mut stream, &response)?;
+    stream.conn.send_close_notify();
+    stream.flush()
+}
+
+/// What is not listed is refused, so that a new query stays local until someone decides otherwise.
+/// In particular, no operator can read the volume's contents or change keys from afar.
+fn authorise(operator: &Operator, query: &Query) -> Result<()> {
+    match query {
+        Query::Status | Query::Preview(_) => {}
+        Query::Diff { max_ranges } => {
+            ensure!(*max_ranges <= MAX_RANGES, "ask for at most {MAX_RANGES} ranges");
+        }
+        Query::ResolveExactly(..) | Query::Release(_) => ensure!(
+            !operator.read_only,
+            "operator {}'s key is read-only on this node; use one that was added without \
+             --read-only",
+            operator.name
+        ),
+        _ => bail!("the admin API does not offer this; run the command on the node itself"),
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use twinvol_host::directory::keys::SecretKey;
+    use twinvol_mirror::{
+        Acceptance, CopyId, DivergenceId, LosersClients, Resolution, ShownClients,
+    };
+
+    use super::*;
+
+    #[test]
+    fn each_role_may_ask_just_so_much() {
+        let key = SecretKey::generate().unwrap().public();
+        let (winner, clients) = ("a".to_owned(), LosersClients::Keep);
+        let resolution = Resolution { winner, merge: true, force: true, clients };
+        let acceptance = Acceptance {
+            losses: Vec::new(),
+            out_of_reach: None,
+            new_losses: Vec::new(),
+            adoption: None,
+            lost_memo: false,
+            subject: 0,
+        };
+        for (query, watcher_and_decider) in [
+            (Query::Status, [true, true]),
+            (Query::Diff { max_ranges: 0 }, [true, true]),
+            (Query::Preview(resolution.clone()), [true, true]),
+            (Query::ResolveExactly(resolution.clone(), DivergenceId(1, 2)), [false, true]),
+            (Query::Release(CopyId(1)), [false, true]),
+            (Query::Diff { max_ranges: usize::MAX }, [false, false]),
+            (Query::Export { copy: None }, [false, false]),
+            (Query::Sudo { user: "root".into(), query: Query::Empty.into() }, [false, false]),
+            (Query::Promote { copy: CopyId(1), force: false }, [false, false]),
+            (Query::Withdraw, [false, false]),
+            (Query::PreviewAccept, [false, false]),
+            (Query::Accept(acceptance), [false, false]),
+            (Query::TakeHold(ShownClients::OutOfReach), [false, false]),
+            (Query::ReleaseHold(ShownClients::OutOfReach), [false, false]),
+            (Query::Unfence(ShownClients::OutOfReach), [false, false]),
+            (Query::Empty, [false, false]),
+            (Query::Attach, [false, false]),
+            (Query::ReloadKeys, [false, false]),
+        ] {
+            let allowed = [true, false].map(|read_only| {
+                authorise(&Operator { name: "kim".into(), key, read_only }, &query).is_ok()
+            });
+            assert_eq!(allowed, watcher_and_decider, "{query:?}");
+        }
+    }
+}

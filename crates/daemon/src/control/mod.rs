@@ -1,0 +1,8 @@
+//! Answers the [control protocol](twinvol_admin::control), from threads of its own: `server` on the
+//! node's socket, and `admin` for operators elsewhere.
+
+pub(crate) mod admin;
+mod caller;
+mod events;
+mod export;
+pub(crate) mod server;

@@ -1,0 +1,124 @@
+//! The daemon's end of the control socket. All that is slow happens here, off the event loop.
+
+use std::io::{self, BufReader};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use socket2::Socket;
+use twinvol_admin::control::admin::Roster;
+use twinvol_admin::control::{Query, Response, read_query, write_line};
+use twinvol_admin::report::diff;
+use twinvol_admin::tls::Credentials;
+use twinvol_host::directory::Directory;
+use twinvol_host::system::net;
+use twinvol_mirror::{Answer, Asker, Command, Comparison, Whose};
+
+use super::{caller, events, export};
+use crate::Handle;
+
+const MAX_CONNECTIONS: usize = 64;
+const QUERY_LIMIT: Duration = Duration::from_secs(5);
+/// An export that nobody reads would otherwise hold its frozen image for ever.
+const SEND_LIMIT: Duration = Duration::from_secs(600);
+
+pub(crate) fn start(
+    listener: Socket,
+    handle: Handle,
+    directory: Directory,
+    roster: Roster,
+) -> io::Result<()> {
+    net::serve_on_threads("control", listener, MAX_CONNECTIONS, move |socket| {
+        let response = respond(&socket, &handle, &directory, &roster)
+            .unwrap_or_else(|error| Response::Error(format!("{error:#}")));
+        let _nobody_left_to_tell = write_line(&mut &socket, &response);
+    })
+}
+
+fn respond(
+    socket: &Socket,
+    handle: &Handle,
+    directory: &Directory,
+    roster: &Roster,
+) -> Result<Response> {
+    let uid = caller::admit(socket)?;
+    socket.set_read_timeout(Some(QUERY_LIMIT))?;
+    socket.set_write_timeout(Some(SEND_LIMIT))?;
+    let query = read_query(BufReader::new(socket))
+        .context("the daemon did not understand; use the twinvol version that it runs")?;
+
+    let (query, sudo_user) = match query {
+        Query::Sudo { user, query } => (*query, Some(user)),
+        query => (query, None),
+    };
+
+    let asker = || caller::asker(uid, sudo_user.as_deref());
+    let decide = |command| handle.order_for_disk(command, &asker()).map(response);
+    match query {
+        Query::Promote { copy, force } => decide(Command::Promote { copy, force }),
+        Query::Accept(shown) => decide(Command::AcceptExactly(shown)),
+        Query::Empty => decide(Command::Empty),
+        Query::Release(copy) => decide(Command::Release(copy)),
+        Query::ResolveWhileAwaited(resolution, shown) => {
+            let command = Command::ResolveExactly(resolution, shown);
+            handle.resolve(command, &asker(), || caller::has_gone(socket)).map(response)
+        }
+        Query::Export { copy } => export::send(handle, copy, socket).map(|()| Response::Done),
+        Query::Events { only_now } => {
+            events::send(handle, only_now, socket).map(|()| Response::Done)
+        }
+        Query::ReloadKeys => reload_keys(handle, directory, roster).map(|()| Response::Done),
+        query => answer(query, &asker(), handle),
+    }
+}
+
+pub(crate) fn reload_keys(handle: &Handle, directory: &Directory, roster: &Roster) -> Result<()> {
+    let directory = directory.clone();
+    let read = move || anyhow::Ok((directory.settings()?, directory.key()?));
+    let (settings, key) = handle.apart.spawn("keys", read).wait()??;
+    roster.replace(&key, &settings.operators)?;
+    handle.set_credentials(Credentials::new(&key, &settings.trusted_keys)?)
+}
+
+/// The queries that need only the node. The caller has checked that `asker` may ask this.
+pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Response> {
+    let command = match query {
+        Query::Status => return Ok(Response::Status(handle.report()?.into())),
+        Query::Diff { max_ranges } => {
+            return Ok(Response::Diff(diff::gather(handle, max_ranges)?.into()));
+        }
+        Query::Preview(resolution) => {
+            return Ok(Response::Plan(compare(handle)?.preview(&resolution)?));
+        }
+        Query::Witness => return handle.witness().map(Response::Witness),
+        Query::ResolveExactly(resolution, shown) => Command::ResolveExactly(resolution, shown),
+        Query::Withdraw => Command::Withdraw,
+        Query::Release(copy) => Command::Release(copy),
+        Query::Verify => Command::Verify,
+        Query::PreviewAccept => return handle.command(Command::PreviewAccept).map(response),
+        Query::TakeHold(shown) => Command::EvictExactly(Whose::Peers, shown),
+        Query::ReleaseHold(shown) => Command::EvictExactly(Whose::Own, shown),
+        Query::Unfence(shown) => Command::UnfenceExactly(shown),
+        Query::Attach => return Ok(Response::Attached { empty: handle.attach(asker)? }),
+        Query::LimitResync { bytes_per_second } => Command::LimitResync { bytes_per_second },
+        Query::Sudo { .. } => bail!("a query may name one sudo user only"),
+        _ => bail!("this needs the control socket; run the command on the node itself"),
+    };
+    handle.order(command, asker).map(response)
+}
+
+fn response(answer: Answer) -> Response {
+    match answer {
+        Answer::Done => Response::Done,
+        Answer::Resolved { copy } | Answer::Promoted { copy } => Response::Decided { copy },
+        Answer::WouldAccept(acceptance) => Response::WouldAccept(acceptance),
+        Answer::Verified(verification) => Response::Verified(verification),
+        other => unreachable!("{other:?} was not asked for"),
+    }
+}
+
+fn compare(handle: &Handle) -> Result<Comparison> {
+    match handle.command(Command::Compare)? {
+        Answer::Compared(comparison) => Ok(*comparison),
+        other => unreachable!("{other:?} is no comparison"),
+    }
+}

@@ -1,0 +1,323 @@
+//! `twinvol serve`: starts a node, and runs it until it is told to stop.
+//!
+//! One write, from the NBD socket to its reply, takes two or more turns of `event_loop`:
+//!
+//! 1. `clients` reads the request and hands it to the node.
+//! 2. The node's poll asks for a message to the peer and for a commit. [`link`] sends the one, and
+//!    `drive` starts the other.
+//! 3. In later turns those two hand back the disk's completions and the peer's confirmation.
+//! 4. The node's poll gives the reply, and `clients` sends it.
+//!
+//! Beside that path, `machine` shares a resync budget with the other nodes on this machine, other
+//! threads reach the node through a [`Handle`], and `observers` posts what happened to the audit
+//! log and to `twinvol events`. `memo` and `gauge` have threads of their own, to save the node's memo and to
+//! measure the free space and check the store's `place`. `unsharing` has one where the store's files may share their space with others.
+//! All threads that may wait for a disk run [`Apart`] from the sockets.
+
+#[macro_use]
+extern crate twinvol_host;
+
+mod attach;
+pub mod clients;
+mod control;
+mod drive;
+mod event_loop;
+mod gauge;
+mod handle;
+mod http;
+pub mod link;
+mod machine;
+mod memo;
+mod notices;
+mod observers;
+mod place;
+mod ports;
+mod resync_rate;
+mod token;
+mod unsharing;
+mod waiter;
+
+use std::fs::Permissions;
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Context, Result};
+use mio::{Poll, Waker};
+use socket2::{Domain, Socket, Type};
+use twinvol_admin::control::admin::Roster;
+use twinvol_admin::tls::Credentials;
+use twinvol_host::directory::memo::MemoFile;
+use twinvol_host::directory::settings::{NbdAddress, Settings};
+use twinvol_host::directory::{Directory, Lock, ballast, keys};
+use twinvol_host::disk::{Engine, Files};
+use twinvol_host::system::apart::Apart;
+use twinvol_host::system::clock::Moment;
+use twinvol_host::system::service::{Supervisor, owner};
+use twinvol_host::system::{self, memory, net, process};
+use twinvol_host::units;
+use twinvol_mirror::{Config, Node};
+use twinvol_store::disk::{Disk, File};
+
+use self::attach::{Opener, Starter};
+use self::event_loop::{EventLoop, Parts};
+use self::gauge::Gauge;
+use self::handle::Call;
+pub use self::handle::{Handle, Pending};
+use self::memo::MemoWriter;
+pub use self::observers::News;
+
+pub fn serve(directory: &Directory) -> Result<()> {
+    twinvol_host::log::flush_on_panic();
+    // It would end the node without a word, and systemd would call that clean, and not restart it.
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
+    memory::stay_out_of_writeback();
+    owner::take(directory.path())?;
+    let supervisor = Supervisor::from_environment().context("correct or unset NOTIFY_SOCKET")?;
+    let settings = directory.settings()?;
+    let lock = Arc::new(take_lock(directory, &settings)?);
+    directory.key()?;
+    let nbd_tls = settings.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
+    system::raise_open_file_limit();
+
+    MemoFile::check_format(directory.memo())?;
+    let poll = Poll::new()?;
+    let starter = Starter {
+        choice: settings.disk_engine.unwrap_or_default(),
+        registry: Arc::new(poll.registry().try_clone()?),
+        waker: Arc::new(Waker::new(poll.registry(), token::WAKER)?),
+    };
+    let apart = Apart::new()?;
+
+    // The store's files never leave this thread's table.
+    let ((opened, is_open), (go_on, cue)) = (mpsc::channel(), mpsc::channel());
+    let theirs = (directory.clone(), settings.clone(), lock.clone(), starter.clone());
+    let recovery = apart.spawn("start", move || {
+        let (directory, settings, lock, starter) = theirs;
+        let files = open_store(&directory, &settings, &lock)?;
+        opened.send(())?;
+        let (config, memo): (Config, Option<Vec<u8>>) = cue.recv()?;
+        recover(&directory, &settings, &starter, files, config, memo.as_deref())
+    });
+    if is_open.recv().is_err() {
+        return recovery.wait()?.map(drop);
+    }
+
+    // Listening comes before recovery, so that a bad address is reported at once and a client that
+    // connects meanwhile waits instead of being refused.
+    let mut socket_files = SocketFiles::default();
+    let (nbd_listener, nbd_listens) = listen_nbd(directory, &settings, &mut socket_files)?;
+    let (control_listener, control_listens) =
+        socket_files.listen(directory, &directory.control_socket())?;
+    if control_listens {
+        keep_control_private(directory)?;
+    }
+    let late_nbd = (!nbd_listens).then(|| nbd_listener.try_clone()).transpose()?;
+
+    // Only now, since a command that changed the keys earlier found no daemon to tell.
+    let Settings { trusted_keys, operators, .. } = directory.settings()?;
+    let credentials = Credentials::new(&directory.key()?, &trusted_keys)?;
+
+    supervisor.recovering();
+    let origin = Moment::now();
+    let (path, waker) = (directory.memo(), starter.waker.clone());
+    let open_memo = move || {
+        let (file, bytes) = MemoFile::open(path)?;
+        anyhow::Ok((file.born_unix_millis(), bytes, MemoWriter::start(file, waker)?))
+    };
+    let (memo_born, memo_bytes, memo) = apart.spawn("start", open_memo).wait()??;
+    let boot = process::boot_id();
+    let config = Config { memo_born, boot, ..settings.node_config(units::unix_time()) };
+    let _its_outcome_says_why = go_on.send((config, memo_bytes));
+    let Recovered { node, config, engine, gauge, memo_shares_disk } = recovery.wait()??;
+
+    let parts = Parts {
+        node,
+        poll,
+        apart,
+        engine,
+        gauge,
+        memo,
+        memo_shares_disk,
+        credentials,
+        nbd_listener,
+        nbd_tls,
+        origin,
+        directory: directory.clone(),
+        opener: Opener {
+            starter,
+            lock,
+            attempts: Default::default(),
+            identity: settings.identity(),
+            config: config.clone(),
+            reserve: settings.reserve.unwrap_or_default(),
+        },
+    };
+    let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
+    let roster = Roster::new(&directory.key()?, &operators)?;
+    open_ports(&settings, &handle, &roster)?;
+    if let (Some(socket), NbdAddress::Unix(path)) = (late_nbd, settings.nbd.clone()) {
+        let ports = &handle.ports;
+        ports.open_once_there_is_room(path.clone(), ports::NBD, move || {
+            net::listen_unix(&socket, &path)
+        })?;
+    }
+    if !control_listens {
+        open_control_late(control_listener.try_clone()?, &handle, &roster)?;
+    }
+    control::server::start(control_listener, handle, directory.clone(), roster)?;
+    log!(
+        "node {} of volume {} ({}) is at {}; listening on {}, peer at {}",
+        settings.node,
+        settings.volume,
+        units::size(settings.size.0),
+        settings.nbd_uri(None),
+        settings.listen,
+        settings.peer
+    );
+    event_loop.run()
+}
+
+fn open_store(directory: &Directory, settings: &Settings, lock: &Lock) -> Result<Files> {
+    directory.check_mount()?;
+    if !directory.has_store()? {
+        log!("this node holds no data: making an empty store, to be filled from the other node");
+        directory.create_store(lock, &settings.identity())?;
+    }
+    let mut files = directory.open_store(lock, true)?;
+    directory.check_if_overwritten(&mut files, true);
+    memory::suit_store_of(files.length(File::Blocks)?);
+    if !files.is_direct() {
+        log!("this file system refuses direct I/O; using the page cache");
+    }
+    Ok(files)
+}
+
+struct Recovered {
+    node: Node,
+    config: Config,
+    engine: Box<dyn Engine>,
+    gauge: Gauge,
+    memo_shares_disk: bool,
+}
+
+fn recover(
+    directory: &Directory,
+    settings: &Settings,
+    starter: &Starter,
+    mut files: Files,
+    config: Config,
+    memo: Option<&[u8]>,
+) -> Result<Recovered> {
+    let config = Config { home: files.home(), ..config };
+    let node = Node::open(&mut files, config.clone(), memo, Box::new(keys::random_number))
+        .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
+    directory.check_identity(settings, node.identity())?;
+    directory.note_mount();
+    directory.keep_ballast();
+    let reserve = settings.reserve.unwrap_or_default();
+    // Only now, so that a store which is refused is left untouched.
+    files
+        .rewrite(&directory.data(), |disk_bytes| reserve.bytes_of(disk_bytes))
+        .with_context(|| format!("cannot copy the store in {}", directory.data().display()))?;
+    let gauge = Gauge::start(directory.data(), &files, reserve, starter.waker.clone())?;
+    let (engine, memo_shares_disk) = (starter.engine(files)?, directory.memo_shares_disk());
+    Ok(Recovered { node, config, engine, gauge, memo_shares_disk })
+}
+
+fn take_lock(directory: &Directory, settings: &Settings) -> Result<Lock> {
+    let lock = directory.lock();
+    if lock.is_ok() || !directory.break_lock_of_dead().unwrap_or(false) {
+        return lock;
+    }
+    let lock = directory.lock()?;
+    log!("WARNING: the last daemon has ended, but a disk that hangs still holds on to it");
+    let nbd = if let NbdAddress::Unix(path) = &settings.nbd { Some(path.clone()) } else { None };
+    let sockets = nbd.into_iter().chain([directory.control_socket()]);
+    drop(SocketFiles(sockets.filter(|path| net::is_socket(path)).collect()));
+    Ok(lock)
+}
+
+fn open_ports(settings: &Settings, handle: &Handle, roster: &Roster) -> io::Result<()> {
+    let node = handle.clone();
+    handle.ports.open(&settings.listen, "listen", move |socket| {
+        node.tell(Call::Listen(socket));
+        Ok(())
+    })?;
+    if let Some(address) = &settings.http {
+        let node = handle.clone();
+        handle.ports.open(address, "http", |socket| http::start(socket, node))?;
+    }
+    if let Some(address) = &settings.admin {
+        let (node, roster) = (handle.clone(), roster.clone());
+        handle
+            .ports
+            .open(address, "admin", |socket| control::admin::start(socket, roster, node))?;
+    }
+    Ok(())
+}
+
+fn keep_control_private(directory: &Directory) -> io::Result<()> {
+    std::fs::set_permissions(directory.control_socket(), Permissions::from_mode(0o600))
+}
+
+fn open_control_late(socket: Socket, handle: &Handle, roster: &Roster) -> io::Result<()> {
+    let (node, roster) = (handle.clone(), roster.clone());
+    handle.ports.open_once_there_is_room(handle.directory.control_socket(), "control", move || {
+        let directory = &node.directory;
+        net::listen_unix(&socket, &directory.control_socket())?;
+        let _each_caller_is_checked_too = keep_control_private(directory);
+        // A command that has changed them meanwhile found no daemon to tell.
+        if let Err(error) = control::server::reload_keys(&node, directory, &roster) {
+            log!("WARNING: cannot reload the keys: {error:#}");
+        }
+        Ok(())
+    })
+}
+
+/// Also returns whether it listens yet.
+fn listen_nbd(
+    directory: &Directory,
+    settings: &Settings,
+    socket_files: &mut SocketFiles,
+) -> Result<(Socket, bool)> {
+    match &settings.nbd {
+        NbdAddress::Unix(path) => socket_files.listen(directory, path),
+        NbdAddress::Tcp(address) => {
+            let socket = ports::listen(address, "nbd")?;
+            let bound = socket.local_addr()?.as_socket().expect("it is a TCP socket");
+            settings.check_nbd_exposure(bound)?;
+            Ok((socket, true))
+        }
+    }
+}
+
+/// Removed when the daemon ends.
+#[derive(Default)]
+struct SocketFiles(Vec<PathBuf>);
+
+impl SocketFiles {
+    /// Also returns whether it listens. It does not if the disk is too full for its file.
+    fn listen(&mut self, directory: &Directory, path: &Path) -> Result<(Socket, bool)> {
+        let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+        let outcome = directory.with_room(|| net::listen_unix(&socket, path));
+        if outcome.as_ref().is_err_and(ballast::is_full) {
+            return Ok((socket, false));
+        }
+        outcome.with_context(|| {
+            let path = path.display();
+            format!("cannot listen on {path}; check that its directory exists and it is not in use")
+        })?;
+        self.0.push(path.to_owned());
+        Ok((socket, true))
+    }
+}
+
+impl Drop for SocketFiles {
+    fn drop(&mut self) {
+        for path in &self.0 {
+            let _ = std::fs::remove_file(path);
+        }
+    }
+}

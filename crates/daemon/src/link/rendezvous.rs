@@ -1,0 +1,349 @@
+//! How the two nodes come to agree on one connection.
+//!
+//! Both dial and both listen, so there may be several candidates. On each, once TLS has
+//! authenticated it, the node with the larger key says *ready* as soon as it wants a link. The
+//! node with the smaller key, as soon as it wants one too, *confirms* one that is ready. Both then
+//! close the rest. A candidate that arrives while a node still has a link simply waits, so it
+//! displaces nothing and is there the moment that the link is given up.
+//!
+//! A node that rests from a slow peer wants no link, but still dials and listens. A peer that has just
+//! started says *call* on each candidate, before anything else, and that ends the rest.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use mio::event::Event;
+use mio::{Registry, Token};
+use socket2::Socket;
+use twinvol_admin::tls::Credentials;
+use twinvol_admin::tls::{self, Mismatch};
+use twinvol_host::directory::keys::PublicKey;
+use twinvol_host::log::Throttle;
+use twinvol_host::system::net::{Listener, Stream};
+
+use super::dialler::Dialler;
+use super::frame::{Inbox, Received, Signal};
+
+/// For each [`Origin`]. Dials come at least 100 ms apart and last 3 s, so honest ones fit.
+const MAX_CANDIDATES: usize = 32;
+/// For each origin, in a second. A handshake costs the event loop a fraction of a millisecond.
+const MAX_HANDSHAKES: u32 = 50;
+const ACCEPTS_PER_TURN: usize = 2;
+/// Little enough for an urgent frame to get ahead; enough to keep a fast link busy.
+const UNSENT_BYTES: u32 = 128 << 10;
+/// A mismatch counts as a problem for this long after it was last seen.
+const MISMATCH_MEMORY: Duration = Duration::from_secs(5);
+
+/// Each origin has its own bounds, so a flood of one kind leaves room for the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    Dialled,
+    PeerAddress,
+    Elsewhere,
+}
+
+/// What the node thinks of a new link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wish {
+    None,
+    IfCalled,
+    Wanted,
+    /// It is wanted even from a peer that rests.
+    Calling,
+}
+
+/// An authenticated connection that both nodes have chosen.
+pub(super) struct Chosen {
+    pub(super) token: Token,
+    pub(super) stream: Stream,
+    pub(super) inbox: Inbox,
+    pub(super) address: SocketAddr,
+    pub(super) peer_key: PublicKey,
+}
+
+struct Candidate {
+    token: Token,
+    stream: Stream,
+    inbox: Inbox,
+    address: SocketAddr,
+    origin: Origin,
+    expires: Duration,
+    /// *Ready* was said, by whichever side says it.
+    ready: bool,
+    has_called: bool,
+    is_called: bool,
+}
+
+pub(super) struct Rendezvous {
+    pub(super) credentials: Credentials,
+    pub(super) dialler: Dialler,
+    pub(super) listener: Option<Listener>,
+    /// Oldest first.
+    candidates: Vec<Candidate>,
+    next_token: usize,
+    lifetime: Duration,
+    /// By origin: the current second, and the handshakes begun in it.
+    handshakes: [(u64, u32); 3],
+    mismatch: Option<(Duration, String)>,
+    complaints: [Throttle; 3],
+    pub(super) dial_error: Option<String>,
+}
+
+impl Rendezvous {
+    pub(super) fn new(
+        credentials: Credentials,
+        dialler: Dialler,
+        first_token: Token,
+        link_timeout: Duration,
+    ) -> Rendezvous {
+        Rendezvous {
+            credentials,
+            dialler,
+            listener: None,
+            candidates: Vec::new(),
+            next_token: first_token.0,
+            // It takes three round trips, and a usable link's are shorter than its timeout.
+            lifetime: (4 * link_timeout).max(Duration::from_secs(3)),
+            handshakes: Default::default(),
+            mismatch: None,
+            complaints: Default::default(),
+            dial_error: None,
+        }
+    }
+
+    pub(super) fn note_readiness(&mut self, event: &Event) {
+        if let Some(candidate) = self.candidates.iter_mut().find(|c| c.token == event.token()) {
+            candidate.stream.note_readiness(event);
+        }
+    }
+
+    pub(super) fn deadline(&self, wish: Wish) -> Duration {
+        let dial = if self.dials(wish) { self.dialler.deadline() } else { Duration::MAX };
+        let accept = self.listener.as_ref().map_or(Duration::MAX, Listener::deadline);
+        self.candidates
+            .iter()
+            .map(|c| if c.stream.is_readable() { Duration::ZERO } else { c.expires })
+            .fold(dial.min(accept), Duration::min)
+    }
+
+    pub(super) fn problem(&self, now: Duration) -> Option<String> {
+        if self.credentials.trusted().is_empty() {
+            let advice = "this node trusts no key; run `twinvol trust DIR KEY` with the key that \
+                          `twinvol key DIR` prints on the other node";
+            return Some(advice.to_owned());
+        }
+        let (seen, problem) = self.mismatch.as_ref()?;
+        (now < *seen + MISMATCH_MEMORY).then(|| problem.clone())
+    }
+
+    pub(super) fn set_credentials(&mut self, credentials: Credentials) {
+        self.credentials = credentials;
+        self.start_afresh();
+        self.dialler.hurry();
+    }
+
+    pub(super) fn is_called(&self) -> bool {
+        self.candidates.iter().any(|candidate| candidate.is_called)
+    }
+
+    /// Yields a connection only if one is wanted.
+    pub(super) fn advance(
+        &mut self,
+        now: Duration,
+        wish: Wish,
+        registry: &Registry,
+        scratch: &mut [u8],
+    ) -> Option<Chosen> {
+        let own_key = self.credentials.own_key();
+        let mut index = 0;
+        while let Some(candidate) = self.candidates.get_mut(index) {
+            match candidate.advance(now, wish, own_key, scratch) {
+                Ok(None) => index += 1,
+                Ok(Some(peer_key)) => {
+                    let Candidate { token, stream, inbox, address, .. } =
+                        self.candidates.remove(index);
+                    self.start_afresh();
+                    return Some(Chosen { token, stream, inbox, address, peer_key });
+                }
+                Err(error) => {
+                    let Candidate { origin, address, .. } = self.candidates.remove(index);
+                    self.note_failure(now, origin, address, &error);
+                }
+            }
+        }
+        if self.dials(wish)
+            && let Some((address, socket)) = self.dialler.dial(now)
+            && let Err(error) =
+                socket.and_then(|socket| self.add(now, socket, address, Origin::Dialled, registry))
+        {
+            self.note_failure(now, Origin::Dialled, address, &error);
+        }
+        for _ in 0..ACCEPTS_PER_TURN {
+            let accepted = self.listener.as_mut().and_then(|listener| listener.accept(now));
+            let Some((socket, address)) = accepted else { break };
+            let Some(address) = address.as_socket() else { continue };
+            let known = self.dialler.is_peer(address);
+            let origin = if known { Origin::PeerAddress } else { Origin::Elsewhere };
+            let _they_will_dial_again = self.add(now, socket, address, origin, registry);
+        }
+        None
+    }
+
+    fn dials(&self, wish: Wish) -> bool {
+        wish != Wish::None && !self.credentials.trusted().is_empty()
+    }
+
+    fn start_afresh(&mut self) {
+        self.candidates.drain(..).for_each(|candidate| candidate.stream.reset());
+        (self.mismatch, self.dial_error) = (None, None);
+    }
+
+    fn add(
+        &mut self,
+        now: Duration,
+        socket: Socket,
+        address: SocketAddr,
+        origin: Origin,
+        registry: &Registry,
+    ) -> io::Result<()> {
+        let (second, begun) = &mut self.handshakes[origin as usize];
+        if *second != now.as_secs() {
+            (*second, *begun) = (now.as_secs(), 0);
+        }
+        if *begun == MAX_HANDSHAKES {
+            return Err(io::Error::other("too many attempts"));
+        }
+        *begun += 1;
+        let mut alike = (0..self.candidates.len()).filter(|&i| self.candidates[i].origin == origin);
+        if let Some(oldest) = alike.next()
+            && alike.count() + 1 >= MAX_CANDIDATES
+        {
+            self.candidates.remove(oldest).stream.reset();
+        }
+
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        let token = Token(self.next_token);
+        self.next_token += 1;
+        let mut stream = Stream::new(socket, registry, token)?;
+        stream.start_tls(match origin {
+            Origin::Dialled => self.credentials.dial()?,
+            Origin::PeerAddress | Origin::Elsewhere => self.credentials.answer()?,
+        });
+        let (inbox, expires) = (Inbox::default(), now + self.lifetime);
+        let (ready, has_called, is_called) = Default::default();
+        let candidate = Candidate {
+            token,
+            stream,
+            inbox,
+            address,
+            origin,
+            expires,
+            ready,
+            has_called,
+            is_called,
+        };
+        self.candidates.push(candidate);
+        Ok(())
+    }
+
+    fn note_failure(&mut self, now: Duration, origin: Origin, with: SocketAddr, error: &io::Error) {
+        let mismatch = self.credentials.explain(error);
+        if origin == Origin::Dialled {
+            self.dial_error = Some(match error.kind() {
+                _ if matches!(mismatch, Some(Mismatch::Version)) => {
+                    format!("{with}: another version")
+                }
+                _ if mismatch.is_some() => format!("{with}: not authenticated"),
+                ErrorKind::UnexpectedEof => format!("{with}: closed the connection"),
+                _ => format!("{with}: {error}"),
+            });
+        }
+        let Some(mismatch) = mismatch else { return };
+        let problem = format!("no link with {}: {mismatch}", with.ip());
+        if self.complaints[origin as usize].allows(now) {
+            log!("{problem}");
+        }
+        // Anyone can cause any mismatch, and a stranger must not be able to advise the operator.
+        if origin != Origin::Elsewhere {
+            self.mismatch = Some((now, problem));
+        }
+    }
+}
+
+impl Candidate {
+    /// Returns the peer's key once this is the chosen connection.
+    fn advance(
+        &mut self,
+        now: Duration,
+        wish: Wish,
+        own_key: PublicKey,
+        scratch: &mut [u8],
+    ) -> io::Result<Option<PublicKey>> {
+        if now >= self.expires {
+            return Err(ErrorKind::TimedOut.into());
+        }
+        // A second read finds out if the other side has given up since it sent this.
+        for _ in 0..2 {
+            let inbox = &mut self.inbox;
+            self.stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other))?;
+        }
+        let connection = self.stream.tls().expect("a candidate has TLS");
+        if tls::has_passed_key_check(connection) {
+            self.say(Signal::Confirm)?;
+            return Err(io::Error::other("it was only a check of a key"));
+        }
+        let peer_key = tls::peer_key(connection)?;
+        if peer_key.is_some() && wish == Wish::Calling && !self.has_called && !self.ready {
+            self.has_called = self.say(Signal::Call)?;
+        }
+        let wanted = matches!(wish, Wish::Wanted | Wish::Calling);
+        let chosen = match peer_key {
+            Some(peer_key) if own_key < peer_key => self.lead(wanted)?.then_some(peer_key),
+            Some(peer_key) => self.follow(wanted)?.then_some(peer_key),
+            None => None,
+        };
+        self.stream.flush()?;
+        Ok(chosen)
+    }
+
+    /// The next thing received that is not a call.
+    fn next(&mut self) -> Option<Received> {
+        loop {
+            match self.inbox.pop() {
+                Some(Received::Signal(Signal::Call)) => self.is_called = true,
+                other => return other,
+            }
+        }
+    }
+
+    fn lead(&mut self, wanted: bool) -> io::Result<bool> {
+        while let Some(received) = self.next() {
+            if self.ready || received != Received::Signal(Signal::Ready) {
+                return Err(out_of_turn());
+            }
+            self.ready = true;
+        }
+        Ok(self.ready && wanted && self.say(Signal::Confirm)?)
+    }
+
+    fn follow(&mut self, wanted: bool) -> io::Result<bool> {
+        match self.next() {
+            None => {
+                self.ready = self.ready || (wanted && self.say(Signal::Ready)?);
+                Ok(false)
+            }
+            Some(Received::Signal(Signal::Confirm)) if self.ready && wanted => Ok(true),
+            Some(_) => Err(out_of_turn()),
+        }
+    }
+
+    fn say(&mut self, signal: Signal) -> io::Result<bool> {
+        Ok(self.stream.send(&mut &signal.frame()[..])? > 0)
+    }
+}
+
+pub(super) fn out_of_turn() -> io::Error {
+    io::Error::other("the other node spoke out of turn")
+}

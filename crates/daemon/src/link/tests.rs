@@ -1,0 +1,204 @@
+//! Two real links over loopback, turned by hand. The clock is simulated, so load cannot fail them.
+
+use std::net::{SocketAddr, TcpStream};
+use std::sync::mpsc;
+
+use mio::{Events, Poll};
+use twinvol_host::directory::keys::SecretKey;
+use twinvol_host::system::net::listen_tcp;
+
+use super::*;
+
+struct End {
+    poll: Poll,
+    link: Link,
+    now: Duration,
+    up: Option<LinkId>,
+    links_made: u32,
+    messages: Vec<Bytes>,
+}
+
+fn listener() -> (Socket, SocketAddr) {
+    let socket = listen_tcp(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    (socket, address)
+}
+
+fn keys() -> [SecretKey; 2] {
+    [(); 2].map(|()| SecretKey::generate().unwrap())
+}
+
+impl End {
+    fn new(listener: Socket, peer: SocketAddr, key: &SecretKey, trusted: &SecretKey) -> End {
+        let poll = Poll::new().unwrap();
+        let waker = Arc::new(Waker::new(poll.registry(), token::WAKER).unwrap());
+        let credentials = Credentials::new(key, &[trusted.public()]).unwrap();
+        let (peer, timeout) = (peer.to_string().parse().unwrap(), Duration::from_millis(700));
+        let mut link = Link::new(&peer, credentials, timeout, waker).unwrap();
+        link.listen(listener, poll.registry()).unwrap();
+        End { poll, link, now: Duration::ZERO, up: None, links_made: 0, messages: Vec::new() }
+    }
+
+    fn reload(&mut self, key: &SecretKey, trusted: &[&SecretKey]) -> mpsc::Receiver<()> {
+        let trusted = Vec::from_iter(trusted.iter().map(|key| key.public()));
+        let (done, waiting) = mpsc::channel();
+        self.link.set_credentials(Credentials::new(key, &trusted).unwrap(), done);
+        waiting
+    }
+
+    fn live(&mut self) -> &mut Live {
+        self.link.live.as_mut().unwrap()
+    }
+
+    fn turn(&mut self) {
+        let (mut events, mut scratch) = (Events::with_capacity(64), vec![0; 64 << 10]);
+        let _interrupted = self.poll.poll(&mut events, Some(Duration::from_millis(1)));
+        events.iter().for_each(|event| self.link.note_readiness(event));
+        self.now += Duration::from_millis(5);
+        self.link.receive(self.now, &mut scratch, |event| match event {
+            Event::Message { bytes, .. } => self.messages.push(bytes),
+            Event::LinkDown(_) => self.up = None,
+            _ => {}
+        });
+        self.link.send();
+        self.link.send_bulk();
+        let made = self.link.connect(self.now, Wish::Wanted, self.poll.registry(), &mut scratch);
+        if let Some(Event::LinkUp(id)) = made {
+            self.up = Some(id);
+            self.links_made += 1;
+        }
+    }
+}
+
+fn run_until<const N: usize>(mut ends: [&mut End; N], done: impl Fn(&[&mut End; N]) -> bool) {
+    for _ in 0..10_000 {
+        if done(&ends) {
+            return;
+        }
+        ends.iter_mut().for_each(|end| end.turn());
+    }
+    panic!("it never happened");
+}
+
+fn link_and_talk(a: &mut End, b: &mut End) {
+    run_until([a, b], |ends| ends.iter().all(|end| end.up.is_some()));
+    let message: Bytes = (0..=250).cycle().take(3 << 20).collect();
+    for end in [&mut *a, &mut *b] {
+        end.messages.clear();
+        end.link.queue(end.up.unwrap(), Lane::Writes, vec![message.clone()]);
+    }
+    run_until([a, b], |ends| ends.iter().all(|end| end.messages == [message.clone()]));
+}
+
+#[test]
+fn nodes_that_dial_at_once_choose_the_same_connection() {
+    let ([key_a, key_b], (socket_a, at_a), (socket_b, at_b)) = (keys(), listener(), listener());
+    let mut a = End::new(socket_a, at_b, &key_a, &key_b);
+    let mut b = End::new(socket_b, at_a, &key_b, &key_a);
+    for round in 1..=10 {
+        link_and_talk(&mut a, &mut b);
+        assert_eq!((a.links_made, b.links_made), (round, round));
+        a.link.reset(a.now, a.up.take().unwrap());
+    }
+}
+
+#[test]
+fn one_direction_of_dialling_is_enough_even_through_a_crowd() {
+    let [one, other] = keys();
+    for (key_a, key_b) in [(&one, &other), (&other, &one)] {
+        let ((socket_a, _), (socket_b, at_b), (_deaf, nowhere)) =
+            (listener(), listener(), listener());
+        let _silent_crowd: Vec<_> = (0..100).map(|_| TcpStream::connect(at_b).unwrap()).collect();
+        let mut a = End::new(socket_a, at_b, key_a, key_b);
+        link_and_talk(&mut a, &mut End::new(socket_b, nowhere, key_b, key_a));
+    }
+}
+
+#[test]
+fn a_restarted_peer_waits_until_the_old_link_is_given_up() {
+    let [one, other] = keys();
+    for (key_a, key_b) in [(&one, &other), (&other, &one)] {
+        let ((socket_a, at_a), (socket_b, at_b)) = (listener(), listener());
+        let mut a = End::new(socket_a, at_b, key_a, key_b);
+        let mut old_b = End::new(socket_b, at_a, key_b, key_a);
+        link_and_talk(&mut a, &mut old_b);
+
+        let mut new_b = End::new(listener().0, at_a, key_b, key_a);
+        run_until([&mut a, &mut new_b], |[_, new_b]| new_b.now > Duration::from_secs(1));
+        assert_eq!((a.links_made, new_b.links_made), (1, 0));
+        a.link.reset(a.now, a.up.take().unwrap());
+        link_and_talk(&mut a, &mut new_b);
+    }
+}
+
+#[test]
+fn a_wrong_key_gets_no_link_and_both_operators_are_told() {
+    let ([key_a, key_b], (socket_a, at_a), (socket_b, at_b)) = (keys(), listener(), listener());
+    let mut a = End::new(socket_a, at_b, &key_a, &key_b);
+    let mut b = End::new(socket_b, at_a, &key_b, &SecretKey::generate().unwrap());
+    run_until([&mut a, &mut b], |ends| ends.iter().all(|end| end.now > Duration::from_secs(1)));
+    for end in [a, b] {
+        assert_eq!(end.links_made, 0);
+        assert!(end.link.problem(end.now).unwrap().contains(&key_a.public().to_string()));
+    }
+}
+
+fn linked(key_a: &SecretKey, key_b: &SecretKey) -> (End, End) {
+    let ((socket_a, at_a), (socket_b, at_b)) = (listener(), listener());
+    let mut a = End::new(socket_a, at_b, key_a, key_b);
+    let mut b = End::new(socket_b, at_a, key_b, key_a);
+    link_and_talk(&mut a, &mut b);
+    (a, b)
+}
+
+#[test]
+fn a_link_moves_to_a_new_key_even_if_that_is_trusted_only_later() {
+    let ([old, new], [key_b, _]) = (keys(), keys());
+    let (mut a, mut b) = linked(&old, &key_b);
+    let done = a.reload(&new, &[&key_b]);
+    a.turn();
+    assert!(done.try_recv().is_err(), "the peer has not noted the key yet");
+    run_until([&mut a, &mut b], |_| done.try_recv().is_ok());
+    b.reload(&key_b, &[&old, &new]);
+    b.reload(&key_b, &[&new]);
+    link_and_talk(&mut a, &mut b);
+    assert_eq!((a.links_made, b.links_made), (1, 1));
+
+    b.reload(&key_b, &[&old]);
+    b.turn();
+    assert_eq!(b.up, None);
+}
+
+#[test]
+fn a_thief_gains_nothing_by_proving_a_key_of_its_own() {
+    let ([old, new], [key_b, thiefs]) = (keys(), keys());
+    let (mut thief, mut b) = linked(&old, &key_b);
+    let done = thief.reload(&thiefs, &[&key_b]);
+    run_until([&mut thief, &mut b], |_| done.try_recv().is_ok());
+    b.reload(&key_b, &[&new]);
+    b.turn();
+    assert_eq!(b.up, None);
+}
+
+#[test]
+fn a_proof_from_another_connection_or_from_the_other_end_is_false() {
+    let ([old, new], [key_b, _]) = (keys(), keys());
+    let ((mut a, mut b), (mut thief, mut other_b)) = (linked(&old, &key_b), linked(&old, &key_b));
+    let proof = key_proof::make(a.live().tls(), &new);
+    assert_eq!(key_proof::check(b.live().tls(), &proof).unwrap(), new.public());
+    for end in [&mut a, &mut thief, &mut other_b] {
+        assert!(key_proof::check(end.live().tls(), &proof).is_err());
+    }
+    other_b.reload(&key_b, &[&old, &new]);
+    thief.live().outbox.push_key_proof(proof);
+    run_until([&mut thief, &mut other_b], |[_, other_b]| other_b.up != Some(1));
+}
+
+#[test]
+fn nobody_waits_for_a_proof_on_a_link_that_has_gone() {
+    let ([old, new], [key_b, _]) = (keys(), keys());
+    let (mut a, _silent) = linked(&old, &key_b);
+    let done = a.reload(&new, &[&key_b]);
+    a.link.reset(a.now, a.up.unwrap());
+    done.try_recv().unwrap();
+}

@@ -1,0 +1,429 @@
+//! Which writes a version has.
+//!
+//! Every write belongs to a *generation*, and is numbered in it. A generation names the writes that
+//! came before it, so a few [`Stamp`]s, a version's [`Tip`], stand for all of its writes. Two
+//! versions with the same writes hold the same data.
+//!
+//! A generation is an unchanging fact, whoever made it, so a node learns its peer's freely. To
+//! forget one is safe too: less can then be proved, never more. But it raises false alarms, so none
+//! is forgotten that a version or the memo still names.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+/// No honest number gets this far, and one that starts below it never overflows.
+const MAX_NUMBER: u64 = 1 << 62;
+/// Named generations may make a history so many times as long. Both versions' writes in doubt and all
+/// the copies together name fewer, so this only bounds what a faulty peer names.
+const ROOM_FOR_NAMED: usize = 4;
+
+/// They sort by depth, so a generation comes after all that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GenerationId {
+    pub depth: u64,
+    pub random: u64,
+}
+
+impl fmt::Display for GenerationId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.random)
+    }
+}
+
+/// One write. In a tip, it stands for that write and all that came before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub generation: GenerationId,
+    /// From 1.
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip(BTreeMap<GenerationId, u64>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub id: GenerationId,
+    /// Every version that has a write of this generation has these.
+    pub parents: Tip,
+    /// The node that wrote alone in it, unless its writes were mirrored.
+    pub node: Option<String>,
+    /// The node whose clients made its writes, if any did.
+    pub writer: Option<String>,
+    pub began_unix_seconds: u64,
+}
+
+impl Tip {
+    pub fn stamps(&self) -> impl DoubleEndedIterator<Item = Stamp> + '_ {
+        self.0.iter().map(|(&generation, &count)| Stamp { generation, count })
+    }
+
+    pub fn add(&mut self, stamp: Stamp) {
+        let count = self.0.entry(stamp.generation).or_default();
+        *count = stamp.count.max(*count);
+    }
+
+    pub fn union(&self, other: &Tip) -> Tip {
+        self.stamps().chain(other.stamps()).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// How many writes of this generation it names itself.
+    pub fn count_of(&self, generation: GenerationId) -> u64 {
+        self.0.get(&generation).copied().unwrap_or(0)
+    }
+
+    pub fn newest(&self) -> Option<GenerationId> {
+        self.0.keys().next_back().copied()
+    }
+
+    /// The depth of a generation that comes after it.
+    pub fn next_depth(&self) -> u64 {
+        self.newest().map_or(0, |newest| newest.depth + 1)
+    }
+
+    pub fn is_sound(&self) -> bool {
+        let is_sound =
+            |s: Stamp| s.generation.depth < MAX_NUMBER && (1..MAX_NUMBER).contains(&s.count);
+        self.stamps().all(is_sound)
+    }
+}
+
+impl FromIterator<Stamp> for Tip {
+    fn from_iter<I: IntoIterator<Item = Stamp>>(stamps: I) -> Tip {
+        let mut tip = Tip::default();
+        stamps.into_iter().for_each(|stamp| tip.add(stamp));
+        tip
+    }
+}
+
+impl Generation {
+    pub fn is_sound(&self) -> bool {
+        self.parents.is_sound()
+            && (self.parents.next_depth()..MAX_NUMBER).contains(&self.id.depth)
+            && self.node.iter().chain(&self.writer).all(|node| node.len() < 256)
+    }
+}
+
+#[derive(Default)]
+pub struct History(BTreeMap<GenerationId, Generation>);
+
+impl History {
+    pub fn get(&self, id: GenerationId) -> Option<&Generation> {
+        self.0.get(&id)
+    }
+
+    pub fn generations(&self) -> impl Iterator<Item = &Generation> {
+        self.0.values()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn next_depth(&self) -> u64 {
+        self.0.keys().next_back().map_or(0, |newest| newest.depth + 1)
+    }
+
+    /// True if it is new, or has new parents. Each node passes on only what it names itself when it
+    /// forgets, so the peer may know of parents that this node does not.
+    pub fn insert(&mut self, generation: &Generation) -> bool {
+        let Some(Generation { parents, .. }) = self.0.get_mut(&generation.id) else {
+            self.0.insert(generation.id, generation.clone());
+            return true;
+        };
+        let all = parents.union(&generation.parents);
+        std::mem::replace(parents, all) != *parents
+    }
+
+    /// Forgets the oldest generations until `most` are left, but spares those that are `named`. What
+    /// came after a forgotten one takes over its named parents, so that no proof between named
+    /// generations is lost. Returns those that are forgotten, and those that have new parents.
+    pub fn trim(&mut self, most: usize, named: &Tip) -> [Vec<GenerationId>; 2] {
+        let is_named = |id| named.count_of(id) > 0;
+        // The newest are about to be named. So half of the room is theirs, however many others are.
+        let mut older = Vec::from_iter(self.0.keys().copied().rev().skip(most / 2).rev());
+        older.sort_by_key(|&id| is_named(id));
+        let unnamed = older.partition_point(|&id| !is_named(id));
+        let excess = |room: usize| self.0.len().saturating_sub(room);
+        older.truncate(excess(most).min(unnamed).max(excess(most.saturating_mul(ROOM_FOR_NAMED))));
+        let mut passed_on = BTreeMap::from_iter(older.iter().map(|&id| (id, Tip::default())));
+        let mut changed = Vec::new();
+        for Generation { id, parents, .. } in self.0.values_mut() {
+            let gained = parents.stamps().filter_map(|it| passed_on.get(&it.generation));
+            let gained = gained.flat_map(Tip::stamps);
+            let gained =
+                Vec::from_iter(gained.filter(|it| parents.count_of(it.generation) < it.count));
+            gained.iter().for_each(|&stamp| parents.add(stamp));
+            match passed_on.get_mut(id) {
+                Some(its) => *its = parents.stamps().filter(|it| is_named(it.generation)).collect(),
+                None => changed.extend((!gained.is_empty()).then_some(*id)),
+            }
+        }
+        older.iter().for_each(|id| _ = self.0.remove(id));
+        [older, changed]
+    }
+
+    fn add_parents(&self, id: GenerationId, to: &mut Tip) {
+        let parents = self.get(id).into_iter().flat_map(|generation| generation.parents.stamps());
+        parents.for_each(|stamp| to.add(stamp));
+    }
+
+    /// How many writes of `generation` this tip has. The tip is taken back to that generation, so one
+    /// walk answers for many, if they are asked for newest first.
+    fn go_back_to(&self, generation: GenerationId, tip: &mut Tip) -> u64 {
+        while let Some(newer) = tip.newest().filter(|&newest| newest > generation) {
+            tip.0.remove(&newer);
+            self.add_parents(newer, tip);
+        }
+        tip.count_of(generation)
+    }
+
+    /// Goes back from `ours`, newest first, until it meets `theirs`. Yields each generation's last
+    /// write in `ours`, and how many of that generation's `theirs` has.
+    fn walk(&self, ours: &Tip, theirs: &Tip) -> impl Iterator<Item = (Stamp, u64)> + use<'_> {
+        let (mut ours, mut theirs) = (ours.clone(), theirs.clone());
+        std::iter::from_fn(move || {
+            let (generation, count) = ours.0.pop_last()?;
+            let shared = self.go_back_to(generation, &mut theirs);
+            if shared == 0 {
+                self.add_parents(generation, &mut ours);
+            }
+            Some((Stamp { generation, count }, shared))
+        })
+    }
+
+    /// The writes of `ours` that cannot be shown to be in `theirs`, newest generation first.
+    pub fn beyond(
+        &self,
+        ours: &Tip,
+        theirs: &Tip,
+    ) -> impl Iterator<Item = (GenerationId, RangeInclusive<u64>)> + use<'_> {
+        let beyond = self.walk(ours, theirs).filter(|(last, shared)| last.count > *shared);
+        beyond.map(|(last, shared)| (last.generation, shared + 1..=last.count))
+    }
+
+    /// Whether `whole` provably has every write of `part`.
+    pub fn contains(&self, whole: &Tip, part: &Tip) -> bool {
+        self.beyond(part, whole).next().is_none()
+    }
+
+    /// Whether the clients of `node` provably made every write of `tip` that `base` lacks.
+    pub fn only_wrote(&self, node: &str, tip: &Tip, base: &Tip) -> bool {
+        let writer = |id| self.get(id).and_then(|it| it.writer.as_deref());
+        self.beyond(tip, base).all(|(id, _)| writer(id) == Some(node))
+    }
+
+    pub fn has(&self, tip: &Tip, write: Stamp) -> bool {
+        self.contains(tip, &Tip::from_iter([write]))
+    }
+
+    /// [`Self::has`] for many writes, and any of several tips. It walks the history once at most.
+    pub fn any_has<'a>(
+        &'a self,
+        tips: impl IntoIterator<Item = &'a Tip> + Clone + 'a,
+    ) -> impl Fn(Stamp) -> bool + 'a {
+        let all = std::cell::OnceCell::new();
+        move |write| {
+            let unfold =
+                || self.unfolded(&tips.clone().into_iter().flat_map(Tip::stamps).collect());
+            all.get_or_init(unfold).count_of(write.generation) >= write.count
+        }
+    }
+
+    /// The same writes, with a stamp for each of their generations.
+    pub fn unfolded(&self, tip: &Tip) -> Tip {
+        self.walk(tip, &Tip::default()).map(|(last, _)| last).collect()
+    }
+
+    /// The writes that both have.
+    pub fn common(&self, a: &Tip, b: &Tip) -> Tip {
+        let shared = self.walk(a, b).filter(|(_, shared)| *shared > 0);
+        self.shortened(
+            &shared.map(|(last, shared)| Stamp { count: last.count.min(shared), ..last }).collect(),
+        )
+    }
+
+    /// The stamps of `part` that `whole` cannot be shown to have.
+    pub fn lacking(&self, whole: &Tip, part: &Tip) -> Tip {
+        let mut whole = whole.clone();
+        let is_lacked = |it: &Stamp| self.go_back_to(it.generation, &mut whole) < it.count;
+        part.stamps().rev().filter(is_lacked).collect()
+    }
+
+    /// The last of those that it can be shown to lack. A forgotten generation may have come after any
+    /// that is less deep.
+    pub fn surely_lacked(&self, whole: &Tip, part: &Tip) -> Option<Stamp> {
+        let last = self.lacking(whole, part).stamps().next_back()?;
+        let mut later = self.walk(whole, &Tip::default()).map(|(it, _)| it.generation);
+        let unknown = later.find(|&id| id.depth <= last.generation.depth || self.get(id).is_none());
+        unknown.is_none_or(|id| id.depth <= last.generation.depth).then_some(last)
+    }
+
+    /// The same writes, without the stamps that later ones stand for.
+    pub fn shortened(&self, tip: &Tip) -> Tip {
+        let (mut short, mut covered) = (Tip::default(), Tip::default());
+        for stamp in tip.stamps().rev() {
+            if self.go_back_to(stamp.generation, &mut covered) < stamp.count {
+                short.add(stamp);
+                covered.add(stamp);
+            }
+        }
+        short
+    }
+
+    /// The generations that a version has writes of, newest first, each with how many.
+    pub fn line(&self, tip: &Tip) -> impl Iterator<Item = (&Generation, u64)> + use<'_> {
+        let stamps = self.walk(tip, &Tip::default());
+        stamps.filter_map(|(last, _)| Some((self.get(last.generation)?, last.count)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    type Writes = BTreeSet<(u64, u64)>;
+
+    /// Those of the first few versions, which are soon the oldest.
+    fn named(versions: &[(Tip, Writes)]) -> Tip {
+        versions.iter().take(4).flat_map(|(tip, _)| tip.stamps()).collect()
+    }
+
+    /// Versions that branch, write and merge at random, each with the plain set of its writes.
+    fn versions(seed: u64, most: usize) -> (History, Vec<(Tip, Writes)>) {
+        let (mut rng, mut history) = (fastrand::Rng::with_seed(seed), History::default());
+        let mut versions = vec![(Tip::default(), BTreeSet::new())];
+        for random in 0..30 {
+            let [(a, a_writes), (b, b_writes)] =
+                [(); 2].map(|()| rng.choice(&versions).unwrap().clone());
+            let (mut tip, mut writes) =
+                if rng.u8(..4) == 0 { (a.union(&b), &a_writes | &b_writes) } else { (a, a_writes) };
+            let id = GenerationId { depth: tip.next_depth(), random };
+            let parents = tip.clone();
+            history.insert(&Generation {
+                id,
+                parents,
+                node: None,
+                writer: None,
+                began_unix_seconds: 0,
+            });
+            history.trim(most, &named(&versions));
+            for count in 1..=rng.u64(1..4) {
+                tip.add(Stamp { generation: id, count });
+                writes.insert((random, count));
+                versions.push((history.shortened(&tip), writes.clone()));
+            }
+        }
+        (history, versions)
+    }
+
+    #[test]
+    fn tips_agree_with_plain_sets_of_writes() {
+        for (history, versions) in (0..20).map(|seed| versions(seed, 100)) {
+            for ((a, a_writes), (b, b_writes)) in
+                versions.iter().flat_map(|a| versions.iter().map(move |b| (a, b)))
+            {
+                let writes_beyond = |tip, other| {
+                    let runs = history.beyond(tip, other);
+                    BTreeSet::from_iter(
+                        runs.flat_map(|(id, counts)| counts.map(move |count| (id.random, count))),
+                    )
+                };
+                assert_eq!(writes_beyond(a, b), a_writes - b_writes);
+                assert_eq!(
+                    writes_beyond(&history.common(a, b), &Tip::default()),
+                    a_writes & b_writes
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn numbers_about_to_overflow_are_not_sound() {
+        let is_sound = |depth, count| {
+            let generation = GenerationId { depth, random: 1 };
+            Tip::from_iter([Stamp { generation, count }]).is_sound()
+        };
+        assert!(is_sound(0, 1) && !is_sound(0, u64::MAX) && !is_sound(u64::MAX, 1));
+    }
+
+    #[test]
+    fn a_named_generation_stays_provable_however_many_follow_it() {
+        let (mut history, mut tip, mut named) =
+            (History::default(), Tip::default(), Tip::default());
+        for random in 0..100 {
+            let id = GenerationId { depth: tip.next_depth(), random };
+            history.insert(&Generation {
+                id,
+                parents: tip,
+                node: None,
+                writer: None,
+                began_unix_seconds: 0,
+            });
+            tip = Tip::from_iter([Stamp { generation: id, count: 1 }]);
+            named = if [3, 20].contains(&random) { named.union(&tip) } else { named };
+            history.trim(8, &named);
+            assert!(history.generations().count() <= 8 && history.contains(&tip, &named));
+        }
+    }
+
+    /// A line of generations with one write each, of which a history with room for 8 has been told.
+    fn line(length: u64, named: &[u64]) -> (History, impl Fn(u64) -> Tip + use<>) {
+        let id = |depth| GenerationId { depth, random: 1 };
+        let tip = move |depth| Tip::from_iter([Stamp { generation: id(depth), count: 1 }]);
+        let named = named.iter().fold(Tip::default(), |all, &it| all.union(&tip(it)));
+        let mut history = History::default();
+        for depth in 0..length {
+            history.insert(&Generation {
+                id: id(depth),
+                parents: depth.checked_sub(1).map(tip).unwrap_or_default(),
+                node: None,
+                writer: None,
+                began_unix_seconds: 0,
+            });
+            history.trim(8, &named);
+        }
+        (history, tip)
+    }
+
+    #[test]
+    fn named_generations_stay_though_they_need_more_than_half_of_the_room() {
+        let named = Vec::from_iter(0..20);
+        let (history, tip) = line(100, &named);
+        assert!(named.iter().all(|&it| history.get(tip(it).newest().unwrap()).is_some()));
+        assert_eq!(history.len(), 20 + 4);
+        assert_eq!(line(100, &Vec::from_iter(0..100)).0.len(), 8 * ROOM_FOR_NAMED);
+    }
+
+    #[test]
+    fn what_only_the_peer_names_is_provable_once_its_history_is_learnt() {
+        let ((mut ours, tip), (peers, _)) = (line(100, &[]), line(100, &[3]));
+        assert!(!ours.contains(&tip(99), &tip(3)));
+        peers.generations().for_each(|it| _ = ours.insert(it));
+        assert!(ours.contains(&tip(99), &tip(3)));
+    }
+
+    #[test]
+    fn forgetting_generations_never_proves_more() {
+        for (history, versions) in (0..20).map(|seed| versions(seed, 8)) {
+            for ((a, a_writes), (b, b_writes)) in
+                versions.iter().flat_map(|a| versions.iter().map(move |b| (a, b)))
+            {
+                assert!(!history.contains(a, b) || b_writes.is_subset(a_writes));
+            }
+        }
+    }
+}

@@ -1,0 +1,615 @@
+//! The file that keeps the node's memo. What the memo says is the node's business.
+//!
+//! Each memo goes into another slot, so that a torn write leaves the ones before. One can be written
+//! while an earlier one is being synced, so a slow disk does not keep the file's cache behind.
+//! The file is written out in full when it is made. A save then changes no metadata, costs one
+//! `fdatasync` of it, and fits on a full disk.
+//!
+//! ```text
+//! slot: SHA-256 of the rest (32 bytes) | sequence (8) | length (4) | the memo     big-endian
+//! ```
+//!
+//! The sequence is the time of the save. A file whose own times are later has been changed by
+//! something else, such as a backup that was copied over it, or by a write of ours that
+//! failed, was torn or landed late. The stamp tells which: it is a file beside the memo that names
+//! the last save that became durable, and is dated as that. A restore skips it, which leaves it later
+//! than the memo, or changes it too. It is synced in each save, so no power loss sets it back.
+//!
+//! ```text
+//! stamp: the save's time | when this line was written | the save's sequence
+//!        20 digits each, with spaces between; times are in microseconds
+//! ```
+
+use std::fs::{self, File, OpenOptions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use bytes::{Buf, BufMut};
+use rustix::fs::OFlags;
+use twinvol_mirror::Node;
+
+use super::{MEMO_STAMP, sync_directory};
+use crate::disk::changed_at;
+use crate::units::unix_time;
+
+/// Room for the largest memo, even with the fences of two. No page, on any machine, has part of two slots.
+const SLOT_BYTES: usize = 64 << 10;
+/// The last that is durable, the one that is being synced, the last that was written, and the next.
+const SLOTS: usize = 4;
+const FILE_BYTES: usize = SLOTS * SLOT_BYTES;
+const PAGE_BYTES: usize = 4096;
+const FIELD_BYTES: usize = size_of::<u64>() + size_of::<u32>();
+/// A sequence is so many for each microsecond. Others are only counted on, and give no time.
+const TICKS: u64 = 1 << 10;
+/// Earlier versions counted from 0, and none came this far.
+const FIRST_TIME: u64 = 1 << 56;
+/// How long a save may take to reach the file system.
+const SLACK: Duration = Duration::from_secs(1);
+
+pub struct MemoFile {
+    path: Arc<Path>,
+    /// Open only while it is known to have its full length.
+    file: Option<Arc<File>>,
+    /// The least for the next write.
+    sequence: u64,
+    /// The file system's clock, as on another machine, is ahead of ours. `None` until a write shows.
+    is_clock_ahead: Option<bool>,
+    /// When something else last changed the file, if it had at the start.
+    touched_at: Option<Duration>,
+    /// The slots of the memo that was found at the start, and of the last one since.
+    found: Slot,
+    last: Slot,
+    /// What each slot is known to hold. Most memos differ from it only at their two ends.
+    contents: [Vec<u8>; SLOTS],
+    turn: Arc<Turn>,
+}
+
+/// Held while the memo or its stamp is changed, but not for a save's syncs. A call that the file system
+/// stalls lands even after a kill, and if one landed late in each file, that would pass for a restore.
+type Turn = Mutex<()>;
+
+pub type Slot = usize;
+
+/// A memo that is in the file, and not yet durable.
+pub struct Written {
+    pub slot: Slot,
+    sequence: u64,
+    file: Arc<File>,
+    path: Arc<Path>,
+    turn: Arc<Turn>,
+}
+
+impl MemoFile {
+    /// Also returns the memo that was last saved, which is empty if it is damaged.
+    pub fn open(path: PathBuf) -> Result<(MemoFile, Option<Vec<u8>>)> {
+        let contents = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let newest = newest(&contents);
+        let is_damaged = newest.is_none() && contents.iter().any(|&byte| byte != 0);
+        if is_damaged {
+            log!("WARNING: {} is damaged; going by what the store knows", path.display());
+        }
+        let (sequence, found) = newest.map_or((0, 0), |(sequence, slot, _)| (sequence + 1, slot));
+        let touched_at = newest.and_then(|(sequence, ..)| {
+            let file = path.metadata().ok()?;
+            touched(&file, sequence).filter(|_| !is_vouched_for(&path, &file, sequence))
+        });
+        if touched_at.is_some() {
+            log!("{} was changed after its last save, and may be a backup", path.display());
+            if let Err(error) = renew(&path, &contents) {
+                log!("WARNING: cannot make {} anew: {error:#}", path.display());
+            }
+        }
+        let mut memo = MemoFile {
+            path: path.into(),
+            file: None,
+            sequence,
+            is_clock_ahead: None,
+            touched_at,
+            found,
+            last: found,
+            contents: Default::default(),
+            turn: Arc::default(),
+        };
+        // Sales go on without this disk. The first write tries again, and reports the error.
+        memo.file = memo.prepare().ok();
+        // The first save may be torn too, and the stamp may be missing or have been touched.
+        if let Some((sequence, ..)) = newest.filter(|_| memo.file.is_some() && touched_at.is_none())
+            && !Stamp::beside(&memo.path).is_some_and(|it| it.is_untouched && it.is_by(sequence))
+        {
+            let _the_next_save_tries_again = set_stamp(&memo.path, sequence, &memo.turn);
+        }
+        remove_stamp_left_behind(&memo.path)?;
+        Ok((memo, newest.map(|(.., bytes)| bytes.to_vec()).or(is_damaged.then(Vec::new))))
+    }
+
+    /// The memo that was last saved, if there is one that can be read. It writes nothing.
+    pub fn peek(path: PathBuf) -> Option<Vec<u8>> {
+        newest(&fs::read(path).ok()?).map(|(.., bytes)| bytes.to_vec())
+    }
+
+    /// When something else wrote to the file, if that was after its last save. The whole directory
+    /// may then have been written over, which leaves no trace in the store's files.
+    pub(crate) fn overwritten_at(path: PathBuf) -> Option<Duration> {
+        let (sequence, ..) = newest(&fs::read(&path).ok()?)?;
+        let file = path.metadata().ok()?;
+        written_at(&file)
+            .filter(|&at| is_after(at, sequence) && !is_vouched_for(&path, &file, sequence))
+    }
+
+    /// When `other` was written, if that and some change to the memo's file were both after its last
+    /// save. A restore may have kept the memo's times, and not that file's.
+    pub(crate) fn overwritten_beside(path: PathBuf, other: &Path) -> Option<Duration> {
+        let (sequence, ..) = newest(&fs::read(&path).ok()?)?;
+        let file = path.metadata().ok()?;
+        touched(&file, sequence).filter(|_| !is_vouched_for(&path, &file, sequence))?;
+        written_at(&other.metadata().ok()?).filter(|&at| is_after(at, sequence))
+    }
+
+    /// Comes before a start changes anything. A memo of another version may name losses and fences.
+    pub fn check_format(path: PathBuf) -> Result<()> {
+        let memo = MemoFile::peek(path.clone());
+        let Some(format) = memo.as_deref().and_then(Node::foreign_memo_format) else {
+            return Ok(());
+        };
+        bail!(
+            "{} is intact, but has format {format}, which this program cannot read; nothing was changed, so \
+             put back the twinvol that wrote it, which runs this node as before; to upgrade, follow the \
+             guide under \"Upgrading\"",
+            path.display()
+        )
+    }
+
+    /// See [`Config::memo_born`](twinvol_mirror::Config::memo_born).
+    pub fn born_unix_millis(&self) -> Option<u64> {
+        let born = || self.path.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok();
+        born().max(self.touched_at)?.as_millis().try_into().ok()
+    }
+
+    /// Whether the next start would take the file for a backup, as after a `chown`. A write ends that.
+    pub fn is_touched(&mut self) -> bool {
+        if self.is_replaced() {
+            return true;
+        }
+        let found = self.file.as_ref().and_then(|file| file.metadata().ok());
+        let is_touched = found.zip(self.sequence.checked_sub(1));
+        let is_touched = is_touched.is_some_and(|(found, last)| touched(&found, last).is_some());
+        if is_touched {
+            self.contents = Default::default();
+            self.is_clock_ahead.take_if(|is_ahead| !*is_ahead);
+        }
+        is_touched
+    }
+
+    /// Whether the file that is open has been deleted, or another has taken its name. The next start
+    /// would not read it. A directory that has only been moved or unmounted still has its memo.
+    fn is_replaced(&self) -> bool {
+        let Some(open) = self.file.as_ref().and_then(|it| it.metadata().ok()) else { return false };
+        let is_other = |named: fs::Metadata| named.dev() == open.dev() && named.ino() != open.ino();
+        open.nlink() == 0 || self.path.metadata().is_ok_and(is_other)
+    }
+
+    /// Where the durable memo is, until another has been synced.
+    pub fn found(&self) -> Slot {
+        self.found
+    }
+
+    /// After an error, the cache may show pages that the disk never got.
+    pub fn distrust(&mut self) {
+        (self.file, self.contents) = Default::default();
+    }
+
+    /// It leaves the slots to `keep` as they are, and the last that it wrote.
+    pub fn write(&mut self, memo: &[u8], keep: [Slot; 2]) -> Result<Written> {
+        if self.is_replaced() {
+            log!("WARNING: {} was deleted or replaced; writing it anew", self.path.display());
+            self.distrust();
+        }
+        let slot = (0..SLOTS).find(|slot| !keep.contains(slot) && *slot != self.last);
+        let slot = slot.expect("there is one more than are kept");
+        // Before the clock is read, so that the wait does not make this write late.
+        let turn = self.turn.clone();
+        let _held = turn.lock();
+        let now = u64::try_from(unix_time().as_micros()).ok().and_then(|it| it.checked_mul(TICKS));
+        self.sequence = match now {
+            Some(now) if now >= self.sequence && self.is_clock_ahead != Some(true) => now,
+            _ => self.sequence | 1,
+        };
+        let file = self.write_slot(memo, slot).inspect_err(|_| self.distrust());
+        let file = file.with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.is_clock_ahead.get_or_insert_with(|| {
+            file.metadata().is_ok_and(|found| changed_at(&found) > unix_time() + SLACK / 2)
+        });
+        let sequence = self.sequence;
+        (self.file, self.sequence, self.last) = (Some(file.clone()), sequence + 1, slot);
+        Ok(Written { slot, sequence, file, path: self.path.clone(), turn: turn.clone() })
+    }
+
+    fn write_slot(&mut self, memo: &[u8], slot: Slot) -> Result<Arc<File>> {
+        let mut body = Vec::with_capacity(FIELD_BYTES + memo.len());
+        body.put_u64(self.sequence);
+        body.put_u32(memo.len().try_into()?);
+        body.put_slice(memo);
+        let new = [digest(&SHA256, &body).as_ref(), &body].concat();
+        ensure!(new.len() <= SLOT_BYTES, "a memo of {} bytes is too long", memo.len());
+
+        let file = self.file.take().map_or_else(|| self.prepare(), Ok)?;
+        for (at, page) in (0..).step_by(PAGE_BYTES).zip(new.chunks(PAGE_BYTES)) {
+            if self.contents[slot].get(at..at + page.len()) != Some(page) {
+                file.write_all_at(page, (slot * SLOT_BYTES + at) as u64)?;
+            }
+        }
+        self.contents[slot] = new;
+        Ok(file)
+    }
+
+    /// It also makes durable what a daemon that was killed had written and not synced.
+    fn prepare(&self) -> Result<Arc<File>> {
+        let file = OpenOptions::new()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(&self.path)?;
+        let length = file.metadata()?.len();
+        // A page at a time, or the cache keeps them in one piece, which each sync then writes whole.
+        for at in (length..FILE_BYTES as u64).step_by(PAGE_BYTES) {
+            file.write_all_at(&[0; PAGE_BYTES], at)?;
+        }
+        file.sync_all()?;
+        sync_directory(&self.path.with_file_name("."))?;
+        Ok(Arc::new(file))
+    }
+}
+
+impl Written {
+    pub fn sync(&self) -> Result<()> {
+        self.file.sync_data().with_context(|| format!("cannot sync {}", self.path.display()))?;
+        // Only now, so that not even a power loss leaves the stamp ahead of the memo.
+        let _the_next_save_tries_again = set_stamp(&self.path, self.sequence, &self.turn);
+        Ok(())
+    }
+}
+
+/// On the memo's own disk, if that is behind a link.
+fn stamp_of(memo: &Path) -> PathBuf {
+    let target = fs::read_link(memo).map(|target| memo.with_file_name(target));
+    target.as_deref().unwrap_or(memo).with_file_name(MEMO_STAMP)
+}
+
+/// The stamp beside a link speaks for a memo that has just been moved, at one start. No save sets it
+/// again, so it must be gone before the next.
+fn remove_stamp_left_behind(memo: &Path) -> Result<()> {
+    let (old, directory) = (memo.with_file_name(MEMO_STAMP), memo.with_file_name("."));
+    let [here, there] = [&directory, &stamp_of(memo).with_file_name(".")].map(fs::canonicalize);
+    if old.exists() && here.ok() != there.ok() {
+        fs::remove_file(&old).with_context(|| format!("cannot remove {}", old.display()))?;
+        sync_directory(&directory)?;
+    }
+    Ok(())
+}
+
+fn open_stamp(path: &Path, options: &mut OpenOptions) -> std::io::Result<File> {
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
+    options.read(true).custom_flags(flags).open(path)
+}
+
+fn set_stamp(memo: &Path, sequence: u64, turn: &Turn) -> std::io::Result<()> {
+    let stamp =
+        open_stamp(&stamp_of(memo), OpenOptions::new().write(true).create(true).mode(0o600))?;
+    let (time, held) = (time_of(sequence), turn.lock());
+    // A stall that has begun already is waited out here, so that the line does not land late.
+    let _only_the_owner_may = stamp.set_modified(UNIX_EPOCH + time);
+    let line = format!("{:020} {:020} {sequence:020}\n", time.as_micros(), unix_time().as_micros());
+    let written = stamp.write_all_at(line.as_bytes(), 0);
+    let dated = stamp.set_modified(UNIX_EPOCH + time);
+    drop(held);
+    // Only the line must be durable, so as a rule this waits for no journal.
+    stamp.sync_data().and(written).and(dated)
+}
+
+struct Stamp {
+    /// The save that its line names.
+    saved: Duration,
+    /// That save's sequence. While the clock is behind, a thousand saves share one time.
+    sequence: u64,
+    /// Its time, or the next save's if a fault came between its date and its line.
+    dated: Duration,
+    /// Nothing has changed the file since its line was written.
+    is_untouched: bool,
+}
+
+impl Stamp {
+    fn beside(memo: &Path) -> Option<Stamp> {
+        Stamp::at(&stamp_of(memo))
+    }
+
+    fn at(path: &Path) -> Option<Stamp> {
+        let stamp = open_stamp(path, &mut OpenOptions::new()).ok()?;
+        let mut line = [0; 64];
+        let length = stamp.read_at(&mut line, 0).ok()?;
+        let line = str::from_utf8(&line[..length]).ok()?.lines().next()?;
+        let time = |micros: &str| micros.parse().ok().map(Duration::from_micros);
+        let (mut fields, found) = (line.split(' '), stamp.metadata().ok()?);
+        let (saved, written) = (time(fields.next()?)?, time(fields.next()?)?);
+        // An older line has only the times.
+        let sequence = fields.next().map_or(Ok(0), str::parse).ok()?;
+        let is_untouched = changed_at(&found) <= written + SLACK;
+        Some(Stamp { saved, sequence, dated: written_at(&found)?, is_untouched })
+    }
+
+    /// Whether it knows of no later save than the one with that sequence.
+    fn is_by(&self, sequence: u64) -> bool {
+        self.sequence <= sequence && self.saved.max(self.dated) <= time_of(sequence)
+    }
+}
+
+/// Whether the stamp vouches that no save was later than the one with that sequence. Whatever has
+/// changed the memo's file has then taken nothing back.
+fn is_vouched_for(path: &Path, file: &fs::Metadata, sequence: u64) -> bool {
+    // A backup can hold a torn stamp too, but a restore that keeps times is no plain write.
+    let was_written = written_at(file).is_some_and(|at| at.abs_diff(changed_at(file)) < SLACK);
+    let left_behind = || Stamp::at(&path.with_file_name(MEMO_STAMP));
+    Stamp::beside(path).or_else(left_behind).is_some_and(|stamp| {
+        stamp.is_by(sequence) && (stamp.is_untouched || (stamp.dated > stamp.saved && was_written))
+    })
+}
+
+fn written_at(file: &fs::Metadata) -> Option<Duration> {
+    file.modified().ok()?.duration_since(UNIX_EPOCH).ok()
+}
+
+fn time_of(sequence: u64) -> Duration {
+    Duration::from_micros(sequence / TICKS)
+}
+
+/// Whether `time` is too late for the save with that sequence.
+fn is_after(time: Duration, sequence: u64) -> bool {
+    let is_time = sequence >= FIRST_TIME && sequence.is_multiple_of(TICKS);
+    is_time && time > time_of(sequence) + SLACK
+}
+
+/// When the file was last changed in any way, if that was after the save with that sequence.
+fn touched(file: &fs::Metadata, sequence: u64) -> Option<Duration> {
+    Some(changed_at(file)).filter(|&at| is_after(at, sequence))
+}
+
+/// Puts a copy in the file's place. The next save wipes out the trace of a restore, but not a birth time.
+fn renew(path: &Path, contents: &[u8]) -> Result<()> {
+    let path = fs::canonicalize(path)?;
+    let (old, new) = (path.metadata()?, path.with_extension("new"));
+    let replace = || {
+        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&new)?;
+        for (at, page) in (0..).step_by(PAGE_BYTES).zip(contents.chunks(PAGE_BYTES)) {
+            file.write_all_at(page, at)?;
+        }
+        let _only_root_may = fchown(&file, Some(old.uid()), Some(old.gid()));
+        file.set_modified(old.modified()?)?;
+        file.sync_all()?;
+        fs::rename(&new, &path)
+    };
+    let _as_a_rule_there_is_none = fs::remove_file(&new);
+    replace().inspect_err(|_| _ = fs::remove_file(&new))?;
+    sync_directory(&path.with_file_name("."))
+}
+
+/// With its sequence number and its slot.
+fn newest(contents: &[u8]) -> Option<(u64, Slot, &[u8])> {
+    let slots = contents.chunks(SLOT_BYTES).enumerate();
+    slots.filter_map(|(slot, bytes)| parse(bytes).map(|(number, memo)| (number, slot, memo))).max()
+}
+
+/// The sequence number and the memo, unless the slot is unused or torn.
+fn parse(slot: &[u8]) -> Option<(u64, &[u8])> {
+    let (hash, body) = slot.split_at_checked(SHA256_OUTPUT_LEN)?;
+    let mut fields = body;
+    let (sequence, length) = (fields.try_get_u64().ok()?, fields.try_get_u32().ok()?);
+    let body = body.get(..FIELD_BYTES + length as usize)?;
+    (digest(&SHA256, body).as_ref() == hash).then_some((sequence, &body[FIELD_BYTES..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl MemoFile {
+        fn save(&mut self, memo: &[u8]) -> Result<()> {
+            self.write(memo, [self.last; 2])?.sync()
+        }
+    }
+
+    #[test]
+    fn memos_that_are_written_during_a_sync_spare_that_one_and_the_last_that_is_durable() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        let memo = |round| [vec![7; 20_000], vec![round]].concat();
+        let durable = file.write(&memo(0), [file.found(); 2]).unwrap().slot;
+        let syncing = file.write(&memo(1), [durable; 2]).unwrap().slot;
+        for round in 2..10 {
+            file.write(&memo(round), [durable, syncing]).unwrap();
+            assert_eq!(MemoFile::peek(path.clone()), Some(memo(round)));
+            let contents = fs::read(&path).unwrap();
+            let held = Vec::from_iter(contents.chunks(SLOT_BYTES).filter_map(parse));
+            for kept in [0, 1, round - 1] {
+                assert!(held.iter().any(|(_, bytes)| *bytes == memo(kept)), "{kept} in {round}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_save_that_is_torn_at_any_sector_leaves_the_one_before() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let mut last = None;
+        for round in 1..=4 {
+            let (mut file, found) = MemoFile::open(path.clone()).unwrap();
+            assert_eq!(found, last);
+            let (before, memo) = (fs::read(&path).unwrap(), vec![round; 2000]);
+            file.save(&memo).unwrap();
+            let after = fs::read(&path).unwrap();
+            assert_eq!((before.len(), after.len()), (FILE_BYTES, FILE_BYTES));
+
+            let sectors = (0..FILE_BYTES).step_by(512).map(|at| at..at + 512);
+            let changed =
+                Vec::from_iter(sectors.filter(|it| before[it.clone()] != after[it.clone()]));
+            assert_eq!(changed.len(), 4);
+            for lost in changed {
+                let mut torn = after.clone();
+                torn[lost.clone()].copy_from_slice(&before[lost]);
+                fs::write(&path, torn).unwrap();
+                assert_eq!(MemoFile::peek(path.clone()), last);
+            }
+            fs::write(&path, after).unwrap();
+            last = Some(memo);
+        }
+    }
+
+    #[test]
+    fn a_file_that_was_written_over_is_told_by_its_time_unless_its_sequence_gives_none() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        let is_told = || {
+            // It would vouch that no save has been taken back.
+            let _it_is_gone_already = fs::remove_file(stamp_of(&path));
+            let later = std::time::SystemTime::now() + 10 * SLACK;
+            File::options().write(true).open(&path).unwrap().set_modified(later).unwrap();
+            MemoFile::overwritten_at(path.clone()).is_some()
+        };
+        file.save(b"first").unwrap();
+        assert!(is_told());
+        // The file system's clock is ahead.
+        file.is_clock_ahead = Some(true);
+        file.save(b"second").unwrap();
+        assert!(!is_told());
+        // Ours has been set back.
+        (file.is_clock_ahead, file.sequence) = (None, file.sequence.next_multiple_of(1 << 50));
+        file.save(b"third").unwrap();
+        assert!(!is_told() && !is_after(unix_time(), TICKS));
+        assert_eq!(MemoFile::peek(path.clone()).unwrap(), b"third");
+    }
+
+    #[test]
+    fn a_write_that_leaves_only_its_time_is_no_restore_but_one_that_takes_a_save_back_is() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, stamp) = (directory.path().join("memo"), directory.path().join(MEMO_STAMP));
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        let [older, newest] = [b"older", b"later"].map(|memo| {
+            file.save(memo).unwrap();
+            (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap())
+        });
+        std::thread::sleep(SLACK + SLACK / 10);
+        let is_told = || {
+            let is_overwritten = MemoFile::overwritten_at(path.clone()).is_some();
+            [is_overwritten, MemoFile::open(path.clone()).unwrap().0.touched_at.is_some()]
+        };
+        fs::write(&path, &newest.0).unwrap();
+        assert_eq!(is_told(), [false; 2]);
+        fs::write(&path, &older.0).unwrap();
+        assert_eq!(is_told(), [true; 2]);
+        // A restore of both files with their times, and one without.
+        fs::write(&path, &newest.0).unwrap();
+        File::options().write(true).open(&path).unwrap().set_modified(newest.1).unwrap();
+        let dated = stamp.metadata().unwrap().modified().unwrap();
+        File::open(&stamp).unwrap().set_modified(dated).unwrap();
+        assert!(is_told()[1]);
+        fs::write(&path, &newest.0).unwrap();
+        fs::write(&stamp, []).unwrap();
+        assert_eq!(is_told(), [true; 2]);
+    }
+
+    #[test]
+    fn a_stamp_counts_after_a_slow_sync_or_a_power_loss_but_not_once_it_is_put_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, stamp) = (directory.path().join("memo"), directory.path().join(MEMO_STAMP));
+        let saved = Duration::from_secs(unix_time().as_secs() - 10);
+        let sequence = u64::try_from(saved.as_micros()).unwrap() * TICKS;
+        let put = |line: String| {
+            fs::write(&stamp, line).unwrap();
+            File::open(&stamp).unwrap().set_modified(UNIX_EPOCH + saved).unwrap();
+        };
+        let line = |at: Duration| format!("{0:020} {0:020}\n", at.as_micros());
+        fs::write(&path, []).unwrap();
+        let counts = || is_vouched_for(&path, &path.metadata().unwrap(), sequence);
+        for other in [line(saved), line(unix_time()), String::new()] {
+            put(other);
+            assert!(!counts());
+            set_stamp(&path, sequence, &Turn::default()).unwrap();
+            assert!(counts());
+        }
+        // Its date reached the disk, and its line did not.
+        put(line(saved - 5 * SLACK));
+        assert!(counts());
+        File::open(&path).unwrap().set_modified(UNIX_EPOCH + saved).unwrap();
+        assert!(!counts());
+    }
+
+    #[test]
+    fn a_start_makes_a_stamp_for_its_first_save_to_be_torn_beside() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        let _never_stamped = file.write(b"first", [0; 2]).unwrap();
+        MemoFile::open(path.clone()).unwrap();
+        std::thread::sleep(SLACK + SLACK / 10);
+        fs::write(&path, fs::read(&path).unwrap()).unwrap();
+        assert_eq!(MemoFile::overwritten_at(path), None);
+    }
+
+    #[test]
+    fn a_stamp_does_not_vouch_for_a_backup_from_before_the_clock_was_set_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        file.sequence = u64::try_from((unix_time() + 3600 * SLACK).as_micros()).unwrap() * TICKS;
+        file.save(b"while the clock was fast").unwrap();
+        let backup = file.sequence - 1;
+        file.save(b"since").unwrap();
+        let last = file.sequence - 1;
+        assert_eq!(time_of(backup), time_of(last));
+        let stamp = Stamp::beside(&path).unwrap();
+        assert_eq!([backup, last].map(|it| stamp.is_by(it)), [false, true]);
+    }
+
+    #[test]
+    fn while_a_change_to_the_memo_or_its_stamp_is_stalled_none_to_the_other_begins() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        file.save(b"first").unwrap();
+        let (unsynced, turn) = (file.write(b"second", [file.last; 2]).unwrap(), file.turn.clone());
+        let both = || [&path, &stamp_of(&path)].map(|it| fs::read(it).unwrap());
+        let before = both();
+        let (is_unchanged, thawed, next) = std::thread::scope(|scope| {
+            let stalled = turn.lock();
+            scope.spawn(|| unsynced.sync().unwrap());
+            let next = scope.spawn(|| file.write(b"third", [unsynced.slot; 2]).unwrap());
+            std::thread::sleep(SLACK);
+            let (is_unchanged, thawed) = (both() == before, unix_time());
+            drop(stalled);
+            (is_unchanged, thawed, next.join().unwrap())
+        });
+        assert!(is_unchanged);
+        assert!(time_of(next.sequence).as_micros() >= thawed.as_micros());
+        assert_eq!(Stamp::beside(&path).unwrap().sequence, unsynced.sequence);
+    }
+
+    #[test]
+    fn a_save_that_failed_succeeds_once_the_directory_is_back() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = scratch.path().join("node");
+        let (mut file, _) = MemoFile::open(directory.join("memo")).unwrap();
+        assert!(file.save(b"first").is_err());
+        fs::create_dir(&directory).unwrap();
+        file.save(b"second").unwrap();
+        assert_eq!(MemoFile::open(directory.join("memo")).unwrap().1.unwrap(), b"second");
+    }
+}

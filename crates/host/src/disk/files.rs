@@ -1,0 +1,222 @@
+//! The store's open files, and blocking access to them.
+
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rustix::fs::{Advice, IFlags, OFlags, SeekFrom};
+use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
+
+use super::buffer::Pool;
+use super::job::{Call, Job, Progress, disk_error};
+use super::rewrite::{self, STANDS_FOR};
+
+/// An empty file beside the store's, which the node never writes. A backup that is copied over those
+/// files leaves them their identity, but changes this one's time, and no program can set that back.
+pub const SEAL: &str = "seal";
+
+pub struct Files {
+    /// In the order of [`File::ALL`].
+    files: Vec<fs::File>,
+    /// `blocks`, opened again. See [`Syncs`](super::syncs::Syncs).
+    spare: fs::File,
+    direct: bool,
+    /// When the seal last changed, if there is one.
+    sealed: Option<Duration>,
+    pub(super) pool: Pool,
+}
+
+pub(super) fn add_flag(file: &fs::File, flag: OFlags) -> rustix::io::Result<()> {
+    rustix::fs::fcntl_setfl(file, rustix::fs::fcntl_getfl(file)? | flag)
+}
+
+pub fn changed_at(metadata: &fs::Metadata) -> Duration {
+    let (seconds, nanos) = (metadata.ctime().try_into(), metadata.ctime_nsec().try_into());
+    Duration::new(seconds.unwrap_or(0), nanos.unwrap_or(0))
+}
+
+fn nanos(time: Duration) -> Option<u64> {
+    u64::try_from(time.as_nanos()).ok()
+}
+
+/// Tells a file from every other.
+pub(super) fn birth(file: &fs::Metadata) -> Option<u64> {
+    let born = file.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    Some(file.ino().rotate_left(32) ^ nanos(born)?)
+}
+
+fn home(blocks: u64, sealed: Option<Duration>) -> u64 {
+    blocks ^ sealed.and_then(nanos).unwrap_or(0).rotate_left(16)
+}
+
+/// A write sets both of a file's times. A restore then sets one of them back.
+fn is_backdated(metadata: &fs::Metadata) -> bool {
+    metadata.modified().is_ok_and(|at| {
+        UNIX_EPOCH + changed_at(metadata).saturating_sub(Duration::from_secs(1)) > at
+    })
+}
+
+/// `rsync --inplace` skips the seal. The next write wipes out its trace, so the seal must keep that.
+fn has_passed_seal(blocks: &fs::Metadata, sealed: Duration) -> bool {
+    is_backdated(blocks) && sealed < changed_at(blocks)
+}
+
+fn open_seal(directory: &Path, options: &mut OpenOptions) -> io::Result<fs::File> {
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
+    options.custom_flags(flags).open(directory.join(SEAL))
+}
+
+/// Returns the seal's new time.
+fn reseal(directory: &Path) -> io::Result<Duration> {
+    let seal = open_seal(directory, OpenOptions::new().write(true))?;
+    seal.set_modified(SystemTime::now())?;
+    seal.sync_all()?;
+    Ok(changed_at(&seal.metadata()?))
+}
+
+impl Files {
+    /// Makes all the files empty.
+    pub fn create(directory: &Path) -> io::Result<Files> {
+        let mut options = OpenOptions::new();
+        options.write(true).create(true).mode(0o600).open(directory.join(SEAL))?.sync_all()?;
+        let made =
+            Files::with(directory, options.read(true).write(true).create(true).truncate(true))?;
+        for file in &made.files {
+            // Or btrfs needs free space for every overwrite, and a full disk stays full for good.
+            let flags = rustix::fs::ioctl_getflags(file);
+            let _others_refuse =
+                flags.and_then(|it| rustix::fs::ioctl_setflags(file, it | IFlags::NOCOW));
+        }
+        Ok(made)
+    }
+
+    pub fn open(directory: &Path, writable: bool) -> io::Result<Files> {
+        let mut files = Files::with(directory, OpenOptions::new().read(true).write(writable))?;
+        let blocks = files.get(File::Blocks).metadata()?;
+        if files.sealed.is_some_and(|at| has_passed_seal(&blocks, at)) {
+            files.sealed = Some(if writable { reseal(directory)? } else { changed_at(&blocks) });
+        }
+        // A start may have been killed between the rename of such a copy and its sync.
+        if writable && files.files.iter().any(rewrite::is_copy) {
+            fs::File::open(directory)?.sync_all()?;
+        }
+        Ok(files)
+    }
+
+    /// Something was written over the node's files `at` that time, so these count as copies.
+    pub fn break_seal(&mut self, directory: &Path, at: Duration, writable: bool) {
+        if self.sealed.is_some_and(|sealed| sealed < at) {
+            self.sealed = writable.then(|| reseal(directory).ok()).flatten().or(Some(at));
+        }
+    }
+
+    /// Does to the seal what opening the files now would do. Returns whether that has changed it.
+    pub fn update_seal(directory: &Path) -> io::Result<bool> {
+        let sealed = changed_at(&directory.join(SEAL).symlink_metadata()?);
+        let is_due = has_passed_seal(&directory.join(File::Blocks.name()).metadata()?, sealed);
+        if is_due {
+            reseal(directory)?;
+        }
+        Ok(is_due)
+    }
+
+    /// Makes durable what something else has done to the seal.
+    pub fn sync_seal(directory: &Path) -> io::Result<()> {
+        open_seal(directory, OpenOptions::new().read(true))?.sync_all()
+    }
+
+    fn with(directory: &Path, options: &mut OpenOptions) -> io::Result<Files> {
+        let mut files = Vec::new();
+        let mut direct = true;
+        for file in File::ALL {
+            let file = options.mode(0o600).open(directory.join(file.name()))?;
+            direct &= add_flag(&file, OFlags::DIRECT).is_ok();
+            // Or the scrub's reads would make an idle node write. Only the owner may ask for this.
+            let _ = add_flag(&file, OFlags::NOATIME);
+            // After a failed sync the cache may show pages that the disk never got, and that no
+            // sync will write. Recovery must not take them for commits.
+            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
+            files.push(file);
+        }
+        let spare = options.open(directory.join(File::Blocks.name()))?;
+        let sealed = directory.join(SEAL).symlink_metadata().ok().map(|found| changed_at(&found));
+        Ok(Files { files, spare, direct, sealed, pool: Pool::default() })
+    }
+
+    /// False where the file system refuses direct I/O, so that the page cache is used.
+    pub fn is_direct(&self) -> bool {
+        self.direct
+    }
+
+    /// See [`Config::home`](twinvol_mirror::Config::home). The device's number is left out, since
+    /// a reboot may change it. An inode's number is soon used again, so it needs the birth time.
+    pub fn home(&self) -> Option<u64> {
+        Some(home(rewrite::identity_of(self.get(File::Blocks))?, self.sealed))
+    }
+
+    /// The same, for files that were opened now. `None` also if the seal cannot be seen.
+    pub fn home_in(directory: &Path) -> Option<u64> {
+        let sealed = changed_at(&directory.join(SEAL).symlink_metadata().ok()?);
+        let blocks = directory.join(File::Blocks.name());
+        let read = |mark: &mut [u8]| rustix::fs::getxattr(&blocks, STANDS_FOR, mark);
+        Some(home(rewrite::identity(&blocks.metadata().ok()?, read)?, Some(sealed)))
+    }
+
+    pub fn get(&self, file: File) -> &fs::File {
+        &self.files[file as usize]
+    }
+
+    /// `spare` is the same file, opened again.
+    pub(super) fn put(&mut self, file: File, new: fs::File, spare: fs::File) {
+        self.files[file as usize] = new;
+        if file == File::Blocks {
+            self.spare = spare;
+        }
+    }
+
+    pub(super) fn for_job(&self, job: &Job) -> &fs::File {
+        if job.uses_spare { &self.spare } else { self.get(job.file) }
+    }
+
+    pub(super) fn finish(&self, mut job: Job) -> Outcome {
+        loop {
+            let file = self.for_job(&job);
+            let result = match job.next_call() {
+                Call::Read { offset, into } => file.read_at(into, offset),
+                Call::Write { offset, from } => file.write_at(from, offset),
+                Call::Sync => file.sync_data().map(|()| 0),
+                Call::Allocate { mode, offset, bytes } => {
+                    rustix::fs::fallocate(file, mode, offset, bytes).map(|()| 0).map_err(Into::into)
+                }
+            };
+            match job.advance(result) {
+                Progress::Unfinished(rest) => job = rest,
+                Progress::Finished(outcome) => return outcome,
+            }
+        }
+    }
+}
+
+impl Disk for Files {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        Ok(self.get(file).metadata().map_err(|error| disk_error(file, &error))?.len())
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        self.finish(Job::new(op, &self.pool))
+    }
+
+    /// Space that is reserved and has never been written shows as a hole too.
+    fn holes(&mut self, file: File) -> Vec<Range<u64>> {
+        let (length, file) = (self.length(file).unwrap_or(0), self.get(file));
+        let hole_from = |offset| {
+            let start = rustix::fs::seek(file, SeekFrom::Hole(offset)).ok()?;
+            let end = rustix::fs::seek(file, SeekFrom::Data(start)).unwrap_or(length);
+            (start < end).then_some(start..end)
+        };
+        std::iter::successors(hole_from(0), |hole| hole_from(hole.end)).collect()
+    }
+}

@@ -1,0 +1,142 @@
+//! The store's disk operations, carried out on real files.
+//!
+//! [`Files`] runs them one at a time, for formatting, recovery and export. An [`Engine`] runs
+//! many at once, for the event loop.
+
+mod buffer;
+mod extents;
+mod files;
+mod job;
+mod rewrite;
+mod ring;
+mod syncs;
+mod threads;
+
+use std::io;
+use std::sync::Arc;
+
+use mio::{Registry, Token, Waker};
+use serde::{Deserialize, Serialize};
+use twinvol_store::disk::{Op, OpId, Outcome};
+
+pub use self::extents::shared_ranges;
+pub use self::files::changed_at;
+pub use self::files::{Files, SEAL};
+use self::ring::Ring;
+use self::threads::Threads;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskEngine {
+    #[default]
+    IoUring,
+    Threads,
+}
+
+/// No method waits for the disk, even a hung one: the node has to keep running to notice. Nor does
+/// dropping it. The files are closed once all that was started has ended.
+pub trait Engine: Send {
+    fn queue(&mut self, id: OpId, op: Op);
+    /// Starts all that is queued. Returns whether it needs calling again soon.
+    fn submit(&mut self) -> bool;
+    /// Hands over what has finished. The event loop is woken whenever there is any.
+    fn reap(&mut self, finished: &mut dyn FnMut(OpId, Outcome));
+    /// Frees the buffers that were not needed since the last call.
+    fn shrink(&mut self);
+}
+
+/// Its threads share the caller's table of descriptors, and only they use the files. So the engine
+/// itself may go to a thread with another table.
+pub fn engine(
+    choice: DiskEngine,
+    files: Files,
+    registry: &Registry,
+    token: Token,
+    waker: Arc<Waker>,
+) -> io::Result<Box<dyn Engine>> {
+    let files = Arc::new(files);
+    if choice == DiskEngine::IoUring {
+        match Ring::open(files.clone(), registry, token) {
+            Ok(ring) => return Ok(Box::new(ring)),
+            Err(error) => log!("io_uring is not available ({error}); using threads for the disk"),
+        }
+    }
+    Ok(Box::new(Threads::new(files, waker)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use mio::{Events, Poll};
+    use twinvol_store::disk::File;
+
+    use super::*;
+
+    fn exercise(choice: DiskEngine) {
+        let directory = tempfile::tempdir().unwrap();
+        let mut poll = Poll::new().unwrap();
+        let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
+        let files = Files::create(directory.path()).unwrap();
+        let mut engine = engine(choice, files, poll.registry(), Token(1), waker).unwrap();
+        let mut run = |ops: Vec<Op>| -> Vec<Bytes> {
+            let count = ops.len();
+            ops.into_iter().zip(0..).for_each(|(op, id)| engine.queue(OpId(id), op));
+            let (mut done, mut events) = (HashMap::new(), Events::with_capacity(4));
+            while done.len() < count {
+                let timeout = Duration::from_millis(if engine.submit() { 1 } else { 60_000 });
+                let _interrupted = poll.poll(&mut events, Some(timeout));
+                engine.reap(&mut |id, outcome| drop(done.insert(id.0, outcome.unwrap())));
+            }
+            (0..count as u64).map(|id| done[&id].clone()).collect()
+        };
+
+        // More operations than the ring holds, each made of parts that are not aligned.
+        let file = File::Blocks;
+        let block = |index: u64| Bytes::from(index.to_le_bytes().repeat(512));
+        let write = |index| {
+            let parts = vec![block(index).slice(..5), block(index).slice(5..)];
+            Op::Write { file, offset: index * 4096, parts }
+        };
+        run((0..600).map(write).collect());
+        run(vec![Op::Sync { file }, Op::Reserve { file, offset: 0, bytes: 600 * 4096 }]);
+        let read = |index: u64, bytes| Op::Read { file, offset: index * 4096, bytes };
+        let blocks = run((0..600).map(|index| read(index, 4096)).collect());
+        assert_eq!(blocks, (0..600).map(block).collect::<Vec<_>>());
+
+        // The buffers are dirty by now, and what lies past the end must still read as zeros.
+        drop(blocks);
+        assert_eq!(run(vec![read(599, 8192)])[0], [&block(599)[..], &[0; 4096]].concat());
+    }
+
+    #[test]
+    fn the_ring_reads_back_what_it_wrote() {
+        exercise(DiskEngine::IoUring);
+    }
+
+    #[test]
+    fn the_threads_read_back_what_they_wrote() {
+        exercise(DiskEngine::Threads);
+    }
+
+    /// The lifeline finds them by that name, and looks only once. On one core, a new thread runs late.
+    #[test]
+    fn the_threads_have_their_name_once_the_engine_is_there() {
+        let mut core = rustix::thread::CpuSet::new();
+        core.set(rustix::thread::sched_getcpu());
+        rustix::thread::sched_setaffinity(None, &core).unwrap();
+        let (directory, poll) = (tempfile::tempdir().unwrap(), Poll::new().unwrap());
+        let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
+        let files = Arc::new(Files::create(directory.path()).unwrap());
+        let name = |task: &std::path::Path| std::fs::read(task.join("comm")).unwrap_or_default();
+        let mut engines = Vec::new();
+        for _ in 0..20 {
+            engines.push(Threads::new(files.clone(), waker.clone()).unwrap());
+            let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+            let named = tasks.filter(|task| name(&task.path()) == b"disk\n").count();
+            assert!(named >= 2 * engines.len(), "{named} threads have the name");
+        }
+    }
+}

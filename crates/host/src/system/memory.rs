@@ -1,0 +1,61 @@
+//! How the process holds memory: little while a node is small or idle, and fast once it is large.
+
+pub use mimalloc::MiMalloc as Allocator;
+use mimalloc::sys::mi_option_arena_purge_min_size;
+use rustix::thread::{CapabilitySet, CapabilitySets};
+
+/// A million blocks, whose map is too large for the 32 MiB of an idle node anyway. A smaller node would
+/// keep several MiB that the allocator has never touched, and so never gives back.
+const LARGE_STORE_BYTES: u64 = 4 << 30;
+
+/// The page cache may be waiting for this process, which must therefore never wait for the page
+/// cache: neither to reclaim memory, nor to read its own code again. Threads inherit it. It takes
+/// `CAP_SYS_RESOURCE` and a high limit on locked memory, and does nothing without them.
+#[allow(unsafe_code)]
+pub fn stay_out_of_writeback() {
+    let _ = rustix::process::configure_io_flusher_behavior(true);
+    // That capability also overrides quotas and limits, and is not needed again.
+    if !rustix::process::geteuid().is_root() {
+        let none = CapabilitySet::empty();
+        let none = CapabilitySets { effective: none, permitted: none, inheritable: none };
+        let _ = rustix::thread::set_capabilities(None, none);
+    }
+    // Not `mlockall`, which would also keep the allocator from giving memory back. Only what has
+    // been used is locked, or an idle node would be far larger.
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let bounds = |line: &str| {
+        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        usize::from_str_radix(start, 16).ok().zip(usize::from_str_radix(end, 16).ok())
+    };
+    for (start, end) in maps.lines().filter(|line| line.contains(" /")).filter_map(bounds) {
+        // SAFETY: locking changes no memory, and fails for a range that is not mapped.
+        let _ = unsafe {
+            nix::libc::mlock2(
+                std::ptr::without_provenance(start),
+                end - start,
+                nix::libc::MLOCK_ONFAULT,
+            )
+        };
+    }
+}
+
+/// For a node that has work. Huge pages would take a small one from 8 MiB to 38.
+pub fn suit_store_of(bytes: u64) {
+    use_huge_pages(bytes >= LARGE_STORE_BYTES);
+}
+
+/// For an idle node. The allocator returns freed memory only in the course of allocating, which
+/// that does too little of. And with huge pages allowed, the kernel would fill the gaps again.
+pub fn give_back() {
+    use_huge_pages(false);
+    mimalloc::collect(true);
+}
+
+/// The allocator does not know what the kernel was told. Left alone, it would always spare huge
+/// pages, and so return nothing from any 2 MiB in which something is still in use.
+fn use_huge_pages(huge: bool) {
+    // A kernel that refuses only makes the node a little larger, or a little slower.
+    let _ = rustix::thread::disable_transparent_huge_pages(!huge);
+    let least_returned_kib = if huge { 2048 } else { 64 };
+    mimalloc::option_set(mi_option_arena_purge_min_size, least_returned_kib);
+}

@@ -1,0 +1,10 @@
+//! Who may write. `state` has the hold and the fences, `cache` says when a holder's cache is stale, and
+//! `layout` recognises a volume that only one host may use.
+
+mod cache;
+mod layout;
+mod state;
+
+pub(crate) use self::cache::{Disk, Served};
+pub(crate) use self::layout::find_in_store;
+pub(crate) use self::state::{Hold, MOST_DEPOSIT_BYTES};

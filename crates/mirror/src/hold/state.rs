@@ -1,0 +1,887 @@
+//! Who may write. A file system's cache is a second copy of the volume, so every block can be right
+//! and sales still vanish if two hosts write in turn.
+//!
+//! The hold begins when the cache does. On an *exclusive* volume, every client that has it open for
+//! writing is a *holder*, and two linked nodes that serve one volume never both have holders.
+//! `node::openings` decides who may open, and `session::holding` passes the hold.
+//!
+//! NBD cannot tell a reconnect from a new mount, so a holder that does not disconnect cleanly is
+//! remembered, in the memo. It is *fenced* once its cache is stale, which `cache` decides, and never
+//! opens again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinvol_history::Tip;
+
+use super::cache::{Cache, Disk, Served};
+use super::layout::{TELLING_BLOCKS, recognise};
+use crate::api::{
+    Access, Act, Asker, Client, ClientId, ClientInfo, Denial, Effect, Notice, RequestError,
+    ShownClients, plain,
+};
+use crate::change::Change;
+use crate::out::Out;
+use crate::versions::{PeerView, Versions};
+use crate::wire::Claim;
+
+/// What the remembered clients may take of the memo, which is enough for about 200. To forget one
+/// would let it back with a stale cache, so beyond this no new one may open an exclusive volume for writing.
+const MOST_KNOWN_BYTES: usize = 20 << 10;
+/// Two full lists, and what goes with them.
+pub(crate) const MOST_DEPOSIT_BYTES: usize = 3 * MOST_KNOWN_BYTES;
+/// The most that `status` shows, and the peer is told of.
+const MOST_DESCRIBED: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Role {
+    /// It has a connection, or its grace period lasts.
+    Holder,
+    /// It may come back with its cache, until somebody else writes. While the volume has yet to
+    /// turn exclusive, every client that may write is remembered so.
+    Gone,
+    Fenced,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Known {
+    client: Client,
+    role: Role,
+    /// Since it took the hold.
+    has_written: bool,
+    /// A client that did not hold together with it has opened the volume while it was away.
+    is_replaced: bool,
+    /// When a holder that has no connection is gone. A restart begins that anew.
+    #[serde(skip)]
+    away_until: Option<Duration>,
+}
+
+/// The part that is in the memo.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Saved {
+    /// What the volume has been seen to hold, on either node. It is never forgotten.
+    pub(crate) layout: Option<String>,
+    peers_setting: Option<Access>,
+    boot: String,
+    clients: Vec<Known>,
+    /// An operator has taken the hold from the peer, which has yet to confirm.
+    pub(crate) evicts_peer: bool,
+    cache: Cache,
+    /// The peer's version on which a lone holder opened, until this node's own disk serves it.
+    #[serde(
+        skip_serializing_if = "Tip::is_empty",
+        deserialize_with = "crate::versions::or_default"
+    )]
+    opened_on_peer: Tip,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Undecided,
+    /// It is a holder, and hears so once the memo has that.
+    Noting,
+    /// The volume is not exclusive yet, so it is let in at once. Only its reads wait for the memo.
+    Unnoted,
+    Open,
+}
+
+struct Connection {
+    client: Client,
+    writable: bool,
+    stage: Stage,
+    asked_at: Duration,
+    has_written: bool,
+    /// Nothing was known of its client before, so it is no stranger at a holder's address.
+    is_first: bool,
+}
+
+pub(crate) struct Hold {
+    saved: Saved,
+    setting: Access,
+    connections: BTreeMap<ClientId, Connection>,
+    /// This node leads, and has granted the hold to its peer.
+    is_granted_to_peer: bool,
+    /// As of the last turn that had a cache. A start counts as a cut.
+    was_linked: bool,
+    /// Until its own disk serves them again, the cache may be of the peer's volume, as it may at a start.
+    is_on_peer: bool,
+    /// Counts the changes that the peer should hear of.
+    revision: u64,
+    /// See [`Self::may_send`].
+    is_noting_fences: bool,
+    /// A write of this turn has made the volume exclusive, and the cache has yet to take in those before it.
+    has_just_turned: bool,
+    /// What the store held when it was opened, until that counts.
+    found_layout: Option<&'static str>,
+}
+
+fn known_bytes(clients: &[Known]) -> usize {
+    const OVERHEAD: usize = 9;
+    clients.iter().map(|it| it.client.key.len() + it.client.name.len() + OVERHEAD).sum()
+}
+
+impl Connection {
+    fn is_open(&self) -> bool {
+        matches!(self.stage, Stage::Unnoted | Stage::Open)
+    }
+
+    fn may_write(&self) -> bool {
+        self.writable && self.stage != Stage::Undecided
+    }
+}
+
+impl Hold {
+    pub(crate) fn new(versions: &Versions, mut saved: Saved) -> Hold {
+        let config = versions.config();
+        // A volume that merges by itself has a partition for each side.
+        let merges = config.access == Access::Auto && config.auto_merge;
+        let setting = if merges { Access::Shared } else { config.access };
+        if std::mem::replace(&mut saved.boot, config.boot.clone()) != config.boot {
+            saved.clients.retain(|known| !known.client.is_local);
+        }
+        let mut hold = Hold {
+            saved,
+            setting,
+            connections: BTreeMap::new(),
+            is_granted_to_peer: false,
+            was_linked: true,
+            is_on_peer: true,
+            revision: 0,
+            is_noting_fences: false,
+            has_just_turned: false,
+            found_layout: None,
+        };
+        hold.follow_access();
+        hold
+    }
+
+    /// `other` may be this node's true past. A client that only it knows is fenced too, since nothing
+    /// has followed that one's cache meanwhile.
+    pub(crate) fn keep_fences_of(&mut self, versions: &mut Versions, mut other: Saved) {
+        // One that has been let in since is a holder by now.
+        other.clients.retain(|it| !self.is_connected(&it.client.key));
+        let (clients, is_same_boot) = (&mut self.saved.clients, other.boot == self.saved.boot);
+        let mut newly_fenced = Vec::new();
+        for known in other.clients {
+            let role =
+                clients.iter().find(|it| it.client.key == known.client.key).map(|it| it.role);
+            if (known.role == Role::Fenced || role.is_none())
+                && (is_same_boot || !known.client.is_local)
+            {
+                if role != Some(Role::Fenced) {
+                    newly_fenced.push(known.client.name.clone());
+                }
+                clients.retain(|it| it.client.key != known.client.key);
+                clients.push(Known { role: Role::Fenced, ..known });
+            }
+        }
+        // The memo has room for two full lists. Only a third could come to this.
+        let mut forgotten = Vec::new();
+        while known_bytes(clients) > 2 * MOST_KNOWN_BYTES {
+            forgotten.push(clients.remove(0).client.name);
+        }
+        self.saved.layout = self.saved.layout.take().or(other.layout);
+        self.follow_access();
+        // Only an exclusive volume has kept those fences.
+        let evicted = if self.is_exclusive() { newly_fenced } else { Vec::new() };
+        self.record_eviction(versions, evicted, None);
+        if !forgotten.is_empty() {
+            versions.audit(Act::Unfence { asker: None, clients: forgotten });
+        }
+    }
+
+    /// What [`Self::keep_fences_of`] would need, if this node lost its memo. Empty if that is nothing.
+    pub(crate) fn to_deposit(&self) -> Vec<u8> {
+        if self.saved.clients.is_empty() {
+            return Vec::new();
+        }
+        let (boot, clients) = (self.saved.boot.clone(), self.saved.clients.clone());
+        postcard::to_stdvec(&Saved { boot, clients, ..Saved::default() }).expect("memory takes it")
+    }
+
+    pub(crate) fn saved(&self) -> &Saved {
+        &self.saved
+    }
+
+    fn save(&mut self, versions: &mut Versions) {
+        self.revision += 1;
+        self.save_quietly(versions);
+    }
+
+    /// For a change that the peer need not hear of.
+    fn save_quietly(&self, versions: &mut Versions) {
+        versions.save_hold(&self.saved);
+    }
+
+    pub(crate) fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// This node's own.
+    pub(crate) fn setting(&self) -> Access {
+        self.setting
+    }
+
+    /// The pair's.
+    pub(crate) fn access(&self) -> Access {
+        self.setting.max(self.saved.peers_setting.unwrap_or(self.setting))
+    }
+
+    pub(crate) fn is_exclusive(&self) -> bool {
+        self.access() == Access::Exclusive
+            || (self.access() == Access::Auto && self.saved.layout.is_some())
+    }
+
+    /// Why the volume is exclusive, or is not.
+    pub(crate) fn reason(&self, auto_merge: bool) -> String {
+        let reason = match (self.access(), &self.saved.layout) {
+            (Access::Auto, Some(layout)) => format!("the volume holds {layout}"),
+            (Access::Auto, None) => {
+                "no file system, partition table, LVM or LUKS has been seen on the volume".into()
+            }
+            (Access::Shared, _) if auto_merge => "the volume merges by itself".into(),
+            (access, _) => format!("access is set to {access}"),
+        };
+        match self.saved.peers_setting.filter(|&peers| peers != self.setting) {
+            Some(peers) => format!(
+                "{reason}; this node is set to {} and the other to {peers}, and the stricter holds",
+                self.setting
+            ),
+            None => reason,
+        }
+    }
+
+    /// What the peer says of the volume.
+    pub(crate) fn learn(
+        &mut self,
+        versions: &mut Versions,
+        setting: Option<Access>,
+        layout: Option<&str>,
+    ) {
+        if setting.is_some_and(|setting| self.saved.peers_setting != Some(setting)) {
+            self.saved.peers_setting = setting;
+            self.follow_access();
+            self.save(versions);
+        }
+        layout.into_iter().for_each(|layout| self.note_layout(versions, plain(layout)));
+    }
+
+    /// A store has been opened, and holds this.
+    pub(crate) fn found_in_store(&mut self, versions: &mut Versions, layout: Option<&'static str>) {
+        self.found_layout = layout;
+        self.note_found_layout(versions);
+    }
+
+    /// Not while the disk is outdated. It may be another depot's, and a layout is never forgotten.
+    pub(crate) fn note_found_layout(&mut self, versions: &mut Versions) {
+        if let Some(layout) = self.found_layout.take_if(|_| !versions.is_outdated()) {
+            self.note_layout(versions, layout.to_owned());
+        }
+    }
+
+    fn note_layout(&mut self, versions: &mut Versions, layout: String) {
+        if self.saved.layout.is_none() {
+            self.saved.layout = Some(layout.clone());
+            self.follow_access();
+            self.save(versions);
+            versions.await_memo();
+            if self.access() == Access::Auto {
+                versions.announce(Notice::Exclusive { layout: layout.clone() });
+                versions.audit(Act::Exclusive { layout });
+            }
+        }
+    }
+
+    /// Whoever has the volume open for writing when it turns exclusive is a holder.
+    fn follow_access(&mut self) {
+        if self.access() == Access::Shared {
+            return self.saved.clients.clear();
+        } else if !self.is_exclusive() {
+            return self.saved.clients.iter_mut().for_each(|known| known.role = Role::Gone);
+        }
+        let writers = self.connections.iter().filter(|(_, it)| it.may_write());
+        for id in Vec::from_iter(writers.map(|(&id, _)| id)) {
+            self.enrol(id);
+        }
+    }
+
+    fn enrol(&mut self, id: ClientId) {
+        let connection = self.connections.get_mut(&id).expect("the caller saw it");
+        let (client, has_written, clients) =
+            (&connection.client, connection.has_written, &mut self.saved.clients);
+        if let Some(known) = clients.iter_mut().find(|it| it.client.key == client.key) {
+            assert!(known.role != Role::Fenced, "a fenced client never opens");
+            known.has_written = has_written || (known.has_written && known.role == Role::Holder);
+            (known.role, known.away_until, known.is_replaced) = (Role::Holder, None, false);
+            return;
+        }
+        // It opened while the volume was shared. One that cannot be remembered may write no more.
+        if known_bytes(clients) >= MOST_KNOWN_BYTES {
+            connection.writable = false;
+            return;
+        }
+        clients.push(Known {
+            client: client.clone(),
+            role: Role::Holder,
+            has_written,
+            is_replaced: false,
+            away_until: None,
+        });
+        connection.is_first = true;
+    }
+
+    fn with_role(&self, role: Role) -> impl Iterator<Item = &Known> {
+        self.saved.clients.iter().filter(move |known| known.role == role)
+    }
+
+    fn is_connected(&self, key: &str) -> bool {
+        self.connections.values().any(|it| it.may_write() && it.client.key == key)
+    }
+
+    pub(crate) fn holds(&self) -> bool {
+        self.is_exclusive()
+            && (self.with_role(Role::Holder).next().is_some()
+                || self.connections.values().any(Connection::may_write))
+    }
+
+    /// How good a claim this node's holders have.
+    pub(crate) fn claim(&self) -> Claim {
+        let of = |known: &Known| match (known.has_written, self.is_connected(&known.client.key)) {
+            (false, false) => Claim::Away,
+            (false, true) => Claim::Open,
+            (true, false) => Claim::WroteAndAway,
+            (true, true) => Claim::Writing,
+        };
+        self.with_role(Role::Holder).map(of).max().unwrap_or(if self.holds() {
+            Claim::Open
+        } else {
+            Claim::None
+        })
+    }
+
+    pub(crate) fn is_holder(&self, id: ClientId) -> bool {
+        self.is_exclusive() && self.connections.get(&id).is_some_and(Connection::may_write)
+    }
+
+    /// A crash would forget this client, so it must cache nothing yet.
+    pub(crate) fn is_unnoted(&self, id: ClientId) -> bool {
+        self.connections.get(&id).is_some_and(|it| it.stage == Stage::Unnoted)
+    }
+
+    pub(crate) fn fenced(&self) -> impl Iterator<Item = &Client> {
+        self.with_role(Role::Fenced).map(|known| &known.client)
+    }
+
+    pub(crate) fn is_held_only_by(&self, shown: &ShownClients) -> bool {
+        shown.covers(self.describe("").iter().filter(|it| it.holds).map(|it| &it.name))
+    }
+
+    pub(crate) fn absent_processes(&self) -> Vec<String> {
+        let clients = self.saved.clients.iter().map(|known| &known.client);
+        let absent = clients.filter(|it| it.is_process && !self.is_connected(&it.key));
+        absent.map(|client| client.key.clone()).collect()
+    }
+
+    fn admitted(&self) -> impl Iterator<Item = &Connection> {
+        self.connections.values().filter(|it| it.stage != Stage::Undecided)
+    }
+
+    /// How many connections have the volume open.
+    pub(crate) fn clients(&self) -> u32 {
+        self.admitted().count().try_into().unwrap_or(u32::MAX)
+    }
+
+    /// The holders first.
+    pub(crate) fn describe(&self, node: &str) -> Vec<ClientInfo> {
+        let holders = self.with_role(Role::Holder).map(|known| (&known.client, true));
+        let mut clients: Vec<(&Client, bool)> = Vec::new();
+        for (client, holds) in holders.chain(self.admitted().map(|it| (&it.client, false))) {
+            if clients.len() < MOST_DESCRIBED && clients.iter().all(|(it, _)| it.key != client.key)
+            {
+                clients.push((client, holds));
+            }
+        }
+        let describe = |(client, holds): (&Client, bool)| {
+            let connections =
+                self.admitted().filter(|it| it.client.key == client.key && (it.writable || !holds));
+            let connections = connections.count().try_into().unwrap_or(u32::MAX);
+            ClientInfo { node: node.to_owned(), name: client.name.clone(), connections, holds }
+        };
+        clients.into_iter().map(describe).collect()
+    }
+
+    pub(crate) fn asks(&mut self, now: Duration, id: ClientId, client: &Client, writable: bool) {
+        let client = Client { key: plain(&client.key), name: plain(&client.name), ..*client };
+        let stage = Stage::Undecided;
+        self.connections.insert(
+            id,
+            Connection {
+                client,
+                writable,
+                stage,
+                asked_at: now,
+                has_written: false,
+                is_first: false,
+            },
+        );
+    }
+
+    /// The openings that await a decision, each with when it was asked for.
+    pub(crate) fn undecided(&self) -> impl Iterator<Item = (ClientId, Duration)> {
+        let undecided = self.connections.iter().filter(|(_, it)| it.stage == Stage::Undecided);
+        undecided.map(|(&id, it)| (id, it.asked_at))
+    }
+
+    /// The answer to an opening, if that does not depend on the peer.
+    /// `is_pinned`: the holders keep an old volume. A host that has restarted must not be given that
+    /// for the sake of a connection that only seems to be there.
+    pub(crate) fn judge(&self, id: ClientId, is_pinned: bool) -> Option<Result<(), Denial>> {
+        let Connection { client, writable, .. } = &self.connections[&id];
+        let may_join = self.is_exclusive() && (client.is_process || !is_pinned);
+        if !writable || (may_join && self.is_connected(&client.key)) {
+            Some(Ok(()))
+        } else {
+            self.fenced().any(|it| it.key == client.key).then_some(Err(Denial::Fenced))
+        }
+    }
+
+    pub(crate) fn decide(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        id: ClientId,
+        result: Result<(), Denial>,
+        served: &Served,
+    ) {
+        // It may be away when the volume turns exclusive, and come back with its cache.
+        let may_come_to_hold = self.access() != Access::Shared && self.connections[&id].writable;
+        self.revision += 1;
+        let result = match result {
+            Ok(()) if may_come_to_hold => self.find_room(versions, id),
+            result => result,
+        };
+        if result.is_ok() && may_come_to_hold {
+            assert!(
+                !(self.is_exclusive() && self.is_granted_to_peer),
+                "two linked nodes never both hold one volume"
+            );
+            self.begin_cache(versions, id, served);
+            self.enrol(id);
+            self.follow_access();
+            self.save(versions);
+            versions.await_memo();
+            let stage = if self.is_exclusive() { Stage::Noting } else { Stage::Unnoted };
+            self.connections.entry(id).and_modify(|it| it.stage = stage);
+            if stage == Stage::Noting {
+                return;
+            }
+        } else if result.is_ok() {
+            self.connections.entry(id).and_modify(|it| it.stage = Stage::Open);
+        } else {
+            self.connections.remove(&id);
+        }
+        out.effects.push(Effect::Opened { client: id, result });
+    }
+
+    /// Whether this client can be remembered.
+    fn find_room(&mut self, versions: &mut Versions, id: ClientId) -> Result<(), Denial> {
+        let (key, clients) = (&self.connections[&id].client.key, &self.saved.clients);
+        if known_bytes(clients) < MOST_KNOWN_BYTES || clients.iter().any(|it| it.client.key == *key)
+        {
+            return Ok(());
+        }
+        if !self.is_exclusive() {
+            self.forget_longest_away(versions);
+            if known_bytes(&self.saved.clients) < MOST_KNOWN_BYTES {
+                return Ok(());
+            }
+        }
+        // Its first write would have fenced these. An operator can now see them, and make room.
+        let gone = Vec::from_iter(self.with_role(Role::Gone).map(|it| it.client.name.clone()));
+        if self.is_exclusive() && !gone.is_empty() {
+            self.reassign(|it| it.role == Role::Gone, Role::Fenced);
+            self.record_eviction(versions, gone, None);
+        }
+        Err(Denial::Crowded)
+    }
+
+    /// A volume that is not exclusive has no holder and no fence to lose, and may never have any. So
+    /// those that have left it must not keep a new client out.
+    fn forget_longest_away(&mut self, versions: &mut Versions) {
+        let mut clients = Vec::new();
+        while known_bytes(&self.saved.clients) >= MOST_KNOWN_BYTES
+            && let Some(at) =
+                self.saved.clients.iter().position(|it| !self.is_connected(&it.client.key))
+        {
+            clients.push(self.saved.clients.remove(at).client.name);
+        }
+        if !clients.is_empty() {
+            self.save(versions);
+            versions.audit(Act::Unfence { asker: None, clients });
+        }
+    }
+
+    /// A client is about to open the volume for writing.
+    fn begin_cache(&mut self, versions: &Versions, id: ClientId, served: &Served) {
+        let key = &self.connections[&id].client.key;
+        if self.is_connected(key) {
+            return;
+        }
+        // One that has made way holds together with nobody.
+        let is_new = self.with_role(Role::Holder).all(|it| it.client.key != *key || it.is_replaced);
+        self.was_linked = served.is_linked;
+        // Nothing tells a reconnect from a new mount, which knows only the volume as it is here.
+        if !(self.has_cache() && served.is_linked) {
+            self.saved.cache = Cache::new(versions, served);
+        }
+        // The cache cannot tell an earlier client's unanswered writes from this one's own.
+        if is_new && !self.connections.values().any(Connection::may_write) {
+            self.is_on_peer = served.from != Some(Disk::Own);
+            self.saved.opened_on_peer =
+                if self.is_on_peer { served.peers_tip.clone() } else { Tip::default() };
+        }
+        for index in 0..self.saved.clients.len() {
+            let is_away = !self.is_connected(&self.saved.clients[index].client.key);
+            self.saved.clients[index].is_replaced |= is_new && is_away;
+        }
+    }
+
+    /// Some client may have a cache, and write from it. The peer's setting may yet make holders of those
+    /// of a shared volume.
+    pub(crate) fn has_cache(&self) -> bool {
+        self.saved.clients.iter().any(|known| known.role != Role::Fenced)
+            || self.connections.values().any(Connection::may_write)
+    }
+
+    /// Follows the volume for as long as it gains only what this node's clients write. False if it
+    /// has gained more, and they must be fenced.
+    #[must_use]
+    pub(crate) fn follow_volume(&mut self, versions: &mut Versions, served: &Served) -> bool {
+        let is_exclusive = self.is_exclusive();
+        if is_exclusive && self.saved.cache.is_stale(versions, served) {
+            return false;
+        }
+        // Until the volume turns exclusive, a node that is behind may serve its old one after a cut.
+        let is_cut_off =
+            std::mem::replace(&mut self.was_linked, served.is_linked) && !served.is_linked;
+        if is_cut_off && !is_exclusive {
+            self.saved.cache.go_back_to(versions, &served.tip);
+        }
+        self.is_on_peer |= served.from == Some(Disk::Peers);
+        let mut is_ahead = false;
+        if served.from == Some(Disk::Own) && std::mem::take(&mut self.is_on_peer) {
+            // As a rule the grant has made such a node outdated, but it names only durable writes.
+            let opened = std::mem::take(&mut self.saved.opened_on_peer);
+            is_ahead = self.saved.cache.is_ahead_of(versions, &served.tip)
+                || !versions.history().contains(&served.tip, &opened);
+            if !opened.is_empty() {
+                self.save_quietly(versions);
+            }
+        }
+        if is_ahead && is_exclusive && !served.is_linked {
+            return false;
+        }
+        // What the pair's volume lacks was never answered, or is a loss, and is news if it comes back.
+        let goes_back = is_ahead && served.is_linked;
+        if goes_back {
+            self.saved.cache.go_back_to(versions, &served.tip);
+        }
+        self.take_in_own_writes(versions, served);
+        if goes_back {
+            self.save_quietly(versions);
+        }
+        true
+    }
+
+    /// In the same commit as they are, so that a lone generation is never theirs unless it is noted.
+    pub(crate) fn take_in_own_writes(&mut self, versions: &mut Versions, served: &Served) {
+        let is_lone = self.saved.cache.lacks_lone_generation(versions, &served.tip);
+        // A guest may have written just before it turned, which after a restart would look like after.
+        let is_news = self.saved.cache.follow(served) | std::mem::take(&mut self.has_just_turned);
+        if (is_news && self.is_exclusive()) || (is_lone && self.access() == Access::Auto) {
+            self.save_quietly(versions);
+        }
+    }
+
+    pub(crate) fn is_behind_volume(&self, versions: &Versions, stamp: &Tip) -> bool {
+        self.has_cache() && self.saved.cache.is_behind_volume(versions, stamp)
+    }
+
+    /// The memo may go on without the disk, and must know all that the holders have put on that.
+    pub(crate) fn save_cache(&self, versions: &mut Versions) {
+        let is_saved = |it: Saved| it.cache == self.saved.cache;
+        if self.has_cache() && !versions.load_hold().is_ok_and(is_saved) {
+            self.save_quietly(versions);
+        }
+    }
+
+    /// Whether the peer's volume is not one that this node's clients could have made of what they know.
+    pub(crate) fn is_superseded_by(&self, versions: &Versions, peer: &PeerView) -> bool {
+        (self.has_cache() && self.saved.cache.is_superseded_by(versions, peer))
+            || !versions.history().contains(peer.tip, &versions.stamp())
+    }
+
+    /// The peer has made this write of theirs alone, in a generation that this node may not know.
+    pub(crate) fn wrote_as_guest(&mut self, write: &Tip) {
+        if self.has_cache() {
+            write.stamps().for_each(|write| self.saved.cache.version.add(write));
+        }
+    }
+
+    /// One of this node's clients has sent a write, which the peer may have from now on.
+    pub(crate) fn sent_write(&mut self, versions: &mut Versions) {
+        let is_first =
+            self.has_cache() && !std::mem::replace(&mut self.saved.cache.has_written, true);
+        if is_first && self.access() != Access::Shared {
+            self.save_quietly(versions);
+        }
+    }
+
+    pub(crate) fn left(&mut self, versions: &mut Versions, id: ClientId, cleanly: bool) {
+        let Some(connection) = self.connections.remove(&id) else { return };
+        self.revision += 1;
+        let key = &connection.client.key;
+        // Another program at the same address cannot give up the holder's hold.
+        let is_holders =
+            connection.client.is_process || connection.has_written || connection.is_first;
+        let never_opened = connection.stage == Stage::Noting && connection.is_first;
+        let others =
+            self.connections.values_mut().filter(|it| it.may_write() && it.client.key == *key);
+        if !(connection.may_write() && is_holders && (cleanly || never_opened)) {
+            // It may come back with its cache, whoever else at its address opened before it.
+            let has_cache = connection.may_write() && connection.is_open() && !cleanly;
+            others.filter(|_| has_cache).for_each(|other| other.is_first = false);
+            // So the list begins with those that have been away longest.
+            if has_cache && !self.is_exclusive() {
+                self.saved.clients.sort_by_key(|it| it.client.key == *key);
+            }
+            return;
+        }
+        // A client with several connections need not have written on the one that it closes last.
+        others.filter(|it| it.is_open()).for_each(|other| other.is_first = true);
+        self.ended(versions, key);
+    }
+
+    /// That client has no cache any more, unless it still has a connection.
+    pub(crate) fn ended(&mut self, versions: &mut Versions, key: &str) {
+        let known = self.saved.clients.iter().position(|it| it.client.key == key);
+        if let Some(at) = known.filter(|_| !self.is_connected(key)) {
+            self.saved.clients.remove(at);
+            self.save(versions);
+        }
+    }
+
+    /// Lets in the holders that are noted, and starts and ends grace periods.
+    pub(crate) fn poll(&mut self, versions: &mut Versions, out: &mut Out) {
+        let connections = self.connections.iter_mut().filter(|_| versions.is_noted());
+        for (&client, it) in connections.filter(|(_, it)| it.stage != Stage::Undecided) {
+            if std::mem::replace(&mut it.stage, Stage::Open) == Stage::Noting {
+                out.effects.push(Effect::Opened { client, result: Ok(()) });
+            }
+        }
+        for index in 0..self.saved.clients.len() {
+            let known = &self.saved.clients[index];
+            if known.role != Role::Holder || self.is_connected(&known.client.key) {
+                continue;
+            }
+            let known = &mut self.saved.clients[index];
+            if out.now >= *known.away_until.get_or_insert(out.now + versions.config().hold_grace) {
+                known.role = Role::Gone;
+                out.notice(Notice::HoldLapsed { client: known.client.name.clone() });
+                self.save(versions);
+            }
+        }
+    }
+
+    pub(crate) fn is_granted_to_peer(&self) -> bool {
+        self.is_granted_to_peer
+    }
+
+    pub(crate) fn grant_to_peer(&mut self, is_granted: bool) {
+        self.is_granted_to_peer = is_granted;
+    }
+
+    /// A write must come from a holder: this client of ours, or else one of the peer's.
+    pub(crate) fn admit(&self, client: Option<ClientId>) -> Result<(), RequestError> {
+        match client {
+            _ if !self.is_exclusive() => Ok(()),
+            Some(client) if !self.is_holder(client) => Err(RequestError::Fenced),
+            _ if client.is_some() == self.is_granted_to_peer => Err(RequestError::Held),
+            _ => Ok(()),
+        }
+    }
+
+    /// This node puts a write in order. If that makes the volume exclusive, its writer takes the hold.
+    pub(crate) fn writing(
+        &mut self,
+        versions: &mut Versions,
+        change: &Change,
+        client: Option<ClientId>,
+    ) {
+        if self.saved.layout.is_none() {
+            let mut blocks = TELLING_BLOCKS.into_iter();
+            if let Some(layout) = blocks.find_map(|block| recognise(block, change.data_of(block)?))
+            {
+                self.note_layout(versions, layout.to_owned());
+                self.is_granted_to_peer = client.is_none() && self.is_exclusive();
+                self.has_just_turned = true;
+            }
+        }
+        self.written_by(versions, client);
+    }
+
+    /// One of this node's clients has written, or else one of the peer's. It is the same commit.
+    pub(crate) fn written_by(&mut self, versions: &mut Versions, client: Option<ClientId>) {
+        let Some(client) = client else {
+            if self.is_exclusive() && self.reassign(|it| it.role == Role::Gone, Role::Fenced) > 0 {
+                self.save(versions);
+            }
+            return;
+        };
+        let is_exclusive = self.is_exclusive();
+        let Some(connection) = self.connections.get_mut(&client) else { return };
+        if !std::mem::replace(&mut connection.has_written, true) && is_exclusive {
+            self.enrol(client);
+            self.save(versions);
+        }
+        self.sent_write(versions);
+        self.fence_those_that_made_way(versions);
+    }
+
+    /// Clients that hold together answer for each other. One that has made way does not know of
+    /// their writes. Returns whether there was any.
+    fn fence_those_that_made_way(&mut self, versions: &mut Versions) -> bool {
+        let has_made_way =
+            |it: &Known| it.role == Role::Gone || (it.role == Role::Holder && it.is_replaced);
+        let is_news = self.is_exclusive() && self.reassign(has_made_way, Role::Fenced) > 0;
+        if is_news {
+            self.save(versions);
+        }
+        is_news
+    }
+
+    /// Whether this client's write may go to the peer yet. From there it lands even if the client or this
+    /// node dies, so the fences that it calls for come first.
+    pub(crate) fn may_send(&mut self, versions: &mut Versions, client: ClientId) -> bool {
+        if self.admit(Some(client)).is_ok() && self.fence_those_that_made_way(versions) {
+            versions.await_memo();
+            self.is_noting_fences = true;
+        }
+        self.is_noting_fences &= !versions.is_noted();
+        !self.is_noting_fences
+    }
+
+    fn reassign(&mut self, is_meant: impl Fn(&Known) -> bool, role: Role) -> usize {
+        let meant = self.saved.clients.iter_mut().filter(|known| is_meant(known));
+        meant.map(|known| known.role = role).count()
+    }
+
+    /// The other node has written, so a holder that has no connection cannot come back.
+    pub(crate) fn fence_absent(&mut self, versions: &mut Versions) {
+        if !self.is_exclusive() {
+            return;
+        }
+        let absent = self
+            .with_role(Role::Holder)
+            .map(|it| &it.client)
+            .filter(|it| !self.is_connected(&it.key));
+        let (keys, names): (Vec<_>, Vec<_>) =
+            absent.map(|it| (it.key.clone(), it.name.clone())).unzip();
+        if self.reassign(|it| it.role == Role::Gone || keys.contains(&it.client.key), Role::Fenced)
+            > 0
+        {
+            self.record_eviction(versions, names, None);
+        }
+    }
+
+    /// Takes the hold from this node's clients. Returns their connections, which must be closed.
+    /// Unless they are fenced at once, they may come back until somebody else writes.
+    pub(crate) fn evict(
+        &mut self,
+        versions: &mut Versions,
+        fences: bool,
+        asker: Option<Asker>,
+    ) -> Vec<ClientId> {
+        if !self.is_exclusive() {
+            return Vec::new();
+        }
+        // One that has yet to hear that it holds has no cache, and may simply ask again.
+        let noting = self.connections.values_mut().filter(|it| it.stage == Stage::Noting);
+        for connection in noting {
+            connection.stage = Stage::Undecided;
+            if std::mem::take(&mut connection.is_first) {
+                self.saved.clients.retain(|known| known.client.key != connection.client.key);
+            }
+        }
+        let is_meant =
+            |known: &Known| known.role == Role::Holder || (fences && known.role == Role::Gone);
+        let names =
+            self.saved.clients.iter().filter(|it| is_meant(it)).map(|it| it.client.name.clone());
+        let names = Vec::from_iter(names);
+        self.reassign(is_meant, if fences { Role::Fenced } else { Role::Gone });
+        self.record_eviction(versions, names, asker);
+        self.connections.extract_if(.., |_, it| it.may_write()).map(|(id, _)| id).collect()
+    }
+
+    fn record_eviction(
+        &mut self,
+        versions: &mut Versions,
+        clients: Vec<String>,
+        asker: Option<Asker>,
+    ) {
+        self.save(versions);
+        if !clients.is_empty() {
+            versions.announce(Notice::Evicted { clients: clients.clone() });
+            let node = versions.ledger().identity.node.clone();
+            versions.audit(Act::Evict { asker, node, clients });
+        }
+    }
+
+    pub(crate) fn set_evicts_peer(&mut self, versions: &mut Versions, evicts: bool) {
+        if std::mem::replace(&mut self.saved.evicts_peer, evicts) != evicts {
+            self.save(versions);
+        }
+    }
+
+    pub(crate) fn unfence(&mut self, versions: &mut Versions, asker: Option<Asker>) {
+        let fenced = self.saved.clients.extract_if(.., |known| known.role == Role::Fenced);
+        let clients = fenced.map(|known| known.client.name).collect();
+        self.save(versions);
+        versions.audit(Act::Unfence { asker, clients });
+    }
+}
+
+#[cfg(test)]
+mod golden {
+    use twinvol_history::{GenerationId, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn the_golden_hold_of_format_4_is_unchanged() {
+        let known = |(role, is_process, is_local)| {
+            let client = Client { key: "k".into(), name: "n".into(), is_process, is_local };
+            let has_written = is_process == is_local;
+            Known { client, role, has_written, is_replaced: is_local, away_until: None }
+        };
+        let clients =
+            [(Role::Holder, true, true), (Role::Gone, false, true), (Role::Fenced, false, false)];
+        let saved = Saved {
+            layout: Some("l".into()),
+            peers_setting: Some(Access::Exclusive),
+            boot: "b".into(),
+            clients: clients.map(known).into(),
+            evicts_peer: true,
+            cache: Cache {
+                version: [Stamp { generation: GenerationId { depth: 1, random: 2 }, count: 3 }]
+                    .into_iter()
+                    .collect(),
+                has_written: true,
+                was_linked: false,
+            },
+            opened_on_peer: Tip::default(),
+        };
+        crate::golden::assert_unchanged("hold-4.hex", [postcard::to_stdvec(&saved).unwrap()]);
+    }
+}

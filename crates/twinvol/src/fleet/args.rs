@@ -1,0 +1,123 @@
+//! The grammar of `twinvol fleet`. The comments here are its help text.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Subcommand};
+use twinvol_host::directory::settings::{HostPort, check_name};
+use twinvol_mirror::CopyId;
+
+use crate::args::{Node, Terms, copy_id};
+
+#[derive(Subcommand)]
+pub(crate) enum FleetCommand {
+    /// Make your operator's key, unless you have one, and print its public half
+    Keygen(KeyFile),
+    /// On a node: print its line for the inventory
+    Line {
+        #[command(flatten)]
+        node: Node,
+        /// What to call the pair, which no other may share [default: the volume's name]
+        #[arg(long, value_name = "NAME", value_parser = check_name)]
+        pair: Option<String>,
+        /// Where operators reach it [default: its `admin` setting, with this machine's name for
+        /// 0.0.0.0]
+        #[arg(long, value_name = "HOST:PORT")]
+        address: Option<HostPort>,
+    },
+    /// Show every pair, the endangered first; exit 1 if a node could not be asked
+    Status {
+        #[command(flatten)]
+        fleet: Fleet,
+        /// Only these pairs; * and ? are wildcards
+        #[arg(value_name = "PAIR")]
+        pairs: Vec<String>,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Choose the winner in many diverged pairs; each loser's writes are kept as a copy
+    Resolve(Resolve),
+    /// Destroy copies in many pairs
+    Release {
+        #[command(flatten)]
+        action: Action,
+        /// Only copies that both nodes have had for at least this long, like 30d
+        #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+        older_than: Option<Duration>,
+        /// Only this copy; may be repeated
+        #[arg(long, value_name = "ID", value_parser = copy_id)]
+        copy: Vec<CopyId>,
+        /// Copies of writes in flight, which are otherwise left out unless --copy names them
+        #[arg(long, conflicts_with = "copy")]
+        in_flight: bool,
+    },
+    /// Serve a read-only page of the fleet, in the foreground; a read-only key is enough
+    Serve {
+        #[command(flatten)]
+        fleet: Fleet,
+        /// Anyone who can reach this sees the page
+        #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7780")]
+        http: HostPort,
+    },
+}
+
+#[derive(Args)]
+pub(crate) struct KeyFile {
+    /// Your operator's key [default: ~/.config/twinvol/operator.key]
+    #[arg(long, value_name = "FILE")]
+    pub(super) key: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub(crate) struct Fleet {
+    /// One line for each node, as `fleet line` prints it [default: ~/.config/twinvol/inventory]
+    #[arg(long, short, value_name = "FILE")]
+    pub(super) inventory: Option<PathBuf>,
+    #[command(flatten)]
+    pub(super) key: KeyFile,
+    /// How long to wait for the nodes' status, in all
+    #[arg(long, value_name = "TIME", default_value = "1500ms", value_parser = timeout)]
+    pub(super) timeout: Duration,
+}
+
+#[derive(Args)]
+pub(crate) struct Action {
+    #[command(flatten)]
+    pub(super) fleet: Fleet,
+    /// The pairs to act on, unless --all or --plan is given; * and ? are wildcards
+    #[arg(value_name = "PAIR", required_unless_present_any = ["all", "plan"])]
+    pub(super) pairs: Vec<String>,
+    /// Act on every pair
+    #[arg(long, conflicts_with = "pairs")]
+    all: bool,
+    /// Do nothing that is not in this saved output of --dry-run --json
+    #[arg(long, value_name = "FILE")]
+    pub(super) plan: Option<PathBuf>,
+    /// Only say what would happen
+    #[arg(long)]
+    pub(super) dry_run: bool,
+    /// Do not ask
+    #[arg(long)]
+    pub(super) yes: bool,
+    /// Print JSON
+    #[arg(long)]
+    pub(super) json: bool,
+}
+
+#[derive(Args)]
+pub(crate) struct Resolve {
+    #[command(flatten)]
+    pub(super) action: Action,
+    /// The node whose version becomes the volume, like a or '*-north'; it must match one in a pair
+    #[arg(long, value_name = "NODE")]
+    pub(super) winner: String,
+    #[command(flatten)]
+    pub(super) terms: Terms,
+}
+
+fn timeout(text: &str) -> Result<Duration, &'static str> {
+    let sensible = Duration::from_millis(1)..=Duration::from_secs(3600);
+    let time = humantime::parse_duration(text).ok().filter(|time| sensible.contains(time));
+    time.ok_or("write a time of up to an hour, like 5s")
+}

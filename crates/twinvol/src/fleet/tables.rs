@@ -1,0 +1,83 @@
+//! The fleet, for people: one row to a pair, so that `grep` and `head` work.
+
+use twinvol_admin::fleet::steps::{Outcome, Step};
+use twinvol_admin::fleet::survey::{Member, Pair};
+use twinvol_admin::report::Report;
+use twinvol_admin::report::summary::state_name;
+use twinvol_host::units::size;
+
+/// `pairs` is sorted by condition.
+pub(super) fn status(pairs: &[Pair]) -> String {
+    let health = pairs.first().map_or("OK", |worst| worst.condition.health().name());
+    let headline = pairs.chunk_by(|one, other| one.condition == other.condition).map(|alike| {
+        let condition = alike[0].condition;
+        format!("{:>6} {:<12} {}\n", alike.len(), condition.name(), condition.advice())
+    });
+    let mut text = format!("{health}: {} pair(s)\n{}", pairs.len(), String::from_iter(headline));
+
+    let heading =
+        ["PAIR", "CONDITION", "UNMIRRORED", "COPIES", "HOLDER", "NODES"].map(String::from);
+    let rows = align([heading].into_iter().chain(pairs.iter().map(row)).collect());
+    text += &format!("\n{}", rows[0]);
+    for (row, pair) in rows[1..].iter().zip(pairs) {
+        text += &format!("\n{row}");
+        text.extend(pair.problems.iter().map(|problem| format!("\n    {problem}")));
+    }
+    text
+}
+
+fn row(pair: &Pair) -> [String; 6] {
+    let node = |node: &Member| match &node.status {
+        Some(Report { status, .. }) => {
+            let notes = node.notes().map(|notes| format!(" [{notes}]")).unwrap_or_default();
+            format!("{} {}{notes}", node.name(), state_name(status.state))
+        }
+        None => format!("{} ?", node.name()),
+    };
+    let if_known = |text| if pair.answering().count() > 0 { text } else { "?".to_owned() };
+    [
+        pair.pair.clone(),
+        pair.condition.name().into(),
+        if_known(size(pair.unmirrored_bytes)),
+        if_known(pair.copies().len().to_string()),
+        pair.holder(),
+        pair.nodes.iter().map(node).collect::<Vec<_>>().join(", "),
+    ]
+}
+
+/// `steps` is sorted by outcome.
+pub(super) fn steps(steps: &[Step]) -> String {
+    let row = |Step { pair, outcome, action, detail, .. }: &Step| {
+        let action = action.as_ref().map_or(String::new(), |action| format!("{action}: "));
+        [pair.clone(), outcome.name().into(), action + detail]
+    };
+    // What matters comes last, next to the totals and the question.
+    let (idle, busy): (Vec<_>, Vec<_>) =
+        steps.iter().partition(|step| step.outcome == Outcome::Unchanged);
+    let rows = align(idle.into_iter().chain(busy).map(row).collect());
+    let totals = (steps.chunk_by(|one, other| one.outcome == other.outcome))
+        .map(|alike| format!("{} {}", alike.len(), alike[0].outcome.name()));
+    format!("{}\nIn all: {}.", rows.join("\n"), Vec::from_iter(totals).join(", "))
+}
+
+fn align<const N: usize>(rows: Vec<[String; N]>) -> Vec<String> {
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let pad = |row: &[String; N]| {
+        let cells = row[..N - 1]
+            .iter()
+            .zip(widths)
+            .map(|(cell, width)| cell.clone() + &" ".repeat(width + 2 - cell.chars().count()));
+        String::from_iter(cells) + &row[N - 1]
+    };
+    rows.iter().map(pad).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_node_cannot_crash_the_table_with_a_long_holder() {
+        let rows = vec![["x".repeat(70_000), "a".into()], ["y".into(), "b".into()]];
+        assert_eq!(super::align(rows)[1].len(), 70_003);
+    }
+}

@@ -1,0 +1,179 @@
+//! What an operator does after a disk is lost, full or outdated. Each acts on this node alone.
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use twinvol_admin::control::client::{self, Connection, unexpected};
+use twinvol_admin::control::{Query, Response};
+use twinvol_admin::report::{Report, access};
+use twinvol_host::directory::Directory;
+use twinvol_host::system::service;
+use twinvol_host::units::blocks;
+use twinvol_mirror::{Acceptance, Adoption, CopyId, Refusal, Status};
+
+use super::args::Consent;
+use super::{as_shown, confirm, print_json};
+
+pub(super) fn promote(
+    directory: &Directory,
+    id: CopyId,
+    force: bool,
+    consent: &Consent,
+) -> Result<()> {
+    let Report { status, copies, .. } = Connection::require(directory)?.report()?;
+    let copy = copies.iter().find(|copy| copy.id == id.to_string()).ok_or(Refusal::NoSuchCopy)?;
+    ensure!(
+        !copy.in_flight,
+        "{id} holds only the blocks of writes in flight, so it cannot become the volume; read them at {}",
+        copy.uri
+    );
+    ensure!(force || !copy.partial, Refusal::CopyIsPartial);
+    let mut lines = vec![
+        format!("The volume on {} becomes copy {id}.", status.node),
+        format!("That holds {}.", copy.describe()),
+    ];
+    lines.extend(copy.caveats().map(|caveat| format!("Note, {caveat}.")));
+    lines
+        .push("The present volume is kept as a copy, if it has writes that this one lacks.".into());
+    lines.push(format!(
+        "If {} has such writes too, it goes on with its own volume, and the pair is diverged until \
+         you run `twinvol resolve`.",
+        access::peer(&status)
+    ));
+    lines.push(format!("{} client(s) will be disconnected.", status.clients));
+    confirm(&lines.join("\n  "), consent.yes)?;
+
+    let Response::Decided { copy } = client::ask(directory, &Query::Promote { copy: id, force })?
+    else {
+        return Err(unexpected());
+    };
+    let uri = directory.settings()?.nbd_uri(copy);
+    if consent.json {
+        let (promoted, kept) = (id.to_string(), copy.map(|copy| copy.to_string()));
+        return print_json(
+            &json!({ "promoted": promoted, "copy": kept, "uri": copy.map(|_| uri) }),
+        );
+    }
+    say!("Copy {id} is now the volume. Check its file systems before you mount them.");
+    if let Some(id) = copy {
+        say!("Divergence copy {id} keeps the volume as it was, at {uri}");
+    }
+    Ok(())
+}
+
+pub(super) fn accept(directory: &Directory, blank: bool, consent: &Consent) -> Result<()> {
+    as_shown(consent.yes, || {
+        let Response::WouldAccept(acceptance) = client::ask(directory, &Query::PreviewAccept)?
+        else {
+            return Err(unexpected());
+        };
+        let is_blank = acceptance.adoption == Some(Adoption::Blank);
+        ensure!(
+            blank || !is_blank,
+            "this node's disk is empty or has yet to be filled, so it has no volume to go on with; \
+             mount its data directory, bring the other node back, or see `twinvol copies`; only if \
+             the whole volume is gone for good, pass --blank to start a blank one"
+        );
+        ensure!(is_blank || !blank, "this node needs no blank volume; run this without --blank");
+        let status = Connection::require(directory)?.report()?.status;
+        let heading =
+            format!("This is accepted for {}, and recorded in its audit log:", status.node);
+        let lines = describe(&acceptance, &status).join("\n  ");
+        confirm(&format!("{heading}\n  {lines}"), consent.yes)?;
+        client::ask(directory, &Query::Accept(acceptance)).map(drop)
+    })?;
+    if consent.json {
+        return print_json(&json!({ "accepted": true }));
+    }
+    say!("Accepted. Check the volume's file systems; `twinvol status` shows what is left to do.");
+    Ok(())
+}
+
+/// A sentence for each thing that is accepted.
+fn describe(acceptance: &Acceptance, status: &Status) -> Vec<String> {
+    let peer = access::peer(status);
+    let loss = |loss| format!("The loss of {}.", access::describe_loss(loss));
+    let mut lines = Vec::from_iter(acceptance.losses.iter().map(loss));
+    lines.extend(acceptance.new_losses.iter().map(|it| {
+        format!("The loss of {}.", access::lost_writes(&it.node, it.blocks, it.since_unix_seconds))
+    }));
+    if let Some(loss) = &acceptance.out_of_reach {
+        let amount = loss.blocks.map_or("an unknown amount".to_owned(), blocks);
+        lines
+            .push(format!("The loss of what {peer} wrote and this node has yet to get: {amount}, and whatever it wrote since it was last heard."));
+    }
+    if acceptance.lost_memo {
+        lines.push(
+            "The loss of this node's memo. If its data disk was restored or replaced too, writes may \
+             be missing that nothing can tell of."
+                .into(),
+        );
+    }
+    match acceptance.adoption {
+        Some(Adoption::Blank) => lines.push(format!(
+            "The loss of the whole volume: this node starts a blank one, and an old disk may never \
+             be able to join it. Check first that its data directory is mounted, and that {peer} has \
+             no data."
+        )),
+        Some(Adoption::Peers) => lines.push(format!(
+            "The loss of any writes that only this node's disk has. Its clients are then served from \
+             the volume on {peer}. Try first to repair that disk."
+        )),
+        Some(Adoption::Refill) => lines.push(format!(
+            "The loss of what this node's clients wrote while it was being filled, which {peer} no \
+             longer has. The partial copy in `twinvol copies` keeps those blocks. This node is then \
+             filled afresh from {peer}."
+        )),
+        Some(Adoption::Old | Adoption::PossiblyBehind) => lines.extend([
+            format!("The volume is used as it is, although {}.", status.freshness_reason),
+            format!(
+                "If {peer} returns with newer writes after clients have written here, the pair is diverged."
+            ),
+        ]),
+        None => {}
+    }
+    if acceptance.adoption.is_some_and(|it| it != Adoption::PossiblyBehind) {
+        lines.push(format!("{} client(s) will be disconnected.", status.clients));
+    }
+    lines
+}
+
+pub(super) fn empty(directory: &Directory, consent: &Consent) -> Result<()> {
+    let Status { node, linked, .. } = Connection::require(directory)?.report()?.status;
+    ensure!(linked, Refusal::CannotEmpty);
+    let consequences = format!(
+        "The volume on {node} will be thrown away, and filled again from the other node.\n  This is \
+         refused unless the other node has every write in it.\n  That node first reads them, which \
+         takes a while, and goes on if this command is interrupted.\n  Until it is filled, the data is on \
+         one disk only, and {node} serves nothing without the link.\n  A client that still \
+         holds the old volume is disconnected and fenced."
+    );
+    confirm(&consequences, consent.yes)?;
+    client::ask(directory, &Query::Empty)?;
+    if consent.json {
+        return print_json(&json!({ "emptied": true }));
+    }
+    say!("Emptied. `twinvol status --watch` shows how far it is filled.");
+    Ok(())
+}
+
+pub(super) fn attach(directory: &Directory, json: bool) -> Result<()> {
+    let mut daemon = Connection::require(directory)?;
+    directory.check_mount()?;
+    service::owner::hand_over_data(directory.path(), &directory.data())?;
+    let Response::Attached { empty } = daemon.ask(&Query::Attach)? else {
+        return Err(unexpected());
+    };
+    let data = directory.data();
+    match (json, empty) {
+        (true, _) => print_json(&json!({ "attached": true, "empty": empty }))?,
+        (false, true) => say!(
+            "Attached {}, which was empty. `twinvol status --watch` shows how far it is filled.",
+            data.display()
+        ),
+        (false, false) => say!(
+            "Attached the store in {}. `twinvol status` shows how it compares with the other node's.",
+            data.display()
+        ),
+    }
+    Ok(())
+}

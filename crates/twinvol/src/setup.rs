@@ -1,0 +1,155 @@
+//! Creating a node, and managing the keys by which the two know each other.
+
+use std::path::absolute;
+
+use anyhow::{Context, Result, bail, ensure};
+use twinvol_admin::control::Query;
+use twinvol_admin::control::client::Connection;
+use twinvol_admin::report::summary::ONE_DISK;
+use twinvol_daemon::clients;
+use twinvol_daemon::link::key_check;
+use twinvol_host::directory::Directory;
+use twinvol_host::directory::keys::{PublicKey, SecretKey};
+use twinvol_host::directory::operators::check_operators;
+use twinvol_host::directory::settings::{NbdAddress, NbdTls, Settings};
+use twinvol_host::system::service;
+
+use super::args::Init;
+
+pub(super) fn init(args: Init) -> Result<()> {
+    let nbd_tls = match (args.nbd_tls_certificate, args.nbd_tls_key, args.nbd_tls_client_ca) {
+        (Some(certificate), Some(key), Some(client_ca)) => Some(NbdTls {
+            certificate: absolute(certificate)?,
+            key: absolute(key)?,
+            client_ca: absolute(client_ca)?,
+        }),
+        _ => None,
+    };
+    let settings = Settings {
+        volume: args.volume,
+        node: args.node,
+        size: args.size,
+        listen: args.listen,
+        peer: args.peer,
+        nbd: match args.nbd {
+            NbdAddress::Unix(path) => NbdAddress::Unix(absolute(path)?),
+            tcp @ NbdAddress::Tcp(_) => tcp,
+        },
+        nbd_insecure: args.nbd_insecure,
+        nbd_tls,
+        http: args.http,
+        admin: args.admin,
+        trusted_keys: Vec::new(),
+        operators: Vec::new(),
+        access: args.access,
+        hold_grace: None,
+        auto_merge: args.auto_merge.then_some(true),
+        link_timeout: None,
+        disk_timeout: None,
+        peer_search: None,
+        reserve: None,
+        scrub_per_second: None,
+        busy_poll: None,
+        machine_budget: None,
+        machine_resync_per_second: None,
+        disk_engine: None,
+    };
+    // `serve` checks these again, but a mistake is cheaper to correct now.
+    if let NbdAddress::Tcp(address) = &settings.nbd {
+        settings.check_nbd_exposure(address.resolve()?[0])?;
+    }
+    let directory = args.directory.directory();
+    directory.check_mount()?;
+    service::owner::take_for_new(directory.path(), &directory.data())?;
+    settings.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
+    let (key, has_kept_store) = directory.init(&settings)?;
+    say!("{key}");
+    if has_kept_store {
+        eprintln!(
+            "The data in {} is kept, and the key is new. Go on as the guide says under \"A new server \
+             with the old data disk\".",
+            directory.data().display()
+        );
+    }
+    if directory.memo_shares_disk() {
+        eprintln!("{ONE_DISK}");
+    }
+    Ok(())
+}
+
+pub(super) fn key(directory: &Directory) -> Result<()> {
+    directory.settings()?;
+    say!("{}", directory.key()?.public());
+    Ok(())
+}
+
+pub(super) fn trust(directory: &Directory, key: PublicKey) -> Result<()> {
+    let mut trusted = directory.settings()?.trusted_keys;
+    let own = [Some(directory.key()?), directory.next_key()?];
+    ensure!(
+        own.iter().flatten().all(|own| own.public() != key),
+        "that is this node's own key; give it the key that the other node printed"
+    );
+    if !trusted.contains(&key) {
+        trusted.push(key);
+        check_operators(&directory.settings()?.operators, &trusted)?;
+        directory.set_trusted_keys(&trusted)?;
+    }
+    reload(directory)
+}
+
+pub(super) fn untrust(directory: &Directory, key: PublicKey) -> Result<()> {
+    let mut trusted = directory.settings()?.trusted_keys;
+    ensure!(trusted.contains(&key), "that key is not trusted; see trusted_keys in twinvol.toml");
+    trusted.retain(|&other| other != key);
+    directory.set_trusted_keys(&trusted)?;
+    if trusted.is_empty() {
+        eprintln!("No key is trusted now: this node cannot mirror until `twinvol trust` adds one.");
+    }
+    reload(directory)
+}
+
+pub(super) fn begin_rotation(directory: &Directory) -> Result<()> {
+    directory.settings()?;
+    // A second run prints the same key, which the other node may trust already.
+    let next = directory.next_key()?.map_or_else(SecretKey::generate, Ok)?;
+    directory.set_next_key(&next)?;
+    say!("{}", next.public());
+    eprintln!(
+        "This key is not in use yet. Run `twinvol trust DIR KEY` with it on the other node, then \
+         `twinvol rotate-key {} --finish` here.",
+        directory.path().display()
+    );
+    Ok(())
+}
+
+pub(super) fn finish_rotation(directory: &Directory, force: bool) -> Result<()> {
+    let settings = directory.settings()?;
+    let next = directory.next_key()?;
+    let next = next.context("there is no new key yet; run this without --finish first")?;
+    if !force && let Err(reason) = key_check::ask_peer(&settings, &next) {
+        bail!(
+            "the new key is not in use yet, because {reason:#}.\nRun this again once that is put right. --force skips \
+             this check, but no cut will heal until the other node trusts the new key"
+        );
+    }
+    let old = directory.key();
+    directory.switch_to_next_key()?;
+    reload(directory)?;
+    say!("{}", next.public());
+    if force {
+        eprintln!("Check that the other node trusts this key: until it does, no cut will heal.");
+    }
+    if let Ok(old) = old {
+        eprintln!("Run `twinvol untrust DIR {}` on the other node.", old.public());
+    }
+    Ok(())
+}
+
+pub(super) fn reload(directory: &Directory) -> Result<()> {
+    if let Some(mut daemon) = Connection::open(directory)? {
+        let reloaded = daemon.ask(&Query::ReloadKeys);
+        reloaded.context("the change is saved, but the running daemon has not taken it up")?;
+    }
+    Ok(())
+}
