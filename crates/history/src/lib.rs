@@ -1,7 +1,7 @@
 //! Which writes a version has.
 //!
 //! Every write belongs to a *generation*, and is numbered in it. A generation names the writes that
-//! came before it, so a few [`Stamp`]s, a version's [`Tip`], stand for all of its writes. Two
+//! came before it, so a few [`WriteNumber`]s, a version's [`Tip`], stand for all of its writes. Two
 //! versions with the same writes hold the same data.
 //!
 //! A generation is an unchanging fact, whoever made it, so a node learns its peer's freely. To
@@ -35,7 +35,7 @@ impl fmt::Display for GenerationId {
 
 /// One write. In a tip, it stands for that write and all that came before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct WriteNumber {
     pub generation: GenerationId,
     /// From 1.
     pub count: u64,
@@ -57,17 +57,17 @@ pub struct Generation {
 }
 
 impl Tip {
-    pub fn stamps(&self) -> impl DoubleEndedIterator<Item = Stamp> + '_ {
-        self.0.iter().map(|(&generation, &count)| Stamp { generation, count })
+    pub fn write_numbers(&self) -> impl DoubleEndedIterator<Item = WriteNumber> + '_ {
+        self.0.iter().map(|(&generation, &count)| WriteNumber { generation, count })
     }
 
-    pub fn add(&mut self, stamp: Stamp) {
-        let count = self.0.entry(stamp.generation).or_default();
-        *count = stamp.count.max(*count);
+    pub fn add(&mut self, write_number: WriteNumber) {
+        let count = self.0.entry(write_number.generation).or_default();
+        *count = write_number.count.max(*count);
     }
 
     pub fn union(&self, other: &Tip) -> Tip {
-        self.stamps().chain(other.stamps()).collect()
+        self.write_numbers().chain(other.write_numbers()).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -90,15 +90,15 @@ impl Tip {
 
     pub fn is_sound(&self) -> bool {
         let is_sound =
-            |s: Stamp| s.generation.depth < MAX_NUMBER && (1..MAX_NUMBER).contains(&s.count);
-        self.stamps().all(is_sound)
+            |s: WriteNumber| s.generation.depth < MAX_NUMBER && (1..MAX_NUMBER).contains(&s.count);
+        self.write_numbers().all(is_sound)
     }
 }
 
-impl FromIterator<Stamp> for Tip {
-    fn from_iter<I: IntoIterator<Item = Stamp>>(stamps: I) -> Tip {
+impl FromIterator<WriteNumber> for Tip {
+    fn from_iter<I: IntoIterator<Item = WriteNumber>>(write_numbers: I) -> Tip {
         let mut tip = Tip::default();
-        stamps.into_iter().for_each(|stamp| tip.add(stamp));
+        write_numbers.into_iter().for_each(|write_number| tip.add(write_number));
         tip
     }
 }
@@ -160,13 +160,15 @@ impl History {
         let mut passed_on = BTreeMap::from_iter(older.iter().map(|&id| (id, Tip::default())));
         let mut changed = Vec::new();
         for Generation { id, parents, .. } in self.0.values_mut() {
-            let gained = parents.stamps().filter_map(|it| passed_on.get(&it.generation));
-            let gained = gained.flat_map(Tip::stamps);
+            let gained = parents.write_numbers().filter_map(|it| passed_on.get(&it.generation));
+            let gained = gained.flat_map(Tip::write_numbers);
             let gained =
                 Vec::from_iter(gained.filter(|it| parents.count_of(it.generation) < it.count));
-            gained.iter().for_each(|&stamp| parents.add(stamp));
+            gained.iter().for_each(|&write_number| parents.add(write_number));
             match passed_on.get_mut(id) {
-                Some(its) => *its = parents.stamps().filter(|it| is_named(it.generation)).collect(),
+                Some(its) => {
+                    *its = parents.write_numbers().filter(|it| is_named(it.generation)).collect()
+                }
                 None => changed.extend((!gained.is_empty()).then_some(*id)),
             }
         }
@@ -175,8 +177,9 @@ impl History {
     }
 
     fn add_parents(&self, id: GenerationId, to: &mut Tip) {
-        let parents = self.get(id).into_iter().flat_map(|generation| generation.parents.stamps());
-        parents.for_each(|stamp| to.add(stamp));
+        let parents =
+            self.get(id).into_iter().flat_map(|generation| generation.parents.write_numbers());
+        parents.for_each(|write_number| to.add(write_number));
     }
 
     /// How many writes of `generation` this tip has. The tip is taken back to that generation, so one
@@ -191,7 +194,7 @@ impl History {
 
     /// Goes back from `ours`, newest first, until it meets `theirs`. Yields each generation's last
     /// write in `ours`, and how many of that generation's `theirs` has.
-    fn walk(&self, ours: &Tip, theirs: &Tip) -> impl Iterator<Item = (Stamp, u64)> + use<'_> {
+    fn walk(&self, ours: &Tip, theirs: &Tip) -> impl Iterator<Item = (WriteNumber, u64)> + use<'_> {
         let (mut ours, mut theirs) = (ours.clone(), theirs.clone());
         std::iter::from_fn(move || {
             let (generation, count) = ours.0.pop_last()?;
@@ -199,7 +202,7 @@ impl History {
             if shared == 0 {
                 self.add_parents(generation, &mut ours);
             }
-            Some((Stamp { generation, count }, shared))
+            Some((WriteNumber { generation, count }, shared))
         })
     }
 
@@ -224,7 +227,7 @@ impl History {
         self.beyond(tip, base).all(|(id, _)| writer(id) == Some(node))
     }
 
-    pub fn has(&self, tip: &Tip, write: Stamp) -> bool {
+    pub fn has(&self, tip: &Tip, write: WriteNumber) -> bool {
         self.contains(tip, &Tip::from_iter([write]))
     }
 
@@ -232,16 +235,16 @@ impl History {
     pub fn any_has<'a>(
         &'a self,
         tips: impl IntoIterator<Item = &'a Tip> + Clone + 'a,
-    ) -> impl Fn(Stamp) -> bool + 'a {
+    ) -> impl Fn(WriteNumber) -> bool + 'a {
         let all = std::cell::OnceCell::new();
         move |write| {
             let unfold =
-                || self.unfolded(&tips.clone().into_iter().flat_map(Tip::stamps).collect());
+                || self.unfolded(&tips.clone().into_iter().flat_map(Tip::write_numbers).collect());
             all.get_or_init(unfold).count_of(write.generation) >= write.count
         }
     }
 
-    /// The same writes, with a stamp for each of their generations.
+    /// The same writes, with a write number for each of their generations.
     pub fn unfolded(&self, tip: &Tip) -> Tip {
         self.walk(tip, &Tip::default()).map(|(last, _)| last).collect()
     }
@@ -250,33 +253,35 @@ impl History {
     pub fn common(&self, a: &Tip, b: &Tip) -> Tip {
         let shared = self.walk(a, b).filter(|(_, shared)| *shared > 0);
         self.shortened(
-            &shared.map(|(last, shared)| Stamp { count: last.count.min(shared), ..last }).collect(),
+            &shared
+                .map(|(last, shared)| WriteNumber { count: last.count.min(shared), ..last })
+                .collect(),
         )
     }
 
-    /// The stamps of `part` that `whole` cannot be shown to have.
+    /// The write numbers of `part` that `whole` cannot be shown to have.
     pub fn lacking(&self, whole: &Tip, part: &Tip) -> Tip {
         let mut whole = whole.clone();
-        let is_lacked = |it: &Stamp| self.go_back_to(it.generation, &mut whole) < it.count;
-        part.stamps().rev().filter(is_lacked).collect()
+        let is_lacked = |it: &WriteNumber| self.go_back_to(it.generation, &mut whole) < it.count;
+        part.write_numbers().rev().filter(is_lacked).collect()
     }
 
     /// The last of those that it can be shown to lack. A forgotten generation may have come after any
     /// that is less deep.
-    pub fn surely_lacked(&self, whole: &Tip, part: &Tip) -> Option<Stamp> {
-        let last = self.lacking(whole, part).stamps().next_back()?;
+    pub fn surely_lacked(&self, whole: &Tip, part: &Tip) -> Option<WriteNumber> {
+        let last = self.lacking(whole, part).write_numbers().next_back()?;
         let mut later = self.walk(whole, &Tip::default()).map(|(it, _)| it.generation);
         let unknown = later.find(|&id| id.depth <= last.generation.depth || self.get(id).is_none());
         unknown.is_none_or(|id| id.depth <= last.generation.depth).then_some(last)
     }
 
-    /// The same writes, without the stamps that later ones stand for.
+    /// The same writes, without the write numbers that later ones stand for.
     pub fn shortened(&self, tip: &Tip) -> Tip {
         let (mut short, mut covered) = (Tip::default(), Tip::default());
-        for stamp in tip.stamps().rev() {
-            if self.go_back_to(stamp.generation, &mut covered) < stamp.count {
-                short.add(stamp);
-                covered.add(stamp);
+        for write_number in tip.write_numbers().rev() {
+            if self.go_back_to(write_number.generation, &mut covered) < write_number.count {
+                short.add(write_number);
+                covered.add(write_number);
             }
         }
         short
@@ -284,8 +289,8 @@ impl History {
 
     /// The generations that a version has writes of, newest first, each with how many.
     pub fn line(&self, tip: &Tip) -> impl Iterator<Item = (&Generation, u64)> + use<'_> {
-        let stamps = self.walk(tip, &Tip::default());
-        stamps.filter_map(|(last, _)| Some((self.get(last.generation)?, last.count)))
+        let write_numbers = self.walk(tip, &Tip::default());
+        write_numbers.filter_map(|(last, _)| Some((self.get(last.generation)?, last.count)))
     }
 }
 
@@ -299,7 +304,7 @@ mod tests {
 
     /// Those of the first few versions, which are soon the oldest.
     fn named(versions: &[(Tip, Writes)]) -> Tip {
-        versions.iter().take(4).flat_map(|(tip, _)| tip.stamps()).collect()
+        versions.iter().take(4).flat_map(|(tip, _)| tip.write_numbers()).collect()
     }
 
     /// Versions that branch, write and merge at random, each with the plain set of its writes.
@@ -322,7 +327,7 @@ mod tests {
             });
             history.trim(most, &named(&versions));
             for count in 1..=rng.u64(1..4) {
-                tip.add(Stamp { generation: id, count });
+                tip.add(WriteNumber { generation: id, count });
                 writes.insert((random, count));
                 versions.push((history.shortened(&tip), writes.clone()));
             }
@@ -355,7 +360,7 @@ mod tests {
     fn numbers_about_to_overflow_are_not_sound() {
         let is_sound = |depth, count| {
             let generation = GenerationId { depth, random: 1 };
-            Tip::from_iter([Stamp { generation, count }]).is_sound()
+            Tip::from_iter([WriteNumber { generation, count }]).is_sound()
         };
         assert!(is_sound(0, 1) && !is_sound(0, u64::MAX) && !is_sound(u64::MAX, 1));
     }
@@ -373,7 +378,7 @@ mod tests {
                 writer: None,
                 began_unix_seconds: 0,
             });
-            tip = Tip::from_iter([Stamp { generation: id, count: 1 }]);
+            tip = Tip::from_iter([WriteNumber { generation: id, count: 1 }]);
             named = if [3, 20].contains(&random) { named.union(&tip) } else { named };
             history.trim(8, &named);
             assert!(history.generations().count() <= 8 && history.contains(&tip, &named));
@@ -383,7 +388,7 @@ mod tests {
     /// A line of generations with one write each, of which a history with room for 8 has been told.
     fn line(length: u64, named: &[u64]) -> (History, impl Fn(u64) -> Tip + use<>) {
         let id = |depth| GenerationId { depth, random: 1 };
-        let tip = move |depth| Tip::from_iter([Stamp { generation: id(depth), count: 1 }]);
+        let tip = move |depth| Tip::from_iter([WriteNumber { generation: id(depth), count: 1 }]);
         let named = named.iter().fold(Tip::default(), |all, &it| all.union(&tip(it)));
         let mut history = History::default();
         for depth in 0..length {

@@ -31,7 +31,7 @@ static BACKLOG: Mutex<Backlog> = Mutex::new(Backlog::EMPTY);
 static DRAINED: Condvar = Condvar::new();
 
 pub fn line(message: std::fmt::Arguments<'_>) {
-    let mut line = stamped(message);
+    let mut line = dated(message);
     let mut backlog = backlog();
     if !backlog.has_thread && backlog.lines.is_empty() {
         line.drain(..write_without_waiting(&line));
@@ -64,7 +64,7 @@ pub fn flush_on_panic() {
     }));
 }
 
-fn stamped(message: std::fmt::Arguments<'_>) -> Vec<u8> {
+fn dated(message: std::fmt::Arguments<'_>) -> Vec<u8> {
     static HAS_OWN_TIMES: LazyLock<bool> = LazyLock::new(stderr_is_journal);
     if *HAS_OWN_TIMES {
         format!("{message}\n").into()
@@ -138,7 +138,7 @@ impl Backlog {
     fn pop(&mut self) -> Option<Vec<u8>> {
         let mut line = self.lines.pop_front()?;
         if let dropped @ 1.. = std::mem::take(&mut self.dropped) {
-            line.extend(stamped(format_args!(
+            line.extend(dated(format_args!(
                 "WARNING: {dropped} line(s) were dropped here, as nothing was reading this log"
             )));
         }

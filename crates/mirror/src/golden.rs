@@ -4,15 +4,15 @@
 
 use std::fmt::Write;
 
-use twinvol_history::{Generation, GenerationId, Stamp, Tip};
+use twinvol_history::{Generation, GenerationId, Tip, WriteNumber};
 
 /// Every field of a sample differs from its neighbours, so that a swap shows.
-pub(crate) fn stamp(from: u64) -> Stamp {
-    Stamp { generation: GenerationId { depth: from, random: from + 1 }, count: from + 2 }
+pub(crate) fn write_number(from: u64) -> WriteNumber {
+    WriteNumber { generation: GenerationId { depth: from, random: from + 1 }, count: from + 2 }
 }
 
 pub(crate) fn tip(from: u64) -> Tip {
-    Tip::from_iter([stamp(from), stamp(from + 3)])
+    Tip::from_iter([write_number(from), write_number(from + 3)])
 }
 
 pub(crate) fn generation(from: u64) -> Generation {

@@ -6,7 +6,7 @@ use crate::handshake::{Handshake, Opening, Session, Step};
 use crate::request::{HEADER_BYTES, Header};
 use crate::wire::command;
 use crate::{
-    Errno, Export, Exports, Extent, Output, ProtocolError, Request, Ticket, TlsPolicy, reply,
+    Errno, Export, Exports, Extent, Output, ProtocolError, ReplyTo, Request, TlsPolicy, reply,
 };
 
 /// The most that is asked for at once of a payload that will be thrown away.
@@ -155,34 +155,34 @@ impl Connection {
     }
 
     /// A write, flush, trim or write-zeroes has succeeded and is durable.
-    pub fn reply_done(&mut self, ticket: Ticket) {
+    pub fn reply_done(&mut self, reply_to: ReplyTo) {
         let (output, _) = self.answering();
-        reply::done(output, &ticket.0);
+        reply::done(output, &reply_to.0);
     }
 
     /// The pieces of `data` must add up to exactly the length of the read.
-    pub fn reply_read(&mut self, ticket: Ticket, data: Vec<Bytes>) {
+    pub fn reply_read(&mut self, reply_to: ReplyTo, data: Vec<Bytes>) {
         let (output, session) = self.answering();
-        reply::read(output, session, &ticket.0, data);
+        reply::read(output, session, &reply_to.0, data);
     }
 
     /// `extents` start at the request's offset and must cover at least one byte. They may stop
     /// short of the request's end or run past it.
-    pub fn reply_block_status(&mut self, ticket: Ticket, extents: &[Extent]) {
+    pub fn reply_block_status(&mut self, reply_to: ReplyTo, extents: &[Extent]) {
         let (output, session) = self.answering();
-        reply::block_status(output, session, &ticket.0, extents);
+        reply::block_status(output, session, &reply_to.0, extents);
     }
 
     /// Any request has failed. The connection stays usable.
-    pub fn reply_error(&mut self, ticket: Ticket, errno: Errno) {
+    pub fn reply_error(&mut self, reply_to: ReplyTo, errno: Errno) {
         let (output, session) = self.answering();
-        reply::error(output, session, &ticket.0, errno);
+        reply::error(output, session, &reply_to.0, errno);
     }
 
     /// The same, with a message for people, which only structured replies can carry.
-    pub fn reply_explained_error(&mut self, ticket: Ticket, errno: Errno, message: &str) {
+    pub fn reply_explained_error(&mut self, reply_to: ReplyTo, errno: Errno, message: &str) {
         let (output, session) = self.answering();
-        reply::explained_error(output, session, &ticket.0, errno, message);
+        reply::explained_error(output, session, &reply_to.0, errno, message);
     }
 
     /// Puts out one byte of the next reply, whichever request that will answer. NBD has no other way
@@ -197,7 +197,7 @@ impl Connection {
     }
 
     fn answering(&mut self) -> (&mut Output, &Session) {
-        self.unanswered = self.unanswered.checked_sub(1).expect("a ticket of this connection");
+        self.unanswered = self.unanswered.checked_sub(1).expect("a request of this connection");
         (&mut self.output, opened(&self.session))
     }
 

@@ -37,4 +37,4 @@ pub use error::{Errno, ProtocolError};
 pub use export::{Export, Exports};
 pub use handshake::TlsPolicy;
 pub use output::Output;
-pub use request::{Command, MAX_PAYLOAD_BYTES, Request, Ticket};
+pub use request::{Command, MAX_PAYLOAD_BYTES, ReplyTo, Request};

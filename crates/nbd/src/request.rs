@@ -14,7 +14,7 @@ pub(crate) const HEADER_BYTES: usize = 28;
 
 #[derive(Debug)]
 pub struct Request {
-    pub ticket: Ticket,
+    pub reply_to: ReplyTo,
     pub command: Command,
 }
 
@@ -52,7 +52,7 @@ pub enum Command {
 /// The right to answer one request, once, on the connection that it came from.
 #[derive(Debug)]
 #[must_use = "the client waits for a reply"]
-pub struct Ticket(pub(crate) Header);
+pub struct ReplyTo(pub(crate) Header);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Header {
@@ -130,7 +130,7 @@ impl Header {
             command::BLOCK_STATUS => Command::BlockStatus { offset, length },
             other => unreachable!("command {other} passed the check"),
         };
-        Request { ticket: Ticket(self), command }
+        Request { reply_to: ReplyTo(self), command }
     }
 }
 

@@ -21,7 +21,7 @@ pub(crate) enum Purpose {
     /// Covers every commit up to this one.
     CommitSync(Ticket),
     Journal,
-    Snapshot,
+    Dump,
     Growth,
     Refill,
     Punch,

@@ -21,7 +21,7 @@ pub struct Shape {
     pub blocks: u32,
     /// All of them count as written alone.
     pub changed: bool,
-    /// The journal is this much shorter than the length at which a snapshot is due.
+    /// The journal is this much shorter than the length at which a dump is due.
     pub journal_room_bytes: u64,
 }
 
@@ -74,9 +74,9 @@ pub fn fill(disk: &mut dyn Disk, shape: Shape, tuning: &Tuning) -> Result<(), Op
     let offset = offset_of(layout.first_slot + shape.blocks);
     disk.run(Op::Write { file: File::Blocks, offset, parts: zeros(1).collect() })?;
 
-    let mut out = Output::begin(disk, superblock, end, contents.begin_snapshot().0)?;
-    write_snapshot(&mut out, &layout, shape, tuning)?;
-    out.checkpoint.snapshot_bytes = out.checkpoint.bytes;
+    let mut out = Output::begin(disk, superblock, end, contents.begin_dump().0)?;
+    write_dump(&mut out, &layout, shape, tuning)?;
+    out.checkpoint.dump_bytes = out.checkpoint.bytes;
     write_journal(&mut out, &layout, shape, tuning)?;
     out.finish()
 }
@@ -122,7 +122,7 @@ impl Output<'_> {
     ) -> Result<(), OpenError> {
         map.begin_scan();
         while map.is_scanning() {
-            map.scan_leaves(tuning.snapshot_frame_bytes, &mut self.body);
+            map.scan_leaves(tuning.dump_frame_bytes, &mut self.body);
             self.frame(&Part::Leaves(layer))?;
         }
         Ok(())
@@ -136,7 +136,7 @@ impl Output<'_> {
     }
 }
 
-fn write_snapshot(
+fn write_dump(
     out: &mut Output,
     layout: &Layout,
     shape: Shape,
@@ -171,7 +171,7 @@ fn write_journal(
     let mark = if shape.changed { Mark::Alone } else { Mark::Fetched };
     let mut free_slot = layout.first_slot + shape.blocks;
     for index in (0..shape.blocks).map(|turn| shuffled(turn, shape.blocks, SHUFFLES[1])) {
-        if out.checkpoint.bytes >= out.checkpoint.snapshot_bytes + bytes {
+        if out.checkpoint.bytes >= out.checkpoint.dump_bytes + bytes {
             break;
         }
         let block = layout.block(index);
@@ -247,21 +247,21 @@ impl Forgery<'_> {
         Ok(())
     }
 
-    /// Writes all of it as a snapshot.
+    /// Writes all of it as a dump.
     pub fn save(self, tuning: &Tuning) -> Result<(), OpenError> {
         let Recovered { mut contents, superblock, end, .. } = self.store;
-        let (head, layers, sets) = contents.begin_snapshot();
+        let (head, layers, sets) = contents.begin_dump();
         let mut out = Output::begin(self.disk, superblock, end, head)?;
         for (set, mut left) in sets {
             while !left.is_empty() {
-                out.union(set, left.take_front(tuning.snapshot_frame_bytes as u64 / 2))?;
+                out.union(set, left.take_front(tuning.dump_frame_bytes as u64 / 2))?;
             }
         }
         for (version, mut layer) in layers {
             out.leaves(Some(version), &mut layer, tuning)?;
         }
         out.leaves(None, contents.home_mut(), tuning)?;
-        out.checkpoint.snapshot_bytes = out.checkpoint.bytes;
+        out.checkpoint.dump_bytes = out.checkpoint.bytes;
         out.finish()
     }
 }

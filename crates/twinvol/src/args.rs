@@ -16,7 +16,7 @@ use super::operators::OperatorCommand;
 #[derive(Parser)]
 #[command(name = "twinvol", version)]
 #[command(after_help = "Exit status: 0 done, 1 failed or refused, 2 bad usage.")]
-pub struct Cli {
+pub(crate) struct Cli {
     #[command(subcommand)]
     pub(super) command: Command,
 }

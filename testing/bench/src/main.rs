@@ -70,7 +70,7 @@ enum Part {
     Steady(steady::Args),
     /// 18 million changed blocks on one side, then on both
     Full(full::Args),
-    /// Memory, restarts, snapshots and meetings with a large synthetic map
+    /// Memory, restarts, dumps and meetings with a large synthetic map
     Large(large::Args),
     /// How long a switch, resolve and a merge hold writes, at 18 million changed blocks a side
     Switch(switch::Args),

@@ -1,6 +1,6 @@
 //! Data that names the write it came from.
 //!
-//! Every 512-byte sector holds its write's stamp, followed by noise drawn from the run, the stamp
+//! Every 512-byte sector holds its write's tag, followed by noise drawn from the run, the tag
 //! and the sector's place. So it cannot be compressed or deduplicated, and a sector that is torn,
 //! damaged, misplaced or left by another run is told apart from every write.
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub const SECTOR_BYTES: usize = 512;
 pub const SECTORS_PER_BLOCK: u32 = 8;
 
-/// What one sector holds: the stamp of a write, or one of the constants.
+/// What one sector holds: the tag of a write, or one of the constants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Value(pub u32);
 
@@ -28,10 +28,10 @@ pub struct Content {
 }
 
 impl Content {
-    pub fn make(self, stamp: Value, first_sector: u32, sectors: u32) -> Vec<u8> {
+    pub fn make(self, tag: Value, first_sector: u32, sectors: u32) -> Vec<u8> {
         let mut data = vec![0; sectors as usize * SECTOR_BYTES];
         for (sector, bytes) in (first_sector..).zip(data.chunks_exact_mut(SECTOR_BYTES)) {
-            self.fill(stamp, sector, bytes);
+            self.fill(tag, sector, bytes);
         }
         data
     }
@@ -39,20 +39,20 @@ impl Content {
     pub fn identify(self, first_sector: u32, data: &[u8]) -> Vec<Value> {
         let mut genuine = [0; SECTOR_BYTES];
         let identify = |(sector, bytes): (u32, &[u8])| {
-            let stamp = Value(u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]));
-            self.fill(stamp, sector, &mut genuine);
-            if bytes == genuine { stamp } else { Value::GARBAGE }
+            let tag = Value(u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]));
+            self.fill(tag, sector, &mut genuine);
+            if bytes == genuine { tag } else { Value::GARBAGE }
         };
         (first_sector..).zip(data.chunks_exact(SECTOR_BYTES)).map(identify).collect()
     }
 
-    fn fill(self, stamp: Value, sector: u32, bytes: &mut [u8]) {
-        if stamp == Value::ZERO {
+    fn fill(self, tag: Value, sector: u32, bytes: &mut [u8]) {
+        if tag == Value::ZERO {
             return bytes.fill(0);
         }
-        let seed = self.salt ^ (u64::from(stamp.0) << 32 | u64::from(sector));
+        let seed = self.salt ^ (u64::from(tag.0) << 32 | u64::from(sector));
         fastrand::Rng::with_seed(seed).fill(bytes);
-        bytes[..4].copy_from_slice(&stamp.0.to_le_bytes());
+        bytes[..4].copy_from_slice(&tag.0.to_le_bytes());
     }
 }
 

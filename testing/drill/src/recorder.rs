@@ -16,7 +16,7 @@ use crate::record::{
 };
 
 /// Unique in the process, so that no round can mistake another's data for its own.
-static NEXT_STAMP: AtomicU32 = AtomicU32::new(1);
+static NEXT_TAG: AtomicU32 = AtomicU32::new(1);
 static NEXT_CONNECTION: AtomicU32 = AtomicU32::new(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -161,9 +161,9 @@ impl Recorder {
                     (Action::Write(Value::ZERO), nbd::Request::WriteZeroes { offset, length })
                 }
                 Kind::Write => {
-                    let stamp = Value(NEXT_STAMP.fetch_add(1, Ordering::Relaxed));
-                    data = self.area.content.make(stamp, sector, sectors);
-                    (Action::Write(stamp), nbd::Request::Write { offset, data: &data, fua: false })
+                    let tag = Value(NEXT_TAG.fetch_add(1, Ordering::Relaxed));
+                    data = self.area.content.make(tag, sector, sectors);
+                    (Action::Write(tag), nbd::Request::Write { offset, data: &data, fua: false })
                 }
             };
             let (start, outcome) = (self.now(), Outcome::Lost);

@@ -48,7 +48,7 @@ pub(crate) struct Tickets<'a> {
 struct Counter<'a> {
     depot: &'a Depot,
     recorder: &'a Recorder,
-    stamp: Value,
+    tag: Value,
     next: AtomicU32,
     selling: [AtomicBool; 2],
     sales: Mutex<Vec<Sale>>,
@@ -66,7 +66,7 @@ impl Counter<'_> {
     }
 
     fn data(&self, ticket: u32) -> Vec<u8> {
-        self.depot.area.content.make(self.stamp, ticket * SECTORS_PER_BLOCK, SECTORS_PER_BLOCK)
+        self.depot.area.content.make(self.tag, ticket * SECTORS_PER_BLOCK, SECTORS_PER_BLOCK)
     }
 
     /// Until it is `closed`, or the connection ends.
@@ -98,9 +98,9 @@ impl Counter<'_> {
 impl<'a> Tickets<'a> {
     pub(crate) fn new(stage: &'a Stage<'a>) -> Self {
         let &Stage { depot, recorder, .. } = stage;
-        let stamp = Value(stage.rng.borrow_mut().u32(1..1 << 31));
+        let tag = Value(stage.rng.borrow_mut().u32(1..1 << 31));
         let (next, selling, sales, failures) = Default::default();
-        let counter = Counter { depot, recorder, stamp, next, selling, sales, failures };
+        let counter = Counter { depot, recorder, tag, next, selling, sales, failures };
         Tickets { stage, counter, hidden: Cell::new(None) }
     }
 
@@ -148,7 +148,7 @@ impl<'a> Tickets<'a> {
 
     /// The first bytes of every sector of every ticket.
     pub(crate) fn mark(&self) -> [u8; 4] {
-        self.counter.stamp.0.to_le_bytes()
+        self.counter.tag.0.to_le_bytes()
     }
 
     /// Sells at least `count`, and waits for the last replies.

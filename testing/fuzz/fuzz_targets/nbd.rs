@@ -30,7 +30,7 @@ fn opening(depth: u8) -> Vec<u8> {
     }
 }
 
-fn answer(connection: &mut Connection, Request { ticket, command }: Request) {
+fn answer(connection: &mut Connection, Request { reply_to, command }: Request) {
     let check = |offset: u64, length: u32| {
         assert!(length > 0 && offset.checked_add(length.into()).is_some_and(|end| end <= SIZE));
     };
@@ -40,27 +40,27 @@ fn answer(connection: &mut Connection, Request { ticket, command }: Request) {
             check(offset, length);
             assert!(length <= MAX_PAYLOAD_BYTES);
             match DATA.get(..length as usize) {
-                Some(data) => connection.reply_read(ticket, vec![Bytes::from_static(data)]),
-                None => connection.reply_error(ticket, Errno::Invalid),
+                Some(data) => connection.reply_read(reply_to, vec![Bytes::from_static(data)]),
+                None => connection.reply_error(reply_to, Errno::Invalid),
             }
         }
         Command::Write { offset, data } => {
             check(offset, data.len() as u32);
             assert!(is_writable);
-            connection.reply_done(ticket);
+            connection.reply_done(reply_to);
         }
         Command::Trim { offset, length } | Command::WriteZeroes { offset, length } => {
             check(offset, length);
             assert!(is_writable);
-            connection.reply_done(ticket);
+            connection.reply_done(reply_to);
         }
         Command::BlockStatus { offset, length } => {
             check(offset, length);
             let extents = [(512, false, true), (4096, true, true), (SIZE, true, false)]
                 .map(|(length, hole, changed)| Extent { length, hole, changed });
-            connection.reply_block_status(ticket, &extents);
+            connection.reply_block_status(reply_to, &extents);
         }
-        Command::Flush => connection.reply_done(ticket),
+        Command::Flush => connection.reply_done(reply_to),
     }
 }
 

@@ -275,7 +275,9 @@ impl Pair {
                 requests: Default::default(),
                 syncs: Default::default(),
             });
-            node.copies().iter().for_each(|copy| _ = twinvol_host::units::blocks(copy.changed_blocks));
+            node.copies()
+                .iter()
+                .for_each(|copy| _ = twinvol_host::units::blocks(copy.changed_blocks));
         }
     }
 }

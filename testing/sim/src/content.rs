@@ -10,7 +10,7 @@ use twinvol_store::BLOCK_BYTES;
 pub const CELLS: usize = 3;
 const EDGES: [usize; CELLS + 1] = [0, 1001, 3003, BLOCK_BYTES];
 const MAGIC: u8 = 0xd5;
-/// The start of a LUKS volume, which is as long as one stamp.
+/// The start of a LUKS volume, which is as long as one tag.
 const HEADER: &[u8] = b"LUKS\xba\xbe\0\x02";
 
 pub(crate) static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
@@ -112,7 +112,7 @@ pub(crate) fn with_header(data: &[u8]) -> Bytes {
 }
 
 /// The cell and write that `bytes` repeat, if they do.
-fn stamp(bytes: &[u8]) -> Option<(usize, WriteId)> {
+fn tag(bytes: &[u8]) -> Option<(usize, WriteId)> {
     let bytes = bytes.strip_prefix(HEADER).unwrap_or(bytes);
     let &[MAGIC, c0, c1, c2, w0, w1, w2, w3] = &bytes[..8] else { return None };
     let cell = u32::from_le_bytes([c0, c1, c2, 0]) as usize;
@@ -140,7 +140,7 @@ pub(crate) fn decode_block(block: usize, data: &[u8]) -> Option<[WriteId; CELLS]
 }
 
 fn decode_cell(cell: usize, bytes: &[u8]) -> Option<WriteId> {
-    match stamp(bytes) {
+    match tag(bytes) {
         Some((found, write)) => (found == cell).then_some(write),
         None => (*bytes == ZEROS[..bytes.len()]).then_some(0),
     }
@@ -148,5 +148,5 @@ fn decode_cell(cell: usize, bytes: &[u8]) -> Option<WriteId> {
 
 /// If a page of a disk holds clients' data, the layout's index of its block.
 pub(crate) fn owner(page: &[u8]) -> Option<usize> {
-    (0..CELLS).find_map(|cell| stamp(&page[EDGES[cell]..EDGES[cell + 1]])).map(|(c, _)| c / CELLS)
+    (0..CELLS).find_map(|cell| tag(&page[EDGES[cell]..EDGES[cell + 1]])).map(|(c, _)| c / CELLS)
 }

@@ -2,7 +2,7 @@
 
 use twinvol_host::directory::settings::{COPY_EXPORT_PREFIX, READ_ONLY_SUFFIX};
 use twinvol_mirror::{Export, Node, Reply, Request, RequestError};
-use twinvol_nbd::{self as nbd, Command, Connection, Errno, Ticket};
+use twinvol_nbd::{self as nbd, Command, Connection, Errno, ReplyTo};
 
 pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
     let identity = node.identity();
@@ -72,19 +72,19 @@ pub(super) fn request(export: Export, command: Command) -> Option<Request> {
     })
 }
 
-pub(super) fn reply(nbd: &mut Connection, ticket: Ticket, result: Result<Reply, RequestError>) {
+pub(super) fn reply(nbd: &mut Connection, reply_to: ReplyTo, result: Result<Reply, RequestError>) {
     match result {
-        Ok(Reply::Done) => nbd.reply_done(ticket),
-        Ok(Reply::Data(parts)) => nbd.reply_read(ticket, parts),
+        Ok(Reply::Done) => nbd.reply_done(reply_to),
+        Ok(Reply::Data(parts)) => nbd.reply_read(reply_to, parts),
         Ok(Reply::Extents(extents)) => {
             let convert = |extent: twinvol_mirror::Extent| nbd::Extent {
                 length: extent.length.into(),
                 hole: extent.zero,
                 changed: extent.changed,
             };
-            nbd.reply_block_status(ticket, &extents.into_iter().map(convert).collect::<Vec<_>>());
+            nbd.reply_block_status(reply_to, &extents.into_iter().map(convert).collect::<Vec<_>>());
         }
-        Err(error) => nbd.reply_error(ticket, errno(error)),
+        Err(error) => nbd.reply_error(reply_to, errno(error)),
     }
 }
 

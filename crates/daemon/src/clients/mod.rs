@@ -27,7 +27,7 @@ use twinvol_admin::report::latency::{Operation, Requests};
 use twinvol_host::log::Throttle;
 use twinvol_host::system::net::{KEEPALIVE, Listener, Stream};
 use twinvol_mirror::{ClientId, Denial, Event, Export, Node, Reply, RequestError, RequestId};
-use twinvol_nbd::{Request, Ticket};
+use twinvol_nbd::{ReplyTo, Request};
 
 use self::client::{Client, Parsed};
 use self::departures::Departures;
@@ -79,7 +79,7 @@ pub(crate) struct Clients {
 struct Submitted {
     key: usize,
     serial: ClientId,
-    ticket: Ticket,
+    reply_to: ReplyTo,
     load: Load,
     operation: Operation,
     since: Duration,
@@ -265,24 +265,24 @@ impl Clients {
     }
 
     fn submit_one(&mut self, now: Duration, node: &mut Node, key: usize, parsed: Parsed) {
-        let Parsed { request: Request { ticket, command }, load, sent_after } = parsed;
+        let Parsed { request: Request { reply_to, command }, load, sent_after } = parsed;
         // Nothing is accepted between the two steps, so the key has no new owner.
         let Some(client) = self.clients.get_mut(key) else {
             return self.quota.exchange(load, Load::NONE);
         };
         let export = client.export.expect("requests follow the handshake");
         if client.edition != exports::edition(node, export) {
-            exports::reply(&mut client.nbd, ticket, Err(RequestError::Replaced));
+            exports::reply(&mut client.nbd, reply_to, Err(RequestError::Replaced));
             client.submitted -= load;
             self.quota.exchange(load, Load::NONE);
         } else if let Some(request) = exports::request(export, command) {
             let (serial, operation) = (client.serial, Operation::of(&request));
             let sent_after = client.date(sent_after);
-            let submitted = Submitted { key, serial, ticket, load, operation, since: now };
+            let submitted = Submitted { key, serial, reply_to, load, operation, since: now };
             let id = self.submitted.insert(submitted) as RequestId;
             node.handle(now, Event::Request { id, client: serial, sent_after, request });
         } else {
-            client.nbd.reply_done(ticket);
+            client.nbd.reply_done(reply_to);
             client.submitted -= load;
             self.quota.exchange(load, Load::NONE);
         }
@@ -296,7 +296,7 @@ impl Clients {
         result: Result<Reply, RequestError>,
     ) {
         let id = usize::try_from(id).expect("the id was a key");
-        let Submitted { key, serial, ticket, load, operation, since } = self.submitted.remove(id);
+        let Submitted { key, serial, reply_to, load, operation, since } = self.submitted.remove(id);
         match result {
             // Nobody saw it fail, so it should raise no alert.
             Err(RequestError::Abandoned)
@@ -314,7 +314,7 @@ impl Clients {
         match result {
             Err(error @ (RequestError::Held | RequestError::Fenced)) => {
                 let explanation = self.refusals.explain(now, node, error).to_owned();
-                client.nbd.reply_explained_error(ticket, exports::errno(error), &explanation);
+                client.nbd.reply_explained_error(reply_to, exports::errno(error), &explanation);
                 if let Some(who) = &client.who
                     && !std::mem::replace(&mut client.was_refused, true)
                 {
@@ -324,7 +324,7 @@ impl Clients {
             // A node that is stopping cannot wait for its peer. The connection is about to close, and a
             // client that reconnects asks again for what is unanswered, but not for what has failed.
             Err(RequestError::Unavailable) if self.listener.is_none() => {}
-            result => exports::reply(&mut client.nbd, ticket, result),
+            result => exports::reply(&mut client.nbd, reply_to, result),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The budget itself: a few numbers that every node on the machine reads, advances and writes back.
 //!
-//! A resync pays after it has moved a batch. It takes a ticket, and waits until the budget has
+//! A resync pays after it has moved a batch. It takes a place in line, and waits until the budget has
 //! reached that. The budget advances with the clock and not when anybody finishes, so a node that
 //! dies or freezes holds up nobody. The rate follows the latency of all the machine's writes
 //! together, of which there are enough even when each pair has few.
@@ -131,7 +131,7 @@ impl Budget {
         self.last_resync = now;
     }
 
-    pub(super) fn take_ticket(&mut self, bytes: u64) -> u64 {
+    pub(super) fn take_place(&mut self, bytes: u64) -> u64 {
         self.issued = self.issued.checked_add(bytes).unwrap_or_else(|| {
             self.granted = 0;
             bytes
@@ -139,9 +139,9 @@ impl Budget {
         self.issued
     }
 
-    /// How much longer, at the present rate. A ticket that a lost update has erased goes last.
-    pub(super) fn wait_for(&self, ticket: u64, cap: Option<u64>) -> Micros {
-        let ahead = ticket.min(self.issued).saturating_sub(self.granted);
+    /// How much longer, at the present rate. A place that a lost update has erased goes last.
+    pub(super) fn wait_for(&self, place: u64, cap: Option<u64>) -> Micros {
+        let ahead = place.min(self.issued).saturating_sub(self.granted);
         ahead.saturating_mul(SECOND).div_ceil(self.rate(cap))
     }
 
@@ -160,21 +160,21 @@ mod tests {
     const BATCH: u64 = 64 << 10;
 
     /// Runs 300 resyncs for ten seconds, and returns the MiB/s of the last five and the batches of
-    /// the least served. The first `frozen` take one ticket and are never heard of again.
+    /// the least served. The first `frozen` take one place and are never heard of again.
     fn storm(
         start: Budget,
         cap: Option<u64>,
         frozen: usize,
         slowdown: fn(u64) -> u64,
     ) -> (u64, u64) {
-        let (mut budget, mut tickets, mut batches) = (start, [0; 300], [0; 300]);
+        let (mut budget, mut places, mut batches) = (start, [0; 300], [0; 300]);
         for now in (0..10_000).map(|millis| SECOND + millis * MILLISECOND) {
             budget.advance(now, cap);
             budget.report_resync(now);
             budget.report_writes(now, 1, 15, slowdown(budget.rate >> 20));
-            for (node, ticket) in tickets.iter_mut().enumerate() {
-                if (node >= frozen || *ticket == 0) && budget.wait_for(*ticket, cap) == 0 {
-                    *ticket = budget.take_ticket(BATCH);
+            for (node, place) in places.iter_mut().enumerate() {
+                if (node >= frozen || *place == 0) && budget.wait_for(*place, cap) == 0 {
+                    *place = budget.take_place(BATCH);
                     batches[node] += u64::from(now >= 6 * SECOND);
                 }
             }

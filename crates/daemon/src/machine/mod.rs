@@ -51,7 +51,7 @@ pub(super) struct Machine {
 /// A resync that has moved a batch, and waits until the budget has covered it.
 #[derive(Clone, Copy)]
 struct Wait {
-    ticket: u64,
+    place: u64,
     look_again: Micros,
     give_up: Micros,
 }
@@ -148,11 +148,11 @@ impl Machine {
             budget.report_resync(now);
         }
         if self.is_bound && bytes > 0 {
-            let ticket = budget.take_ticket(bytes);
-            self.waiting = Some(Wait { ticket, look_again: now, give_up: now + LONGEST_WAIT });
+            let place = budget.take_place(bytes);
+            self.waiting = Some(Wait { place, look_again: now, give_up: now + LONGEST_WAIT });
         }
         self.waiting = self.waiting.filter(|_| self.is_bound).and_then(|wait| {
-            let left = budget.wait_for(wait.ticket, self.cap);
+            let left = budget.wait_for(wait.place, self.cap);
             (left > 0 && now < wait.give_up)
                 .then(|| Wait { look_again: now + left.min(LOOK_EVERY), ..wait })
         });

@@ -48,7 +48,7 @@ impl Syncing {
         let on_both = self.durable.min(on_peer.durable);
         if on_both > self.noting {
             self.noting = on_both;
-            self.saves.push_back((versions.save_stamp(), on_both));
+            self.saves.push_back((versions.save_watermark(), on_both));
         }
         let is_saved = |(save, _): &mut (u64, u64)| versions.need_not_wait_for(*save);
         std::iter::from_fn(|| self.saves.pop_front_if(is_saved)).last().map(|(_, count)| count)

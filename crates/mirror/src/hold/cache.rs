@@ -1,16 +1,16 @@
 //! What a node's holders may have cached. One rule rests on it: **a holder may write only while the
 //! volume has gained nothing, since it opened, that it did not write itself.**
 //!
-//! So the version on which they opened is kept apart from the volume and the stamp, which commands,
+//! So the version on which they opened is kept apart from the volume and the watermark, which commands,
 //! restores and switches change. It grows only by their own writes.
 
 use serde::{Deserialize, Serialize};
-use twinvol_history::{Generation, Stamp, Tip};
+use twinvol_history::{Generation, Tip, WriteNumber};
 
 use crate::versions::{PeerView, Versions};
 
-/// Later stamps stand for these, but their generations may yet go with a disk that fails.
-const EARLIER_STAMPS: usize = 16;
+/// Later write numbers stand for these, but their generations may yet go with a disk that fails.
+const EARLIER_WRITE_NUMBERS: usize = 16;
 
 /// It stands for all of a node's clients that are not fenced.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,15 +44,15 @@ pub(crate) enum Disk {
 impl Cache {
     /// Of a client that is about to open the volume.
     pub(crate) fn new(versions: &Versions, served: &Served) -> Cache {
-        let line = versions.history().line(&served.tip).take(EARLIER_STAMPS);
-        let earlier = line.map(|(it, count)| Stamp { generation: it.id, count });
-        let version = earlier.chain(served.tip.stamps()).collect();
+        let line = versions.history().line(&served.tip).take(EARLIER_WRITE_NUMBERS);
+        let earlier = line.map(|(it, count)| WriteNumber { generation: it.id, count });
+        let version = earlier.chain(served.tip.write_numbers()).collect();
         Cache { version, has_written: false, was_linked: served.is_linked }
     }
 
     /// As it does in nearly every turn, which spares those a walk through the history.
     fn names(&self, tip: &Tip) -> bool {
-        tip.stamps().all(|it| self.version.count_of(it.generation) >= it.count)
+        tip.write_numbers().all(|it| self.version.count_of(it.generation) >= it.count)
     }
 
     /// Whether `tip` has writes beyond the cache that are not of this node's clients, or may not be.
@@ -70,7 +70,7 @@ impl Cache {
     /// Whether this node has begun to write alone since the cache last followed the volume.
     pub(crate) fn lacks_lone_generation(&self, versions: &Versions, tip: &Tip) -> bool {
         let us = Some(&versions.ledger().identity.node);
-        let new = tip.stamps().filter(|it| self.version.count_of(it.generation) == 0);
+        let new = tip.write_numbers().filter(|it| self.version.count_of(it.generation) == 0);
         new.filter_map(|it| versions.history().get(it.generation)).any(|it| it.node.as_ref() == us)
     }
 
@@ -78,7 +78,7 @@ impl Cache {
     fn lacks_any(&self, versions: &Versions, tip: &Tip, among: &Tip) -> bool {
         let (history, has) = (versions.history(), versions.history().any_has([among]));
         let mut news = history.beyond(tip, &self.version).filter(|(id, _)| id.depth > 0);
-        news.any(|(generation, counts)| has(Stamp { generation, count: *counts.start() }))
+        news.any(|(generation, counts)| has(WriteNumber { generation, count: *counts.start() }))
     }
 
     /// Whether the volume has gained something that the holders did not write.
@@ -87,7 +87,7 @@ impl Cache {
         let may_be_earlier = !served.is_linked && !self.has_written;
         !self.names(&served.tip)
             && (self.lacks_foreign(versions, &served.tip)
-                || (may_be_earlier && self.lacks_any(versions, &served.tip, &versions.stamp())))
+                || (may_be_earlier && self.lacks_any(versions, &served.tip, &versions.watermark())))
     }
 
     /// Whether they were served writes of others, through the peer, that `tip` lacks.
@@ -97,9 +97,9 @@ impl Cache {
         lacked.any(|(id, _)| history.get(id).is_some_and(|it| it.writer.as_ref() != us))
     }
 
-    /// Whether the volume has writes beyond the cache, and beyond the `stamp` that names their latest.
-    pub(crate) fn is_behind_volume(&self, versions: &Versions, stamp: &Tip) -> bool {
-        let known = self.version.union(stamp);
+    /// Whether the volume has writes beyond the cache, and beyond the `watermark` that names their latest.
+    pub(crate) fn is_behind_volume(&self, versions: &Versions, watermark: &Tip) -> bool {
+        let known = self.version.union(watermark);
         versions.history().beyond(versions.tip(), &known).any(|(id, _)| id.depth > 0)
     }
 
@@ -109,9 +109,9 @@ impl Cache {
         let may_be_earlier = match (self.was_linked, self.has_written) {
             (false, _) => peer.tip.clone(),
             // A first write whose record was lost in a crash is not among the acknowledged ones.
-            (true, false) => peer.stamp.clone(),
+            (true, false) => peer.watermark.clone(),
             // This node has gone back, and a cache may have gone back with it.
-            (true, true) => versions.history().lacking(&versions.stamp(), peer.has_seen),
+            (true, true) => versions.history().lacking(&versions.watermark(), peer.has_seen),
         };
         self.lacks_foreign(versions, peer.tip)
             || self.lacks_any(versions, peer.tip, &may_be_earlier)
@@ -120,7 +120,7 @@ impl Cache {
     /// Forgets whatever `tip` lacks.
     pub(crate) fn go_back_to(&mut self, versions: &Versions, tip: &Tip) {
         let has = versions.history().any_has([tip]);
-        self.version = self.version.stamps().filter(|&it| has(it)).collect();
+        self.version = self.version.write_numbers().filter(|&it| has(it)).collect();
     }
 
     /// Takes in what the holders have written. True if that could not be told again after a crash.
@@ -130,10 +130,10 @@ impl Cache {
         if self.names(&served.tip) {
             return is_news;
         }
-        let is_new = |it: Stamp| self.version.count_of(it.generation) == 0;
-        let has_new_generation = served.tip.stamps().any(is_new);
-        let earlier = self.version.stamps().rev().take(EARLIER_STAMPS);
-        self.version = earlier.chain(served.tip.stamps()).collect();
+        let is_new = |it: WriteNumber| self.version.count_of(it.generation) == 0;
+        let has_new_generation = served.tip.write_numbers().any(is_new);
+        let earlier = self.version.write_numbers().rev().take(EARLIER_WRITE_NUMBERS);
+        self.version = earlier.chain(served.tip.write_numbers()).collect();
         is_news || has_new_generation || !self.has_written
     }
 }

@@ -604,8 +604,8 @@ impl Hold {
         }
     }
 
-    pub(crate) fn is_behind_volume(&self, versions: &Versions, stamp: &Tip) -> bool {
-        self.has_cache() && self.saved.cache.is_behind_volume(versions, stamp)
+    pub(crate) fn is_behind_volume(&self, versions: &Versions, watermark: &Tip) -> bool {
+        self.has_cache() && self.saved.cache.is_behind_volume(versions, watermark)
     }
 
     /// The memo may go on without the disk, and must know all that the holders have put on that.
@@ -619,13 +619,13 @@ impl Hold {
     /// Whether the peer's volume is not one that this node's clients could have made of what they know.
     pub(crate) fn is_superseded_by(&self, versions: &Versions, peer: &PeerView) -> bool {
         (self.has_cache() && self.saved.cache.is_superseded_by(versions, peer))
-            || !versions.history().contains(peer.tip, &versions.stamp())
+            || !versions.history().contains(peer.tip, &versions.watermark())
     }
 
     /// The peer has made this write of theirs alone, in a generation that this node may not know.
     pub(crate) fn wrote_as_guest(&mut self, write: &Tip) {
         if self.has_cache() {
-            write.stamps().for_each(|write| self.saved.cache.version.add(write));
+            write.write_numbers().for_each(|write| self.saved.cache.version.add(write));
         }
     }
 
@@ -854,7 +854,7 @@ impl Hold {
 
 #[cfg(test)]
 mod golden {
-    use twinvol_history::{GenerationId, Stamp};
+    use twinvol_history::{GenerationId, WriteNumber};
 
     use super::*;
 
@@ -874,9 +874,12 @@ mod golden {
             clients: clients.map(known).into(),
             evicts_peer: true,
             cache: Cache {
-                version: [Stamp { generation: GenerationId { depth: 1, random: 2 }, count: 3 }]
-                    .into_iter()
-                    .collect(),
+                version: [WriteNumber {
+                    generation: GenerationId { depth: 1, random: 2 },
+                    count: 3,
+                }]
+                .into_iter()
+                .collect(),
                 has_written: true,
                 was_linked: false,
             },

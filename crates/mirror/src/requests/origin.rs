@@ -65,7 +65,7 @@ impl Origin {
         }
     }
 
-    /// The peer is told the stamp of a write that was made alone for it.
+    /// The peer is told the write number of a write that was made alone for it.
     pub(super) fn reply_to_write(self, out: &mut Out, result: Result<Tip, RequestError>) {
         match self {
             Origin::Client(Caller { id, .. }) => {

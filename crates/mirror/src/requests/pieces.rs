@@ -13,7 +13,7 @@ use crate::change::Span;
 
 struct Done {
     span: Span,
-    stamp: Tip,
+    write_number: Tip,
     /// The session, if it was.
     mirrored_in: Option<u64>,
 }
@@ -46,19 +46,23 @@ impl Pieces {
     pub(super) fn next(
         &mut self,
         span: &Span,
-        stamp: &Tip,
+        write_number: &Tip,
         mirrored_in: Option<u64>,
     ) -> Option<(Span, Tries)> {
         if !self.has_begun() {
             return None;
         }
-        self.done.push(Done { span: span.clone(), stamp: stamp.clone(), mirrored_in });
+        self.done.push(Done {
+            span: span.clone(),
+            write_number: write_number.clone(),
+            mirrored_in,
+        });
         if let Some(rest) = self.rest.take() {
             return Some((rest, Tries::default()));
         }
         let session = mirrored_in?;
         let place = self.done.iter().position(|it| it.mirrored_in != Some(session))?;
-        let Done { span, stamp, .. } = self.done.remove(place);
-        Some((span, Tries::of(stamp)))
+        let Done { span, write_number, .. } = self.done.remove(place);
+        Some((span, Tries::of(write_number)))
     }
 }

@@ -5,10 +5,10 @@
 //! overwritten it. So where the volume has an earlier try, the next one writes what those blocks
 //! hold now: see `edges`.
 //!
-//! A volume has a try if its history has that try's stamp. The write's own node knows the stamp if it
+//! A volume has a try if its history has that try's write number. The write's own node knows the write number if it
 //! has applied the write, and otherwise finds it among the receipts in the peer's next hello.
 
-use twinvol_history::{Stamp, Tip};
+use twinvol_history::{Tip, WriteNumber};
 
 use crate::meeting::Met;
 use crate::verdict::Verdict;
@@ -20,39 +20,39 @@ const MAX_TRIES: usize = 32;
 #[derive(Default)]
 pub(super) struct Tries {
     /// Those that are known to have been applied.
-    stamps: Tip,
+    write_numbers: Tip,
     /// The last one's id, until the peer's receipts have been read.
     id: Option<u64>,
-    /// Its stamp, if this node has applied it.
-    stamp: Option<Stamp>,
+    /// Its write number, if this node has applied it.
+    write_number: Option<WriteNumber>,
 }
 
 impl Tries {
     /// Of a forwarded write.
-    pub(super) fn of(stamps: Tip) -> Tries {
-        Tries { stamps, ..Tries::default() }
+    pub(super) fn of(write_numbers: Tip) -> Tries {
+        Tries { write_numbers, ..Tries::default() }
     }
 
     /// It is on its way to the peer.
     pub(super) fn sent(&mut self, id: u64) {
-        (self.id, self.stamp) = (Some(id), None);
+        (self.id, self.write_number) = (Some(id), None);
     }
 
     pub(super) fn id(&self) -> Option<u64> {
         self.id
     }
 
-    pub(super) fn applied(&mut self, stamp: Option<Stamp>) {
-        self.stamp = stamp;
+    pub(super) fn applied(&mut self, write_number: Option<WriteNumber>) {
+        self.write_number = write_number;
     }
 
-    pub(super) fn stamps(&self) -> &Tip {
-        &self.stamps
+    pub(super) fn write_numbers(&self) -> &Tip {
+        &self.write_numbers
     }
 
     pub(super) fn has_taken_effect(&self, versions: &Versions) -> bool {
-        let mut stamps = self.stamps.stamps().chain(self.stamp);
-        stamps.any(|stamp| versions.history().has(versions.tip(), stamp))
+        let mut write_numbers = self.write_numbers.write_numbers().chain(self.write_number);
+        write_numbers.any(|write_number| versions.history().has(versions.tip(), write_number))
     }
 
     /// A session begins. Only the tries count that are in the volume which serves from now on. Another
@@ -62,17 +62,21 @@ impl Tries {
         if let Verdict::Apart(_) | Verdict::Refuse(_) = met.verdict {
             return;
         }
-        let has = |tip, stamp| versions.history().has(tip, stamp);
+        let has = |tip, write_number| versions.history().has(tip, write_number);
         let receipt = self.id.take().and_then(|id| met.receipts.get(&id).copied());
-        // If the peer has the stamp and no receipt, one machine was restored together with its memory,
+        // If the peer has the write number and no receipt, one machine was restored together with its memory,
         // and has given that number to two writes.
-        let is_ours_alone = |&stamp: &Stamp| {
-            !met.peers_replica.iter().chain([&met.peers_tip]).any(|tip| has(tip, stamp))
+        let is_ours_alone = |&write_number: &WriteNumber| {
+            !met.peers_replica.iter().chain([&met.peers_tip]).any(|tip| has(tip, write_number))
         };
-        let last = receipt.or(self.stamp.take().filter(is_ours_alone));
+        let last = receipt.or(self.write_number.take().filter(is_ours_alone));
         let serves =
             if let Verdict::Follow(_) = met.verdict { &met.peers_tip } else { versions.tip() };
-        let stamps = self.stamps.stamps().chain(last).filter(|&stamp| has(serves, stamp));
-        self.stamps = stamps.take(MAX_TRIES).collect();
+        let write_numbers = self
+            .write_numbers
+            .write_numbers()
+            .chain(last)
+            .filter(|&write_number| has(serves, write_number));
+        self.write_numbers = write_numbers.take(MAX_TRIES).collect();
     }
 }

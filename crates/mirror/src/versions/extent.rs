@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use twinvol_history::{Stamp, Tip};
+use twinvol_history::{Tip, WriteNumber};
 
 use super::memo::Memo;
 use super::settling::PeerView;
@@ -24,7 +24,7 @@ pub(crate) struct Extent {
     pub(crate) is_unbroken: bool,
 }
 
-/// What a memo says of the volume that had its stamp.
+/// What a memo says of the volume that had its watermark.
 struct Past<'a> {
     /// What it had when it was last `level`.
     base: &'a Tip,
@@ -107,7 +107,7 @@ impl Versions {
         !(is_backup || self.history.contains(kept, memo.base))
     }
 
-    /// The same for this node's own stamp, and for what it watches.
+    /// The same for this node's own watermark, and for what it watches.
     pub(super) fn has_no_time(&self, kept: &Tip, level: Option<u64>) -> bool {
         let Memo { extent, unbroken_from, added, .. } = &self.memo;
         let past = Past { base: &extent.base, level: added.level_unix_seconds, unbroken_from };
@@ -115,20 +115,20 @@ impl Versions {
             || (self.is_outdated() && self.may_be_too_late(kept, level, &past))
     }
 
-    /// From its hello, for the writes of its stamp.
+    /// From its hello, for the writes of its watermark.
     pub(crate) fn hear_peers_time(&mut self, peer: &PeerView) {
         // An outdated volume may have writes of another life, which are older than its memo's time.
         // If it has never been level, they may be of any age.
-        if !peer.has_stamp && !self.history.contains(self.tip(), peer.tip) {
+        if !peer.has_watermark && !self.history.contains(self.tip(), peer.tip) {
             self.watch_since(peer.level_unix_seconds);
         }
-        if self.history.contains(self.tip(), peer.stamp) {
+        if self.history.contains(self.tip(), peer.watermark) {
             return;
         }
         let (tip, level) = (self.tip(), self.ledger.level_unix_seconds);
-        // A peer that has its stamp is as a rule only ahead. Its own memo judges that, if its disk goes.
+        // A peer that has its watermark is as a rule only ahead. Its own memo judges that, if its disk goes.
         let any = Tip::default();
-        let (time, kept, level, unbroken_from) = match peer.has_stamp {
+        let (time, kept, level, unbroken_from) = match peer.has_watermark {
             true => (peer.level_unix_seconds, tip.clone(), level, &any),
             false => (
                 peer.missed_since,
@@ -166,24 +166,31 @@ impl Versions {
         peers_name: &str,
         survives: impl Fn(&Tip) -> bool,
     ) -> Vec<(Tip, Loss)> {
-        let (stamp, extent) = (self.stamp(), self.extent());
+        let (watermark, extent) = (self.watermark(), self.extent());
         let mut sides = [
-            (&self.ledger.identity.node[..], &stamp, &extent, peer.misses),
-            (peers_name, peer.stamp, peer.extent, &self.memo.peers_stamp),
+            (&self.ledger.identity.node[..], &watermark, &extent, peer.misses),
+            (peers_name, peer.watermark, peer.extent, &self.memo.peers_watermark),
         ];
         sides.sort_by_key(|side| side.0);
-        let owner = |write: Stamp| {
+        let owner = |write: WriteNumber| {
             let names = |tip: &Tip| tip.count_of(write.generation) > 0;
             let writer = self.history.get(write.generation).and_then(|it| it.node.as_deref());
-            let likeliest = sides.iter().max_by_key(|(name, stamp, extent, missed_by_other)| {
-                let marked = names(&extent.tip).then_some(extent.blocks);
-                (writer == Some(name), marked, names(stamp), names(missed_by_other), Reverse(name))
-            });
+            let likeliest =
+                sides.iter().max_by_key(|(name, watermark, extent, missed_by_other)| {
+                    let marked = names(&extent.tip).then_some(extent.blocks);
+                    (
+                        writer == Some(name),
+                        marked,
+                        names(watermark),
+                        names(missed_by_other),
+                        Reverse(name),
+                    )
+                });
             likeliest.map(|side| side.0)
         };
         let level = self.ledger.level_unix_seconds.max(peer.level_unix_seconds);
         let loss_of = |&(name, _, extent, _): &(&str, _, &Extent, _)| {
-            let writes = Tip::from_iter(gone.stamps().filter(|&it| owner(it) == Some(name)));
+            let writes = Tip::from_iter(gone.write_numbers().filter(|&it| owner(it) == Some(name)));
             let since = self.missing_since(&writes, &self.tip().union(peer.tip), level);
             let since = since.map(|since| peer.missed_since.map_or(since, |it| it.min(since)));
             let loss = Loss {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use twinvol_history::{GenerationId, History, Stamp};
+use twinvol_history::{GenerationId, History, WriteNumber};
 use twinvol_store::{Contents, NoteKey, Record, Store};
 
 use super::notes;
@@ -22,10 +22,10 @@ pub(super) struct Pins {
     /// See [`Config::pins_in_list`](crate::Config::pins_in_list).
     in_list: usize,
     /// They need no commit of their own, since a trail has their digests until it changes.
-    unsaved: Vec<(Stamp, Digest)>,
+    unsaved: Vec<(WriteNumber, Digest)>,
 }
 
-fn pin(write: Stamp, digest: Digest) -> Pin {
+fn pin(write: WriteNumber, digest: Digest) -> Pin {
     (write.generation.random ^ write.count << 32 ^ u64::from(u32::from_le_bytes(digest)))
         .to_le_bytes()
 }
@@ -43,12 +43,12 @@ impl Pins {
         &self,
         contents: &Contents,
         generation: GenerationId,
-    ) -> Option<(Stamp, Digest)> {
+    ) -> Option<(WriteNumber, Digest)> {
         let (count, digest) = notes::load(contents.note(self.key(generation))).ok()?;
-        Some((Stamp { generation, count }, digest))
+        Some((WriteNumber { generation, count }, digest))
     }
 
-    pub(super) fn has(&self, contents: &Contents, write: Stamp, digest: Digest) -> bool {
+    pub(super) fn has(&self, contents: &Contents, write: WriteNumber, digest: Digest) -> bool {
         let is_in = |&list| contents.note(list).as_chunks().0.contains(&pin(write, digest));
         self.highest(contents, write.generation) == Some((write, digest))
             || self.unsaved.contains(&(write, digest))
@@ -56,7 +56,7 @@ impl Pins {
     }
 
     /// Each hello names the last write of every trail again.
-    pub(super) fn add(&mut self, write: Stamp, digest: Digest) {
+    pub(super) fn add(&mut self, write: WriteNumber, digest: Digest) {
         if !self.unsaved.iter().rev().take(MAX_TRAILS).any(|&it| it == (write, digest)) {
             self.unsaved.push((write, digest));
         }

@@ -1,4 +1,4 @@
-//! *Receipts*: which of the peer's clients' latest writes this node has applied, and under which stamp.
+//! *Receipts*: which of the peer's clients' latest writes this node has applied, and under which write number.
 //!
 //! Each is in the commit that holds its write, and goes into the next hello. So the peer learns what
 //! became of the writes that a cut left unanswered, even if this node has restarted since.
@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use twinvol_history::Stamp;
+use twinvol_history::WriteNumber;
 use twinvol_store::{Record, Store};
 
 use super::notes::RECEIPTS;
@@ -21,7 +21,7 @@ const SLACK: usize = 256;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     pub(crate) id: u64,
-    pub(crate) stamp: Stamp,
+    pub(crate) write_number: WriteNumber,
 }
 
 #[derive(Default)]
@@ -80,10 +80,10 @@ impl Versions {
     }
 
     /// The peer's write has just been applied, to the volume or the replica.
-    pub(crate) fn keep_receipt(&mut self, label: Label, stamp: Stamp) {
+    pub(crate) fn keep_receipt(&mut self, label: Label, write_number: WriteNumber) {
         let receipts = &mut self.receipts;
         while receipts.needed.pop_front_if(|(number, _)| *number < label.oldest).is_some() {}
-        receipts.push(label.number, Receipt { id: label.id, stamp });
+        receipts.push(label.number, Receipt { id: label.id, write_number });
         receipts.unsaved += 1;
     }
 

@@ -1,18 +1,18 @@
 //! Write numbers that were used twice, by a machine that was restored with its memory.
 //!
-//! All else takes two equal stamps for one write. So before a meeting concludes anything, the last
+//! All else takes two equal write numbers for one write. So before a meeting concludes anything, the last
 //! writes that both nodes have by their numbers are compared by their [trails](super::trails). They are
 //! *disputed* if those differ, or if this disk has never sent them and no trail shows them to be the same.
 //! The node that numbered them then numbers them anew, and the pair is diverged.
 //!
-//! The memo keeps a digest with its stamp and with the peer's, so that the same holds for writes that have gone with a disk.
+//! The memo keeps a digest with its watermark and with the peer's, so that the same holds for writes that have gone with a disk.
 //! A lone write that a memo names is missed, unless the disk that has its number *vouches* for it, by a
 //! trail or a [pin](super::pins).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use twinvol_history::{GenerationId, Stamp, Tip};
+use twinvol_history::{GenerationId, Tip, WriteNumber};
 use twinvol_store::{Set, SetOp};
 
 use super::memo::Added;
@@ -24,11 +24,11 @@ use super::writing::Author;
 
 /// The peer writes in two lone generations at most, and its second life in one of its last.
 const MAX_HEARD: usize = 4;
-/// Those, and one for each write of the stamp.
+/// Those, and one for each write of the watermark.
 pub(crate) const MAX_QUESTIONS: usize = 32;
 
 /// A write that a node's memo names, and its disk lacks. It asks the peer to vouch for that.
-pub(crate) type Question = (Stamp, Digest);
+pub(crate) type Question = (WriteNumber, Digest);
 
 /// What a node has, for that comparison. It is in the hello.
 pub(crate) struct Evidence {
@@ -42,13 +42,13 @@ pub(crate) struct Evidence {
     /// Its disk has sent no write of its own lone generations from this one on.
     pub(crate) unsent_since: Option<GenerationId>,
     /// The writes that it was asked about, and has others under the numbers of.
-    pub(crate) disowns: Vec<Stamp>,
+    pub(crate) disowns: Vec<WriteNumber>,
 }
 
 /// In the memo: a write that it names, with its digest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Unsent {
-    pub(super) write: Stamp,
+    pub(super) write: WriteNumber,
     pub(super) digest: Option<Digest>,
     /// Only of this node's own lone write that it has sent to nobody: when it had last written.
     pub(super) unix_seconds: Option<u64>,
@@ -85,10 +85,10 @@ impl Unsent {
     }
 
     /// A name for that write which no version has, until one with that very write is numbered anew.
-    fn renamed(&self) -> Stamp {
+    fn renamed(&self) -> WriteNumber {
         let GenerationId { depth, random } = self.write.generation;
         let random = !random ^ u64::from(u32::from_le_bytes(self.digest.unwrap_or_default()));
-        Stamp { generation: GenerationId { depth, random }, ..self.write }
+        WriteNumber { generation: GenerationId { depth, random }, ..self.write }
     }
 }
 
@@ -96,12 +96,12 @@ impl Versions {
     /// For the hello. Of mirrored writes, only those in doubt can be of a second life.
     pub(crate) fn trails_to_tell(&mut self) -> Vec<Trail> {
         self.trails.is_linked = true;
-        let last = |it: &Trail| Stamp { generation: it.generation, count: it.last() };
+        let last = |it: &Trail| WriteNumber { generation: it.generation, count: it.last() };
         for write in Vec::from_iter(self.trails.newest_first().map(last)) {
             self.trails.tell(write);
         }
         let to_tell = |trail: &Trail| {
-            let doubt = self.progress.doubt.iter().map(|it| it.stamp);
+            let doubt = self.progress.doubt.iter().map(|it| it.write_number);
             let first =
                 doubt.filter(|it| it.generation == trail.generation).map(|it| it.count).min();
             trail.since(if trail.is_lone { 0 } else { first.map_or(u64::MAX, |it| it - 1) })
@@ -122,7 +122,7 @@ impl Versions {
     }
 
     /// The answer to the peer's.
-    pub(crate) fn disowned(&self, questions: &[Question]) -> Vec<Stamp> {
+    pub(crate) fn disowned(&self, questions: &[Question]) -> Vec<WriteNumber> {
         let has = self.all_writes();
         let is_disowned = |&&(write, digest): &&Question| {
             self.history.has(&has, write) && self.vouches(write, digest) == Some(false)
@@ -130,17 +130,17 @@ impl Versions {
         questions.iter().filter(is_disowned).map(|&(write, _)| write).collect()
     }
 
-    fn is_own_lone(&self, write: Stamp) -> bool {
+    fn is_own_lone(&self, write: WriteNumber) -> bool {
         let node = self.history.get(write.generation).and_then(|it| it.node.as_ref());
         node == Some(&self.ledger.identity.node)
     }
 
-    fn is_lone(&self, write: Stamp) -> bool {
+    fn is_lone(&self, write: WriteNumber) -> bool {
         self.history.get(write.generation).is_some_and(|it| it.node.is_some())
     }
 
     /// Of a write that this disk has by its number. Only lone ones have pins, and a generation's first needs none.
-    fn vouches(&self, write: Stamp, digest: Digest) -> Option<bool> {
+    fn vouches(&self, write: WriteNumber, digest: Digest) -> Option<bool> {
         (self.is_lone(write) && write.count > 1)
             .then(|| self.trails.vouches(self.contents(), write, digest))
     }
@@ -156,7 +156,10 @@ impl Versions {
 
     /// For the start of a feed, since the hello may be older than the volume's last lone writes.
     pub(crate) fn lone_trails_of_tip(&self) -> impl Iterator<Item = &Trail> {
-        self.tip().stamps().filter_map(|it| self.trails.get(it.generation)).filter(|it| it.is_lone)
+        self.tip()
+            .write_numbers()
+            .filter_map(|it| self.trails.get(it.generation))
+            .filter(|it| it.is_lone)
     }
 
     pub(crate) fn unsent_since(&self) -> Option<GenerationId> {
@@ -190,7 +193,7 @@ impl Versions {
             let is_superseded = peer.tip.count_of(it.write.generation) == 0
                 && self.history.has(&peer.tip, it.write);
             match peer.agrees(&it) {
-                Some(false) => self.hear_peers_stamp(&Tip::from_iter([it.renamed()]), 1),
+                Some(false) => self.hear_peers_watermark(&Tip::from_iter([it.renamed()]), 1),
                 _ if is_superseded => {}
                 Some(true) | None => self.memo.added.heard.push(it),
             }
@@ -200,17 +203,17 @@ impl Versions {
 
     /// Of those of `writes` that this node has made alone, for the peer.
     pub(crate) fn digests_to_tell(&mut self, writes: &Tip) -> Vec<Trail> {
-        let digest = |write @ Stamp { generation, count }| {
+        let digest = |write @ WriteNumber { generation, count }| {
             let (digests, told) = ([self.trails.tell(write)?].into(), BTreeMap::new());
             Some(Trail { generation, is_lone: true, first: count, digests, told })
         };
-        writes.stamps().filter_map(digest).collect()
+        writes.write_numbers().filter_map(digest).collect()
     }
 
     /// This node may have no disk to keep more of the peer's lone writes than their numbers.
     pub(crate) fn hear_of_digests<'a>(&mut self, trails: impl Iterator<Item = &'a Trail>) {
         for trail in trails.filter(|it| it.is_lone) {
-            let write = Stamp { generation: trail.generation, count: trail.last() };
+            let write = WriteNumber { generation: trail.generation, count: trail.last() };
             let heard = &self.memo.added.heard;
             if self.history.has(self.tip(), write)
                 || heard.iter().any(|it| {
@@ -235,8 +238,8 @@ impl Versions {
 
     fn all_writes(&self) -> Tip {
         let copies = self.catalogue.copies().iter().flat_map(|copy| &copy.listing.tip);
-        let others = copies.chain(self.replica_tip()).flat_map(Tip::stamps);
-        self.tip().stamps().chain(others).collect()
+        let others = copies.chain(self.replica_tip()).flat_map(Tip::write_numbers);
+        self.tip().write_numbers().chain(others).collect()
     }
 
     fn evidence(&self) -> Evidence {
@@ -253,18 +256,20 @@ impl Versions {
 
     /// The oldest of the last writes that `node` has numbered, and for which `witness` may have others.
     /// Each stands for all that came before it, since a generation's ID is drawn with its first write.
-    fn disputed(&self, node: &Evidence, witness: &Evidence) -> Option<Stamp> {
-        let agrees = |Stamp { generation, count }| {
+    fn disputed(&self, node: &Evidence, witness: &Evidence) -> Option<WriteNumber> {
+        let agrees = |WriteNumber { generation, count }| {
             node.trail(generation)?.agrees(witness.trail(generation)?, count)
         };
-        let is_unsent = |Stamp { generation, .. }| {
+        let is_unsent = |WriteNumber { generation, .. }| {
             node.unsent_since.is_some_and(|it| generation >= it)
                 && self.history.get(generation).is_some_and(|it| it.node.is_some())
         };
         let [had, heard] =
             [&witness.has, &witness.misses].map(|it| self.history.common(&node.tip, it));
-        let had = had.stamps().filter(|&it| !agrees(it).unwrap_or(it.count == 1 || !is_unsent(it)));
-        had.chain(heard.stamps().filter(|&it| agrees(it) == Some(false)))
+        let had = had
+            .write_numbers()
+            .filter(|&it| !agrees(it).unwrap_or(it.count == 1 || !is_unsent(it)));
+        had.chain(heard.write_numbers().filter(|&it| agrees(it) == Some(false)))
             .filter(|it| self.has_numbered(&node.node, it.generation))
             .min_by_key(|it| it.generation)
     }
@@ -279,15 +284,15 @@ impl Versions {
         let has_renamed = self.check_unsent_against_peer(peer);
         if let Some(write) = self.disputed(&self.evidence(), peer) {
             if self.saving.disk_is_out {
-                return self.rename_stamp(write) || has_renamed;
+                return self.rename_watermark(write) || has_renamed;
             }
             self.renumber(write, peer);
             return true;
         }
         // It is a backup, so the numbers that come next may be taken.
-        let is_known = |Stamp { generation, count }| {
-            self.history.has(&peer.has, Stamp { generation, count: 1 })
-                || self.history.has(&peer.misses, Stamp { generation, count: count + 1 })
+        let is_known = |WriteNumber { generation, count }| {
+            self.history.has(&peer.has, WriteNumber { generation, count: 1 })
+                || self.history.has(&peer.misses, WriteNumber { generation, count: count + 1 })
         };
         if self.unsent_generations().any(is_known) {
             self.close_lone_generations();
@@ -296,27 +301,27 @@ impl Versions {
     }
 
     /// One new write stands for the volume's writes in the generation of `disputed`, and all later ones.
-    fn renumber(&mut self, disputed: Stamp, peer: &Evidence) {
+    fn renumber(&mut self, disputed: WriteNumber, peer: &Evidence) {
         let generation = self.history.get(disputed.generation).expect("it names its author");
-        let (first, is_lone) = (Stamp { count: 1, ..disputed }, generation.node.is_some());
-        let has = |stamp, write| self.history.has(&Tip::from_iter([stamp]), write);
+        let (first, is_lone) = (WriteNumber { count: 1, ..disputed }, generation.node.is_some());
+        let has = |write_number, write| self.history.has(&Tip::from_iter([write_number]), write);
         // The mirrored writes that the peer has confirmed are those of the first life.
         let marks_hold = !self.history.has(self.base(), if is_lone { first } else { disputed });
-        let parents: Tip = (self.tip().stamps().filter(|&it| !has(it, first)))
-            .chain(generation.parents.stamps())
-            .chain(self.base().stamps().filter(|_| marks_hold))
+        let parents: Tip = (self.tip().write_numbers().filter(|&it| !has(it, first)))
+            .chain(generation.parents.write_numbers())
+            .chain(self.base().write_numbers().filter(|_| marks_hold))
             .chain(self.renamed_in_volume(&peer.misses))
             .collect();
-        let mut stamp = match self.lacks_stamp {
-            true => self.history.lacking(&self.tip().union(&parents), &self.memo.stamp),
+        let mut watermark = match self.lacks_watermark {
+            true => self.history.lacking(&self.tip().union(&parents), &self.memo.watermark),
             false => Tip::default(),
         };
         // It lacks what it wrote in its first life, or else is only a backup. Either way it is old.
         if self.history.has(&peer.tip, disputed) {
-            let missed = stamp.stamps().filter(|&name| !self.is_renamed_on(peer, name));
-            stamp = missed.chain(peer.tip.stamps()).collect();
+            let missed = watermark.write_numbers().filter(|&name| !self.is_renamed_on(peer, name));
+            watermark = missed.chain(peer.tip.write_numbers()).collect();
         }
-        // The stamp may have those numbers again, but for the peer's writes.
+        // The watermark may have those numbers again, but for the peer's writes.
         self.memo.added.unsent.retain(|it| !self.history.has(&self.progress.tip, it.write));
 
         self.interrupt();
@@ -333,26 +338,26 @@ impl Versions {
         self.trails.unpin(&mut self.store, disputed.generation);
         self.progress.tip = tip;
         // If the disk fails before this commit, those writes must be missed under their new name.
-        self.restamp_on_peer(stamp.union(self.tip()));
+        self.set_watermark_on_peer(watermark.union(self.tip()));
         self.has_renumbered = true;
         self.save_progress();
     }
 
-    /// Nothing shows which writes a disk that is out still has, so only the stamp leaves the old numbers.
-    fn rename_stamp(&mut self, disputed: Stamp) -> bool {
+    /// Nothing shows which writes a disk that is out still has, so only the watermark leaves the old numbers.
+    fn rename_watermark(&mut self, disputed: WriteNumber) -> bool {
         let generation = self.history.get(disputed.generation).filter(|it| it.node.is_some());
-        let Some(mut stamp) = generation.map(|it| it.parents.clone()) else { return false };
-        let (first, mut has_renamed) = (Stamp { count: 1, ..disputed }, false);
-        for write in self.stamp().stamps() {
+        let Some(mut watermark) = generation.map(|it| it.parents.clone()) else { return false };
+        let (first, mut has_renamed) = (WriteNumber { count: 1, ..disputed }, false);
+        for write in self.watermark().write_numbers() {
             let is_reused = self.history.has(&Tip::from_iter([write]), first);
-            stamp.add(if is_reused { self.with_digest(write).renamed() } else { write });
+            watermark.add(if is_reused { self.with_digest(write).renamed() } else { write });
             has_renamed |= is_reused;
         }
-        has_renamed.then(|| self.restamp_on_peer(stamp));
+        has_renamed.then(|| self.set_watermark_on_peer(watermark));
         has_renamed
     }
 
-    fn with_digest(&self, write: Stamp) -> Unsent {
+    fn with_digest(&self, write: WriteNumber) -> Unsent {
         Unsent {
             write,
             digest: self.trails.digest(write),
@@ -361,26 +366,26 @@ impl Versions {
     }
 
     /// Whether the peer's volume has the write that is missed under this new name.
-    fn is_renamed_on(&self, peer: &Evidence, name: Stamp) -> bool {
+    fn is_renamed_on(&self, peer: &Evidence, name: WriteNumber) -> bool {
         peer.trails.iter().any(|trail| {
-            let write = Stamp { generation: trail.generation, ..name };
+            let write = WriteNumber { generation: trail.generation, ..name };
             let it = Unsent { write, digest: trail.digest(write.count), unix_seconds: None };
             it.digest.is_some() && it.renamed() == name && self.history.has(&peer.tip, write)
         })
     }
 
     /// The writes that either node misses under a new name, and that the volume has under their old one.
-    fn renamed_in_volume(&self, peer_misses: &Tip) -> Vec<Stamp> {
-        let missed = self.memo.stamp.union(&self.missed_writes()).union(peer_misses);
-        let is_here = |name: &Stamp| {
+    fn renamed_in_volume(&self, peer_misses: &Tip) -> Vec<WriteNumber> {
+        let missed = self.memo.watermark.union(&self.missed_writes()).union(peer_misses);
+        let is_here = |name: &WriteNumber| {
             self.trails.newest_first().any(|trail| {
-                let it = self.with_digest(Stamp { generation: trail.generation, ..*name });
+                let it = self.with_digest(WriteNumber { generation: trail.generation, ..*name });
                 it.digest.is_some()
                     && it.renamed() == *name
                     && self.history.has(self.tip(), it.write)
             })
         };
-        missed.stamps().filter(is_here).collect()
+        missed.write_numbers().filter(is_here).collect()
     }
 
     /// True once after a renumbering.
@@ -402,14 +407,14 @@ impl Versions {
         peers_tip: &Tip,
     ) -> Option<GenerationId> {
         let (has, ids) = (self.history.any_has([peers_tip]), BTreeSet::from_iter(ids));
-        let mut receipts = self.receipts().filter(|it| it.stamp.generation == generation);
-        receipts.all(|it| has(it.stamp) || ids.contains(&it.id)).then_some(generation)
+        let mut receipts = self.receipts().filter(|it| it.write_number.generation == generation);
+        receipts.all(|it| has(it.write_number) || ids.contains(&it.id)).then_some(generation)
     }
 
-    /// What the memo keeps beside `stamp`.
-    pub(super) fn unsent_in(&self, stamp: &Tip) -> Vec<Unsent> {
+    /// What the memo keeps beside `watermark`.
+    pub(super) fn unsent_in(&self, watermark: &Tip) -> Vec<Unsent> {
         let since = self.unsent_since();
-        let unsent = |write: Stamp| {
+        let unsent = |write: WriteNumber| {
             let known = self.memo.added.unsent.iter().find(|it| it.write == write).copied();
             if !self.history.has(self.tip(), write) {
                 return known;
@@ -420,7 +425,7 @@ impl Versions {
             }
             (it.digest.is_some() && write.count > 1).then_some(Unsent { unix_seconds: None, ..it })
         };
-        stamp.stamps().filter_map(unsent).collect()
+        watermark.write_numbers().filter_map(unsent).collect()
     }
 
     /// The driver's copy is about to name these. If its disk is stuck, that is likeliest to keep one of
@@ -461,14 +466,14 @@ impl Versions {
             let agrees = it.agrees(self.trails.get(it.write.generation));
             let differs = agrees.or_else(|| self.vouches(it.write, it.digest?)) == Some(false);
             if differs && !self.is_own_lone(it.write) && self.history.has(self.tip(), it.write) {
-                self.hear_peers_stamp(&Tip::from_iter([it.renamed()]), 1);
+                self.hear_peers_watermark(&Tip::from_iter([it.renamed()]), 1);
             }
         }
     }
 
     /// The same for the peer's disk, which is about to stand in for this one.
     fn check_unsent_against_peer(&mut self, peer: &Evidence) -> bool {
-        let mut unsent = self.unsent_in(&self.memo.stamp);
+        let mut unsent = self.unsent_in(&self.memo.watermark);
         unsent.retain(|it| {
             !self.history.has(self.tip(), it.write) && self.history.has(&peer.has, it.write)
         });
@@ -483,6 +488,8 @@ impl Versions {
     }
 
     fn miss(&mut self, unsent: &Unsent) {
-        self.restamp_on_peer(self.memo.stamp.stamps().chain([unsent.renamed()]).collect());
+        self.set_watermark_on_peer(
+            self.memo.watermark.write_numbers().chain([unsent.renamed()]).collect(),
+        );
     }
 }

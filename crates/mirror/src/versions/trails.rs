@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use twinvol_history::{GenerationId, History, Stamp, Tip};
+use twinvol_history::{GenerationId, History, Tip, WriteNumber};
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
 use super::notes::{
@@ -40,7 +40,7 @@ pub(crate) struct Trail {
 
 impl Trail {
     pub(crate) fn is_sound(&self) -> bool {
-        Tip::from_iter([Stamp { generation: self.generation, count: self.first }]).is_sound()
+        Tip::from_iter([WriteNumber { generation: self.generation, count: self.first }]).is_sound()
             && (1..=MAX_DIGESTS).contains(&self.digests.len())
     }
 
@@ -123,7 +123,7 @@ impl Trails {
         };
         for (&generation, trail) in &mut trails.all {
             for (count, digest) in std::mem::take(&mut trail.told) {
-                trails.for_peer.add(Stamp { generation, count }, digest);
+                trails.for_peer.add(WriteNumber { generation, count }, digest);
             }
         }
         // A write is told of after its commit, so a crash takes the last pins with it.
@@ -133,7 +133,7 @@ impl Trails {
                 let pinned = trails.for_peer.highest(contents, generation);
                 let from = pinned.map_or(first, |(it, _)| first.max(it.count));
                 for count in from..=trails.all[&generation].last() {
-                    trails.tell(Stamp { generation, count });
+                    trails.tell(WriteNumber { generation, count });
                 }
             }
         }
@@ -142,20 +142,20 @@ impl Trails {
 
     /// The latest lone generations of the volume.
     fn spared(&self, tip: &Tip) -> Vec<GenerationId> {
-        let trails = tip.stamps().rev().filter_map(|it| self.get(it.generation));
+        let trails = tip.write_numbers().rev().filter_map(|it| self.get(it.generation));
         trails.filter(|it| it.is_lone).map(|it| it.generation).take(MAX_SPARED).collect()
     }
 
-    pub(super) fn digest(&self, write: Stamp) -> Option<Digest> {
+    pub(super) fn digest(&self, write: WriteNumber) -> Option<Digest> {
         self.get(write.generation)?.digest(write.count)
     }
 
-    fn lone_digest(&self, write: Stamp) -> Option<Digest> {
+    fn lone_digest(&self, write: WriteNumber) -> Option<Digest> {
         self.get(write.generation).filter(|it| it.is_lone)?.digest(write.count)
     }
 
     /// Whether this disk can show that the lone write which it has under that number is this very one.
-    pub(super) fn vouches(&self, contents: &Contents, write: Stamp, digest: Digest) -> bool {
+    pub(super) fn vouches(&self, contents: &Contents, write: WriteNumber, digest: Digest) -> bool {
         match self.digest(write) {
             Some(ours) => ours == digest,
             None => {
@@ -184,7 +184,7 @@ impl Trails {
             let Some(ours) = self.all.get(&generation).filter(goes_on) else { return };
             // The disk must still vouch for each of its own that it did before.
             for (count, &digest) in (ours.first..trail.first.min(numbered + 1)).zip(&ours.digests) {
-                self.for_memo.add(Stamp { generation, count }, digest);
+                self.for_memo.add(WriteNumber { generation, count }, digest);
                 self.are_memos_pins_due = true;
             }
         }
@@ -194,7 +194,7 @@ impl Trails {
     }
 
     /// The memo may name this write, and this disk is known to have it.
-    pub(super) fn pin_for_memo(&mut self, write: Stamp, digest: Digest) {
+    pub(super) fn pin_for_memo(&mut self, write: WriteNumber, digest: Digest) {
         self.for_memo.add(write, digest);
     }
 
@@ -202,7 +202,7 @@ impl Trails {
     pub(super) fn pin_before_fetching(
         &mut self,
         contents: &Contents,
-        write: Stamp,
+        write: WriteNumber,
         digest: Digest,
     ) {
         if !self.for_memo.has(contents, write, digest) {
@@ -224,11 +224,11 @@ impl Trails {
         &mut self,
         store: &mut Store,
         tip: &Tip,
-        write: Stamp,
+        write: WriteNumber,
         is_lone: bool,
         hash: u32,
     ) {
-        let Stamp { generation, count } = write;
+        let WriteNumber { generation, count } = write;
         if count == 1 {
             let (digests, told) = ([hash.to_le_bytes()].into(), BTreeMap::new());
             return self.insert(store, tip, Trail { generation, is_lone, first: 1, digests, told });
@@ -245,7 +245,7 @@ impl Trails {
     }
 
     /// The peer is about to hear of `write`. Returns its digest, if it is a lone one.
-    pub(super) fn tell(&mut self, write: Stamp) -> Option<Digest> {
+    pub(super) fn tell(&mut self, write: WriteNumber) -> Option<Digest> {
         let digest = self.lone_digest(write)?;
         self.for_peer.add(write, digest);
         Some(digest)
@@ -269,8 +269,9 @@ impl Trails {
             }
         };
         let old = self.newest_first().filter(&mut is_too_old);
-        let old =
-            Vec::from_iter(old.map(|it| Stamp { generation: it.generation, count: it.last() }));
+        let old = Vec::from_iter(
+            old.map(|it| WriteNumber { generation: it.generation, count: it.last() }),
+        );
         let spared = self.spared(tip);
         for last in old.into_iter().filter(|it| !spared.contains(&it.generation)) {
             // That pin also shows how far the generation went.

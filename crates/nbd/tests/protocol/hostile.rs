@@ -36,22 +36,22 @@ fn serve(mut bytes: &[u8], mut piece_length: impl FnMut() -> usize) -> bytes::By
         match request.command {
             Command::Read { offset, length } => {
                 check(offset, length.into());
-                client.server.reply_read(request.ticket, vec![vec![0; length as usize].into()]);
+                client.server.reply_read(request.reply_to, vec![vec![0; length as usize].into()]);
             }
             Command::Write { offset, data } => {
                 check(offset, data.len() as u64);
-                client.server.reply_done(request.ticket);
+                client.server.reply_done(request.reply_to);
             }
             Command::Trim { offset, length } | Command::WriteZeroes { offset, length } => {
                 check(offset, length.into());
-                client.server.reply_done(request.ticket);
+                client.server.reply_done(request.reply_to);
             }
             Command::BlockStatus { offset, length } => {
                 check(offset, length.into());
                 let extent = Extent { length: SIZE, hole: true, changed: false };
-                client.server.reply_block_status(request.ticket, &[extent]);
+                client.server.reply_block_status(request.reply_to, &[extent]);
             }
-            Command::Flush => client.server.reply_done(request.ticket),
+            Command::Flush => client.server.reply_done(request.reply_to),
         }
     }
 }

@@ -32,9 +32,9 @@ fn pipelined_requests_are_answered_in_any_order_and_after_a_disconnect() {
     assert!(matches!(client.poll(), Ok(Event::Closed)));
     assert_eq!(client.server.unanswered(), 5);
 
-    client.server.reply_error(zero.ticket, Errno::Io);
-    client.server.reply_read(read.ticket, vec!["a".into(), Bytes::new(), "bc".into()]);
-    client.server.reply_done(write.ticket);
+    client.server.reply_error(zero.reply_to, Errno::Io);
+    client.server.reply_read(read.reply_to, vec!["a".into(), Bytes::new(), "bc".into()]);
+    client.server.reply_done(write.reply_to);
     let expected = [simple_reply(5, 5), simple_reply(2, 0), b"abc".into(), simple_reply(1, 0)];
     assert_eq!(client.received(), expected.concat());
     assert_eq!(client.server.unanswered(), 2);
@@ -50,10 +50,10 @@ fn payloads_are_not_copied_and_headers_share_a_piece() {
     let arrived_at = client.sent.as_ptr();
     let write = client.request();
     let Command::Write { data, .. } = write.command else { panic!("not a write") };
-    client.server.reply_done(write.ticket);
+    client.server.reply_done(write.reply_to);
     client.send(READ, 0, 2, 0, 4096);
     let read = client.request();
-    client.server.reply_read(read.ticket, vec![data]);
+    client.server.reply_read(read.reply_to, vec![data]);
 
     let output = client.server.output();
     output.advance(5);
@@ -117,9 +117,9 @@ fn structured_reads_are_one_chunk_even_when_they_fail() {
     client.send(READ, 4, 1, 9, 2);
     client.send(READ, 0, 2, 9, 2);
     let (good, bad) = (client.request(), client.request());
-    client.server.reply_read(good.ticket, vec!["ok".into()]);
+    client.server.reply_read(good.reply_to, vec!["ok".into()]);
     assert_eq!(client.received(), chunk(1, true, 1, b"\0\0\0\0\0\0\0\x09ok"));
-    client.server.reply_error(bad.ticket, Errno::Io);
+    client.server.reply_error(bad.reply_to, Errno::Io);
     assert_eq!(client.received(), chunk(2, true, 0x8001, &[0, 0, 0, 5, 0, 0]));
 }
 
@@ -138,7 +138,7 @@ fn a_refused_write_gets_its_message_only_in_a_structured_reply() {
         client.send(WRITE, 0, 1, 0, 1);
         client.sent.extend_from_slice(b"!");
         let write = client.request();
-        client.server.reply_explained_error(write.ticket, Errno::NotPermitted, message);
+        client.server.reply_explained_error(write.reply_to, Errno::NotPermitted, message);
         assert_eq!(client.received(), expected);
     }
 }
@@ -154,7 +154,7 @@ fn block_status_gives_each_context_its_own_runs() {
     let mut ask = |flags| {
         client.send(STATUS, flags, 1, 0, 100);
         let request = client.request();
-        client.server.reply_block_status(request.ticket, &extents);
+        client.server.reply_block_status(request.reply_to, &extents);
         client.received()
     };
     let all = [status(false, &[1, 30, 0, 70, 3]), status(true, &[2, 10, 1, 90, 0])];
@@ -188,7 +188,7 @@ fn a_reply_that_was_begun_early_is_whole_whatever_it_answers() {
     ] {
         assert!(!client.server.begin_reply_early(), "no reply is due");
         (1..=3).for_each(|cookie| client.send(TRIM, 0, cookie, 0, 4096));
-        let [first, second, third] = [(); 3].map(|()| client.request().ticket);
+        let [first, second, third] = [(); 3].map(|()| client.request().reply_to);
         assert!(client.server.begin_reply_early());
         assert_eq!(client.received(), expected[0][..1]);
         client.server.reply_done(first);

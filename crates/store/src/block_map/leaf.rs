@@ -1,6 +1,6 @@
 //! The entries of 4096 neighbouring blocks: a sorted list while they are few, and then a table.
 //!
-//! A leaf has the same bytes in memory as in a snapshot, so saving and loading it is a plain copy.
+//! A leaf has the same bytes in memory as in a dump, so saving and loading it is a plain copy.
 
 use std::iter::Flatten;
 use std::num::NonZeroU32;
@@ -9,7 +9,7 @@ use std::sync::mpsc;
 
 use super::{Entry, Slot};
 
-/// An `Option<Entry>`, the same in memory and in a snapshot.
+/// An `Option<Entry>`, the same in memory and in a dump.
 pub(super) type Packed = [u8; 8];
 
 /// A block's place in its leaf, then its entry.

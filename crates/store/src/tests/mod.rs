@@ -71,7 +71,7 @@ fn a_version_holds_its_slots_until_it_is_dropped() {
 }
 
 #[test]
-fn a_version_that_is_dropped_in_a_long_snapshot_frees_its_slots_before_the_end_of_that() {
+fn a_version_that_is_dropped_in_a_long_dump_frees_its_slots_before_the_end_of_that() {
     for steps in 0..40 {
         let mut bench = Bench::new();
         (0..256).for_each(|block| bench.write(block << 12, 1));
@@ -81,17 +81,17 @@ fn a_version_that_is_dropped_in_a_long_snapshot_frees_its_slots_before_the_end_o
         let blocks = (0..30 * 256).into();
         bench.store.log(Record::Edit { set: Set::Staged, op: SetOp::Union, blocks });
         bench.rest();
-        while !bench.store.contents().is_in_a_snapshot() {
+        while !bench.store.contents().is_in_a_dump() {
             bench.write(0, 2);
         }
-        let snapshots = bench.store.totals().snapshots + 1;
+        let dumps = bench.store.totals().dumps + 1;
         (0..steps).for_each(|_| bench.run());
         bench.store.log(Record::Drop(image));
         (0..5).for_each(|_| bench.write(0, 2));
         assert_eq!(bench.store.used_bytes(), offset_of(257), "after {steps} steps");
-        assert!(bench.store.contents().is_in_a_snapshot(), "it was too short for {steps} steps");
+        assert!(bench.store.contents().is_in_a_dump(), "it was too short for {steps} steps");
 
-        while bench.store.totals().snapshots < snapshots {
+        while bench.store.totals().dumps < dumps {
             bench.run();
         }
         let bench = Bench::open(bench.disk);
@@ -108,7 +108,7 @@ fn an_excerpt_holds_only_its_own_slots_through_checkpoints_and_restarts() {
     bench.run();
     let mut bench = Bench::open(bench.disk);
     (0..1000).for_each(|round| bench.write(round % 4, 2));
-    assert!(bench.store.totals().snapshots > 0, "no snapshot was made");
+    assert!(bench.store.totals().dumps > 0, "no dump was made");
     let mut bench = Bench::open(bench.disk);
     assert_eq!(bench.disk.values_in(image, 4), [0, 1, 0, 0]);
     assert_eq!(bench.store.used_bytes(), offset_of(5));
@@ -118,7 +118,7 @@ fn an_excerpt_holds_only_its_own_slots_through_checkpoints_and_restarts() {
 }
 
 #[test]
-fn a_switch_at_any_step_of_a_snapshot_is_recovered_at_every_later_one() {
+fn a_switch_at_any_step_of_a_dump_is_recovered_at_every_later_one() {
     let mut interrupted = 0;
     for steps in 0..160 {
         let mut bench = Bench::new();
@@ -130,11 +130,11 @@ fn a_switch_at_any_step_of_a_snapshot_is_recovered_at_every_later_one() {
         // Every other time, with a frame still on its way to the disk.
         bench.now += Duration::from_millis(3);
         let under_way = if steps % 2 == 1 { bench.store.poll(bench.now).collect() } else { vec![] };
-        interrupted += u32::from(bench.store.contents().is_in_a_snapshot());
+        interrupted += u32::from(bench.store.contents().is_in_a_dump());
         bench.store.log(Record::Switch(image));
         bench.complete(under_way);
-        let snapshots = bench.store.totals().snapshots;
-        while bench.store.totals().snapshots == snapshots {
+        let dumps = bench.store.totals().dumps;
+        while bench.store.totals().dumps == dumps {
             bench.write(3, 3);
             let found = crate::recover(&mut bench.disk).unwrap().contents;
             let mut value = |version, block| bench.disk.value(block, found.place(version, block));

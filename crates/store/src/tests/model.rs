@@ -1,4 +1,4 @@
-//! Every record against plain maps, with restarts at any stage of a fold, a sweep or a snapshot.
+//! Every record against plain maps, with restarts at any stage of a fold, a sweep or a dump.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -8,7 +8,7 @@ use super::bench::{Bench, FIRST, MemoryDisk, data};
 use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::{BLOCK_BYTES, Mark, Record, Room, Set, Store, Tuning};
 
-/// Enough to wrap the ring, grow the file and make a snapshot.
+/// Enough to wrap the ring, grow the file and make a dump.
 const WRITES: u32 = 70;
 const BLOCKS: u32 = 20;
 
@@ -93,7 +93,7 @@ fn whichever_operation_finds_no_room_the_store_goes_on_and_loses_nothing() {
 }
 
 #[test]
-fn a_snapshot_whose_sync_finds_no_room_is_not_made_again_at_once() {
+fn a_dump_whose_sync_finds_no_room_is_not_made_again_at_once() {
     let Bench { mut disk, mut store, mut now } = Bench::new();
     let mut refusals = 0;
     for value in 1..=3000 {
@@ -111,12 +111,12 @@ fn a_snapshot_whose_sync_finds_no_room_is_not_made_again_at_once() {
             );
         }
     }
-    // In these three seconds: the journal four times a second, a snapshot once, and one at once.
+    // In these three seconds: the journal four times a second, a dump once, and one at once.
     assert_eq!(refusals, 3 * (4 + 1) + 1);
 }
 
 #[test]
-fn writes_wait_for_the_snapshot_that_replaces_a_full_journal_but_not_for_long() {
+fn writes_wait_for_the_dump_that_replaces_a_full_journal_but_not_for_long() {
     for (frame_millis, fails) in [(0, false), (2000, true)] {
         let Bench { mut disk, mut store, mut now } = Bench::new();
         let (mut under_way, mut first_no, mut refused_at) = (Vec::new(), None, None);
@@ -133,7 +133,7 @@ fn writes_wait_for_the_snapshot_that_replaces_a_full_journal_but_not_for_long() 
                 under_way.push((now + delay, id, op));
             }
             for (_, id, op) in under_way.extract_if(.., |(due, ..)| *due <= now) {
-                let is_first_journal = store.totals().snapshots == 0
+                let is_first_journal = store.totals().dumps == 0
                     && matches!(op, Op::Write { file: File::CheckpointA, .. });
                 refused_at = refused_at.or(is_first_journal.then_some(now));
                 let outcome = if is_first_journal { Err(DiskError::NoSpace) } else { disk.run(op) };
@@ -145,9 +145,9 @@ fn writes_wait_for_the_snapshot_that_replaces_a_full_journal_but_not_for_long() 
     }
 }
 
-/// A small append may fit where a snapshot does not, and a large snapshot outlasts the journal's pause.
+/// A small append may fit where a dump does not, and a large dump outlasts the journal's pause.
 #[test]
-fn a_slow_snapshot_that_finds_no_room_pauses_though_the_journal_finds_some() {
+fn a_slow_dump_that_finds_no_room_pauses_though_the_journal_finds_some() {
     let Bench { mut disk, mut store, mut now } = Bench::new();
     let (mut under_way, mut last_refusal, mut pauses) = (Vec::new(), None, Vec::new());
     for value in 1..=10_000 {
@@ -156,7 +156,7 @@ fn a_slow_snapshot_that_finds_no_room_pauses_though_the_journal_finds_some() {
         }
         now += Duration::from_millis(1);
         for (id, op) in store.poll(now).collect::<Vec<_>>() {
-            // The journal stays in the first file, since no snapshot succeeds.
+            // The journal stays in the first file, since no dump succeeds.
             let is_frame = matches!(op, Op::Write { file: File::CheckpointB, .. });
             pauses.extend(last_refusal.take_if(|_| is_frame).map(|refused| now - refused));
             under_way.push((now + Duration::from_millis(if is_frame { 20 } else { 0 }), id, op));
@@ -206,8 +206,8 @@ fn a_checkpoint_stays_within_its_reserve_however_many_copies_there_are() {
         store.log(Record::Zero { version: FIRST, blocks, mark: Mark::Common });
         write(&mut store, 10_000..10_001);
     }
-    let snapshots = store.totals().snapshots;
-    while store.totals().snapshots < snapshots + 3 {
+    let dumps = store.totals().dumps;
+    while store.totals().dumps < dumps + 3 {
         write(&mut store, 10_000..18_192);
     }
 }
@@ -242,7 +242,7 @@ impl Brimful {
     }
 
     fn start(disk: &mut MemoryDisk) -> Store {
-        let tuning = Tuning { snapshot_frame_bytes: 64 << 10, ..Tuning::tiny() };
+        let tuning = Tuning { dump_frame_bytes: 64 << 10, ..Tuning::tiny() };
         crate::recover(disk).unwrap().start(disk, tuning).unwrap()
     }
 
@@ -314,7 +314,7 @@ fn copies_get_room_for_their_entries_from_free_slots_wherever_a_crash_falls() {
             assert!(disk.write(&mut store, &mut now, 0..1500, value), "no room in round {value}");
         }
         (0..100).for_each(|_| disk.pass(&mut store, &mut now, 3));
-        assert!(store.totals().snapshots > 0 && !disk.holes.is_empty());
+        assert!(store.totals().dumps > 0 && !disk.holes.is_empty());
         assert_eq!(disk.disk.values(1500), [6; 1500]);
     }
 }

@@ -7,16 +7,16 @@ use anyhow::{Context, Result, ensure};
 use twinvol_rig::join;
 use twinvol_rig::nbd::{self, Client, Request};
 
-use super::{BLOCK_BYTES, Endpoint, Stamp};
+use super::{BLOCK_BYTES, Endpoint, Tag};
 
 const CONNECTIONS: usize = 4;
 const DEPTH: usize = 64;
 
-/// Fails unless each of these distinct blocks holds its stamp's data. Returns their number.
+/// Fails unless each of these distinct blocks holds its tag's data. Returns their number.
 pub(crate) fn check(
     what: &str,
     endpoint: &Endpoint,
-    expected: impl Iterator<Item = (u64, Stamp)> + Clone + Send,
+    expected: impl Iterator<Item = (u64, Tag)> + Clone + Send,
 ) -> Result<usize> {
     let checked: Result<usize> = thread::scope(|scope| {
         let start_lane = |lane| {
@@ -28,7 +28,7 @@ pub(crate) fn check(
     checked.with_context(|| format!("checking {what}"))
 }
 
-fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Stamp)>) -> Result<usize> {
+fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Tag)>) -> Result<usize> {
     let (mut sender, mut receiver) = client.split();
     let length = u32::try_from(BLOCK_BYTES)?;
     let mut in_flight = HashMap::new();
@@ -36,8 +36,8 @@ fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Stamp)>)
     let mut checked = 0;
     loop {
         if !receiver.has_reply() || in_flight.is_empty() {
-            for (block, stamp) in expected.by_ref().take(DEPTH - in_flight.len()) {
-                in_flight.insert(block, stamp);
+            for (block, tag) in expected.by_ref().take(DEPTH - in_flight.len()) {
+                in_flight.insert(block, tag);
                 sender.queue(block, Request::Read { offset: block * u64::from(length), length })?;
             }
             sender.push()?;
@@ -75,11 +75,11 @@ mod tests {
             assert_eq!(record.count(), 4000);
             assert_eq!(check("it", endpoint, record.contents()).unwrap(), record.blocks.len());
 
-            let (block, stamp) = record.contents().next().unwrap();
+            let (block, tag) = record.contents().next().unwrap();
             let mut older = [0; BLOCK_BYTES];
-            Stamp::fresh().fill(block, &mut older);
+            Tag::fresh().fill(block, &mut older);
             endpoint.connect().unwrap().write(block * BLOCK_BYTES as u64, &older).unwrap();
-            let error = check("it", endpoint, [(block, stamp)].into_iter()).unwrap_err();
+            let error = check("it", endpoint, [(block, tag)].into_iter()).unwrap_err();
             assert!(format!("{error:#}").contains("WRONG DATA"), "{error:#}");
         }
     }

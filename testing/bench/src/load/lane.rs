@@ -13,7 +13,7 @@ use twinvol_rig::join;
 use twinvol_rig::nbd::{self, Client, Receiver, Request, Sender};
 
 use super::Action;
-use super::pattern::{BLOCK_BYTES, Places, Stamp};
+use super::pattern::{BLOCK_BYTES, Places, Tag};
 use super::record::{Completion, now};
 
 const HAND_OVER_EVERY: Duration = Duration::from_millis(20);
@@ -27,7 +27,7 @@ const LAST: u64 = u64::MAX;
 struct Pending {
     due: Duration,
     sent: Duration,
-    stamp: Stamp,
+    tag: Tag,
 }
 
 #[derive(Default)]
@@ -66,20 +66,20 @@ impl Source<'_> {
         if in_flight.lock().contains_key(&offset) {
             return Ok(false);
         }
-        let stamp = match self.action {
-            Action::Write => Stamp::fresh(),
-            Action::WriteStamped(stamp) => stamp,
-            Action::Read => Stamp::ZEROS,
+        let tag = match self.action {
+            Action::Write => Tag::fresh(),
+            Action::WriteTagged(tag) => tag,
+            Action::Read => Tag::ZEROS,
         };
         let request = match self.action {
             Action::Read => Request::Read { offset, length },
-            _ if stamp == Stamp::ZEROS => Request::WriteZeroes { offset, length },
+            _ if tag == Tag::ZEROS => Request::WriteZeroes { offset, length },
             _ => {
-                stamp.fill(offset / BLOCK_BYTES as u64, &mut self.buffer);
+                tag.fill(offset / BLOCK_BYTES as u64, &mut self.buffer);
                 Request::Write { offset, data: &self.buffer, fua: false }
             }
         };
-        in_flight.lock().insert(offset, Pending { due, sent: now(), stamp });
+        in_flight.lock().insert(offset, Pending { due, sent: now(), tag });
         self.quota -= 1;
         to.queue(offset, request)?;
         Ok(true)
@@ -100,9 +100,9 @@ impl Sink {
     fn take(&mut self, reply: nbd::Reply, in_flight: &InFlight) -> Result<()> {
         let (answered, block) = (now(), reply.cookie / BLOCK_BYTES as u64);
         let pending = in_flight.lock().remove(&reply.cookie);
-        let Pending { due, sent, stamp } = pending.context("a reply to nothing")?;
+        let Pending { due, sent, tag } = pending.context("a reply to nothing")?;
         reply.result.map_err(nbd::Error::Failed).with_context(|| format!("block {block}"))?;
-        self.batch.push(Completion { due, sent, answered, block, stamp });
+        self.batch.push(Completion { due, sent, answered, block, tag });
         if answered - self.batch[0].answered > HAND_OVER_EVERY {
             self.hand_over();
         }

@@ -17,7 +17,7 @@ use twinvol_rig::{Namespace, Node, PATIENCE, join};
 pub(crate) use check::check;
 use lane::{Sink, Source};
 use pattern::Places;
-pub(crate) use pattern::{BLOCK_BYTES, Pattern, Stamp, scatter};
+pub(crate) use pattern::{BLOCK_BYTES, Pattern, Tag, scatter};
 pub(crate) use record::{Latency, Record, now};
 
 /// An export, and where a client must stand to reach it.
@@ -48,7 +48,7 @@ pub(crate) enum Action {
     /// Fresh data every time.
     Write,
     /// Data that can be checked without a record of each write. Zeros go as write-zeroes.
-    WriteStamped(Stamp),
+    WriteTagged(Tag),
     Read,
 }
 

@@ -98,18 +98,18 @@ pub(crate) fn scatter(index: u64, places: u64) -> u64 {
 
 /// Names the contents of a write: with the block's number, it gives the bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Stamp(u64);
+pub(crate) struct Tag(u64);
 
-impl Stamp {
-    pub(crate) const ZEROS: Stamp = Stamp(0);
+impl Tag {
+    pub(crate) const ZEROS: Tag = Tag(0);
 
-    pub(crate) fn fresh() -> Stamp {
-        Stamp(fastrand::u64(1..))
+    pub(crate) fn fresh() -> Tag {
+        Tag(fastrand::u64(1..))
     }
 
-    /// Incompressible, and different for every block and stamp.
+    /// Incompressible, and different for every block and tag.
     pub(crate) fn fill(self, first_block: u64, data: &mut [u8]) {
-        if self == Stamp::ZEROS {
+        if self == Tag::ZEROS {
             return data.fill(0);
         }
         for (block, data) in (first_block..).zip(data.chunks_mut(BLOCK_BYTES)) {

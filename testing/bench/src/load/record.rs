@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use super::pattern::Stamp;
+use super::pattern::Tag;
 
 /// The time since the benchmark began. Loads, faults and plots all share this one clock.
 pub(crate) fn now() -> Duration {
@@ -19,12 +19,12 @@ pub(super) struct Completion {
     pub sent: Duration,
     pub answered: Duration,
     pub block: u64,
-    pub stamp: Stamp,
+    pub tag: Tag,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct Written {
-    pub stamp: Stamp,
+    pub tag: Tag,
     pub sent: Duration,
     pub answered: Duration,
 }
@@ -88,8 +88,8 @@ impl Record {
         let span = self.span.get_or_insert(done.due..done.answered);
         *span = span.start.min(done.due)..span.end.max(done.answered);
         if remember {
-            let Completion { stamp, sent, answered, .. } = *done;
-            self.blocks.insert(done.block, Written { stamp, sent, answered });
+            let Completion { tag, sent, answered, .. } = *done;
+            self.blocks.insert(done.block, Written { tag, sent, answered });
         }
     }
 
@@ -116,8 +116,8 @@ impl Record {
     }
 
     /// What each remembered block should hold.
-    pub(crate) fn contents(&self) -> impl Iterator<Item = (u64, Stamp)> + Clone + Send {
-        self.blocks.iter().map(|(block, written)| (*block, written.stamp))
+    pub(crate) fn contents(&self) -> impl Iterator<Item = (u64, Tag)> + Clone + Send {
+        self.blocks.iter().map(|(block, written)| (*block, written.tag))
     }
 
     pub(crate) fn span(&self) -> Range<Duration> {
@@ -167,7 +167,7 @@ mod tests {
         for due in 0..3000 {
             let sent = if (1500..2000).contains(&due) { ms(2000) } else { ms(due) };
             let (due, answered) = (ms(due), sent + ms(1));
-            record.add(&Completion { due, sent, answered, block: 0, stamp: Stamp::ZEROS }, false);
+            record.add(&Completion { due, sent, answered, block: 0, tag: Tag::ZEROS }, false);
         }
         let during = record.latency(ms(1500)..ms(2000));
         assert_eq!((during.count, during.p50, during.max), (500, 251_000.0, 501_000.0));

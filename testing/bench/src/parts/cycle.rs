@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use twinvol_rig::{Node, Pair, Side};
 
 use super::{Through, Traffic, seconds};
-use crate::load::{Action, Endpoint, Load, Pattern, Record, Spec, Stamp, check, now, scatter};
+use crate::load::{Action, Endpoint, Load, Pattern, Record, Spec, Tag, check, now, scatter};
 use crate::plot;
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
@@ -259,11 +259,11 @@ impl Cycle<'_> {
 /// of the loser's, on top of what the two shared before the cut.
 fn verify(depot: &Depot, winner: &Record, loser: &Divergence) -> Result<usize> {
     let only_losers = loser.record.blocks.keys().filter(|block| !winner.blocks.contains_key(block));
-    let volume = winner.contents().chain(only_losers.map(|block| (*block, Stamp::ZEROS)));
+    let volume = winner.contents().chain(only_losers.map(|block| (*block, Tag::ZEROS)));
     let shared = winner.blocks.iter().filter(|(block, written)| {
         written.answered < loser.cut_at && !loser.record.blocks.contains_key(block)
     });
-    let copy = loser.record.contents().chain(shared.map(|(block, write)| (*block, write.stamp)));
+    let copy = loser.record.contents().chain(shared.map(|(block, write)| (*block, write.tag)));
     let mut checked = 0;
     for node in depot.pair.nodes() {
         let name = &node.settings.name;
@@ -274,13 +274,13 @@ fn verify(depot: &Depot, winner: &Record, loser: &Divergence) -> Result<usize> {
 }
 
 fn idle_resync(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> {
-    let (side, blocks, stamp) = (args.through.side(), args.idle_blocks, Stamp::fresh());
+    let (side, blocks, tag) = (args.through.side(), args.idle_blocks, Tag::fresh());
     let depot = subject.depot(VOLUME_BYTES, bytes_of(2 * blocks))?;
     let (source, target) = (depot.pair.node(side), depot.pair.node(side.other()));
     let split_and_meet = |places| {
         depot.pair.separate();
         let fill = Spec::saturating().pattern(Pattern::Scattered(places));
-        fill.action(Action::WriteStamped(stamp)).run_to_end(&Endpoint::volume_of(source))?;
+        fill.action(Action::WriteTagged(tag)).run_to_end(&Endpoint::volume_of(source))?;
         depot.pair.link().heal();
         source.wait_until("the nodes meet", twinvol_rig::PATIENCE, |s| s["state"] != "separated");
         anyhow::Ok(now())
@@ -298,6 +298,6 @@ fn idle_resync(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> 
         depot.reach("connected", None);
         sheet.key(RESUME_EXTRA, mib(source.count(SENT) - sent) - mib(bytes_of(blocks)));
     }
-    let expected = (0..2 * blocks).map(|index| (scatter(index, VOLUME_BLOCKS), stamp));
+    let expected = (0..2 * blocks).map(|index| (scatter(index, VOLUME_BLOCKS), tag));
     check("the idle resyncs' target", &Endpoint::volume_of(target), expected).map(drop)
 }

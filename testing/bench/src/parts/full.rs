@@ -15,7 +15,7 @@ use twinvol_rig::{Node, PATIENCE, Side};
 
 use super::cycle::RESOLVE_MOVED;
 use super::phase;
-use crate::load::{Action, Endpoint, Pattern, Spec, Stamp, check, now, scatter};
+use crate::load::{Action, Endpoint, Pattern, Spec, Tag, check, now, scatter};
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
 use crate::setup::{
@@ -57,19 +57,19 @@ pub(crate) struct Args {
 struct Changes {
     real: Range<u64>,
     zeros: Range<u64>,
-    stamp: Stamp,
+    tag: Tag,
 }
 
 impl Changes {
     fn new(args: &Args, first: u64) -> Changes {
         let real = first..first + args.real.min(args.blocks);
-        Changes { zeros: real.end..first + args.blocks, real, stamp: Stamp::fresh() }
+        Changes { zeros: real.end..first + args.blocks, real, tag: Tag::fresh() }
     }
 
     fn write(&self, node: &Node) -> Result<()> {
-        for (places, stamp) in [(&self.real, self.stamp), (&self.zeros, Stamp::ZEROS)] {
+        for (places, tag) in [(&self.real, self.tag), (&self.zeros, Tag::ZEROS)] {
             let spec = Spec::in_flight(4, 128).pattern(Pattern::Scattered(places.clone()));
-            spec.action(Action::WriteStamped(stamp)).run_to_end(&Endpoint::volume_of(node))?;
+            spec.action(Action::WriteTagged(tag)).run_to_end(&Endpoint::volume_of(node))?;
         }
         let (marked, wrote) = (node.count("changed_blocks"), self.zeros.end - self.real.start);
         ensure!(marked == wrote, "{wrote} blocks were written, but {marked} are marked");
@@ -77,10 +77,10 @@ impl Changes {
     }
 
     /// What these places hold in a volume that has only these changes.
-    fn contents(&self, places: Range<u64>) -> impl Iterator<Item = (u64, Stamp)> + Clone + Send {
+    fn contents(&self, places: Range<u64>) -> impl Iterator<Item = (u64, Tag)> + Clone + Send {
         places.map(|index| {
-            let stamp = if self.real.contains(&index) { self.stamp } else { Stamp::ZEROS };
-            (scatter(index, VOLUME_BLOCKS), stamp)
+            let tag = if self.real.contains(&index) { self.tag } else { Tag::ZEROS };
+            (scatter(index, VOLUME_BLOCKS), tag)
         })
     }
 }

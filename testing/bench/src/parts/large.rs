@@ -1,4 +1,4 @@
-//! Memory, restarts, meetings and snapshots with a map larger than the disk could hold data for.
+//! Memory, restarts, meetings and dumps with a map larger than the disk could hold data for.
 //!
 //! This is the one part that knows the store's format, so it measures only a twinvol that reads
 //! the same. The synthetic blocks hold zeros: the source of a resync reads and sends them like any
@@ -23,14 +23,15 @@ use crate::store_files::StoreFiles;
 
 /// Both checkpoint files of a very large store.
 const DISK_BYTES_PER_BLOCK: u64 = 22;
-/// How long the load runs before the meeting, or before the snapshot.
+/// How long the load runs before the meeting, or before the dump.
 const LEAD_IN: Duration = Duration::from_secs(10);
 const JOURNAL_BYTES_PER_WRITE: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum Case {
-    /// One node alone, with its journal nearly at its longest: a restart, then a snapshot under load
-    Snapshot,
+    /// One node alone, with its journal nearly at its longest: a restart, then a dump under load
+    #[value(alias = "snapshot")]
+    Dump,
     /// Both have the map, and one has changed all of it: a meeting and a resync under load
     Resync,
     /// What a flap with a few writes costs: on empty stores, and then with the map on both
@@ -47,7 +48,7 @@ pub(crate) struct Args {
     /// The longest that each case's load may run. Each second takes 60 MB of disk on each node
     #[arg(long, default_value = "40", value_parser = seconds)]
     seconds: Duration,
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "snapshot,resync")]
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "dump,resync")]
     cases: Vec<Case>,
 }
 
@@ -60,17 +61,14 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     };
     for case in &args.cases {
         let bytes = args.blocks * DISK_BYTES_PER_BLOCK + bytes_of(writes);
-        let average = if *case == Case::Snapshot { bytes / 2 } else { bytes };
+        let average = if *case == Case::Dump { bytes / 2 } else { bytes };
         let depot = subject.depot(VOLUME_BYTES, average)?;
         depot.pair.separate();
         depot.pair.nodes().into_iter().for_each(Node::stop);
         match case {
-            Case::Snapshot => snapshot(
-                args,
-                shape,
-                &depot.pair.a,
-                &mut report.sheet(&subject.name, "large, alone"),
-            )?,
+            Case::Dump => {
+                dump(args, shape, &depot.pair.a, &mut report.sheet(&subject.name, "large, alone"))?
+            }
             Case::Diff => diff(shape, &depot, &mut report.sheet(&subject.name, "large, diff"))?,
             Case::Flaps => flaps(shape, &depot, &mut report.sheet(&subject.name, "large, flaps"))?,
             Case::Resync => {
@@ -81,7 +79,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     Ok(())
 }
 
-fn snapshot(args: &Args, shape: Shape, node: &Node, sheet: &mut Sheet) -> Result<()> {
+fn dump(args: &Args, shape: Shape, node: &Node, sheet: &mut Sheet) -> Result<()> {
     // No split lasts for long enough to change the whole volume.
     let changed = bytes_of(args.blocks) < VOLUME_BYTES;
     StoreFiles::of(node)?.fill(Shape { changed, ..shape })?;
@@ -99,12 +97,12 @@ fn snapshot(args: &Args, shape: Shape, node: &Node, sheet: &mut Sheet) -> Result
     }
 
     let files = StoreFiles::of(node)?;
-    // The synthetic snapshot is the store's second, so the next overwrites the first file.
+    // The synthetic dump is the store's second, so the next overwrites the first file.
     let head = || files.try_run(Op::Read { file: File::CheckpointA, offset: 0, bytes: 4096 }).ok();
     let old_head = head();
     let load = Spec::per_second(DEPOT_RATE).start(&endpoint)?;
     let loaded_at = now();
-    ensure!(twinvol_rig::within(args.seconds, || head() != old_head), "no snapshot began");
+    ensure!(twinvol_rig::within(args.seconds, || head() != old_head), "no dump began");
     let began_at = now() - FOREWARNING;
     let limit = args.seconds.saturating_sub(began_at - loaded_at);
     let is_made = twinvol_rig::within(limit, || {
@@ -114,12 +112,12 @@ fn snapshot(args: &Args, shape: Shape, node: &Node, sheet: &mut Sheet) -> Result
     let ended_at = now() + FOREWARNING;
     thread::sleep(Duration::from_secs(3));
     let record = load.finish()?;
-    phase("before the snapshot", loaded_at..began_at, &record, sheet);
+    phase("before the dump", loaded_at..began_at, &record, sheet);
     phase("during", began_at..ended_at, &record, sheet);
     phase("after", ended_at..now(), &record, sheet);
     memory("after", node, sheet);
     sheet.key(Lower("checkpoint files, MiB"), mib(files.checkpoint_bytes()?));
-    ensure!(is_made, "the snapshot needs more --seconds");
+    ensure!(is_made, "the dump needs more --seconds");
     Ok(())
 }
 

@@ -20,7 +20,7 @@ use twinvol_store::{Mark, Tuning};
 use super::full::FULL_SPLIT_BLOCKS;
 use super::{phase, seconds};
 use crate::load::{
-    Action, BLOCK_BYTES, Endpoint, Load, Pattern, Record, Spec, Stamp, check, now, scatter,
+    Action, BLOCK_BYTES, Endpoint, Load, Pattern, Record, Spec, Tag, check, now, scatter,
 };
 use crate::plot;
 use crate::report::Measure::{self, Higher, Lower};
@@ -92,9 +92,9 @@ struct Split {
     is_real: bool,
     /// By side. They overlap by 1%.
     places: [Range<u64>; 2],
-    stamps: [Stamp; 2],
+    tags: [Tag; 2],
     /// What a synthetic split overwrote. A real one falls on zeros.
-    older: Stamp,
+    older: Tag,
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "a volume has fewer than 2^32 blocks")]
@@ -110,8 +110,8 @@ impl Split {
             case,
             is_real: args.real,
             places: [0..args.blocks, of_b],
-            stamps: [Stamp::fresh(), Stamp::fresh()],
-            older: if args.real { Stamp::ZEROS } else { Stamp::fresh() },
+            tags: [Tag::fresh(), Tag::fresh()],
+            older: if args.real { Tag::ZEROS } else { Tag::fresh() },
         }
     }
 
@@ -132,13 +132,13 @@ impl Split {
     }
 
     /// The blocks that hold data, in a version that has these sides' writes. The first side wins.
-    fn contents(&self, sides: &[Side]) -> Vec<(u64, Stamp)> {
-        let stamp_at = |place| {
+    fn contents(&self, sides: &[Side]) -> Vec<(u64, Tag)> {
+        let tag_at = |place| {
             let writer = sides.iter().find(|side| self.places[side.index()].contains(&place));
-            writer.map_or(self.older, |side| self.stamps[side.index()])
+            writer.map_or(self.older, |side| self.tags[side.index()])
         };
         let has_data = |place: &u64| self.is_real || block_at(*place).is_multiple_of(SAMPLE);
-        self.all().filter(has_data).map(|place| (block_at(place).into(), stamp_at(place))).collect()
+        self.all().filter(has_data).map(|place| (block_at(place).into(), tag_at(place))).collect()
     }
 
     /// Leaves both nodes running, and separated.
@@ -174,7 +174,7 @@ impl Split {
 
     fn write(&self, depot: &Depot, side: Side, places: &Range<u64>) -> Result<()> {
         let spec = Spec::in_flight(4, 128).pattern(Pattern::Scattered(places.clone()));
-        let spec = spec.action(Action::WriteStamped(self.stamps[side.index()]));
+        let spec = spec.action(Action::WriteTagged(self.tags[side.index()]));
         spec.run_to_end(&Endpoint::volume_of(depot.pair.node(side))).map(drop)
     }
 
@@ -187,17 +187,16 @@ impl Split {
         let mut runs = Vec::from_iter(older.map(|places| (SeenBy::All, places, self.older)));
         for &writer in self.case.writers() {
             let version = if writer == side { volume } else { replica.context("no replica")? };
-            let (places, stamp) =
-                (self.places[writer.index()].clone(), self.stamps[writer.index()]);
-            runs.push((SeenBy::Only(version, Mark::Changed), places, stamp));
+            let (places, tag) = (self.places[writer.index()].clone(), self.tags[writer.index()]);
+            runs.push((SeenBy::Only(version, Mark::Changed), places, tag));
         }
-        for (seen_by, places, stamp) in runs {
+        for (seen_by, places, tag) in runs {
             let mut blocks = Vec::from_iter(places.map(block_at));
             blocks.sort_unstable();
             store.write(seen_by, &blocks, |block| {
                 block.is_multiple_of(SAMPLE).then(|| {
                     let mut data = vec![0; BLOCK_BYTES];
-                    stamp.fill(block.into(), &mut data);
+                    tag.fill(block.into(), &mut data);
                     data.into()
                 })
             })?;
@@ -372,9 +371,9 @@ fn read_back(split: &Split, depot: &Depot, records: &[Record], times: &Times) ->
         let is_in_volume = split.case != Case::Resolve
             || write.sent > times.level
             || (write.answered > times.asked && client.read(bytes_of(block), 4096)? != [0; 4096]);
-        volume.push((block, if is_in_volume { write.stamp } else { Stamp::ZEROS }));
+        volume.push((block, if is_in_volume { write.tag } else { Tag::ZEROS }));
         if split.case == Case::Resolve {
-            copy.push((block, if is_in_volume { Stamp::ZEROS } else { write.stamp }));
+            copy.push((block, if is_in_volume { Tag::ZEROS } else { write.tag }));
         }
     }
     let mut checked = 0;

@@ -41,7 +41,7 @@ pub(super) fn check(round: &Round, timeline: &Timeline, writes: &Writes, tally: 
                 let opening = value != Value::ZERO && round.opening.image[sector as usize] == value;
                 let untold = |w: &Write| w.acknowledged.is_none() && w.start <= end;
                 let may_vanish = writes.of(sector, value).any(untold);
-                let sent = match writes.with_stamp(value) {
+                let sent = match writes.with_tag(value) {
                     Some(write) if !may_vanish => write.start,
                     None if opening => OPENING,
                     _ => 0,

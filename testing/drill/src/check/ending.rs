@@ -133,7 +133,7 @@ fn check_overruled_kept(
             let holds = |image: &Image, sector: u32| {
                 let value = image[sector as usize];
                 let rival =
-                    writes.with_stamp(value).is_some_and(|w| w.node != node && w.end < resolve);
+                    writes.with_tag(value).is_some_and(|w| w.node != node && w.end < resolve);
                 let recent = writes.written_by(sector, value, NEVER) >= Some(write.start);
                 recent && !(unseen && rival)
             };

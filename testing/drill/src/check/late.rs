@@ -61,7 +61,7 @@ fn check_overtaken(
             continue;
         }
         let late = at_stake.find(|&(_, value, sent)| {
-            let write = writes.with_stamp(value).filter(|write| write.node == node);
+            let write = writes.with_tag(value).filter(|write| write.node == node);
             write.and_then(deadline).is_some_and(|deadline| deadline < sent)
         });
         tally.observe(Promise::NoLateWrites, late.is_none(), || {

@@ -44,7 +44,7 @@ fn served_in_flight(round: &Round, timeline: &Timeline, writes: &Writes) -> Floo
     for request @ &Request { node, start, end, .. } in &round.requests {
         let Action::Read(values) = &request.action else { continue };
         for (sector, &value) in request.span().zip(values) {
-            if let Some(write) = writes.with_stamp(value)
+            if let Some(write) = writes.with_tag(value)
                 && write.shared > end
                 && timeline.connected_throughout(node, start, end)
             {
@@ -101,7 +101,7 @@ struct Reader<'a> {
 impl Reader<'_> {
     fn sightings(&self, reads: &[Read]) -> Sightings {
         let outdated = self.round.opening.outdated[self.node].as_ref();
-        let sent = |(sector, value): (u32, Value)| match self.writes.with_stamp(value) {
+        let sent = |(sector, value): (u32, Value)| match self.writes.with_tag(value) {
             Some(write) => (write.node != self.node).then_some(write.start),
             // Zeros do not say who wrote them.
             None if value == Value::ZERO => None,
@@ -221,7 +221,7 @@ impl Reader<'_> {
         let mut verdicts = Verdicts::default();
         for block in sectors.chunk_by(|a, b| a.0 / SECTORS_PER_BLOCK == b.0 / SECTORS_PER_BLOCK) {
             let runs = block.chunk_by(|a, b| a.1 == b.1);
-            for write in runs.filter_map(|run| self.writes.with_stamp(run[0].1)) {
+            for write in runs.filter_map(|run| self.writes.with_tag(run[0].1)) {
                 for &(sector, value) in block.iter().filter(|(s, _)| write.span.contains(s)) {
                     let written = self.writes.written_by(sector, value, read.request.end);
                     let held = written.is_none_or(|written| written >= write.start);
@@ -240,7 +240,7 @@ impl Reader<'_> {
         let private_from = alone_from[peer(self.node)];
         for read in reads.iter().filter(|read| read.request.start > private_from) {
             let crossed = read.sectors().find(|&(_, value)| {
-                let write = self.writes.with_stamp(value);
+                let write = self.writes.with_tag(value);
                 write.is_some_and(|write| write.node != self.node && write.start > private_from)
             });
             tally.observe(Promise::DivergedKeptApart, crossed.is_none(), || {

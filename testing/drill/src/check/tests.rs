@@ -22,8 +22,8 @@ struct Story {
 
 fn image(blocks: &[(u32, u32)]) -> Image {
     let mut image = vec![Value(OLD); BLOCKS as usize * 8];
-    for &(block, stamp) in blocks {
-        image[block as usize * 8..][..8].fill(Value(stamp));
+    for &(block, tag) in blocks {
+        image[block as usize * 8..][..8].fill(Value(tag));
     }
     image
 }
@@ -59,12 +59,12 @@ impl Story {
         self
     }
 
-    fn write(self, node: Node, block: u32, stamp: u32) -> Self {
-        self.request(node, block, Action::Write(Value(stamp)), Outcome::Acknowledged)
+    fn write(self, node: Node, block: u32, tag: u32) -> Self {
+        self.request(node, block, Action::Write(Value(tag)), Outcome::Acknowledged)
     }
 
-    fn read(self, node: Node, block: u32, stamp: u32) -> Self {
-        self.request(node, block, Action::Read(vec![Value(stamp); 8]), Outcome::Acknowledged)
+    fn read(self, node: Node, block: u32, tag: u32) -> Self {
+        self.request(node, block, Action::Read(vec![Value(tag); 8]), Outcome::Acknowledged)
     }
 
     fn reconnect(mut self) -> Self {
@@ -201,7 +201,7 @@ fn a_cut_target_serves_the_old_image_or_the_new_but_no_mix() {
 #[test]
 fn a_returning_node_may_be_stale_only_without_its_peer() {
     let away = story().then(What::Kill(B)).write(A, 1, 1);
-    let back = |story: Story, stamp| story.then(What::Start(B)).read(B, 1, stamp).level(&[(1, 1)]);
+    let back = |story: Story, tag| story.then(What::Start(B)).read(B, 1, tag).level(&[(1, 1)]);
     back(away.clone(), 1).keeps(CatchesUpFirst);
     back(away.clone(), OLD).breaks(&[CatchesUpFirst]);
     back(away.then(What::Cut), OLD).breaks(&[]);
@@ -472,10 +472,10 @@ fn a_connection_is_closed_rather_than_see_a_block_go_back() {
 
 #[test]
 fn only_a_write_that_nobody_was_told_of_may_vanish() {
-    let over = |story: Story, stamp| {
+    let over = |story: Story, tag| {
         let apart = story.then(What::Cut).request(B, 1, WRITE, Outcome::Abandoned);
         let seen = apart.says(B, State::Separated).read(B, 1, 1).then(What::Heal);
-        seen.read(B, 1, stamp)
+        seen.read(B, 1, tag)
     };
     let vanished = over(story().read(B, 1, OLD), OLD);
     vanished.clone().keeps(NeverGoesBack);
@@ -512,8 +512,8 @@ fn a_write_that_is_applied_twice_goes_back() {
 #[test]
 fn a_node_that_is_behind_reads_nothing_old_while_linked() {
     let behind = story().then(What::Cut).write(A, 1, 1).then(What::Heal);
-    let reads = |stamp| {
-        let story = behind.clone().says_through_peer(B, State::Resyncing).read(B, 1, stamp);
+    let reads = |tag| {
+        let story = behind.clone().says_through_peer(B, State::Resyncing).read(B, 1, tag);
         story.says_through_peer(B, State::Resyncing)
     };
     reads(1).keeps(ReadsThroughPeer);

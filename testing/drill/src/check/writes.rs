@@ -36,14 +36,14 @@ impl Write {
 pub(super) struct Writes<'a> {
     round: &'a Round,
     pub(super) all: Vec<Write>,
-    by_stamp: HashMap<Value, usize>,
+    by_tag: HashMap<Value, usize>,
     zeroings_by_sector: HashMap<u32, Vec<usize>>,
     by_block: HashMap<u32, Vec<usize>>,
 }
 
 impl<'a> Writes<'a> {
     pub(super) fn new(round: &'a Round, timeline: &Timeline) -> Self {
-        let (mut all, mut by_stamp) = (Vec::new(), HashMap::new());
+        let (mut all, mut by_tag) = (Vec::new(), HashMap::new());
         let mut zeroings_by_sector: HashMap<u32, Vec<usize>> = HashMap::new();
         let mut by_block: HashMap<u32, Vec<usize>> = HashMap::new();
         for request in &round.requests {
@@ -53,7 +53,7 @@ impl<'a> Writes<'a> {
                     zeroings_by_sector.entry(sector).or_default().push(all.len());
                 }
             } else {
-                by_stamp.insert(value, all.len());
+                by_tag.insert(value, all.len());
             }
             request.blocks().for_each(|block| by_block.entry(block).or_default().push(all.len()));
             let (node, start) = (request.node, request.start);
@@ -74,28 +74,28 @@ impl<'a> Writes<'a> {
                 }),
             });
         }
-        Writes { round, all, by_stamp, zeroings_by_sector, by_block }
+        Writes { round, all, by_tag, zeroings_by_sector, by_block }
     }
 
     pub(super) fn to_block(&self, block: u32) -> impl Iterator<Item = &Write> {
         self.by_block.get(&block).into_iter().flatten().map(|&index| &self.all[index])
     }
 
-    pub(super) fn with_stamp(&self, value: Value) -> Option<&Write> {
-        self.by_stamp.get(&value).map(|&index| &self.all[index])
+    pub(super) fn with_tag(&self, value: Value) -> Option<&Write> {
+        self.by_tag.get(&value).map(|&index| &self.all[index])
     }
 
     /// The writes that may be why `sector` holds `value`.
     pub(super) fn of(&self, sector: u32, value: Value) -> impl Iterator<Item = &Write> {
         let zeroings = (value == Value::ZERO).then(|| self.zeroings_by_sector.get(&sector));
         let zeroings = zeroings.flatten().into_iter().flatten().map(|&index| &self.all[index]);
-        zeroings.chain(self.with_stamp(value))
+        zeroings.chain(self.with_tag(value))
     }
 
     /// The latest time at which `sector` can have been given `value` by a write sent before
     /// `seen_by`; `None` if nothing explains the value.
     pub(super) fn written_by(&self, sector: u32, value: Value, seen_by: Time) -> Option<Time> {
-        if let Some(write) = self.with_stamp(value) {
+        if let Some(write) = self.with_tag(value) {
             return (write.span.contains(&sector) && write.start <= seen_by).then_some(write.end);
         }
         let zeroings = self.of(sector, value).filter(|write| write.start <= seen_by);
@@ -121,7 +121,7 @@ impl<'a> Writes<'a> {
     }
 
     pub(super) fn describe(&self, value: Value) -> String {
-        match (value, self.with_stamp(value)) {
+        match (value, self.with_tag(value)) {
             (Value::ZERO, _) => "zeros".into(),
             (Value::GARBAGE, _) => "garbage".into(),
             (Value::UNKNOWN, _) => "an error".into(),

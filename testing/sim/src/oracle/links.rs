@@ -15,7 +15,7 @@ use crate::Side;
 use crate::content::{WriteId, blocks_of};
 
 /// One generation for each tip that a node names with no write in doubt, no copy and no replaced disk: the
-/// volume's, its base, what the peer was told, both stamps, the peer's watch, the replica's and its base, and
+/// volume's, its base, what the peer was told, both watermarks, the peer's watch, the replica's and its base, and
 /// the three in the peer's hello.
 const ALWAYS_NAMED: u64 = 11;
 

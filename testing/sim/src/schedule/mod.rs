@@ -221,7 +221,7 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
     }
     if setup.layout.blocks.len() >= LARGE_BLOCKS as usize {
         let store = &mut setup.config.store;
-        (store.ring_blocks, store.snapshot_frame_bytes) = (64, 16 << 10);
+        (store.ring_blocks, store.dump_frame_bytes) = (64, 16 << 10);
         (store.growth_blocks, store.warm_blocks) = (pick(rng, &[64, 1024]), 64);
     }
     setup

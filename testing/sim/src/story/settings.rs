@@ -94,7 +94,7 @@ reserve_blocks,
     config.store.overlap_blocks,
     config.store.growth_blocks,
     config.store.ring_blocks,
-    config.store.snapshot_frame_bytes,
+    config.store.dump_frame_bytes,
     config.store.warm_blocks,
 }
 

@@ -13,7 +13,7 @@ use crate::{
 
 fn roomy(seed: u64, blocks: u32) -> Setup {
     let mut setup = Setup { reserve_blocks: Some(0), ..Setup::new(seed, Layout::dense(blocks)) };
-    (setup.config.store.ring_blocks, setup.config.store.snapshot_frame_bytes) = (256, 64 << 10);
+    (setup.config.store.ring_blocks, setup.config.store.dump_frame_bytes) = (256, 64 << 10);
     setup
 }
 

@@ -14,7 +14,7 @@ fn large_pair(seed: u64) -> Pair {
     let mut setup = Setup::new(seed, Layout::dense(2000));
     setup.config.resync_batch_blocks = 64;
     let store = &mut setup.config.store;
-    (store.ring_blocks, store.snapshot_frame_bytes) = (64, 16 << 10);
+    (store.ring_blocks, store.dump_frame_bytes) = (64, 16 << 10);
     (store.growth_blocks, store.warm_blocks) = (1024, 64);
     Pair::level_with(setup)
 }

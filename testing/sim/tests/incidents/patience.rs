@@ -187,7 +187,7 @@ fn roomy_on_a_link_of_100_mbit() -> Setup {
     let mut setup = Setup::new(1, Layout::dense(800));
     setup.link_time_per_block = Duration::from_micros(330);
     let store = &mut setup.config.store;
-    (store.ring_blocks, store.snapshot_frame_bytes) = (512, 64 << 10);
+    (store.ring_blocks, store.dump_frame_bytes) = (512, 64 << 10);
     (store.growth_blocks, store.warm_blocks) = (1024, 64);
     setup
 }

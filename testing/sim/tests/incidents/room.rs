@@ -92,7 +92,7 @@ fn a_replica_is_given_up_before_a_sale_fails() {
 fn however_the_journal_stands_when_the_disk_fills() {
     for seed in 1..=40 {
         let mut setup = Setup::new(seed, Layout::dense(400));
-        setup.config.store.snapshot_frame_bytes = 4096;
+        setup.config.store.dump_frame_bytes = 4096;
         let mut pair = Pair::level_with(setup);
         pair.split_writing(B, &Vec::from_iter(0..100), &[100]);
         heal_until_both_versions_are_whole(&mut pair);

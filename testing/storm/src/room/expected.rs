@@ -19,8 +19,8 @@ fn first_sector(place: usize) -> u32 {
     u32::try_from(place).expect("a working set is under 2 TiB") * SECTORS_PER_BLOCK
 }
 
-pub(super) fn make(content: Content, place: usize, stamp: Value) -> Vec<u8> {
-    content.make(stamp, first_sector(place), SECTORS_PER_BLOCK)
+pub(super) fn make(content: Content, place: usize, tag: Value) -> Vec<u8> {
+    content.make(tag, first_sector(place), SECTORS_PER_BLOCK)
 }
 
 /// A torn block is garbage.
@@ -50,13 +50,13 @@ impl Expected {
         }
     }
 
-    pub(super) fn acknowledge(&mut self, place: usize, stamp: Value) {
-        self.acknowledged[place] = stamp;
+    pub(super) fn acknowledge(&mut self, place: usize, tag: Value) {
+        self.acknowledged[place] = tag;
         self.unanswered.remove(&place);
     }
 
-    pub(super) fn leave_open(&mut self, place: usize, stamp: Value) {
-        self.unanswered.entry(place).or_default().push(stamp);
+    pub(super) fn leave_open(&mut self, place: usize, tag: Value) {
+        self.unanswered.entry(place).or_default().push(tag);
     }
 
     /// Fails unless this room's writes allow the place to hold `found`.
@@ -74,7 +74,7 @@ pub(super) fn mismatch(place: usize, found: Value, wanted: Value) -> String {
     let name = |value| match value {
         Value::ZERO => "zeros".to_owned(),
         Value::GARBAGE => "garbage".to_owned(),
-        Value(stamp) => format!("write {stamp}"),
+        Value(tag) => format!("write {tag}"),
     };
     format!("byte {} holds {}, not {}", offset(place), name(found), name(wanted))
 }
@@ -88,7 +88,7 @@ mod tests {
         let (acknowledged, unanswered) = (vec![Value::ZERO; 4], HashMap::new());
         let mut expected = Expected { owns: [true, false], acknowledged, unanswered };
         let allowed = |expected: &Expected, place| {
-            Vec::from_iter((0..5).filter(|&stamp| expected.check(place, Value(stamp)).is_ok()))
+            Vec::from_iter((0..5).filter(|&tag| expected.check(place, Value(tag)).is_ok()))
         };
         assert_eq!(allowed(&expected, 0), [0]);
         expected.acknowledge(0, Value(1));

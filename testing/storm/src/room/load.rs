@@ -40,7 +40,7 @@ pub(super) struct Record {
     /// When and why a connection broke.
     pub breaks: Vec<(f64, String)>,
     pub outage_seconds: f64,
-    /// By place: when it was due, and the stamp if it is a write. NBD does not order overlapping
+    /// By place: when it was due, and the tag if it is a write. NBD does not order overlapping
     /// requests, so a place has only one in flight.
     in_flight: HashMap<usize, (f64, Option<Value>)>,
 }
@@ -58,7 +58,7 @@ pub(super) struct Load<'a> {
 /// Chooses the requests.
 struct Source {
     rng: Rng,
-    stamps: u32,
+    tags: u32,
     next_sale: usize,
 }
 
@@ -90,7 +90,7 @@ impl Load<'_> {
         });
         let mut source = Source {
             rng: Rng::with_seed(self.content.salt + self.side.index() as u64),
-            stamps: 0,
+            tags: 0,
             next_sale: self.side.index() % self.writers(),
         };
         self.clock.sleep_until(span.start);
@@ -110,8 +110,8 @@ impl Load<'_> {
                 join(receiving).and(sent)
             });
             let Record { expected, in_flight, breaks, .. } = &mut *lock(&record);
-            for (place, (_, stamp)) in in_flight.drain() {
-                stamp.into_iter().for_each(|stamp| expected.leave_open(place, stamp));
+            for (place, (_, tag)) in in_flight.drain() {
+                tag.into_iter().for_each(|tag| expected.leave_open(place, tag));
             }
             let Err(error) = ended else { break };
             breaks.push((self.clock.now(), error.to_string()));
@@ -152,18 +152,17 @@ impl Load<'_> {
                 return to.send(LAST, Request::Flush);
             }
             let is_write = source.rng.f64() >= READ_SHARE;
-            source.stamps += 1;
-            let stamp =
-                is_write.then_some(Value(source.stamps * 2 + u32::from(self.side == Side::B)));
+            source.tags += 1;
+            let tag = is_write.then_some(Value(source.tags * 2 + u32::from(self.side == Side::B)));
             let place = loop {
-                if let Some(place) = self.draw(source, due, stamp, &mut lock(record)) {
+                if let Some(place) = self.draw(source, due, tag, &mut lock(record)) {
                     break place;
                 }
                 to.send(PROBE, Request::Flush)?;
                 thread::sleep(RETRY);
             };
             let (cookie, offset) = (place as u64, expected::offset(place));
-            match stamp.map(|stamp| expected::make(self.content, place, stamp)) {
+            match tag.map(|tag| expected::make(self.content, place, tag)) {
                 Some(data) => {
                     to.queue(cookie, Request::Write { offset, data: &data, fua: false })?
                 }
@@ -178,26 +177,26 @@ impl Load<'_> {
         &self,
         source: &mut Source,
         due: f64,
-        stamp: Option<Value>,
+        tag: Option<Value>,
         record: &mut Record,
     ) -> Option<usize> {
         let (blocks, sales, span) = (self.role.blocks, self.role.blocks / 4, &self.timeline.load);
         let sales_due = floor(sales as f64 * (due - span.start) / (span.end - span.start));
         let is_free = |place: &usize| !record.in_flight.contains_key(place);
         let next_sale = source.next_sale;
-        let place = if stamp.is_some() && next_sale < sales_due.min(sales) && is_free(&next_sale) {
+        let place = if tag.is_some() && next_sale < sales_due.min(sales) && is_free(&next_sale) {
             source.next_sale += self.writers();
             next_sale
         } else {
             let keeps_apart = self.role.both_write() && !self.has_diverged.load(Ordering::Relaxed);
-            let any = || match stamp {
+            let any = || match tag {
                 Some(_) => sales + floor((blocks - sales) as f64 * source.rng.f64().powi(3)),
                 None => source.rng.usize(..blocks),
             };
             let own = |place| if keeps_apart { place & !1 | self.side.index() } else { place };
             std::iter::repeat_with(any).map(own).take(64).find(is_free)?
         };
-        record.in_flight.insert(place, (due, stamp));
+        record.in_flight.insert(place, (due, tag));
         Some(place)
     }
 
@@ -221,12 +220,12 @@ impl Load<'_> {
         &self,
         record: &mut Record,
         place: usize,
-        (due, stamp): (f64, Option<Value>),
+        (due, tag): (f64, Option<Value>),
         result: Result<Vec<u8>, u32>,
     ) {
-        match (result, stamp) {
-            (Ok(_), Some(stamp)) => {
-                record.expected.acknowledge(place, stamp);
+        match (result, tag) {
+            (Ok(_), Some(tag)) => {
+                record.expected.acknowledge(place, tag);
                 record.writes.push(Write { due, answered: self.clock.now() });
             }
             (Ok(data), None) => {
@@ -237,8 +236,8 @@ impl Load<'_> {
                 }
             }
             (Err(errno), _) => {
-                stamp.into_iter().for_each(|stamp| record.expected.leave_open(place, stamp));
-                let kind = if stamp.is_some() { "write" } else { "read" };
+                tag.into_iter().for_each(|tag| record.expected.leave_open(place, tag));
+                let kind = if tag.is_some() { "write" } else { "read" };
                 let what = format!("a {kind} due at {due:.2} s: {}", nbd::Error::Failed(errno));
                 record.breaches.add(Breach::FailedRequest, what);
             }
