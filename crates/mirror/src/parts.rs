@@ -10,9 +10,10 @@ use crate::api::{Asker, ClientId, Effect, Notice};
 use crate::hold::Hold;
 use crate::out::Out;
 use crate::reader::Reader;
-use crate::requests::{Reads, Writes};
+use crate::reads::Reads;
 use crate::resync::Pacing;
 use crate::versions::Versions;
+use crate::writes::Writes;
 
 pub(crate) struct Parts {
     pub(crate) versions: Versions,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::requests::Progress;
+use crate::writes::Progress;
 
 /// The writes are watched for this long, and then until one is answered. So one stall is one span.
 const SPAN: Duration = Duration::from_secs(1);

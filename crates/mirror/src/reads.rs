@@ -14,18 +14,17 @@ use twinvol_store::{
     BLOCK_BYTES, Block, BlockSet, Place, Set, Ticket, VersionId, offset_of, zeros,
 };
 
-use super::origin::Origin;
-use super::progress::Waiting;
-use super::writes::Writes;
 use crate::api::{
     ClientId, Export, Extent, Lane, LinkLoss, MAX_REQUEST_BYTES, Refusal, Reply, RequestError,
 };
 use crate::change::{blocks_of, overlap};
 use crate::meeting::Met;
+use crate::origin::Origin;
 use crate::out::Out;
 use crate::reader::{Job, Reader};
 use crate::versions::Versions;
 use crate::wire::{ClientMessage, require, twins};
+use crate::writes::{Waiting, Writes};
 
 /// Bounds the work of one request for extents. The client asks again for the rest.
 const MAX_EXTENTS: usize = 2048;
@@ -226,7 +225,7 @@ impl Reads {
     }
 
     /// Some read of these blocks of the volume has yet to start, and is not `client`'s own.
-    pub(super) fn others_wait_for(&self, blocks: &Range<u32>, client: Option<ClientId>) -> bool {
+    pub(crate) fn others_wait_for(&self, blocks: &Range<u32>, client: Option<ClientId>) -> bool {
         (self.waiting.iter())
             .filter(|read| read.export == Export::Volume && read.origin.client() != client)
             .any(|read| overlap(&read.blocks(), blocks))

@@ -29,11 +29,11 @@ impl Origin {
         if let Origin::Client(caller) = self { Some(caller.client) } else { None }
     }
 
-    pub(super) fn token(self) -> Option<u64> {
+    pub(crate) fn token(self) -> Option<u64> {
         if let Origin::Peer(token) = self { Some(token) } else { None }
     }
 
-    pub(super) fn reply_to_read(
+    pub(crate) fn reply_to_read(
         self,
         out: &mut Out,
         result: Result<Reply, RequestError>,
@@ -66,7 +66,7 @@ impl Origin {
     }
 
     /// The peer is told the write number of a write that was made alone for it.
-    pub(super) fn reply_to_write(self, out: &mut Out, result: Result<Tip, RequestError>) {
+    pub(crate) fn reply_to_write(self, out: &mut Out, result: Result<Tip, RequestError>) {
         match self {
             Origin::Client(Caller { id, .. }) => {
                 out.counters.client_writes_total += u64::from(result.is_ok());

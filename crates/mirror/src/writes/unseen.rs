@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::origin::Caller;
 use crate::api::ClientId;
 use crate::change::overlap;
+use crate::origin::Caller;
 
 /// A write that is older than all of these waits, whatever its blocks.
 const RECENT_WRITES: usize = 4096;

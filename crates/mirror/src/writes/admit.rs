@@ -1,0 +1,75 @@
+//! The first stage: a write joins the queue, and stays there while it would pass another, or too
+//! many are under way.
+
+use twinvol_history::Tip;
+
+use super::state::Writes;
+use super::tries::Tries;
+use super::write::Write;
+use crate::api::RequestError;
+use crate::change::{Span, overlap};
+use crate::origin::Origin;
+use crate::out::Out;
+use crate::versions::{MAX_DOUBT, Versions};
+use crate::wire::{Forwarded, Label};
+
+impl Writes {
+    pub(crate) fn push(&mut self, versions: &Versions, out: &mut Out, origin: Origin, span: Span) {
+        self.admit(versions, out, Write::new(origin, span, out.now));
+    }
+
+    pub(crate) fn push_forwarded(
+        &mut self,
+        versions: &Versions,
+        out: &mut Out,
+        label: Label,
+        tries: Tip,
+        span: Span,
+        forwarded: Forwarded,
+    ) {
+        let write = Write::new(Origin::Peer(label.number), span, out.now);
+        let (unjudged, label, tries) = (Some(forwarded), Some(label), Tries::of(tries));
+        let is_trial = forwarded.is_trial;
+        self.admit(versions, out, Write { unjudged, label, tries, is_trial, ..write });
+    }
+
+    fn admit(&mut self, versions: &Versions, out: &mut Out, write: Write) {
+        if !write.span.fits(versions.volume_blocks()) {
+            write.origin.reply_to_write(out, Err(RequestError::OutOfRange));
+        } else if write.span.is_empty() {
+            write.origin.reply_to_write(out, Ok(Tip::default()));
+        } else {
+            self.queue.push_back(write);
+        }
+    }
+
+    /// Half of what can be in doubt, so that one cut never makes the next session's writes wait. A lone
+    /// write's trail then still has its digest when the memo names it.
+    pub(super) fn has_most_in_flight(&self) -> bool {
+        self.applied.len() >= MAX_DOUBT / 2
+    }
+
+    /// A cut would leave more in doubt than can be remembered, and the rest would count as written by
+    /// this side, whose clients write nothing. So the follower's wait for its switch, which ends all
+    /// doubt. If that takes too long it goes on alone, and leads next.
+    pub(super) fn has_most_in_doubt(&self, versions: &Versions) -> bool {
+        versions.doubt().len() + self.applied.len() >= MAX_DOUBT
+            && versions.changed().is_empty()
+            && self.queued_clients().next().is_none()
+    }
+
+    pub(super) fn would_overtake(&self, write: &Write) -> bool {
+        self.in_the_way_of(write).next().is_some() || self.would_pass_trial(write)
+    }
+
+    pub(super) fn in_the_way_of(&self, write: &Write) -> impl Iterator<Item = &Write> {
+        let blocks = write.span.blocks();
+        (self.parked.values())
+            .filter(move |it| it.keeps_its_place() && overlap(&it.span.blocks(), &blocks))
+    }
+
+    /// Writes may be waiting behind one whose client, on either node, has yet to be seen.
+    pub(crate) fn is_held_up(&self) -> bool {
+        !self.to_answer.is_empty() || self.queue.front().is_some_and(|it| self.would_overtake(it))
+    }
+}

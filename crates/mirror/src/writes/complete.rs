@@ -1,0 +1,84 @@
+//! The last stage: a write waits until it is durable here, and in a feed, on the peer as well. The
+//! memo then names it. The reply follows once that is saved, and in a feed, the peer has confirmed it.
+
+use std::time::Duration;
+
+use twinvol_history::Tip;
+
+use super::state::{Applied, Writes};
+use crate::api::Lane;
+use crate::feed::OnPeer;
+use crate::out::Out;
+use crate::versions::Versions;
+use crate::wire::ClientMessage;
+
+impl Writes {
+    /// Acknowledges what has become durable.
+    /// `tells_peer`: it may lack some of them, and so must hear of the watermark.
+    /// `took` is told the latency of each mirrored write.
+    pub(crate) fn complete(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        on_peer: OnPeer,
+        tells_peer: bool,
+        mut took: impl FnMut(Duration),
+    ) {
+        self.complete_guests(versions, out);
+        let is_done = |write: &&Applied| {
+            versions.is_durable(write.ticket) && write.number.is_none_or(|n| n <= on_peer.durable)
+        };
+        let first = self.applied.partition_point(|it| it.save.is_some());
+        let end = first + self.applied.range(first..).take_while(is_done).count();
+        let done = self.applied.range(first..end);
+        // This goes ahead of every reply that could show one of them to the peer's clients.
+        if tells_peer && done.clone().any(|it| it.write_number.is_some()) {
+            let writes = Tip::from_iter(done.clone().filter_map(|it| it.write_number));
+            let (digests, writes) = (
+                versions.digests_to_tell(&writes).iter().map(Into::into).collect(),
+                (&writes).into(),
+            );
+            let by_own_clients =
+                done.flat_map(|it| &it.write).any(|it| it.origin.client().is_some());
+            let changed_blocks = versions.changed().len();
+            out.send(
+                Lane::Writes,
+                ClientMessage::Saved { writes, digests, changed_blocks, by_own_clients },
+            );
+        }
+        // Only now may the memo name them. If it were ahead, a power loss would look like a rollback.
+        for done in self.applied.range_mut(first..end) {
+            if let Some(latency) = done.mirrored_at.map(|at| out.now.saturating_sub(at)) {
+                out.share.writes += 1;
+                out.share.write_time += latency;
+                took(latency);
+            }
+            done.write_number.inspect(|&write_number| versions.acknowledge(write_number));
+            done.save = Some(if done.write.is_some() { versions.save_watermark() } else { 0 });
+        }
+        let first = self.applied.partition_point(|it| it.is_confirmed);
+        (self.applied.range_mut(first..end))
+            .take_while(|it| it.number.is_none_or(|n| n <= on_peer.confirmed))
+            .for_each(|it| it.is_confirmed = true);
+        let is_noted = |it: &mut Applied| {
+            it.is_confirmed
+                && it
+                    .save
+                    .is_some_and(|save| it.write.is_none() || versions.need_not_wait_for(save))
+        };
+        let was_held = self.has_most_in_flight() && !self.queue.is_empty();
+        while let Some(done) = self.applied.pop_front_if(is_noted) {
+            out.goes_on |= was_held;
+            self.completed += 1;
+            if let Some(write) = done.write {
+                let was_cut = done.mirrored_at.is_some() && done.number.is_none();
+                assert!(!was_cut, "an interrupted write is acknowledged as it stands");
+                let is_counted_trial = write.in_doubt_as.is_some() && done.write_number.is_some();
+                assert!(!is_counted_trial, "the memo takes a trial for acknowledged");
+                let mirrored_in = done.mirrored_at.map(|_| self.sessions);
+                let write_number = done.write_number.or(write.in_doubt_as).into_iter().collect();
+                self.succeed(out, write, write_number, mirrored_in);
+            }
+        }
+    }
+}

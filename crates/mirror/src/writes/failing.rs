@@ -1,0 +1,53 @@
+//! Writes that end in an error, because their client or their disk has gone.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::state::Writes;
+use super::write::Write;
+use crate::api::{ClientId, RequestError};
+use crate::out::Out;
+
+impl Writes {
+    /// Fails those of the client's writes that the peer has not heard of, and keeps the others from
+    /// being applied again.
+    pub(crate) fn abandon(&mut self, out: &mut Out, client: ClientId, error: RequestError) {
+        self.unseen.set(client, None);
+        let is_theirs = |write: &Write| write.origin.client() == Some(client);
+        let applied = self.applied.iter_mut().filter_map(|applied| applied.write.as_mut());
+        let noting = self.noting.iter_mut().map(|(_, write)| write);
+        for write in applied.chain(self.forwarded.values_mut()).chain(noting) {
+            write.is_abandoned |= is_theirs(write);
+        }
+        let parked =
+            self.parked.extract_if(.., |_, write| is_theirs(write)).map(|(_, write)| write);
+        let (mut dropped, kept): (VecDeque<_>, _) = self.queue.drain(..).partition(is_theirs);
+        dropped.extend(parked);
+        self.queue = kept;
+        dropped.into_iter().for_each(|write| self.finish(out, write, Err(error)));
+    }
+
+    /// Fails every write that has been neither applied nor forwarded.
+    pub(crate) fn fail_queued(&mut self, out: &mut Out, error: RequestError) {
+        self.take_unapplied().for_each(|write| self.finish(out, write, Err(error)));
+    }
+
+    /// Fails every write that has been applied and is not durable yet.
+    pub(crate) fn fail_applied(&mut self, out: &mut Out, error: RequestError) {
+        for index in 0..self.applied.len() {
+            let applied = &mut self.applied[index];
+            applied.write_number = None;
+            if let Some(write) = applied.write.take() {
+                self.finish(out, write, Err(error));
+            }
+        }
+    }
+
+    /// The disk has been replaced, so nothing that was applied will become durable.
+    pub(crate) fn forget_disk(&mut self, out: &mut Out) {
+        self.fail_applied(out, RequestError::DiskFailed);
+        self.applied.clear();
+        self.unseen.lost_track(out.now);
+        self.queue =
+            self.take_unapplied().map(|write| Write { edges: BTreeMap::new(), ..write }).collect();
+    }
+}

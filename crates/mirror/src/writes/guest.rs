@@ -1,0 +1,80 @@
+//! A guest's write, which the peer makes alone. Only this node's memo remembers it here.
+//!
+//! It is not acknowledged as it stands, if this node could still write alone when it sent it. The
+//! leader has such a *trial* in doubt. The guest's memo names it, and only then is it sent again, to
+//! count. No write to its blocks is sent in between.
+
+use twinvol_history::Tip;
+
+use super::state::Writes;
+use super::tries::Tries;
+use super::write::Write;
+use crate::api::{LinkLoss, RequestError};
+use crate::change::overlap;
+use crate::out::Out;
+use crate::versions::Versions;
+use crate::wire::require;
+
+impl Writes {
+    /// The peer has failed a forwarded write, or has made it alone.
+    pub(crate) fn written(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        token: u64,
+        result: Result<Tip, RequestError>,
+    ) -> Result<(), LinkLoss> {
+        let mut write = self.forwarded.remove(&token).ok_or(LinkLoss::BadMessage)?;
+        require(result != Err(RequestError::Overtaken) || self.is_late(&write))?;
+        match result {
+            Ok(write_number) => {
+                write.tries = Tries::of(write_number);
+                self.noting.push((versions.save_watermark(), write));
+            }
+            Err(_) if write.is_abandoned => self.finish(out, write, Err(RequestError::Abandoned)),
+            Err(error) => self.finish(out, write, Err(error)),
+        }
+        Ok(())
+    }
+
+    /// This node's volume lacks these writes, and after a restart nothing but the memo would say so.
+    /// So they are never acknowledged without it.
+    pub(super) fn complete_guests(&mut self, versions: &Versions, out: &mut Out) {
+        let saved = self.noting.partition_point(|&(save, _)| versions.is_saved(save));
+        for (_, write) in Vec::from_iter(self.noting.drain(..saved)) {
+            out.goes_on |= write.is_trial;
+            let write_number = write.tries.write_numbers().clone();
+            match (write.is_trial, write.is_abandoned) {
+                (false, _) => self.succeed(out, write, write_number, None),
+                (true, false) => self.requeue(Write { is_again: true, ..write }),
+                (true, true) => self.finish(out, write, Err(RequestError::Abandoned)),
+            }
+        }
+        if versions.memo_is_out() {
+            self.fail_noting(out, RequestError::DiskFailed);
+        }
+    }
+
+    /// Fails those that the peer has made alone, and that only wait for the memo.
+    pub(crate) fn fail_noting(&mut self, out: &mut Out, error: RequestError) {
+        out.goes_on |= self.noting.iter().any(|(_, write)| write.is_trial);
+        std::mem::take(&mut self.noting)
+            .into_iter()
+            .for_each(|(_, write)| self.finish(out, write, Err(error)));
+    }
+
+    /// A trial has its place in the leader's order from its first try, but reaches this node's old
+    /// volume only with its second. A write that was sent between the two would lie under it there.
+    pub(super) fn would_pass_trial(&self, write: &Write) -> bool {
+        let forwarded = self.forwarded.range(..=self.last_trial).map(|(_, it)| it);
+        (forwarded.chain(self.noting.iter().map(|(_, it)| it)))
+            .any(|it| it.is_trial && overlap(&it.span.blocks(), &write.span.blocks()))
+    }
+
+    /// The queue stands behind a trial that only waits for the memo.
+    pub(crate) fn waits_for_trials_memo(&self) -> bool {
+        let next = self.queue.front().map(|it| it.span.blocks());
+        let mut trials = self.noting.iter().map(|(_, it)| it).filter(|it| it.is_trial);
+        next.is_some_and(|next| trials.any(|it| overlap(&it.span.blocks(), &next)))
+    }
+}

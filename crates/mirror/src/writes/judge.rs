@@ -1,0 +1,192 @@
+//! Whether a write's client still waits for it, where it could land on a newer write.
+//!
+//! `late` and `unseen` know when that is so. The write is then parked until its client has been
+//! seen, or until the follower that forwarded it has answered.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use twinvol_store::Set;
+
+use super::late::Judgement;
+use super::state::{Question, Writes};
+use super::unseen::Rivals;
+use super::write::Write;
+use crate::api::{ClientId, Lane, LinkLoss, RequestError};
+use crate::change::overlap;
+use crate::origin::Origin;
+use crate::out::Out;
+use crate::versions::Versions;
+use crate::wire::{ClientMessage, micros};
+
+/// What may wait for a write, besides other writes.
+#[derive(Clone, Copy)]
+pub(crate) struct Waiters<'a> {
+    /// Whether a read of those blocks waits, other than that client's.
+    pub(crate) others_read: &'a dyn Fn(&Range<u32>, Option<ClientId>) -> bool,
+    pub(crate) is_deciding: bool,
+    pub(crate) is_stopping: bool,
+}
+
+impl Writes {
+    pub(super) fn judge(&self, write: &mut Write, forwards: bool) -> Judgement {
+        (write.vetting.waits_since, write.vetting.is_left_to_leader) = (None, false);
+        match (write.origin, write.unjudged.take()) {
+            (Origin::Client(caller), _) => {
+                let left = write.pieces.blocks_left(&write.span);
+                match self.late.judge_own(caller.sent_after, write.span.blocks()) {
+                    Judgement::Apply => match self.unseen.rivals(caller, &left, &mut write.vetting)
+                    {
+                        Rivals::None => Judgement::Apply,
+                        // A wait here would not stop the leader's writes, so the next would wait too.
+                        Rivals::Leaders if forwards => {
+                            write.vetting.is_left_to_leader = true;
+                            Judgement::Apply
+                        }
+                        Rivals::Leaders | Rivals::Any => Judgement::Wait,
+                    },
+                    judgement => judgement,
+                }
+            }
+            (_, Some(forwarded)) => self.late.judge_forwarded(forwarded, write.span.blocks()),
+            (_, None) => Judgement::Apply,
+        }
+    }
+
+    pub(super) fn is_late(&self, write: &Write) -> bool {
+        matches!(write.origin, Origin::Client(caller) if self.late.is_late(caller.sent_after))
+    }
+
+    /// The volume is about to become the replica, or a merge with it.
+    pub(crate) fn switching(&mut self, versions: &Versions, now: Duration) {
+        let replica = versions.replica().expect("it is whole");
+        self.late.switching(now, versions.set(Set::Changed(replica)));
+        self.unseen.lost_track(now);
+    }
+
+    /// See [`crate::Event::ClientSeen`]. The writes that waited for that are judged again.
+    pub(crate) fn client_seen(&mut self, client: ClientId, at: Duration) {
+        self.unseen.set(client, Some(at));
+        let waited = self.parked.extract_if(.., |_, it| {
+            let waits = it.caller().filter(|it| it.client == client).zip(it.vetting.waits_since);
+            waits.is_some_and(|(caller, since)| !self.unseen.may_have_gone_by(caller, since))
+        });
+        Vec::from_iter(waited).into_iter().rev().for_each(|(_, write)| self.requeue(write));
+    }
+
+    /// See [`crate::Event::ClientCannotBeAsked`]. One that the leader has asked about goes first.
+    pub(crate) fn fail_one_unseen(&mut self, out: &mut Out, client: ClientId) {
+        let asked = self.put_off_for(client).next().map(|question| question.token);
+        let waits = |_: &u64, it: &mut Write| {
+            it.origin.client() == Some(client) && it.vetting.waits_since.is_some()
+        };
+        if let Some(write) = asked.and_then(|token| self.forwarded.get_mut(&token)) {
+            write.is_abandoned = true;
+            return;
+        }
+        let parked = self.parked.extract_if(.., waits).next();
+        if let Some((_, write)) = parked {
+            self.finish(out, write, Err(RequestError::Abandoned));
+        }
+    }
+
+    /// The leader's questions that cannot be answered until this client is seen.
+    fn put_off_for(&self, client: ClientId) -> impl Iterator<Item = &Question> {
+        self.to_answer.iter().filter(move |it| {
+            let write = self.forwarded.get(&it.token).filter(|write| !write.is_abandoned);
+            let caller = write.and_then(Write::caller).filter(|caller| caller.client == client);
+            caller.is_some_and(|caller| self.unseen.may_have_gone_by(caller, it.about))
+        })
+    }
+
+    pub(crate) fn link_read(&mut self, now: Duration, by: Duration) {
+        self.unseen.link_read(now, by);
+        let new = self.queue.iter_mut().rev().take_while(|it| it.vetting.arrived_by.is_none());
+        new.for_each(|write| write.vetting.arrived_by = Some(by));
+    }
+
+    /// Each with since when it waits for its client, and whether anything waits behind it.
+    pub(crate) fn waits_to_see(
+        &self,
+        client: ClientId,
+        waiters: Waiters,
+    ) -> impl Iterator<Item = (Duration, bool)> {
+        let is_theirs = move |write: &&Write| write.origin.client() == Some(client);
+        let parked = self.parked.values().filter(is_theirs);
+        parked
+            .filter_map(move |it| Some((it.vetting.waits_since?, self.holds_up(it, waiters))))
+            .chain(self.put_off_for(client).map(|it| (it.heard, true)))
+    }
+
+    /// Whatever can wait for a parked write must be named here, or a dead client holds it up for long.
+    fn holds_up(&self, write: &Write, waiters: Waiters) -> bool {
+        let (blocks, caller) = (write.span.blocks(), write.caller());
+        let is_interrupted =
+            self.interrupted.iter().any(|(id, _)| caller.is_some_and(|it| it.id == *id));
+        waiters.is_stopping
+            || self.queue.front().is_some_and(|next| overlap(&next.span.blocks(), &blocks))
+            || (is_interrupted && (waiters.others_read)(&blocks, write.origin.client()))
+            || (waiters.is_deciding && (is_interrupted || write.pieces.has_begun()))
+    }
+
+    /// On a follower: the feed has brought a write of the leader's own clients.
+    pub(crate) fn leader_wrote(&mut self, now: Duration, blocks: Range<u32>) {
+        self.unseen.leader_wrote(now, blocks);
+    }
+
+    /// On a follower: the leader asks whether this write is still awaited.
+    pub(crate) fn asked(&mut self, token: u64, age: Duration) {
+        self.asked.push((token, age));
+    }
+
+    /// On a follower that has `seen` so many writes of the feed. The driver looks at the clients
+    /// before it reads the link, so only the next turn knows who was still there after this one's news.
+    pub(crate) fn end_turn(&mut self, out: &mut Out, seen: Option<u64>) {
+        // The leader has written alone until the feed began, and no longer asks because of that.
+        if self.seen.is_none() && seen.is_some() {
+            self.unseen.lost_track(out.now);
+        }
+        self.seen = seen;
+        for question in std::mem::take(&mut self.to_answer) {
+            let Question { token, heard, about, is_put_off } = question;
+            let awaited = self.forwarded.get(&token).filter(|write| !write.is_abandoned);
+            let caller = awaited.and_then(Write::caller);
+            if caller.is_some_and(|caller| self.unseen.may_have_gone_by(caller, about)) {
+                self.to_answer.push(Question { is_put_off: true, ..question });
+                continue;
+            }
+            let is_awaited = awaited.is_some();
+            let put_off = if is_put_off { out.now.saturating_sub(heard) } else { Duration::ZERO };
+            self.for_clients = self.for_clients.max(put_off);
+            let put_off_micros = micros(put_off);
+            out.send(Lane::Writes, ClientMessage::Awaited { token, is_awaited, put_off_micros });
+        }
+        out.goes_on |= !self.asked.is_empty();
+        let heard = self.unseen.latest(out.now);
+        self.to_answer.extend(self.asked.drain(..).map(|(token, age)| Question {
+            token,
+            heard,
+            about: heard.saturating_sub(age),
+            is_put_off: false,
+        }));
+    }
+
+    pub(crate) fn answered(
+        &mut self,
+        out: &mut Out,
+        token: u64,
+        is_awaited: bool,
+        put_off: Duration,
+    ) -> Result<(), LinkLoss> {
+        self.for_clients = self.for_clients.max(put_off);
+        let found =
+            self.parked.extract_if(.., |_, write| write.origin.token() == Some(token)).next();
+        let (_, write) = found.ok_or(LinkLoss::BadMessage)?;
+        if is_awaited {
+            self.requeue(write);
+        } else {
+            self.finish(out, write, Err(RequestError::Abandoned));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,279 @@
+//! The second stage: a write leaves the queue, and gets its place in the order.
+//!
+//! A follower forwards it, and the leader queues it like one of its own. Any other node makes whole
+//! blocks of it, and logs it in the store. In a feed, that numbers it and sends it to the follower.
+
+use std::time::Duration;
+
+use twinvol_store::{Block, Room};
+
+use super::edges::{Edges, Needs};
+use super::late::Judgement;
+use super::state::{Applied, Writes};
+use super::write::{Write, longest_trim};
+use crate::api::{Lane, RequestError};
+use crate::change::{Change, Data};
+use crate::feed::Outbound;
+use crate::hold::Hold;
+use crate::out::Out;
+use crate::reader::{Job, Reader};
+use crate::versions::Versions;
+use crate::wire::{ClientMessage, Forwarded, Label, micros};
+
+/// Where writes go now.
+pub(crate) enum Route<'a> {
+    /// A feed that is sending its marks has to hear of each lone write.
+    Alone(Option<&'a mut Outbound>),
+    /// `yields`: if this disk is full, the peer had better lead.
+    Lead {
+        feed: &'a mut Outbound,
+        yields: bool,
+        /// A decision waits for the long trims that have begun, so no other may.
+        defers_trims: bool,
+        /// After a cut, the follower could write alone.
+        follower_is_current: bool,
+    },
+    Forward {
+        is_guest: bool,
+    },
+}
+
+enum Expanded {
+    Change(Change, Data),
+    Unreadable,
+}
+
+/// The next write is still queued.
+pub(crate) struct NoRoom;
+
+impl Writes {
+    /// Starts queued writes until the store has no more room. If the disk is full they fail, unless
+    /// the caller `may_make_room`. It is then told so.
+    pub(crate) fn run(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+        reader: &mut Reader,
+        hold: &mut Hold,
+        mut route: Route,
+        may_make_room: bool,
+    ) -> Result<(), NoRoom> {
+        self.late.expire(out.now);
+        self.label = None;
+        while let Some(next) = self.queue.front().filter(|next| !self.would_overtake(next)) {
+            let forwards = matches!(route, Route::Forward { .. });
+            let has_taken_effect = next.tries.has_taken_effect(versions);
+            let needs = match has_taken_effect && !forwards {
+                true => Needs::to_keep(&next.span, versions),
+                false => Needs::Edges,
+            };
+            let slots = needs.slots(&next.span);
+            let room = if forwards { Room::Yes } else { versions.room(slots) };
+            match (room, &route) {
+                (Room::Later, _) => break,
+                (_, Route::Lead { .. } | Route::Alone(_)) if self.has_most_in_flight() => break,
+                (_, Route::Lead { follower_is_current: true, .. })
+                    if self.has_most_in_doubt(versions) =>
+                {
+                    break;
+                }
+                (_, Route::Lead { defers_trims: true, .. }) if next.would_begin_trim(versions) => {
+                    break;
+                }
+                (Room::No, Route::Lead { yields: true, .. }) => return Err(NoRoom),
+                (Room::No, _) if may_make_room => return Err(NoRoom),
+                (Room::Yes | Room::No, _) => {}
+            }
+            let sender = next.origin.client().filter(|_| !matches!(route, Route::Alone(_)));
+            if sender.is_some_and(|client| !hold.may_send(versions, client)) {
+                break;
+            }
+            let mut write = self.queue.pop_front().expect("it was just seen");
+            assert!(!write.is_abandoned, "a write gets its place after its client has gone");
+            if let Err(error) = hold.admit(write.origin.client()) {
+                self.finish(out, write, Err(error));
+                continue;
+            }
+            // A try that changes nothing cannot land on a newer write.
+            let judgement = self.judge(&mut write, forwards);
+            let judgement = if has_taken_effect { Judgement::Apply } else { judgement };
+            // What has been tried is tried again as it was.
+            if write.origin.client().is_some() && !write.is_again {
+                write.pieces.split(&mut write.span, longest_trim(versions));
+            }
+            match judgement {
+                _ if room == Room::No => self.finish(out, write, Err(RequestError::NoSpace)),
+                Judgement::Refuse => self.finish(out, write, Err(RequestError::Overtaken)),
+                Judgement::Ask => {
+                    let token = write.origin.token().expect("it was forwarded");
+                    let age =
+                        out.now.saturating_sub(self.unseen.all_begun_by(out.now, &write.vetting));
+                    out.send(Lane::Writes, ClientMessage::Ask { token, age_micros: micros(age) });
+                    self.tokens += 1;
+                    self.parked.insert(self.tokens, write);
+                }
+                Judgement::Wait => {
+                    self.tokens += 1;
+                    write.vetting.wait(self.unseen.latest(out.now));
+                    self.parked.insert(self.tokens, write);
+                }
+                Judgement::Apply if forwards => {
+                    hold.sent_write(versions);
+                    write.is_trial = matches!(route, Route::Forward { is_guest: true })
+                        && !versions.ledger().empty
+                        && !(versions.is_outdated() && versions.is_saved(0));
+                    self.forward(versions, out, write);
+                }
+                Judgement::Apply => match self.expand(versions, reader, write, needs) {
+                    // Only the peer would need the data of a write that has taken effect.
+                    Some((write, Expanded::Unreadable))
+                        if !(has_taken_effect && matches!(route, Route::Alone(_))) =>
+                    {
+                        self.finish(out, write, Err(RequestError::Unavailable))
+                    }
+                    Some((write, expanded)) => {
+                        self.apply(versions, out.now, hold, &mut route, write, expanded)
+                    }
+                    None => {}
+                },
+            }
+        }
+        Ok(())
+    }
+
+    /// This node's own client's write is about to be sent to the peer.
+    fn label(&mut self, versions: &mut Versions, write: &mut Write) -> Label {
+        self.tokens += 1;
+        let number = self.tokens;
+        let label = match self.label {
+            Some(last) => Label { id: last.id.wrapping_add(1), number, ..last },
+            None => {
+                let applied = self.applied.iter().flat_map(|it| &it.write);
+                let unanswered = applied.chain(self.forwarded.values().next());
+                let oldest = unanswered.filter_map(|it| Some(it.label?.number)).min();
+                Label { id: versions.random_u64(), number, oldest: oldest.unwrap_or(number) }
+            }
+        };
+        (self.label, write.label) = (Some(label), Some(label));
+        write.tries.sent(label.id);
+        label
+    }
+
+    fn forward(&mut self, versions: &mut Versions, out: &mut Out, mut write: Write) {
+        debug_assert!(!self.would_pass_trial(&write), "a write passes a trial of its blocks");
+        let (tries, span) = (write.tries.write_numbers().into(), write.span.clone());
+        let label = self.label(versions, &mut write);
+        self.unseen.placed(out.now, write.origin.client(), span.blocks(), &write.vetting);
+        // A place here is none in the leader's order, so the leader must ask.
+        let seen =
+            self.seen.filter(|_| !write.vetting.has_waited && !write.vetting.is_left_to_leader);
+        write.vetting.start_afresh();
+        let forwarded = Forwarded { is_late: self.is_late(&write), seen, is_trial: write.is_trial };
+        out.send(Lane::Writes, ClientMessage::Write { label, tries, span, forwarded });
+        if write.is_trial {
+            self.last_trial = label.number;
+        }
+        write.was_forwarded = true;
+        self.forwarded.insert(label.number, write);
+    }
+
+    /// Makes whole blocks of it, or parks it until they have been read.
+    fn expand(
+        &mut self,
+        versions: &mut Versions,
+        reader: &mut Reader,
+        write: Write,
+        needs: Needs,
+    ) -> Option<(Write, Expanded)> {
+        let edges = match &needs {
+            Needs::Edges => Edges::of(write.span.edges(), &write.edges, versions),
+            Needs::Kept(blocks) => Edges::of(blocks.iter().copied(), &write.edges, versions),
+            Needs::TooMuch => Edges::Damaged,
+        };
+        match edges {
+            Edges::Known(edges) => {
+                let (change, data) = match needs {
+                    _ if edges.is_empty() => (write.span.expand(&[]), Data::Own),
+                    Needs::Edges => (write.span.expand(&edges), Data::Edges),
+                    _ => (write.span.keeping(&edges), Data::Kept),
+                };
+                Some((write, Expanded::Change(change, data)))
+            }
+            Edges::OnDisk(entries) => {
+                self.tokens += 1;
+                reader.start(versions, entries, Job::Edges(self.tokens));
+                self.parked.insert(self.tokens, write);
+                None
+            }
+            Edges::Damaged => Some((write, Expanded::Unreadable)),
+        }
+    }
+
+    fn apply(
+        &mut self,
+        versions: &mut Versions,
+        now: Duration,
+        hold: &mut Hold,
+        route: &mut Route,
+        mut write: Write,
+        expanded: Expanded,
+    ) {
+        let (blocks, token) = (write.span.blocks(), write.origin.token());
+        match &expanded {
+            Expanded::Change(change, _) => hold.writing(versions, change, write.origin.client()),
+            Expanded::Unreadable => hold.written_by(versions, write.origin.client()),
+        }
+        self.unseen.placed(now, write.origin.client(), blocks.clone(), &write.vetting);
+        write.vetting.start_afresh();
+        let peers_label = write.label.take().filter(|_| token.is_some());
+        if let (Route::Alone(None), Expanded::Change(change, _)) = (&route, &expanded)
+            && token.is_some()
+            && write.is_trial
+        {
+            write.in_doubt_as = versions.write_in_doubt(change, &mut self.trials);
+        }
+        let in_doubt_as = write.in_doubt_as;
+        let (number, write_number, write) = match (route, expanded) {
+            _ if let Some(write_number) = in_doubt_as => (None, write_number, Some(write)),
+            (Route::Alone(feed), expanded) => {
+                if token.is_some() {
+                    self.late.writing_for_peer(blocks.clone(), versions.changed());
+                }
+                let write_number = match expanded {
+                    Expanded::Change(change, _) => versions.write_alone(&change, token.is_some()),
+                    Expanded::Unreadable => versions.mark_alone(blocks.clone(), token.is_some()),
+                };
+                feed.iter_mut().for_each(|feed| feed.wrote_alone(blocks.clone()));
+                (None, write_number, Some(write))
+            }
+            (Route::Lead { feed, .. }, Expanded::Change(change, data)) => {
+                let label = token.is_none().then(|| self.label(versions, &mut write));
+                let (number, write_number) = feed.mirror(versions, change, token, label, data);
+                (Some(number), write_number, token.is_none().then_some(write))
+            }
+            _ => unreachable!("it has been forwarded, or has failed"),
+        };
+        peers_label.inspect(|&label| versions.keep_receipt(label, write_number));
+        if token.is_none() {
+            self.late.wrote(number, blocks.clone());
+        }
+        let (ticket, mirrored_at) = (versions.ticket(), number.map(|_| now));
+        self.await_disks(Applied {
+            blocks,
+            ticket,
+            write_number: Some(write_number).filter(|_| in_doubt_as.is_none()),
+            number,
+            mirrored_at,
+            save: None,
+            is_confirmed: false,
+            write,
+        });
+    }
+
+    pub(crate) fn edges_read(&mut self, token: u64, blocks: Vec<Block>) {
+        if let Some(mut write) = self.parked.remove(&token) {
+            write.edges.extend(blocks.into_iter().map(|block| (block.number, block)));
+            self.requeue(write);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Where each write waits, and how it leaves. The stages and the side paths all work on this.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use twinvol_history::{Generation, Tip, WriteNumber};
+use twinvol_store::Ticket;
+
+use super::late::Late;
+use super::unseen::Unseen;
+use super::write::Write;
+use crate::api::{ClientId, Notice, RequestError, RequestId};
+use crate::change::overlap;
+use crate::origin::Origin;
+use crate::out::Out;
+use crate::versions::Versions;
+use crate::wire::Label;
+
+/// Logged in the store, and waiting to become durable.
+pub(super) struct Applied {
+    /// Those that it changed in the volume.
+    pub(super) blocks: Range<u32>,
+    pub(super) ticket: Ticket,
+    /// If it went into the volume.
+    pub(super) write_number: Option<WriteNumber>,
+    /// Its place in the feed, while the peer's disk is awaited.
+    pub(super) number: Option<u64>,
+    /// When it was logged, if it is mirrored.
+    pub(super) mirrored_at: Option<Duration>,
+    /// Once it is durable wherever it was to go: the save of the memo that its reply waits for.
+    pub(super) save: Option<u64>,
+    /// It has its `save`, and waits for the peer no more.
+    pub(super) is_confirmed: bool,
+    /// `None` if it needs no reply from here.
+    pub(super) write: Option<Write>,
+}
+
+/// On a follower: the leader has asked whether a write is still awaited.
+pub(super) struct Question {
+    pub(super) token: u64,
+    pub(super) heard: Duration,
+    /// All writes that come before it in the leader's order had begun by then.
+    pub(super) about: Duration,
+    /// The answer has had to wait for its client to be seen.
+    pub(super) is_put_off: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    pub(super) queue: VecDeque<Write>,
+    /// By token: waiting for the disk to read an edge, or to hear that it is still awaited.
+    pub(super) parked: BTreeMap<u64, Write>,
+    /// By token: waiting for the leader.
+    pub(super) forwarded: BTreeMap<u64, Write>,
+    pub(super) tokens: u64,
+    /// In the order in which they were logged, which is also the order in which they complete.
+    pub(super) applied: VecDeque<Applied>,
+    /// How many have left `applied`.
+    pub(super) completed: u64,
+    /// Writes that a cut interrupted, until their reply. Reads of their blocks wait: they might
+    /// otherwise see such a write, then an older one applied again, and then the first once more.
+    pub(super) interrupted: Vec<(RequestId, Range<u32>)>,
+    /// The peer has made them alone. Each waits for the save of the memo that says so.
+    pub(super) noting: Vec<(u64, Write)>,
+    /// Of the trials in this session.
+    pub(super) trials: Option<Generation>,
+    /// The token of the last trial that this node has forwarded.
+    pub(super) last_trial: u64,
+    /// How many have begun.
+    pub(super) sessions: u64,
+    pub(super) late: Late,
+    pub(super) unseen: Unseen,
+    /// See [`Self::end_turn`].
+    pub(super) seen: Option<u64>,
+    /// Each token with the age that came with it.
+    pub(super) asked: Vec<(u64, Duration)>,
+    pub(super) to_answer: Vec<Question>,
+    /// See [`Progress::for_clients`].
+    pub(super) for_clients: Duration,
+    pub(super) has_refused_late: bool,
+    /// See [`Progress::answered`].
+    pub(super) answered: usize,
+    /// See [`Progress::took`].
+    pub(super) took: Duration,
+    /// The last that this call of [`Self::run`] has given out.
+    pub(super) label: Option<Label>,
+}
+
+impl Writes {
+    pub(crate) fn new(versions: &Versions) -> Writes {
+        let mut writes = Writes::default();
+        writes.late.recall(versions);
+        writes
+    }
+
+    fn unapplied(&self) -> impl Iterator<Item = &Write> {
+        self.forwarded.values().chain(self.parked.values()).chain(&self.queue)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.unapplied().next().is_none()
+            && self.noting.is_empty()
+            && self.applied.iter().all(|applied| applied.write.is_none())
+    }
+
+    /// Some long trim has been done in part.
+    pub(crate) fn has_begun_trims(&self) -> bool {
+        let applied = self.applied.iter().flat_map(|it| &it.write);
+        self.unapplied().chain(applied).any(|write| write.pieces.has_begun())
+    }
+
+    /// Some write that is on one disk only has yet to be acknowledged.
+    pub(crate) fn has_lone_replies(&self) -> bool {
+        !self.noting.is_empty()
+            || self
+                .applied
+                .iter()
+                .any(|applied| applied.write.is_some() && applied.mirrored_at.is_none())
+    }
+
+    /// Some write of this node's clients is in the volume, and may yet be acknowledged.
+    pub(crate) fn has_own_under_way(&self) -> bool {
+        self.applied.iter().flat_map(|it| &it.write).any(|write| write.origin.client().is_some())
+    }
+
+    pub(crate) fn waits_for_peer(&self) -> bool {
+        self.applied.iter().any(|applied| applied.number.is_some())
+    }
+
+    /// The next write to complete is durable here, and the peer has yet to confirm it.
+    pub(crate) fn first_waits_for_peer(&self, versions: &Versions) -> bool {
+        let first = self.applied.get(self.applied.partition_point(|it| it.is_confirmed));
+        first.is_some_and(|it| it.number.is_some() && versions.is_durable(it.ticket))
+    }
+
+    pub(crate) fn oldest_queued(&self) -> Option<Duration> {
+        self.queue.front().map(|write| write.arrived)
+    }
+
+    pub(crate) fn queued_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.queue.iter().filter_map(|write| write.origin.client())
+    }
+
+    /// What [`Self::completed`] must reach before these blocks may be shown to a client.
+    pub(crate) fn needed_for(&self, blocks: &Range<u32>) -> u64 {
+        let last = self.applied.iter().rposition(|applied| overlap(&applied.blocks, blocks));
+        last.map_or(0, |index| self.completed + index as u64 + 1)
+    }
+
+    /// What [`Self::completed`] must reach for all that has been applied so far.
+    pub(crate) fn applied(&self) -> u64 {
+        self.completed + self.applied.len() as u64
+    }
+
+    pub(crate) fn completed(&self) -> u64 {
+        self.completed
+    }
+
+    pub(super) fn await_disks(&mut self, next: Applied) {
+        let is_in_order = self.applied.back().is_none_or(|last| {
+            last.ticket <= next.ticket && last.number.zip(next.number).is_none_or(|(a, b)| a < b)
+        });
+        assert!(is_in_order, "a write would complete before one that was logged earlier");
+        self.applied.push_back(next);
+    }
+
+    /// It goes first, but for the forwarded writes and the trials that have had their place before it.
+    pub(super) fn requeue(&mut self, write: Write) {
+        let has_place = |it: &&Write| match it.origin.token() {
+            Some(_) => it.unjudged.is_none(),
+            None => it.is_trial,
+        };
+        let place = self.queue.iter().take_while(has_place).count();
+        self.queue.insert(place, write);
+    }
+
+    pub(super) fn take_unapplied(&mut self) -> impl Iterator<Item = Write> + use<> {
+        let (parked, queue) = (std::mem::take(&mut self.parked), std::mem::take(&mut self.queue));
+        parked.into_values().chain(queue).map(|mut write| {
+            write.vetting.start_afresh();
+            write
+        })
+    }
+
+    /// Replies, unless it is a long trim with more to do.
+    pub(super) fn succeed(
+        &mut self,
+        out: &mut Out,
+        mut write: Write,
+        write_number: Tip,
+        mirrored_in: Option<u64>,
+    ) {
+        match (write.pieces.next(&write.span, &write_number, mirrored_in), write.origin) {
+            (Some(_), _) if write.is_abandoned => {
+                self.finish(out, write, Err(RequestError::Abandoned))
+            }
+            (Some((span, tries)), Origin::Client(caller)) => {
+                self.interrupted.retain(|(id, _)| *id != caller.id);
+                self.answered += 1;
+                self.took = self.took.max(out.now.saturating_sub(write.arrived));
+                let (is_again, pieces) = (!tries.write_numbers().is_empty(), write.pieces);
+                self.requeue(Write {
+                    pieces,
+                    tries,
+                    is_again,
+                    vetting: write.vetting,
+                    ..Write::new(write.origin, span, out.now)
+                });
+                out.goes_on = true;
+            }
+            _ => self.finish(out, write, Ok(write_number)),
+        }
+    }
+
+    pub(super) fn finish(
+        &mut self,
+        out: &mut Out,
+        write: Write,
+        result: Result<Tip, RequestError>,
+    ) {
+        if let Origin::Client(caller) = write.origin {
+            self.interrupted.retain(|(id, _)| *id != caller.id);
+            self.answered += usize::from(result.is_ok());
+            self.took = self.took.max(out.now.saturating_sub(write.arrived));
+            if result == Err(RequestError::Overtaken)
+                && !std::mem::replace(&mut self.has_refused_late, true)
+            {
+                out.notice(Notice::LateWritesRefused);
+            }
+        }
+        write.origin.reply_to_write(out, result);
+    }
+}
