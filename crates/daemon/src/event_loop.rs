@@ -182,11 +182,11 @@ impl EventLoop {
         let event_loop = EventLoop {
             observers: Observers::new(&parts.node, audit_log, &parts.apart, waker.clone())?,
             node: parts.node,
-            link: Link::new(&settings.peer, parts.credentials, config.link_timeout, waker.clone())?,
+            link: Link::new(&settings.peer, parts.credentials, config.periods(), waker.clone())?,
             clients: Clients::new(
                 parts.nbd_listener,
                 parts.nbd_tls,
-                config.link_timeout,
+                config.periods().client_in_doubt(),
                 registry,
                 waker.clone(),
             )?,
@@ -206,7 +206,7 @@ impl EventLoop {
             origin: parts.origin,
             phase: Phase::Running,
             // Long enough to find that the disk is hung or the link is cut, and to act on it.
-            stop_limit: config.disk_timeout + config.link_timeout + Duration::from_secs(2),
+            stop_limit: config.periods().stop(),
             next_tidy: Duration::ZERO,
             work_at_tidy: 0,
             resync_rate: ResyncRate::default(),

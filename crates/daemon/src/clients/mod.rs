@@ -54,7 +54,7 @@ pub(crate) struct Clients {
     /// Gone once the daemon is stopping.
     listener: Option<Listener>,
     tls: Option<Arc<ServerConfig>>,
-    link_timeout: Duration,
+    doubt_limit: Duration,
     clients: Slab<Client>,
     /// Those that may have something to do. An idle client costs a turn nothing.
     active: Vec<usize>,
@@ -89,14 +89,14 @@ impl Clients {
     pub(crate) fn new(
         listener: Socket,
         tls: Option<Arc<ServerConfig>>,
-        link_timeout: Duration,
+        doubt_limit: Duration,
         registry: &Registry,
         waker: Arc<Waker>,
     ) -> io::Result<Clients> {
         Ok(Clients {
             listener: Some(Listener::new(listener, registry, token::NBD_LISTENER)?),
             tls,
-            link_timeout,
+            doubt_limit,
             clients: Slab::new(),
             active: Vec::new(),
             submitted: Slab::new(),
@@ -231,7 +231,7 @@ impl Clients {
                 Ok(false)
                     if client
                         .in_doubt_since()
-                        .is_none_or(|since| now <= since + self.link_timeout) =>
+                        .is_none_or(|since| now <= since + self.doubt_limit) =>
                 {
                     let outcome = client.check_presence(now, node, asks_all);
                     ended.extend(outcome.err().map(|error| (key, Some(error))));

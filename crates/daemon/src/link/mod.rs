@@ -24,7 +24,7 @@ use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::HostPort;
 use twinvol_host::log::Throttle;
 use twinvol_host::system::net::{Listener, Stream};
-use twinvol_mirror::{Event, Lane, LinkId};
+use twinvol_mirror::{Event, Lane, LinkId, Periods};
 
 use self::dialler::Dialler;
 use self::frame::{MAX_FRAME_BYTES, Outbox, Received, Signal};
@@ -51,7 +51,7 @@ pub(crate) struct Link {
     live: Option<Live>,
     last_id: LinkId,
     brief_links: u32,
-    timeout: Duration,
+    periods: Periods,
     staging: Vec<u8>,
     announcements: Throttle,
 }
@@ -84,16 +84,16 @@ impl Link {
     pub(crate) fn new(
         peer: &HostPort,
         credentials: Credentials,
-        link_timeout: Duration,
+        periods: Periods,
         waker: Arc<Waker>,
     ) -> io::Result<Link> {
         let dialler = Dialler::new(peer, waker)?;
         Ok(Link {
-            rendezvous: Rendezvous::new(credentials, dialler, token::LINKS, link_timeout),
+            rendezvous: Rendezvous::new(credentials, dialler, token::LINKS, periods.handshake()),
             live: None,
             last_id: 0,
             brief_links: 0,
-            timeout: link_timeout,
+            periods,
             staging: Vec::new(),
             announcements: Throttle::default(),
         })
@@ -212,10 +212,10 @@ impl Link {
             .send(&mut self.staging, |outbox, staging| outbox.take_control(staging, WRITE_BYTES));
         live.connection.stream.reset();
         self.brief_links = if now < live.since + BRIEF { self.brief_links + 1 } else { 0 };
-        if now > live.last_heard + self.timeout / 2 {
+        if now > live.last_heard + self.periods.silence_of_a_cut() {
             // All busy pairs behind one switch fall silent in the same millisecond, and the switch
-            // may be back already. The spell ends before a peer that we reset writes alone.
-            self.rendezvous.dialler.hurry_within(now..now + self.timeout / 5);
+            // may be back already.
+            self.rendezvous.dialler.hurry_within(now..now + self.periods.redial());
         } else if self.brief_links < MAX_BRIEF_LINKS {
             self.rendezvous.dialler.hurry();
         } else {

@@ -95,7 +95,7 @@ impl Rendezvous {
         credentials: Credentials,
         dialler: Dialler,
         first_token: Token,
-        link_timeout: Duration,
+        lifetime: Duration,
     ) -> Rendezvous {
         Rendezvous {
             credentials,
@@ -104,7 +104,7 @@ impl Rendezvous {
             candidates: Vec::new(),
             next_token: first_token.0,
             // It takes three round trips, and a usable link's are shorter than its timeout.
-            lifetime: (4 * link_timeout).max(Duration::from_secs(3)),
+            lifetime,
             handshakes: Default::default(),
             mismatch: None,
             complaints: Default::default(),

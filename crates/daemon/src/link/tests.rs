@@ -33,8 +33,9 @@ impl End {
         let poll = Poll::new().unwrap();
         let waker = Arc::new(Waker::new(poll.registry(), token::WAKER).unwrap());
         let credentials = Credentials::new(key, &[trusted.public()]).unwrap();
-        let (peer, timeout) = (peer.to_string().parse().unwrap(), Duration::from_millis(700));
-        let mut link = Link::new(&peer, credentials, timeout, waker).unwrap();
+        let (peer, periods) =
+            (peer.to_string().parse().unwrap(), twinvol_mirror::Config::default().periods());
+        let mut link = Link::new(&peer, credentials, periods, waker).unwrap();
         link.listen(listener, poll.registry()).unwrap();
         End { poll, link, now: Duration::ZERO, up: None, links_made: 0, messages: Vec::new() }
     }

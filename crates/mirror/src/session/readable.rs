@@ -147,7 +147,10 @@ impl Readable {
     /// Whether a write that needs the replica's room should wait for the answer. The asking goes on without it.
     pub(super) fn is_worth_a_wait(&self, versions: &Versions, now: Duration) -> bool {
         now >= self.failed_until
-            && self.asking.as_ref().is_none_or(|it| now < it.since + versions.config().peer_search)
+            && self
+                .asking
+                .as_ref()
+                .is_none_or(|it| now < it.since + versions.config().periods().search())
     }
 
     /// The peer's pulse has holes, and will show when those are mended. More may have rotted beside them.
@@ -189,7 +192,7 @@ impl Readable {
         }
         let Asking { is_readable, commands, .. } = self.asking.take()?;
         if !is_readable {
-            self.failed_until = out.now + versions.config().disk_timeout;
+            self.failed_until = out.now + versions.config().periods().hung_disk();
             commands.into_iter().for_each(|(id, _)| out.answer(id, Err(Refusal::PeerHasHoles)));
             return None;
         }

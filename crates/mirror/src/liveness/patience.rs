@@ -16,11 +16,10 @@ use std::time::Duration;
 use twinvol_store::Ticket;
 
 use super::lag::{Lag, Look};
-use super::state::{Node, Phase};
+use super::periods::Periods;
 use super::width::Width;
-use crate::api::{Config, LinkLoss, State};
 use crate::out::Out;
-use crate::reads::Source;
+use crate::versions::Versions;
 use crate::writes::{Progress, Waiting};
 
 /// A fair link carries at least this much, which is a third of 100 Mbit/s,
@@ -33,53 +32,53 @@ const FAIR_SLOWDOWN: u32 = 10;
 const NARROW_SLOWDOWN: u32 = 2;
 /// One large request shows no progress until it is through, so it gets up to this much more.
 const MOST_FOR_ONE_REQUEST: Duration = Duration::from_secs(3);
-/// The limit for the only holder of an exclusive volume, in link timeouts.
-const HOLDERS_TIMEOUTS: u32 = 5;
-/// Each time in a row that it gives up, a node stays away for longer: by this many disk timeouts, up
-/// to this many times. So it sells at most of its own speed, and still finds out when all is well.
-const REST_STEP: u32 = 2;
-const MOST_REST_STEPS: u32 = 3;
-/// The limit while it would rest, had the peer not called again and again, in link timeouts.
-const CALLERS_TIMEOUTS: u32 = 2;
-/// All that is forgotten after so many disk timeouts without trouble.
-const FORGOTTEN_AFTER: u32 = 12;
-/// Each heartbeat says what has arrived, so what has not after this many is backed up,
-const BACKED_UP_AFTER: u32 = 5;
-/// but a sound link's buffers may hold that word up for this long, behind the peer's writes.
-const MOST_IN_BUFFERS: Duration = Duration::from_millis(2500);
-/// What came in meanwhile still excuses this much, since the pulse may have been queued behind it.
+/// What came in while the way out was backed up still excuses this much, since the pulse may have been queued behind it.
 const MOST_IF_BACKED_UP: Duration = Duration::from_secs(1);
 /// A new link's way out is clear until the writes that were left over are sent again, so it proves
 /// nothing for this long.
 const NEW_FOR: Duration = Duration::from_secs(1);
-/// After this many heartbeats it has met a stall, as for a lost packet. That is held against the link for so long.
-const STALLED_AFTER: f64 = 1.5;
+/// A stall is held against the link for so long.
 const STALL_COUNTS_FOR: Duration = Duration::from_secs(1);
 /// The excess is remembered at such intervals, for so long.
 const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 const MOST_SAMPLES: usize = 600;
 
 #[derive(Default)]
-pub(super) struct Patience {
+pub(crate) struct Patience {
     account: Account,
     looked_at: Duration,
     linked_at: Duration,
     traffic: Traffic,
-    pub(super) width: Width,
+    pub(crate) width: Width,
     lag: Lag,
     /// How long a commit last took here, and the one that is being timed.
     commit_time: Duration,
     timed: Option<(Ticket, Duration)>,
     /// The queued writes have nowhere to go until the peer answers.
-    pub(super) holds_writes: bool,
+    pub(crate) holds_writes: bool,
     /// It is about to give up, so it grants no lease that it would then have to wait out.
-    pub(super) is_running_out: bool,
+    pub(crate) is_running_out: bool,
     /// How often in a row it has given up, and until when it takes no link.
     rest: Option<(u32, Duration)>,
     /// A try has gone well since then.
-    has_recovered: bool,
+    pub(crate) has_recovered: bool,
     /// How many rests in a row the peer has cut short, and when the last would have ended.
     calls: (u32, Duration),
+}
+
+/// How the node stands at the end of a turn.
+pub(crate) struct Situation {
+    pub(crate) limit: Duration,
+    pub(crate) writes: Progress,
+    pub(crate) read: Option<Waiting>,
+    pub(crate) received_by_peer: Option<u64>,
+    pub(crate) has_session: bool,
+    pub(crate) follows: bool,
+    pub(crate) is_connected: bool,
+    /// The wait says nothing about the peer.
+    pub(crate) is_own_fault: bool,
+    /// It could not serve current data alone.
+    pub(crate) needs_peer: bool,
 }
 
 /// The bytes that had crossed this link at the last look.
@@ -125,7 +124,7 @@ impl Traffic {
         &mut self,
         out: &Out,
         received_by_peer: Option<u64>,
-        heartbeat: Duration,
+        periods: Periods,
         counts_inward: bool,
     ) -> Duration {
         let outward = received_by_peer.unwrap_or(0).clamp(self.outward, out.sent_bytes);
@@ -136,12 +135,8 @@ impl Traffic {
             let took = out.now.saturating_sub(since);
             let before = std::mem::replace(&mut self.inward, out.received_bytes);
             let inward = fair_time(if counts_inward { out.received_bytes - before } else { 0 });
-            fair += if took > heartbeat * BACKED_UP_AFTER + MOST_IN_BUFFERS {
-                inward.min(MOST_IF_BACKED_UP)
-            } else {
-                inward
-            };
-            if took > heartbeat.mul_f64(STALLED_AFTER) {
+            fair += if took > periods.backed_up() { inward.min(MOST_IF_BACKED_UP) } else { inward };
+            if took > periods.link_stall() {
                 self.stalls_until = out.now + STALL_COUNTS_FOR;
             }
         }
@@ -190,117 +185,122 @@ impl Account {
 
 impl Patience {
     /// The wait so far was this node's own doing, or says nothing about the peer any more.
-    pub(super) fn start_afresh(&mut self) {
+    pub(crate) fn start_afresh(&mut self) {
         (self.account, self.timed, self.is_running_out) = Default::default();
         self.width.start_afresh();
         self.lag.start_afresh();
     }
 
-    pub(super) fn link_up(&mut self, now: Duration) {
+    pub(crate) fn link_up(&mut self, now: Duration) {
         self.linked_at = now;
         self.width.link_up();
         self.traffic = Traffic::default();
     }
 
     /// The node needs its peer now, however slow that is.
-    pub(super) fn end_rest(&mut self) {
+    pub(crate) fn end_rest(&mut self) {
         self.rest = None;
     }
 
     /// The peer would serve old data, or none, if it did not find this node. And whatever was slow may
     /// be what has just been restarted or replaced.
-    pub(super) fn is_called(&mut self, now: Duration) {
+    pub(crate) fn is_called(&mut self, now: Duration) {
         if let Some((_, until)) = self.rest.as_mut().filter(|(_, until)| now < *until) {
             self.calls = (self.calls.0.saturating_add(1), std::mem::replace(until, now));
         }
     }
 
-    pub(super) fn is_resting(&self, now: Duration) -> bool {
+    pub(crate) fn is_resting(&self, now: Duration) -> bool {
         self.rest.is_some_and(|(_, until)| now < until)
     }
 
     /// The first time it takes a new link at once: the peer may have a disk that hangs, and is then
     /// about to need this node. A narrow link is no such hiccup.
-    fn give_up(&mut self, now: Duration, config: &Config) {
+    pub(crate) fn give_up(&mut self, now: Duration, periods: Periods) {
         let before = self.rest.map_or(0, |(times, _)| times);
         if before == 0 {
             self.calls = Default::default();
         }
         let before = before.max(self.width.is_narrow().into());
-        let rest = config.disk_timeout * REST_STEP * before.min(MOST_REST_STEPS);
+        let rest = periods.rest(before);
         (self.rest, self.has_recovered) = (Some((before.saturating_add(1), now + rest)), false);
     }
-}
 
-impl Node {
-    /// After clients have been served. Returns true if it gave up, and they must be served again.
-    pub(super) fn check_patience(&mut self) -> bool {
-        let (limit, can_serve_alone) = (self.patience_limit(), self.can_serve_alone());
-        let holds_reads = !self.parts.reads.is_idle()
-            && (self.source() == Source::Wait
-                || self.expects_verdict()
-                || self.may_prove_behind()
-                || self.lacks_lease());
-        self.patience.has_recovered = !self.peer_is_slow();
-        let is_connected = self.state_on_link() == State::Connected;
-        let (heartbeat, lease) = (self.heartbeat(), self.lease_length());
-        let (parts, patience) = (&mut self.parts, &mut self.patience);
-        let (now, config) = (parts.out.now, parts.versions.config());
-        let elapsed = now.saturating_sub(std::mem::replace(&mut patience.looked_at, now));
-        patience.rest.take_if(|(_, until)| now >= *until + config.disk_timeout * FORGOTTEN_AFTER);
+    /// When its last rest ends, if it has given up more than once in a row, and no try has gone well since.
+    pub(crate) fn rest_after_relapse(&self) -> Option<Duration> {
+        self.rest.filter(|&(times, _)| times > 1 && !self.has_recovered).map(|(_, until)| until)
+    }
 
-        let session = self.phase.session();
-        let received_by_peer = session.and_then(|it| it.received_by_peer());
-        let (versions, writes) = (&parts.versions, &mut parts.writes);
-        let progress = writes.progress(versions, patience.holds_writes);
-        let is_narrow = patience.width.is_narrow();
+    pub(crate) fn peer_lags(&self, now: Duration) -> bool {
+        self.lag.lasts(now)
+    }
+
+    pub(crate) fn limit(&self, now: Duration, periods: Periods, is_only_holder: bool) -> Duration {
+        let (calls, rest_until) = self.calls;
+        // Or else a slow peer that keeps restarting would hold up sales nearly all the time.
+        if calls > 1 && now < rest_until && self.rest.is_some() {
+            periods.patience_with_caller()
+        } else if is_only_holder {
+            periods.holders_patience()
+        } else {
+            periods.patience()
+        }
+    }
+
+    /// Accounts for the time since the last turn. True if the clients have waited long enough.
+    pub(crate) fn is_over(
+        &mut self,
+        versions: &Versions,
+        out: &Out,
+        situation: &Situation,
+    ) -> bool {
+        let Situation { limit, writes: progress, read, received_by_peer, .. } = *situation;
+        let (now, periods) = (out.now, versions.config().periods());
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
+        self.rest.take_if(|(_, until)| now >= *until + periods.forgiveness());
+
+        let is_narrow = self.width.is_narrow();
         // What comes in on a new link counts only later, so that a flap excuses no narrow way out.
         // But a long meeting must be allowed to end.
-        let is_left_over = |write: Waiting| session.is_some() && write.since < patience.linked_at;
-        if now < patience.linked_at + NEW_FOR && progress.waiting.is_some_and(is_left_over) {
-            patience.traffic.awaited = None;
+        let is_left_over = |write: Waiting| situation.has_session && write.since < self.linked_at;
+        if now < self.linked_at + NEW_FOR && progress.waiting.is_some_and(is_left_over) {
+            self.traffic.awaited = None;
         }
         // On a narrow link, the peer's queue is not the cause.
-        let counts_inward = parts.out.link.is_some() && !is_narrow;
-        let outward_before = patience.traffic.outward;
-        let fair =
-            patience.traffic.fair_time(&parts.out, received_by_peer, heartbeat, counts_inward);
-        let read = parts.reads.waiting_for_peer(holds_reads, writes.first_waits_for_peer(versions));
-        if let Some((_, began)) = patience.timed.take_if(|(ticket, _)| versions.is_durable(*ticket))
-        {
-            patience.commit_time = now.saturating_sub(began);
+        let counts_inward = out.link.is_some() && !is_narrow;
+        let outward_before = self.traffic.outward;
+        let fair = self.traffic.fair_time(out, received_by_peer, periods, counts_inward);
+        if let Some((_, began)) = self.timed.take_if(|(ticket, _)| versions.is_durable(*ticket)) {
+            self.commit_time = now.saturating_sub(began);
         } else if progress.is_busy && !versions.is_durable(versions.ticket()) {
-            patience.timed.get_or_insert((versions.ticket(), now));
+            self.timed.get_or_insert((versions.ticket(), now));
         }
-        // An empty node has nothing to answer with, and a disk that stalls is not the peer's fault.
-        if versions.ledger().empty || now <= self.timers.stalled_at {
-            patience.start_afresh();
+        if situation.is_own_fault {
+            self.start_afresh();
             return false;
         }
 
         // A follower's write goes to the leader for its place, and again to be confirmed.
-        let round_trips = 1 + u32::from(session.is_some_and(|it| it.follows()));
-        let narrow_delay = patience.commit_time * NARROW_SLOWDOWN;
+        let round_trips = 1 + u32::from(situation.follows);
+        let narrow_delay = self.commit_time * NARROW_SLOWDOWN;
         let delay = match is_narrow {
             true => narrow_delay,
-            false => FAIR_DELAY * round_trips + patience.commit_time * FAIR_SLOWDOWN,
+            false => FAIR_DELAY * round_trips + self.commit_time * FAIR_SLOWDOWN,
         };
         // On a link that stalls, what the quick writes leave of that must not pay for the stalls.
-        let delay =
-            if now < patience.traffic.stalls_until { delay.min(progress.took) } else { delay };
-        let account = &mut patience.account;
+        let delay = if now < self.traffic.stalls_until { delay.min(progress.took) } else { delay };
+        let account = &mut self.account;
         let waited = if account.write_waited { elapsed } else { Duration::ZERO };
-        if is_connected {
+        if situation.is_connected {
             let look = Look {
                 elapsed,
                 waited,
                 // What comes in may be why the writes wait, but they wait all the same.
-                excused: fair_time(patience.traffic.outward - outward_before)
-                    + progress.for_clients,
+                excused: fair_time(self.traffic.outward - outward_before) + progress.for_clients,
                 earned: delay.mul_f64(rounds(progress)),
-                link_stalls: now < patience.traffic.stalls_until,
+                link_stalls: now < self.traffic.stalls_until,
             };
-            patience.lag.note(now, &look, progress);
+            self.lag.note(now, &look, progress);
         }
         match progress.waiting.or(read) {
             Some(_) => account.note_wait(now, elapsed, fair),
@@ -309,74 +309,20 @@ impl Node {
         }
         let debt_before = account.debt;
         account.note_writes(elapsed, fair, delay, progress);
-        if patience.width.is_to_blame() {
+        if self.width.is_to_blame() {
             account.debt = account.debt.min(debt_before);
         }
         // Slow answers are better than errors, and better than old data.
-        if !can_serve_alone || session.is_some_and(|it| it.serves_through_peer()) {
+        if situation.needs_peer {
             account.debt = Duration::ZERO;
         } else {
-            patience.width.note_writes(waited, narrow_delay, rounds(progress));
+            self.width.note_writes(waited, narrow_delay, rounds(progress));
         }
         let has_waited = |limit| {
             progress.waiting.into_iter().chain(read).any(|it| account.has_waited(it, limit))
         };
-        patience.is_running_out = has_waited(limit - lease) || account.debt >= limit;
-        let is_over = has_waited(limit)
-            || progress.waiting.is_some_and(|it| account.debt >= limit + head_start(it));
-        // It keeps the link until it may write alone. A new meeting would hold the writes up all over
-        // again, and without a link the peer would make its own alone, perhaps on a disk that hangs.
-        let is_over = is_over && now >= self.grant.until;
-        if is_over {
-            patience.start_afresh();
-            if can_serve_alone {
-                patience.give_up(now, config);
-            }
-            self.lose_link(LinkLoss::Stuck);
-            (self.timers.grace_until, self.timers.looking_until) = (now, None);
-        }
-        is_over
-    }
-
-    /// It has given up more than once in a row, or on a narrow link, so this is no hiccup, and no new try has gone well.
-    pub(super) fn peer_is_slow(&self) -> bool {
-        let is_on_trial = |since| self.parts.out.now < since + 2 * self.patience_limit();
-        self.patience.rest.is_some_and(|(times, until)| {
-            times > 1
-                && !self.patience.has_recovered
-                && (is_on_trial(until) || self.state() != State::Connected)
-        })
-    }
-
-    /// It still waits for a peer that holds its writes up.
-    pub(super) fn peer_lags(&self) -> bool {
-        self.patience.lag.lasts(self.parts.out.now) && self.state() == State::Connected
-    }
-
-    fn can_serve_alone(&self) -> bool {
-        !self.disk.is_out() && !self.parts.versions.is_suspect()
-    }
-
-    /// A peer that may have writes of its own must first have found out whether its disk hangs.
-    /// Otherwise it would make them alone afterwards, and the pair would diverge.
-    fn patience_limit(&self) -> Duration {
-        let Config { link_timeout, disk_timeout, .. } = *self.parts.versions.config();
-        let for_anybody = disk_timeout + 2 * link_timeout;
-        let (calls, rest_until) = self.patience.calls;
-        let is_pestered =
-            calls > 1 && self.parts.out.now < rest_until && self.patience.rest.is_some();
-        match &self.phase {
-            // Or else a slow peer that keeps restarting would hold up sales nearly all the time.
-            _ if is_pestered => CALLERS_TIMEOUTS * link_timeout,
-            Phase::Session(session)
-                if self.parts.hold.holds()
-                    && !session.peer_holds()
-                    && !session.serves_through_peer()
-                    && !session.is_deciding() =>
-            {
-                for_anybody.min(HOLDERS_TIMEOUTS * link_timeout)
-            }
-            _ => for_anybody,
-        }
+        self.is_running_out = has_waited(limit - periods.lease()) || account.debt >= limit;
+        has_waited(limit)
+            || progress.waiting.is_some_and(|it| account.debt >= limit + head_start(it))
     }
 }

@@ -39,7 +39,7 @@ const MOST_TRIALS: u32 = NARROW_TRIALS + 2;
 const RESPITE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct Width {
+pub(crate) struct Width {
     /// It outlives a link, so that a new try need not find the same out again. Each span in which
     /// all is well takes one off.
     failed_trials: u32,
@@ -132,7 +132,7 @@ impl Width {
         }
     }
 
-    pub(super) fn receive(&mut self, out: &mut Out, message: ProbeMessage) -> Result<(), LinkLoss> {
+    pub(crate) fn receive(&mut self, out: &mut Out, message: ProbeMessage) -> Result<(), LinkLoss> {
         if let ProbeMessage::Ask { bytes_back, .. } = message {
             require(bytes_back <= WIDE_BYTES / u64::from(BALLAST_PART))?;
             // Like a confirmation, it does not wait behind this node's own writes.
@@ -156,7 +156,7 @@ impl Width {
     }
 
     /// In a session, once the turn's writes have been sent.
-    pub(super) fn end_turn(&mut self, out: &mut Out) {
+    pub(crate) fn end_turn(&mut self, out: &mut Out) {
         if let Some(span) = self.span.take_if(|span| out.now >= span.began + SPAN) {
             self.judge(out, &span);
         }

@@ -1,0 +1,166 @@
+//! The length of every wait for the peer, and of every delay that a node holds against itself.
+//!
+//! Only this file works them out from the settings, so each can change without the others.
+
+use std::time::Duration;
+
+use crate::api::Config;
+
+/// See [`Config::periods`].
+#[derive(Clone, Copy, Debug)]
+pub struct Periods {
+    link_timeout: Duration,
+    disk_timeout: Duration,
+    peer_search: Duration,
+}
+
+impl Config {
+    /// The waits that follow from these settings.
+    pub fn periods(&self) -> Periods {
+        let Config { link_timeout, disk_timeout, peer_search, .. } = *self;
+        Periods { link_timeout, disk_timeout, peer_search }
+    }
+}
+
+/// A link that falls silent.
+impl Periods {
+    /// Silence for this long is a cut.
+    pub(crate) fn silence(self) -> Duration {
+        self.link_timeout
+    }
+
+    pub(crate) fn heartbeat(self) -> Duration {
+        self.link_timeout / 7
+    }
+
+    /// The lease that this node grants. Writes wait this long for a peer that is killed, and after a
+    /// start. It is over by the time that the link is found silent.
+    pub(crate) fn lease(self) -> Duration {
+        self.silence().min(Duration::from_secs(5))
+    }
+
+    /// Reports wait this long for a lease. Monitoring takes ten seconds of silence for a dead daemon.
+    pub(crate) fn unsure(self) -> Duration {
+        (self.link_timeout / 2).min(Duration::from_secs(2))
+    }
+}
+
+/// A node that stands still.
+impl Periods {
+    /// After its process, disk or memo has held writes up for this long, their clients may have
+    /// given up, and made newer ones through the peer.
+    pub(crate) fn late(self) -> Duration {
+        self.link_timeout / 2
+    }
+
+    /// After its process has not run for this long, the peer has gone on without it.
+    pub(crate) fn pause(self) -> Duration {
+        self.silence()
+    }
+
+    /// After a pause that was nearly too long, the link may still end within this time.
+    pub(crate) fn after_pause(self) -> Duration {
+        self.link_timeout / 2
+    }
+
+    /// A client that may have closed unseen for this long is taken to have gone, with its requests.
+    pub fn client_in_doubt(self) -> Duration {
+        self.link_timeout
+    }
+
+    /// A disk that completes nothing for this long takes its node out of the pair.
+    pub(crate) fn hung_disk(self) -> Duration {
+        self.disk_timeout
+    }
+
+    /// By then a node that is told to stop has given up on both its disk and its peer.
+    pub fn stop(self) -> Duration {
+        self.hung_disk() + self.silence() + Duration::from_secs(2)
+    }
+}
+
+/// Finding the peer again.
+impl Periods {
+    /// Whatever needs the peer waits this long for a link.
+    pub(crate) fn search(self) -> Duration {
+        self.peer_search
+    }
+
+    /// A peer that closed the link may be back at once. It gets this time before our first lone
+    /// write, which might otherwise make a divergence out of a hiccup.
+    pub(crate) fn grace(self) -> Duration {
+        2 * self.heartbeat()
+    }
+
+    /// A link that ends after this much silence was probably cut, along with other pairs'.
+    pub fn silence_of_a_cut(self) -> Duration {
+        self.link_timeout / 2
+    }
+
+    /// Those pairs dial again at random within this time. It ends before the peer's grace does.
+    pub fn redial(self) -> Duration {
+        self.link_timeout / 5
+    }
+
+    /// A connection has this long to become the link.
+    pub fn handshake(self) -> Duration {
+        (4 * self.link_timeout).max(Duration::from_secs(3))
+    }
+
+    /// A meeting that takes longer, beyond the time for its bytes, is stuck.
+    pub(crate) fn meeting(self) -> Duration {
+        2 * self.hung_disk()
+    }
+
+    /// A meeting waits this long for the peer to number its writes anew.
+    pub(crate) fn renumbering(self) -> Duration {
+        self.link_timeout
+    }
+}
+
+/// A peer that is slow.
+impl Periods {
+    /// How long requests wait for it. One that may have writes of its own must first have found out
+    /// whether its disk hangs. Otherwise it would make them alone afterwards, and the pair would diverge.
+    pub(crate) fn patience(self) -> Duration {
+        self.hung_disk() + 2 * self.link_timeout
+    }
+
+    /// The same for the only holder of an exclusive volume.
+    pub(crate) fn holders_patience(self) -> Duration {
+        self.patience().min(5 * self.link_timeout)
+    }
+
+    /// The same while this node would rest, had the peer not called again and again.
+    pub(crate) fn patience_with_caller(self) -> Duration {
+        2 * self.link_timeout
+    }
+
+    /// Each time in a row that it gives up, a node stays away for longer. So it sells at most of its
+    /// own speed, and still finds out when all is well.
+    pub(crate) fn rest(self, times_before: u32) -> Duration {
+        2 * self.disk_timeout * times_before.min(3)
+    }
+
+    /// Those times are forgotten after this long without trouble.
+    pub(crate) fn forgiveness(self) -> Duration {
+        12 * self.disk_timeout
+    }
+
+    /// A machine that limps stands still again and again, and must leave a resting peer time to sell.
+    pub(crate) fn between_calls(self) -> Duration {
+        4 * self.disk_timeout
+    }
+
+    /// Each heartbeat says what has arrived. What has not after this long has met a stall, as for a
+    /// lost packet.
+    pub(crate) fn link_stall(self) -> Duration {
+        self.heartbeat().mul_f64(1.5)
+    }
+
+    /// After this long the way out is backed up. A sound link's buffers may hold that word up for
+    /// some seconds, behind the peer's writes.
+    pub(crate) fn backed_up(self) -> Duration {
+        5 * self.heartbeat() + Duration::from_millis(2500)
+    }
+}

@@ -1,0 +1,26 @@
+//! The moments from which a node's waits count, or at which they end.
+
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct Timers {
+    /// When the driver last called. A long gap means that the process was paused.
+    pub(crate) last_run: Option<Duration>,
+    pub(crate) last_heard: Duration,
+    pub(crate) next_heartbeat: Duration,
+    /// The peer may have gone on without this node. So it holds its clients' requests until it has
+    /// met the peer, or this time has come.
+    pub(crate) looking_until: Option<Duration>,
+    /// A first lone write waits until then, in case the peer is back at once.
+    pub(crate) grace_until: Duration,
+    /// A pause before then does not make it call its peer.
+    pub(crate) next_call: Duration,
+    /// When this node last stood still for so long that its clients may have given up.
+    pub(crate) woke_at: Duration,
+    /// When its disk last held writes up for that long. That makes them late, and nothing more.
+    pub(crate) stalled_at: Duration,
+    /// When the last session ended.
+    pub(crate) parted_at: Duration,
+    /// A write that finds no room waits until then for the peer, so that the replica can go.
+    pub(crate) room_until: Duration,
+}

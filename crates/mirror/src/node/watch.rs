@@ -1,0 +1,138 @@
+//! How a node watches its peer: what it tells `liveness`, and what it does with the answers.
+
+use std::time::Duration;
+
+use super::state::Node;
+use crate::api::{LinkLoss, State};
+use crate::liveness::{Grant, Situation};
+use crate::parts::Parts;
+use crate::reads::Source;
+use crate::session::Session;
+use crate::wire::LeaseMessage;
+
+impl Node {
+    pub(super) fn receive_lease(&mut self, message: LeaseMessage) -> Result<(), LinkLoss> {
+        let now = self.parts.out.now;
+        match message {
+            LeaseMessage::Ask { at_micros, is_urgent } => {
+                self.grant.is_asked(now, at_micros, is_urgent);
+                Ok(())
+            }
+            LeaseMessage::Grant { asked_at_micros, length_micros } => {
+                let [asked_at, length] =
+                    [asked_at_micros, length_micros].map(Duration::from_micros);
+                self.lease.take(now, asked_at, length)
+            }
+            LeaseMessage::Goodbye => {
+                self.grant = Grant::default();
+                Err(LinkLoss::Closed)
+            }
+        }
+    }
+
+    /// In a session. While all is well, both messages go with the heartbeat and wake nobody.
+    pub(super) fn renew_leases(&mut self, heartbeat_is_due: bool) {
+        let (needs_lease, length) = (self.needs_lease(), self.periods().lease());
+        let out = &mut self.parts.out;
+        if needs_lease && (heartbeat_is_due || out.now >= self.lease.next_ask) {
+            self.lease.ask(out, length);
+        }
+        if !self.patience.is_running_out {
+            self.grant.answer(out, length, heartbeat_is_due);
+        }
+    }
+
+    /// The link is about to be dropped.
+    pub(super) fn give_lease_back(&mut self) {
+        self.grant.forget_ask();
+        self.lease.give_back(&mut self.parts.out);
+    }
+
+    /// It takes its own volume for the pair's.
+    pub(super) fn needs_lease(&self) -> bool {
+        self.phase.session().is_some_and(Session::shares_volume)
+    }
+
+    /// For all that it knows, the peer has let go of the link and has written since.
+    pub fn lacks_lease(&self) -> bool {
+        self.needs_lease() && !self.lease.covers(self.parts.out.now)
+    }
+
+    /// The peer may still take itself for connected, on a link that this node has lost.
+    pub(super) fn peer_may_have_lease(&self) -> bool {
+        self.phase.session().is_none() && self.parts.out.now < self.grant.until
+    }
+
+    /// It has only just come to lack a lease, and will as a rule soon have one or have lost the link.
+    /// A driver that puts off its reports meanwhile does not show each hiccup as a separation.
+    pub fn is_unsure(&self) -> bool {
+        let since = self.lease.lacked_since().unwrap_or(self.parts.out.now);
+        self.lacks_lease()
+            && self.parts.out.now < since.max(self.timers.woke_at) + self.periods().unsure()
+    }
+
+    /// After clients have been served. Returns true if it gave up, and they must be served again.
+    pub(super) fn check_patience(&mut self) -> bool {
+        let (limit, can_serve_alone) = (self.patience_limit(), self.can_serve_alone());
+        let holds_reads = !self.parts.reads.is_idle()
+            && (self.source() == Source::Wait
+                || self.expects_verdict()
+                || self.may_prove_behind()
+                || self.lacks_lease());
+        self.patience.has_recovered = !self.peer_is_slow();
+        let (is_connected, periods) = (self.state_on_link() == State::Connected, self.periods());
+        let Parts { versions, out, writes, reads, .. } = &mut self.parts;
+        let (now, session) = (out.now, self.phase.session());
+        let situation = Situation {
+            limit,
+            writes: writes.progress(versions, self.patience.holds_writes),
+            read: reads.waiting_for_peer(holds_reads, writes.first_waits_for_peer(versions)),
+            received_by_peer: session.and_then(Session::received_by_peer),
+            has_session: session.is_some(),
+            follows: session.is_some_and(Session::follows),
+            is_connected,
+            // An empty node has nothing to answer with, and a disk that stalls is not the peer's fault.
+            is_own_fault: versions.ledger().empty || now <= self.timers.stalled_at,
+            needs_peer: !can_serve_alone || session.is_some_and(Session::serves_through_peer),
+        };
+        // It keeps the link until it may write alone. A new meeting would hold the writes up all over
+        // again, and without a link the peer would make its own alone, perhaps on a disk that hangs.
+        let is_over = self.patience.is_over(versions, out, &situation) && now >= self.grant.until;
+        if is_over {
+            self.patience.start_afresh();
+            if can_serve_alone {
+                self.patience.give_up(now, periods);
+            }
+            self.lose_link(LinkLoss::Stuck);
+            (self.timers.grace_until, self.timers.looking_until) = (now, None);
+        }
+        is_over
+    }
+
+    /// It has given up more than once in a row, or on a narrow link, so this is no hiccup, and no new try has gone well.
+    pub(super) fn peer_is_slow(&self) -> bool {
+        let is_on_trial = |since| self.parts.out.now < since + 2 * self.patience_limit();
+        self.patience
+            .rest_after_relapse()
+            .is_some_and(|until| is_on_trial(until) || self.state() != State::Connected)
+    }
+
+    /// It still waits for a peer that holds its writes up.
+    pub(super) fn peer_lags(&self) -> bool {
+        self.patience.peer_lags(self.parts.out.now) && self.state() == State::Connected
+    }
+
+    fn can_serve_alone(&self) -> bool {
+        !self.disk.is_out() && !self.parts.versions.is_suspect()
+    }
+
+    fn patience_limit(&self) -> Duration {
+        let is_only_holder = self.phase.session().is_some_and(|session| {
+            self.parts.hold.holds()
+                && !session.peer_holds()
+                && !session.serves_through_peer()
+                && !session.is_deciding()
+        });
+        self.patience.limit(self.parts.out.now, self.periods(), is_only_holder)
+    }
+}
