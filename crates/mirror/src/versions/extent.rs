@@ -67,13 +67,13 @@ impl Versions {
     /// The volume has every write that either node has acknowledged so far.
     pub(super) fn note_level(&mut self) {
         self.has_been_level = true;
-        if !std::mem::replace(&mut self.saving.has_been_level, true) {
+        if !std::mem::replace(&mut self.keeping.has_been_level, true) {
             self.be_unbroken_from(&self.tip().clone());
         }
-        if !std::mem::replace(&mut self.saving.has_level_number, true) {
+        if !std::mem::replace(&mut self.keeping.has_level_number, true) {
             self.memo.kept.level_number = self.memo.number + 1;
             self.memo.kept.replaced = Default::default();
-            if self.saving.has_met_replaced { self.save_memo() } else { self.save_memo_soon() }
+            if self.keeping.has_met_replaced { self.save_memo() } else { self.save_memo_soon() }
         }
         let now = Some(self.unix_time().as_secs());
         if std::mem::replace(&mut self.ledger.level_unix_seconds, now) != now {

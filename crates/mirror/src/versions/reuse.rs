@@ -283,7 +283,7 @@ impl Versions {
     pub(crate) fn leave_reused_numbers(&mut self, peer: &Evidence) -> bool {
         let has_renamed = self.check_unsent_against_peer(peer);
         if let Some(write) = self.disputed(&self.evidence(), peer) {
-            if self.saving.disk_is_out {
+            if self.keeping.disk_is_out {
                 return self.rename_watermark(write) || has_renamed;
             }
             self.renumber(write, peer);
