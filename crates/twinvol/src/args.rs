@@ -14,7 +14,7 @@ use super::operators::OperatorCommand;
 /// Two-node mirrored block storage, served over NBD. Both nodes stay writable when the link is
 /// cut, and what either wrote is never silently discarded.
 #[derive(Parser)]
-#[command(name = "twinvol", version)]
+#[command(name = "twinvol", version = crate::version::VERSION.as_str())]
 #[command(after_help = "Exit status: 0 done, 1 failed or refused, 2 bad usage.")]
 pub(crate) struct Cli {
     #[command(subcommand)]

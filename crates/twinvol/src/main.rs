@@ -21,6 +21,7 @@ mod manual;
 mod operators;
 mod recovery;
 mod setup;
+mod version;
 
 use std::io::{self, ErrorKind, IsTerminal, Write};
 use std::process::ExitCode;
