@@ -36,7 +36,7 @@ use twinvol_mirror::{
 use twinvol_store::Ticket;
 use twinvol_store::disk::{Op, OpId};
 
-use super::attach::{NOT_NEEDED, NewDisk, Opener};
+use super::attach::NOT_NEEDED;
 use super::clients::Clients;
 use super::drive::Drive;
 use super::gauge::Gauge;
@@ -45,6 +45,7 @@ use super::link::{Link, Wish};
 use super::machine::Machine;
 use super::memo::MemoWriter;
 use super::observers::{News, Observers};
+use super::opener::{NewDisk, Opener};
 use super::place::DISPLACED;
 use super::ports::Ports;
 use super::resync_rate::ResyncRate;

@@ -16,10 +16,10 @@ use twinvol_mirror::{
     Answer, Asker, Command, Refusal, Reply, Request, RequestError, State, Witness,
 };
 
-use super::attach::{NewDisk, Opener};
 use super::gauge::Meter;
 use super::notices;
 use super::observers::{MAX_UNREAD, News};
+use super::opener::{NewDisk, Opener};
 use super::ports::Ports;
 
 /// How often a waiting resolve looks whether its caller is still there.

@@ -30,6 +30,7 @@ mod machine;
 mod memo;
 mod notices;
 mod observers;
+mod opener;
 mod place;
 mod ports;
 mod resync_rate;
@@ -60,13 +61,13 @@ use twinvol_host::units;
 use twinvol_mirror::{Config, Node};
 use twinvol_store::disk::{Disk, File};
 
-use self::attach::{Opener, Starter};
 use self::event_loop::{EventLoop, Parts};
 use self::gauge::Gauge;
 use self::handle::Call;
 pub use self::handle::{Handle, Pending};
 use self::memo::MemoWriter;
 pub use self::observers::News;
+use self::opener::{Opener, Starter};
 
 pub fn serve(directory: &Directory) -> Result<()> {
     twinvol_host::log::flush_on_panic();

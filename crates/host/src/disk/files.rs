@@ -11,8 +11,8 @@ use rustix::fs::{Advice, IFlags, OFlags, SeekFrom};
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
 
 use super::buffer::Pool;
+use super::identity::{STANDS_FOR, identity, identity_of, is_copy, nanos};
 use super::job::{Call, Job, Progress, disk_error};
-use super::rewrite::{self, STANDS_FOR};
 
 /// An empty file beside the store's, which the node never writes. A backup that is copied over those
 /// files leaves them their identity, but changes this one's time, and no program can set that back.
@@ -36,16 +36,6 @@ pub(super) fn add_flag(file: &fs::File, flag: OFlags) -> rustix::io::Result<()> 
 pub fn changed_at(metadata: &fs::Metadata) -> Duration {
     let (seconds, nanos) = (metadata.ctime().try_into(), metadata.ctime_nsec().try_into());
     Duration::new(seconds.unwrap_or(0), nanos.unwrap_or(0))
-}
-
-fn nanos(time: Duration) -> Option<u64> {
-    u64::try_from(time.as_nanos()).ok()
-}
-
-/// Tells a file from every other.
-pub(super) fn birth(file: &fs::Metadata) -> Option<u64> {
-    let born = file.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
-    Some(file.ino().rotate_left(32) ^ nanos(born)?)
 }
 
 fn home(blocks: u64, sealed: Option<Duration>) -> u64 {
@@ -100,7 +90,7 @@ impl Files {
             files.sealed = Some(if writable { reseal(directory)? } else { changed_at(&blocks) });
         }
         // A start may have been killed between the rename of such a copy and its sync.
-        if writable && files.files.iter().any(rewrite::is_copy) {
+        if writable && files.files.iter().any(is_copy) {
             fs::File::open(directory)?.sync_all()?;
         }
         Ok(files)
@@ -154,7 +144,7 @@ impl Files {
     /// See [`Config::home`](twinvol_mirror::Config::home). The device's number is left out, since
     /// a reboot may change it. An inode's number is soon used again, so it needs the birth time.
     pub fn home(&self) -> Option<u64> {
-        Some(home(rewrite::identity_of(self.get(File::Blocks))?, self.sealed))
+        Some(home(identity_of(self.get(File::Blocks))?, self.sealed))
     }
 
     /// The same, for files that were opened now. `None` also if the seal cannot be seen.
@@ -162,7 +152,7 @@ impl Files {
         let sealed = changed_at(&directory.join(SEAL).symlink_metadata().ok()?);
         let blocks = directory.join(File::Blocks.name());
         let read = |mark: &mut [u8]| rustix::fs::getxattr(&blocks, STANDS_FOR, mark);
-        Some(home(rewrite::identity(&blocks.metadata().ok()?, read)?, Some(sealed)))
+        Some(home(identity(&blocks.metadata().ok()?, read)?, Some(sealed)))
     }
 
     pub fn get(&self, file: File) -> &fs::File {

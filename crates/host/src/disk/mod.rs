@@ -6,6 +6,7 @@
 mod buffer;
 mod extents;
 mod files;
+mod identity;
 mod job;
 mod rewrite;
 mod ring;

@@ -15,34 +15,14 @@ use rustix::fs::{AtFlags, IFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
 use twinvol_store::disk::{Disk, File, Op};
 
-use super::files::{Files, add_flag, birth};
+use super::files::{Files, add_flag};
+use super::identity::{STANDS_FOR, birth, identity_of};
 use crate::units::size;
 
-/// An attribute of each copy: its own [`birth`], and that of the file which it has replaced. Without
-/// it the copy would pass for a restored backup. It says nothing of a copy that someone else makes.
-pub(super) const STANDS_FOR: &str = "user.twinvol.stands_for";
 const DRAFT: &str = "draft";
 const ACL: &str = "system.posix_acl_access";
 const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
 const STEP_BYTES: usize = 1 << 20;
-
-/// Which file this is, or has taken the place of. `read` gets its [`STANDS_FOR`].
-pub(super) fn identity(
-    file: &fs::Metadata,
-    read: impl FnOnce(&mut [u8]) -> rustix::io::Result<usize>,
-) -> Option<u64> {
-    let (own, mut mark) = (birth(file)?, [0; 16]);
-    let is_marked = read(&mut mark) == Ok(mark.len()) && mark[..8] == own.to_le_bytes();
-    Some(if is_marked { u64::from_le_bytes(mark[8..].try_into().ok()?) } else { own })
-}
-
-pub(super) fn identity_of(file: &fs::File) -> Option<u64> {
-    identity(&file.metadata().ok()?, |mark| rustix::fs::fgetxattr(file, STANDS_FOR, mark))
-}
-
-pub(super) fn is_copy(file: &fs::File) -> bool {
-    identity_of(file) != file.metadata().ok().as_ref().and_then(birth)
-}
 
 fn copies_on_write(file: &fs::File) -> bool {
     rustix::fs::fstatfs(file).is_ok_and(|found| found.f_type == libc::BTRFS_SUPER_MAGIC)

@@ -3,8 +3,7 @@
 use maud::{Markup, html};
 use twinvol_host::units::size;
 
-use super::pair::amount;
-use super::percent;
+use super::{amount, percent};
 use crate::report::diff::{Changes, Diff, TableReport};
 
 /// `diffs` is one with both sides, or one from each separated node. It is not empty.

@@ -80,6 +80,10 @@ fn sentence(text: &str) -> Markup {
     }
 }
 
+fn amount(count: u64) -> String {
+    if count == 0 { "nothing".to_owned() } else { units::size(units::block_bytes(count)) }
+}
+
 /// A length in SVG.
 fn percent(part: f64, whole: f64) -> String {
     format!("{:.3}%", 100.0 * part / whole.max(1.0))

@@ -1,10 +1,10 @@
 //! One pair: its state, its two nodes, its resync, what each side wrote, its history and copies.
 
 use maud::{Markup, html};
-use twinvol_host::units::{block_bytes, blocks, size, span, unix_time};
+use twinvol_host::units::{blocks, size, span, unix_time};
 use twinvol_mirror::{State, Status};
 
-use super::{bar, document, history, map, moment, progress, sentence};
+use super::{amount, bar, document, history, map, moment, progress, sentence};
 use crate::fleet::survey::Pair;
 use crate::http::server::Reply;
 use crate::report::diff::{Diff, SideReport};
@@ -257,10 +257,6 @@ pub(super) fn state_label(state: Option<State>) -> Markup {
         None => "unknown",
     };
     html! { span class={ "pill " (class) } { (state.map_or("unknown", state_name)) } }
-}
-
-pub(super) fn amount(count: u64) -> String {
-    if count == 0 { "nothing".to_owned() } else { size(block_bytes(count)) }
 }
 
 fn resync(report: &Report) -> Option<Markup> {

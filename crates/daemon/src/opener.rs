@@ -1,0 +1,51 @@
+//! What it takes to put a store into service, at a start or by `twinvol attach`.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use mio::{Registry, Waker};
+use twinvol_host::directory::Lock;
+use twinvol_host::directory::settings::Reserve;
+use twinvol_host::disk::{self, DiskEngine, Engine, Files};
+use twinvol_mirror::{Config, Identity, Opened};
+
+use super::gauge::Gauge;
+use super::token;
+
+/// What it takes to open a store for this node. Its descriptors are the same in every table.
+pub(super) struct Opener {
+    pub(super) starter: Starter,
+    pub(super) lock: Arc<Lock>,
+    pub(super) attempts: Mutex<Attempts>,
+    pub(super) identity: Identity,
+    pub(super) config: Config,
+    pub(super) reserve: Reserve,
+}
+
+/// What it takes to put a store's files into service.
+#[derive(Clone)]
+pub(super) struct Starter {
+    pub(super) choice: DiskEngine,
+    pub(super) registry: Arc<Registry>,
+    pub(super) waker: Arc<Waker>,
+}
+
+impl Starter {
+    /// For the thread that has opened the files. See [`apart`](twinvol_host::system::apart).
+    pub(super) fn engine(&self, files: Files) -> io::Result<Box<dyn Engine>> {
+        disk::engine(self.choice, files, &self.registry, token::DISK, self.waker.clone())
+    }
+}
+
+/// The directory of each attach that is under way, by device and inode, and the latest last. One that
+/// is stuck on a hung disk must not keep another disk out.
+pub(super) type Attempts = Vec<Arc<Option<(u64, u64)>>>;
+
+pub(super) struct NewDisk {
+    pub(super) store: Opened,
+    pub(super) engine: Box<dyn Engine>,
+    pub(super) gauge: Gauge,
+    /// Tells these files from any others, and from copies of them.
+    pub(super) home: Option<u64>,
+    pub(super) memo_shares_disk: bool,
+}
