@@ -1,9 +1,7 @@
 # N135: A resolve or release is logged twice, or never, if the power fails and a data disk then goes
 
-Status: open
+Status: fixed
 Found by: the independent check of the promises.
-
-It is fixed for a power loss that comes after the command has said done on a sound pair, and for most commands that are cut short. Exit status 0 alone does not prove that both logs have the entry. What remains is at the end.
 
 ## How it showed
 
@@ -37,22 +35,22 @@ A start puts them back into the outbox, and the log skips any that it has past t
 
 The memo has format 5 for this, together with [N132](N132-an-accepted-old-disk-passes-for-a-restored-server.md). A release reaches the log one save of the memo later, and the memo is saved once more after either entry.
 
-## What remains
+## What those two left
 
-For a release, the log stops waiting once the memo is late, after half a second. If the power then fails before the memo is saved, and the data disk goes too, the entry is logged twice. `audit_log::a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes` is expected to fail.
-To wait for ever would cure that, but a memo that has failed would then stop the whole log, and all its later entries would go with the data disk. A cure without that cost would have the log's writer know a decision by its id, which an entry for a resolve does not have. That has not been tried.
+The memo still decided what the log had had. A release was doubled once the memo was late. A resolve was lost if the power failed before either record had it: 5 of 30 tries, two of which had exited 0.
+To make the log wait for the memo with a resolve lost the entry on either node. And a restore dropped an entry that the memo carried, if an empty disk had been tried first or the log had been retired.
 
-The log does not wait for the memo with a resolve. That was tried, and lost the entry on either node if the memo was slow, since the loser is never told again, and the winner only until the loser has heard that it knows.
-So a resolve's entry is still lost if the power fails before either the log or the memo has it, and the data disk goes. The winner's can be doubled if only its log has it, and the loser tells it again. No test shows that doubling.
+## The third fix: the log decides
 
-The loss is not rare in that window. An independent tester hit 30 resolves with a power loss that also cost a data disk, and 5 of them lost their entry. In two of those the command had exited 0.
-There it was the other node that lost power: the wait for its records ends with the link, and the command then says done, since the decision stands.
-`audit_log::a_resolve_that_is_reported_as_done_is_in_the_log_of_a_peer_that_lost_power_and_its_disk` is expected to fail.
+A node keeps each decision in its store until the peer says that its log has it, and repeats it in every session (`versions/decisions.rs`, `session/recording.rs`). A log takes a repeat only if it lacks that decision (`api/logged.rs`). The log's wait for the memo is deleted.
 
-An entry that the memo carries can be dropped too, with no power loss. The node's log cannot be written, a release exits 0, and the data disk is then restored from a backup.
-The log never gets the entry if the node was first started on an empty disk, or if the log had been retired since the backup. The other node's log has it. The tester saw both with a release; a resolve goes through the same code.
-`Outbox::take_from_memo` believes a store whose anchor counts more entries than the memo's `after_entries`. But that count goes back: an empty disk's anchor is 0, and a new log counts from 1.
-`audit::so_it_does_if_an_empty_disk_was_tried_first` is expected to fail. No test shows the retired log.
-No fix has been tried. To keep the larger count while the same deeds are carried should cure the empty disk, but counts of two logs would still be compared. For the retired log, the memo and the anchor must say which log they count, which changes their formats.
+- A resolve is known by a random number, which its entry now has.
+- A release has no number, since a hello names only the copy. The first form of this fix took one release for each copy. That was wrong: a copy can come back, and its second release then had no entry.
+  So only a release that is `heard` of afterwards can be a repeat, and only if the copy has not been listed since.
+- The two entries are new variants at the end of `Act`, so no format changes. What 0.1.0 left waiting is logged as 0.1.0 would have logged it, and is therefore recognised if the log has it already.
+- The first form also read the whole log for each decision. The writer now remembers how far it has read, and checks that place by its hash.
 
-The memo has room for 8 such entries. If more are waiting for the log, the later ones still go with the data disk.
+These were expected to fail until then: `a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes`, `a_resolve_that_is_reported_as_done_is_in_the_log_of_a_peer_that_lost_power_and_its_disk`, and with real daemons `so_it_does_if_an_empty_disk_was_tried_first`.
+`decisions_that_an_earlier_release_left_waiting_reach_the_log_from_its_store_or_its_memo` starts a daemon on files that 0.1.0 wrote.
+
+It costs two messages each way and one more commit for each decision, and nothing for a write. A log knows only itself, so one that is retired before the peer has had the answer shares that entry with the next.

@@ -336,9 +336,8 @@ fn a_release_that_waits_in_the_memo_outlasts_a_restore() {
 
 /// N135: the empty disk sets the memo's count of entries back, so the backup seems to know better.
 #[test]
-#[should_panic = "the memo's entry is dropped"]
 fn so_it_does_if_an_empty_disk_was_tried_first() {
-    assert!(releases_after_a_restore(true) > 0, "the memo's entry is dropped");
+    assert_eq!(releases_after_a_restore(true), 1);
 }
 
 #[test]
@@ -434,4 +433,24 @@ fn the_last_entry_cannot_be_cut_off_unseen_after_a_clean_stop() {
     assert_mentions(last, "stop");
     fs::write(log_file(&pair.a), format!("{kept}\n")).unwrap();
     assert_eq!(pair.a.run("audit", &["--quiet"]).code, Some(1));
+}
+
+/// Release 0.1.0 wrote these files. Its log could not be written while the other node resolved and released.
+#[test]
+fn decisions_that_an_earlier_release_left_waiting_reach_the_log_from_its_store_or_its_memo() {
+    for gone in ["data", "memo"] {
+        let pair = depot().size_bytes(1 << 20).start();
+        pair.nodes().into_iter().for_each(|node| _ = node.stop());
+        let (dir, archive) = (&pair.b.settings.dir, pair.b.settings.dir.join("old.tar.gz"));
+        fs::write(&archive, include_bytes!("fixtures/decisions-waiting-in-0.1.0.tar.gz")).unwrap();
+        fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+        tool("tar", &["-xf", text(&archive), "-C", text(dir)]);
+        tool("rm", &["-r", text(&dir.join(gone))]);
+        pair.b.start();
+        let audit = settled(&pair.b);
+        let resolve = assert_one(&audit, "resolve", json!({ "winner": "a", "copy_blocks": 1 }));
+        assert_one(&audit, "release", json!({ "copy": resolve["copy"], "writer": "b" }));
+        assert_eq!(resolve.get("decision"), None, "that release's log would not have had it");
+        assert_eq!(all(&audit, "memo_lost").len(), usize::from(gone == "memo"));
+    }
 }

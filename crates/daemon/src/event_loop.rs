@@ -179,7 +179,7 @@ impl EventLoop {
         registry.register(&mut signals, token::SIGNALS, Interest::READABLE)?;
         let (sender, calls) = mpsc::channel();
         let (identity, anchor) = (parts.node.identity().clone(), parts.node.witness().anchor);
-        let audit_log = Log { path: parts.directory.audit_log(), identity, anchor };
+        let audit_log = Log::new(parts.directory.audit_log(), identity, anchor);
         let event_loop = EventLoop {
             observers: Observers::new(&parts.node, audit_log, &parts.apart, waker.clone())?,
             node: parts.node,

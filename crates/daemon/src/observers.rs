@@ -156,8 +156,7 @@ impl Observers {
 
     fn answer_deciders(&mut self, now: Duration, node: &Node) {
         let has_all = || !node.witness().deeds.iter().any(|deed| deed.act.is_grave());
-        let is_idle = || self.log_is_idle() && !node.deeds_await_memo();
-        if !self.deciders.is_empty() && (is_idle() || self.log_hangs(now) || has_all()) {
+        if !self.deciders.is_empty() && (self.log_is_idle() || self.log_hangs(now) || has_all()) {
             self.deciders.drain(..).for_each(|decider| _ = decider.send(()));
         }
     }

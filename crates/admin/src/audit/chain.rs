@@ -6,7 +6,7 @@
 
 use std::io::{self, BufRead, Read};
 
-use twinvol_mirror::{Anchor, Deed};
+use twinvol_mirror::{Anchor, Deed, Logged};
 
 use super::entry::{self, Entry, Event};
 
@@ -65,7 +65,9 @@ impl Unseen {
         at.map(|at| self.0.remove(at)).is_some()
     }
 
-    pub(super) fn into_events(self) -> Vec<Event> {
+    /// Those that a log with these decisions still needs.
+    pub(super) fn into_news(mut self, mut logged: Logged) -> Vec<Event> {
+        self.0.retain(|event| event.take_into(&mut logged));
         self.0
     }
 }

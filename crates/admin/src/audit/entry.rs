@@ -11,7 +11,7 @@ use aws_lc_rs::digest;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use twinvol_host::units;
-use twinvol_mirror::{Act, Anchor, Deed, Identity};
+use twinvol_mirror::{Act, Anchor, Deed, Identity, Logged};
 
 use super::Hash;
 
@@ -53,6 +53,12 @@ impl Event {
 
     pub fn act(&self) -> Option<Act> {
         serde_json::from_value(serde_json::json!({ &self.name: self.facts })).ok()
+    }
+
+    /// See [`Logged::take`].
+    pub(super) fn take_into(&self, logged: &mut Logged) -> bool {
+        !Logged::EVENTS.contains(&self.name.as_str())
+            || self.act().is_none_or(|act| logged.take(&act))
     }
 }
 

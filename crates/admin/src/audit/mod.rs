@@ -20,7 +20,7 @@ use std::io::{self, BufReader, ErrorKind};
 use std::path::Path;
 
 use serde::Serialize;
-use twinvol_mirror::{Act, Anchor, Witness};
+use twinvol_mirror::{Act, Anchor, Logged, Witness};
 
 use self::chain::{Chain, Line, Unseen};
 use self::entry::Entry;
@@ -111,10 +111,12 @@ impl Audit {
                 hex::encode(pin)
             ));
         }
+        let mut logged = Logged::default();
+        audit.entries.iter().for_each(|entry| _ = entry.event.take_into(&mut logged));
         Ok(Audit {
             intact: audit.faults.is_empty(),
             head: hex::encode(end.head),
-            waiting: unseen.into_events(),
+            waiting: unseen.into_news(logged),
             ..audit
         })
     }

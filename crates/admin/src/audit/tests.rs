@@ -23,7 +23,7 @@ fn deed(number: u64) -> Deed {
 fn scene() -> Scene {
     let directory = TempDir::new().unwrap();
     let identity = Identity { volume: "v".into(), node: "a".into(), size_bytes: 4096 };
-    let mut log = Log { path: directory.path().join("log"), identity, anchor: Anchor::default() };
+    let mut log = Log::new(directory.path().join("log"), identity, Anchor::default());
     log.write(&[deed(1), deed(2)], true).unwrap();
     // Two are alike, and both must be logged.
     let witness = Witness { anchor: log.anchor, deeds: vec![deed(3), deed(3), deed(4)] };
@@ -174,4 +174,52 @@ fn an_act_that_names_the_other_node_reads_back() {
     assert_eq!(audit.faults, [""; 0]);
     let last = audit.entries.last_chunk::<3>().unwrap();
     assert_eq!(last.each_ref().map(|entry| entry.event.act().unwrap()), acts);
+}
+
+fn release(copy: &str, heard: bool, unix_millis: u64) -> Deed {
+    let (copy, writer) = (copy.into(), "a".into());
+    Deed { unix_millis, act: Act::Release { asker: None, copy, writer, copy_blocks: 1, heard } }
+}
+
+fn releases(log: &Log) -> usize {
+    let entries = Audit::of(&log.path, None, None).unwrap().entries;
+    entries.iter().filter(|it| it.event.name == "release").count()
+}
+
+#[test]
+fn a_decision_is_logged_once_whenever_it_is_told_again() {
+    let Scene { log, .. } = &mut scene();
+    log.write(&[release("1", false, 1000)], true).unwrap();
+    let deeds = vec![release("1", true, 2000), release("2", true, 2000), release("2", true, 2001)];
+    let witness = Witness { anchor: log.anchor, deeds: deeds.clone() };
+    assert_eq!(Audit::of(&log.path, Some(witness), None).unwrap().waiting.len(), 1);
+    log.write(&deeds, true).unwrap();
+    log.write(&[release("2", true, 3000)], true).unwrap();
+    // A new data disk knows of no entry.
+    log.anchor = Anchor::default();
+    log.write(&[release("2", true, 4000)], true).unwrap();
+    assert_eq!(releases(log), 2);
+}
+
+#[test]
+fn a_copy_that_has_come_back_has_an_entry_for_its_second_release() {
+    let Scene { log, .. } = &mut scene();
+    log.write(&[release("1", false, 1000)], true).unwrap();
+    log.write(&[release("1", false, 2000), release("1", true, 2001)], true).unwrap();
+    assert_eq!(releases(log), 2);
+    let act = Act::Copy { copy: "1".into(), writer: "a".into(), copy_blocks: 1 };
+    log.write(&[Deed { unix_millis: 3000, act }], true).unwrap();
+    log.write(&[release("1", true, 4000)], true).unwrap();
+    assert_eq!(releases(log), 3);
+}
+
+#[test]
+fn a_log_that_was_removed_under_the_daemon_takes_a_decision_that_the_old_one_had() {
+    let Scene { log, .. } = &mut scene();
+    log.write(&[release("1", false, 1000)], true).unwrap();
+    log.write(&[release("1", true, 2000)], true).unwrap();
+    fs::remove_file(&log.path).unwrap();
+    log.write(&Vec::from_iter((0..20).map(deed)), true).unwrap();
+    log.write(&[release("1", true, 3000)], true).unwrap();
+    assert_eq!(releases(log), 1);
 }

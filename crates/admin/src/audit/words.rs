@@ -59,7 +59,8 @@ fn describe(act: &Act) -> String {
             left(copy.as_deref())
         ),
         Act::Level { moved_blocks } => format!("level, after moving {}", blocks(*moved_blocks)),
-        Act::Resolve { asker, winner, loser, merge, force, copy, copy_blocks } => format!(
+        Act::Resolve { asker, winner, loser, merge, force, copy, copy_blocks, .. }
+        | Act::OldResolve { asker, winner, loser, merge, force, copy, copy_blocks } => format!(
             "{} {} {winner}{}",
             who(asker.as_ref()),
             match (merge, force) {
@@ -122,7 +123,8 @@ fn describe(act: &Act) -> String {
         Act::Copy { copy, writer, copy_blocks } => {
             format!("copy {copy} keeps {} that {writer} wrote", blocks(*copy_blocks))
         }
-        Act::Release { asker, copy, writer, copy_blocks } => format!(
+        Act::Release { asker, copy, writer, copy_blocks, .. }
+        | Act::OldRelease { asker, copy, writer, copy_blocks } => format!(
             "{} destroyed copy {copy}, with {} that {writer} wrote",
             who(asker.as_ref()),
             blocks(*copy_blocks)

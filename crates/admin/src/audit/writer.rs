@@ -4,7 +4,7 @@
 //! grave, and otherwise within a second, so that a flap of the link costs one or two syncs.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, BufReader, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use twinvol_host::directory::sync_directory;
 use twinvol_host::units;
-use twinvol_mirror::{Act, Anchor, Deed, Identity};
+use twinvol_mirror::{Act, Anchor, Deed, Identity, Logged};
 
 use super::chain::{Chain, Line, MAX_UNSYNCED_BYTES, Unseen};
 use super::entry::{self, Event, SEAL_BYTES};
@@ -103,9 +103,14 @@ pub struct Log {
     pub path: PathBuf,
     pub identity: Identity,
     pub anchor: Anchor,
+    decisions: Decisions,
 }
 
 impl Log {
+    pub fn new(path: PathBuf, identity: Identity, anchor: Anchor) -> Log {
+        Log { path, identity, anchor, decisions: Decisions::default() }
+    }
+
     /// Sees to it that each of `deeds`, all that there are since the anchor, is in the log once.
     ///
     /// It starts from the file's name and the anchor each time. So a restart, a failed attempt and
@@ -119,17 +124,25 @@ impl Log {
         Ok(synced)
     }
 
-    fn write_to(&self, mut file: &File, deeds: &[Deed], sync: bool) -> Result<Option<Synced>> {
-        let (length, broken) = (file.metadata()?.len(), !self.reaches_anchor(file)?);
+    fn write_to(&mut self, mut file: &File, deeds: &[Deed], sync: bool) -> Result<Option<Synced>> {
+        let (length, broken) = (file.metadata()?.len(), !reaches(file, self.anchor)?);
         let start = if broken { Anchor::default() } else { self.anchor };
+        let (mut unseen, mut logged) = (Unseen::new(deeds), Logged::default());
+        if !broken && deeds.iter().any(|deed| deed.act.may_be_repeat()) {
+            logged = self.decisions.up_to(file, start)?.clone();
+        }
         file.seek(SeekFrom::Start(start.bytes))?;
         // In a broken log nothing counts as torn, so that none of the evidence is cut off.
         let synced_bytes = if broken { length } else { start.bytes };
         let mut chain = Chain::new(BufReader::new(file), start, length, synced_bytes);
         // The log from `ours` on can be made again from the deeds.
-        let (mut unseen, mut ours, mut before) = (Unseen::new(deeds), None, start.bytes);
+        let (mut ours, mut before) = (None, start.bytes);
         while let Some(line) = chain.next_line()? {
-            let is_ours = matches!(line, Line::Sound(entry) if !broken && unseen.see(&entry.event));
+            let is_ours =
+                matches!(&line, Line::Sound(entry) if !broken && unseen.see(&entry.event));
+            if let (Line::Sound(entry), false) = (&line, broken) {
+                entry.event.take_into(&mut logged);
+            }
             ours = is_ours.then(|| ours.unwrap_or(before));
             before = chain.at.bytes;
         }
@@ -154,7 +167,7 @@ impl Log {
                 at.bytes += 1;
             }
             let mut unsynced_from = synced_bytes;
-            for event in finding.into_iter().chain(unseen.into_events()) {
+            for event in finding.into_iter().chain(unseen.into_news(logged)) {
                 let (line_start, line) = (at.bytes, entry::encode(&mut at, &self.identity, event));
                 if at.bytes - unsynced_from > MAX_UNSYNCED_BYTES {
                     file.sync_data()?;
@@ -175,11 +188,40 @@ impl Log {
         let grave = broken || deeds.iter().any(|deed| deed.act.is_grave());
         Ok(sync.then_some(Synced { deeds: deeds.len(), anchor: at, grave, broken }))
     }
+}
 
-    fn reaches_anchor(&self, file: &File) -> io::Result<bool> {
-        let Anchor { entries, bytes, head } = self.anchor;
-        Ok(entries == 0 || ends_with(file, bytes, entry::seal(&head).as_bytes())?)
+/// Those of the log up to `read`. So a run reads the old part only once, and only if a decision comes.
+#[derive(Default)]
+struct Decisions {
+    read: Anchor,
+    logged: Logged,
+}
+
+impl Decisions {
+    fn up_to(&mut self, mut file: &File, anchor: Anchor) -> io::Result<&Logged> {
+        if self.read.bytes > anchor.bytes || !reaches(file, self.read).unwrap_or(false) {
+            *self = Decisions::default();
+        }
+        file.seek(SeekFrom::Start(self.read.bytes))?;
+        let mut input = BufReader::new(file.take(anchor.bytes - self.read.bytes));
+        let (names, mut line) = (Logged::EVENTS.map(|it| format!(r#""event":"{it}""#)), Vec::new());
+        // An old part that cannot be read must not stop the log.
+        while let Ok(1..) = (&mut input).take(MAX_UNSYNCED_BYTES).read_until(b'\n', &mut line) {
+            if let Ok(text) = str::from_utf8(&line)
+                && names.iter().any(|name| text.contains(name))
+                && let Ok(entry) = serde_json::from_str::<entry::Entry>(text)
+            {
+                entry.event.take_into(&mut self.logged);
+            }
+            line.clear();
+        }
+        self.read = anchor;
+        Ok(&self.logged)
     }
+}
+
+fn reaches(file: &File, Anchor { entries, bytes, head }: Anchor) -> io::Result<bool> {
+    Ok(entries == 0 || ends_with(file, bytes, entry::seal(&head).as_bytes())?)
 }
 
 /// Whether the file's first `bytes` bytes exist, and end with `suffix`.

@@ -13,7 +13,7 @@ use twinvol_history::{Tip, WriteNumber};
 use twinvol_store::Ticket;
 
 use super::state::Versions;
-use crate::api::{Act, Deed, Effect, Notice};
+use crate::api::{Effect, Notice};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// No write to the data disk waits longer for the memo's. A disk that is merely busy answers sooner.
@@ -25,8 +25,6 @@ const GLANCE: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Saving {
     is_due: bool,
-    /// The decisions in the driver's last copy, and the first save that had them all.
-    carried: (Vec<Deed>, u64),
     /// It has changed in a way that can wait for the interval.
     is_stale: bool,
     last_at: Duration,
@@ -49,7 +47,6 @@ struct Note {
     bytes: Bytes,
     /// What the watermark has gained since. The driver's copy has it after the note.
     later: Tip,
-    deeds: Vec<Deed>,
 }
 
 /// What the driver has been asked to save, counted from 1 in each run, and how far it has come.
@@ -186,16 +183,6 @@ impl Versions {
         self.saving.awaited.is_none() && self.need_not_wait_for(self.saving.saves.awaited)
     }
 
-    /// The log waits for the memo to have each release, unless that is late. Else a new disk would hear
-    /// of it as news, and log it again. A resolve is as a rule not told again, so it must not wait.
-    pub(crate) fn deeds_await_memo(&self) -> bool {
-        let (carried, save) = &self.saving.carried;
-        let is_saved = |deed| carried.contains(deed) && self.need_not_wait_for(*save);
-        let decisions = self.outbox.decisions(self.store.durable());
-        let mut releases = decisions.filter(|it| matches!(it.act, Act::Release { .. }));
-        !releases.all(is_saved) && !self.memo_is_late()
-    }
-
     /// How many saves have been asked for since the last that is durable.
     pub(super) fn outstanding_saves(&self) -> u64 {
         self.saving.saves.last.saturating_sub(self.saving.saves.saved)
@@ -235,25 +222,20 @@ impl Versions {
         if std::mem::take(&mut self.saving.is_due) {
             let (ticket, bytes) = self.number_memo();
             let (number, later) = (self.memo_number(), Tip::default());
-            let deeds = self.outbox.decisions(durable).cloned().collect();
-            self.saving.committing.push_back(Note { ticket, number, bytes, later, deeds });
+            self.saving.committing.push_back(Note { ticket, number, bytes, later });
             self.saving.is_stale = false;
         }
         let is_late = self.memo_is_late();
         if !std::mem::replace(&mut self.saving.was_late, is_late) && is_late {
             self.notices.push(Notice::MemoLate);
         }
-        let Saving { committing, committed, is_watermark_due, awaited, saves, carried, .. } =
+        let Saving { committing, committed, is_watermark_due, awaited, saves, .. } =
             &mut self.saving;
         while let Some(note) = committing.pop_front_if(|it| it.ticket <= durable) {
             (*committed, *is_watermark_due) = (Some(note), true);
         }
         let note = committed.as_ref().filter(|_| std::mem::take(is_watermark_due))?;
         let number = saves.hand_over();
-        if carried.0 != note.deeds {
-            let has_news = note.deeds.iter().any(|it| !carried.0.contains(it));
-            *carried = (note.deeds.clone(), if has_news { number } else { carried.1 });
-        }
         if awaited.take_if(|awaited| *awaited <= note.number).is_some() {
             saves.awaited = number;
         }

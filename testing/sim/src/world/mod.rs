@@ -482,9 +482,13 @@ impl World {
             let save = deeds.iter().any(|deed| deed.act.is_grave()) && !machine.stopping;
             node.deeds_logged(deeds.len(), Anchor::default(), save);
             // A store may hand a deed over again, and a daemon then finds it in the log.
-            let news =
-                deeds.into_iter().filter(|it| it.act.is_grave() && !machine.log.contains(it));
-            machine.log.append(&mut news.collect());
+            for deed in deeds.into_iter().filter(|it| it.act.is_grave()) {
+                let mut logged = twinvol_mirror::Logged::default();
+                machine.log.iter().for_each(|it| _ = logged.take(&it.act));
+                if logged.take(&deed.act) && !machine.log.contains(&deed) {
+                    machine.log.push(deed);
+                }
+            }
         }
         node.poll(clock, &mut effects);
         self.polls += 1;

@@ -157,7 +157,6 @@ fn a_decision_that_is_cut_short_is_in_both_logs_once_whichever_record_is_slow() 
 
 /// N135: the log has stopped waiting for the memo.
 #[test]
-#[should_panic = "it is logged twice"]
 fn a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes() {
     let (mut pair, copy) = with_a_copy();
     pair.hang_memo(B, true);
@@ -168,7 +167,6 @@ fn a_release_is_logged_once_though_the_memo_is_late_and_a_disk_then_goes() {
 
 /// N135: the wait for the other node's records ends with the link, and the command then says done.
 #[test]
-#[should_panic = "the resolve is in one log only"]
 fn a_resolve_that_is_reported_as_done_is_in_the_log_of_a_peer_that_lost_power_and_its_disk() {
     let mut pair = diverged();
     pair.hang_audit_logs(true);

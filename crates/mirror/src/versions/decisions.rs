@@ -1,0 +1,102 @@
+//! A resolve or release belongs in both audit logs. A node keeps each in its store until the peer says
+//! that its log has it, so the entry outlasts whatever the peer loses meanwhile.
+
+use serde::{Deserialize, Serialize};
+use twinvol_store::Ticket;
+
+use super::audit::MAX_DEEDS;
+use super::notes::{self, OWED, Resolved};
+use super::state::Versions;
+use crate::api::{Act, Asker, CopyId};
+
+/// The peer's outbox takes no more either.
+pub(crate) const MAX_OWED: usize = MAX_DEEDS;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum JointEntry {
+    Resolve(Resolved),
+    Release { asker: Option<Asker>, copy: CopyId, writer: String, blocks: u64 },
+}
+
+/// What the peer's log is not known to have.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Owed {
+    /// Oldest first.
+    pub(crate) decisions: Vec<JointEntry>,
+    /// It changes whenever one is added.
+    #[serde(skip)]
+    pub(crate) revision: u64,
+    /// All of them have happened once this is durable.
+    #[serde(skip)]
+    pub(crate) commit: Ticket,
+}
+
+impl Versions {
+    /// In the commit that carries it out. `is_heard`: it was made earlier, and this is the news of it.
+    pub(super) fn audit_on_both(&mut self, entry: JointEntry, is_heard: bool) {
+        if self.config.audited {
+            self.audit(self.entry_for(entry.clone(), is_heard));
+            self.owe(entry);
+        }
+    }
+
+    fn owe(&mut self, entry: JointEntry) {
+        let Owed { decisions, revision, .. } = &mut self.owed;
+        if !decisions.contains(&entry) {
+            decisions.push(entry);
+            decisions.drain(..decisions.len().saturating_sub(MAX_OWED));
+            *revision += 1;
+            notes::save(&mut self.store, OWED, &self.owed);
+            self.owed.commit = self.ticket();
+        }
+    }
+
+    /// The memo has each release. A resolve has happened only if the old disk took it.
+    pub(super) fn inherit_owed(&mut self, old: &Versions) {
+        let is_durable = old.is_durable(old.owed.commit);
+        for entry in &old.owed.decisions {
+            if is_durable || matches!(entry, JointEntry::Release { .. }) {
+                self.owe(entry.clone());
+            }
+        }
+    }
+
+    pub(crate) fn owed(&self) -> &Owed {
+        &self.owed
+    }
+
+    pub(crate) fn peer_has_logged(&mut self, entry: &JointEntry) {
+        self.owed.decisions.retain(|it| it != entry);
+        notes::save(&mut self.store, OWED, &self.owed);
+    }
+
+    /// The peer has told of it. Returns the act, which is in the outbox until the log has it.
+    pub(crate) fn log_peers_decision(&mut self, entry: JointEntry) -> Act {
+        let act = self.entry_for(entry, true);
+        self.log(act.clone(), false);
+        act
+    }
+
+    fn entry_for(&self, entry: JointEntry, heard: bool) -> Act {
+        match entry {
+            JointEntry::Release { asker, copy, writer, blocks } => {
+                Act::Release { asker, copy: copy.to_string(), writer, copy_blocks: blocks, heard }
+            }
+            JointEntry::Resolve(Resolved { id, we_won, asker, merge, force, copy }) => {
+                let ours = self.ledger.identity.node.clone();
+                let theirs = self.ledger.peer.clone().unwrap_or_default();
+                let (winner, loser) = if we_won { (ours, theirs) } else { (theirs, ours) };
+                Act::Resolve {
+                    asker,
+                    winner,
+                    loser,
+                    merge,
+                    force,
+                    copy: copy.map(|(id, _)| id.to_string()),
+                    copy_blocks: copy.map_or(0, |(_, blocks)| blocks),
+                    decision: Some(id),
+                }
+            }
+        }
+    }
+}
