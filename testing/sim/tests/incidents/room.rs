@@ -179,27 +179,48 @@ fn with_a_copy(seed: u64) -> (Pair, CopyId, Vec<WriteId>) {
     (pair, copy, losers)
 }
 
-fn overwrite_on_a_full_disk(pair: &mut Pair, side: Side) {
+/// Returns whether every write was taken.
+fn overwrite_on_a_full_disk(pair: &mut Pair, side: Side) -> bool {
     pair.limit_disk(side, Some(0));
     let sales = Vec::from_iter((0..32).map(|block| pair.try_write(side, block)));
     assert!(sales.iter().all(|it| matches!(it, Ok(_) | Err(RequestError::NoSpace))), "{sales:?}");
+    sales.iter().all(Result::is_ok)
 }
 
 #[test]
 fn of_two_full_disks_one_keeps_the_whole_copy() {
-    for is_linked in [true, false] {
-        let (mut pair, copy, losers) = with_a_copy(11);
+    for (seed, is_linked) in (0..20).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let (mut pair, copy, losers) = with_a_copy(seed);
         if !is_linked {
             pair.separate();
         }
         pair.limit_disk(B, Some(0));
-        Side::BOTH.into_iter().for_each(|side| overwrite_on_a_full_disk(&mut pair, side));
+        // What the second node gives up is room for sales, through either node if they are linked.
+        let seller = if is_linked { A } else { B };
+        for side in Side::BOTH {
+            assert!(overwrite_on_a_full_disk(&mut pair, side) || side != seller, "seed {seed}");
+        }
         assert!(noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. })));
-        // What the second node has given up is room for sales, through either node if they are linked.
-        pair.write(if is_linked { A } else { B }, 31);
+        if is_linked {
+            pair.run_for(millis(1500));
+        }
+        pair.write(seller, 31);
         Side::BOTH.into_iter().for_each(|side| pair.limit_disk(side, None));
         pair.separate();
         assert_eq!(image(&mut pair, A, Export::Copy(copy)), losers);
+    }
+}
+
+/// An open bug: sales fail for a second whenever both checkpoint files have been refused room.
+#[test]
+#[should_panic = "a sale is refused beside free slots"]
+fn the_room_that_a_copy_gives_up_serves_sales_without_a_pause() {
+    for seed in 0..40 {
+        let (mut pair, ..) = with_a_copy(seed);
+        pair.limit_disk(B, Some(0));
+        Side::BOTH.into_iter().for_each(|side| _ = overwrite_on_a_full_disk(&mut pair, side));
+        let sale = pair.try_write(A, 31);
+        assert_ne!(sale, Err(RequestError::NoSpace), "a sale is refused beside free slots");
     }
 }
 

@@ -1,0 +1,17 @@
+# N210: A full disk refuses sales for a second, although it has free slots
+
+Status: open
+Found by: a change of timing, which showed that a simulated test had a lucky seed.
+
+## How it showed
+
+Both disks are full, and the second node's copy has given up its surroundings. After some 40 to 64 more sales, the next fail with ENOSPC, with 15 of 40 seeds. They work again at the store's next try, a second later. Nothing is lost. 74529b7 does the same with 26 of 100 seeds.
+
+## Cause
+
+In the run that was traced, the journal outgrows its reserve, and so does the dump that was to start it afresh. While its checkpoints are refused the store takes no write (`Store::room`), and it tries again only after a second.
+The simulator's reserves are 32 blocks each. It has not been tried with a daemon's.
+
+## Test
+
+`the_room_that_a_copy_gives_up_serves_sales_without_a_pause` is expected to fail. No fix was tried, since the paged store is to replace these files.
