@@ -440,7 +440,7 @@ fn the_last_entry_cannot_be_cut_off_unseen_after_a_clean_stop() {
 fn decisions_that_an_earlier_release_left_waiting_reach_the_log_from_its_store_or_its_memo() {
     for gone in ["data", "memo"] {
         let pair = depot().size_bytes(1 << 20).start();
-        pair.nodes().into_iter().for_each(|node| _ = node.stop());
+        pair.nodes().into_iter().for_each(Node::stop);
         let (dir, archive) = (&pair.b.settings.dir, pair.b.settings.dir.join("old.tar.gz"));
         fs::write(&archive, include_bytes!("fixtures/decisions-waiting-in-0.1.0.tar.gz")).unwrap();
         fs::remove_dir_all(data_dir(&pair.b)).unwrap();
