@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// No honest number gets this far, and one that starts below it never overflows.
@@ -21,9 +22,13 @@ const MAX_NUMBER: u64 = 1 << 62;
 const ROOM_FOR_NAMED: usize = 4;
 
 /// They sort by depth, so a generation comes after all that it names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct GenerationId {
+    #[n(0)]
     pub depth: u64,
+    #[n(1)]
     pub random: u64,
 }
 
@@ -34,14 +39,17 @@ impl fmt::Display for GenerationId {
 }
 
 /// One write. In a tip, it stands for that write and all that came before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct WriteNumber {
+    #[n(0)]
     pub generation: GenerationId,
     /// From 1.
+    #[n(1)]
     pub count: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode)]
+#[cbor(transparent)]
 pub struct Tip(BTreeMap<GenerationId, u64>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +100,15 @@ impl Tip {
         let is_sound =
             |s: WriteNumber| s.generation.depth < MAX_NUMBER && (1..MAX_NUMBER).contains(&s.count);
         self.write_numbers().all(is_sound)
+    }
+}
+
+/// Its tagged form comes only from the peer, and is checked. Only the message's length limits its own.
+/// Each cut can add to a saved tip, and a node that refused that would never meet its peer again.
+impl<C> Decode<'_, C> for Tip {
+    fn decode(from: &mut minicbor::Decoder, _: &mut C) -> Result<Tip, minicbor::decode::Error> {
+        let tip = Some(Tip(from.decode()?)).filter(Tip::is_sound);
+        tip.ok_or_else(|| minicbor::decode::Error::message("a tip's numbers are out of range"))
     }
 }
 

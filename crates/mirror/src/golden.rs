@@ -26,9 +26,22 @@ pub(crate) fn generation(from: u64) -> Generation {
     }
 }
 
+fn path_of(fixture: &str) -> String {
+    format!("{}/fixtures/{fixture}", env!("CARGO_MANIFEST_DIR"))
+}
+
+/// For what an earlier release sends, before the fixture is written again. So a new field must have a
+/// default. Only a protocol that was never released may be broken, by deleting the fixture first.
+pub(crate) fn assert_still_read(fixture: &str, is_read: impl Fn(Vec<u8>) -> bool) {
+    for line in std::fs::read_to_string(path_of(fixture)).unwrap_or_default().lines() {
+        let byte = |at| u8::from_str_radix(&line[at..at + 2], 16).unwrap();
+        assert!(is_read((0..line.len()).step_by(2).map(byte).collect()), "no longer read: {line}");
+    }
+}
+
 /// The fixture has a line of hexadecimal for each sample.
 pub(crate) fn assert_unchanged(fixture: &str, samples: impl IntoIterator<Item = Vec<u8>>) {
-    let path = format!("{}/fixtures/{fixture}", env!("CARGO_MANIFEST_DIR"));
+    let path = path_of(fixture);
     let mut text = String::new();
     for sample in samples {
         sample.iter().for_each(|byte| write!(text, "{byte:02x}").unwrap());

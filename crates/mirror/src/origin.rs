@@ -74,10 +74,7 @@ impl Origin {
             }
             Origin::Peer(token) => out.send(
                 Lane::Writes,
-                ClientMessage::Written {
-                    token,
-                    result: result.map(|it| (&it).into()).map_err(Into::into),
-                },
+                ClientMessage::Written { token, result: result.map_err(Into::into) },
             ),
             Origin::Operator(_) => unreachable!("operators only read"),
         }

@@ -272,7 +272,7 @@ impl Reads {
         self.tokens += 1;
         let Read { offset, length, wants, .. } = read;
         let export =
-            twins::Export(if let Export::Copy(id) = read.export { Some(id.into()) } else { None });
+            twins::Export(if let Export::Copy(id) = read.export { Some(id) } else { None });
         let (token, extents) = (self.tokens, wants == Wants::Extents);
         out.send(Lane::Writes, ClientMessage::Read { token, export, offset, length, extents });
         self.forwarded.insert(token, read);

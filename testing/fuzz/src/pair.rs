@@ -21,7 +21,7 @@ pub(crate) const VOLUME_BLOCKS: u32 = CHUNK_BLOCKS + 8;
 /// Far more than any honest work on this volume needs without the clock moving.
 const MAX_TURNS: usize = 5000;
 /// At least as many as the link has. A message begins with the number of its kind.
-const MESSAGE_KINDS: u8 = 16;
+const MESSAGE_KINDS: u8 = 22;
 
 /// Lies in wait for a message.
 #[derive(arbitrary::Arbitrary, Clone, Debug)]

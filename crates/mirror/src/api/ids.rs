@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// Something that can be read.
@@ -16,7 +17,10 @@ pub enum Export {
 }
 
 /// Names a copy on both nodes. Written as eight hexadecimal digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Encode, Decode, Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[cbor(transparent)]
 pub struct CopyId(pub u32);
 
 impl fmt::Display for CopyId {

@@ -21,10 +21,11 @@ pub enum Rule {
     SameNode,
     NoSharedHistory,
     BothEmptied,
+    OtherProtocol,
 }
 
 impl Rule {
-    pub const ALL: [Rule; 13] = [
+    pub const ALL: [Rule; 14] = [
         Rule::BothNew,
         Rule::NeitherWrote,
         Rule::OneWrote,
@@ -38,6 +39,7 @@ impl Rule {
         Rule::SameNode,
         Rule::NoSharedHistory,
         Rule::BothEmptied,
+        Rule::OtherProtocol,
     ];
 }
 
@@ -64,6 +66,7 @@ impl fmt::Display for Rule {
                 "neither node has any data, though this pair has had a volume; check that the data \
                  directories are mounted, or run `twinvol accept --blank` to start again with a blank one"
             }
+            Rule::OtherProtocol => "the two nodes' releases have no protocol in common",
             Rule::OtherVolume => "the peer serves another volume; check both nodes' peer addresses",
             Rule::OtherSize => {
                 "the peer's volume has another size; create the new node again with the same size"

@@ -120,7 +120,7 @@ impl Readable {
     /// It says nothing of other files, or of a disk that has been out since.
     pub(super) fn inherit(&mut self, read: Option<AlreadyRead>, met: &Met) {
         self.inherited = read
-            .filter(|it| it.peers_files == met.peers_files && met.theirs.disk != DiskState::Out);
+            .filter(|it| it.peers_files == met.peers_files() && met.theirs.disk != DiskState::Out);
     }
 
     pub(super) fn bequeath(&mut self, versions: &Versions, met: &Met) -> Option<AlreadyRead> {
@@ -128,7 +128,7 @@ impl Readable {
         let Some(asking) = &mut self.asking else { return self.inherited.take() };
         asking.is_readable.then(|| AlreadyRead {
             replica,
-            peers_files: met.peers_files,
+            peers_files: met.peers_files(),
             blocks: std::mem::take(&mut asking.read),
             answered_at: asking.answered_at,
         })

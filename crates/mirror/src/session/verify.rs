@@ -131,7 +131,7 @@ impl Verifier {
             (VerifyMessage::Checked { start, hashes, repaired }, true) => {
                 self.compare(start, hashes, repaired)
             }
-            (VerifyMessage::Finished(result), false) => self.answer(out, &result.into()),
+            (VerifyMessage::Finished(result), false) => self.answer(out, &result),
             _ => return Err(LinkLoss::BadMessage),
         }
         Ok(())
@@ -203,7 +203,7 @@ impl Verifier {
         {
             self.answer(out, &run.result);
             if run.peer_asked {
-                out.send(Lane::Control, VerifyMessage::Finished(run.result.into()));
+                out.send(Lane::Control, VerifyMessage::Finished(run.result));
             }
         }
     }

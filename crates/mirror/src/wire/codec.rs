@@ -1,24 +1,13 @@
 //! From messages to bytes and back.
 
-use std::time::Duration;
-
 use bytes::{Buf, BufMut, Bytes};
 
-use super::messages::{ClientMessage, Hash, Message, Ordered, ResyncMessage};
+use super::basics::require;
+use super::client::ClientMessage;
+use super::feed::Ordered;
+use super::message::Message;
+use super::resync::ResyncMessage;
 use crate::api::LinkLoss;
-
-pub(crate) fn hash(data: &[u8]) -> Hash {
-    *blake3::hash(data).as_bytes().first_chunk().expect("a hash has 32 bytes")
-}
-
-pub(crate) fn micros(time: Duration) -> u64 {
-    u64::try_from(time.as_micros()).unwrap_or(u64::MAX)
-}
-
-/// For the checks that a message must pass before it is acted on.
-pub(crate) fn require(valid: bool) -> Result<(), LinkLoss> {
-    if valid { Ok(()) } else { Err(LinkLoss::BadMessage) }
-}
 
 impl Message {
     /// Block data travels after the rest of a message, so that neither side has to copy it.
@@ -55,6 +44,9 @@ impl Message {
     pub(crate) fn decode(bytes: &Bytes) -> Result<Message, LinkLoss> {
         let (mut message, rest) =
             postcard::take_from_bytes::<Message>(bytes).map_err(|_| LinkLoss::BadMessage)?;
+        if let Message::Client(message) = &message {
+            require(message.is_sound())?;
+        }
         let mut count = 0;
         message.for_each_payload(|_| count += 1);
         let (mut lengths, mut payloads) =

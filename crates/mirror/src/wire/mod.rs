@@ -1,14 +1,38 @@
-//! What the nodes say to each other, encoded with `postcard`.
+//! What the nodes say to each other.
 //!
-//! These types exist only for the link, so that nothing else in the crate can change its bytes by
-//! accident. `twins` has the link's own forms of things that are also stored or shown. Any change
-//! here needs a new protocol version in the link's handshake, and new golden bytes.
+//! `message` lists the *families* of messages, and each mechanism has its own in a file beside it.
+//! Those that carry or confirm blocks are *packed*: `postcard` knows their fields by position, so a
+//! change needs a new protocol. All others are *tagged*, by `minicbor`, and can gain fields. Any family
+//! can gain messages. `greeting` has what the nodes agree by, and docs/architecture.md the steps.
 
+mod basics;
+mod client;
 mod codec;
+mod copies;
+mod decision;
+mod feed;
+mod forms;
 #[cfg(test)]
-mod golden;
-mod messages;
+pub(crate) mod golden;
+mod greeting;
+mod hold;
+mod liveness;
+mod message;
+mod resync;
+mod standing;
 pub(crate) mod twins;
+mod verify;
 
-pub(crate) use self::codec::{hash, micros, require};
-pub(crate) use self::messages::*;
+pub(crate) use self::basics::*;
+pub(crate) use self::client::*;
+pub(crate) use self::copies::*;
+pub(crate) use self::decision::*;
+pub(crate) use self::feed::*;
+pub(crate) use self::forms::{from_tagged, to_tagged};
+pub(crate) use self::greeting::*;
+pub(crate) use self::hold::*;
+pub(crate) use self::liveness::*;
+pub(crate) use self::message::Message;
+pub(crate) use self::resync::*;
+pub(crate) use self::standing::*;
+pub(crate) use self::verify::*;

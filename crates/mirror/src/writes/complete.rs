@@ -34,10 +34,7 @@ impl Writes {
         // This goes ahead of every reply that could show one of them to the peer's clients.
         if tells_peer && done.clone().any(|it| it.write_number.is_some()) {
             let writes = Tip::from_iter(done.clone().filter_map(|it| it.write_number));
-            let (digests, writes) = (
-                versions.digests_to_tell(&writes).iter().map(Into::into).collect(),
-                (&writes).into(),
-            );
+            let digests = versions.digests_to_tell(&writes).iter().map(Into::into).collect();
             let by_own_clients =
                 done.flat_map(|it| &it.write).any(|it| it.origin.client().is_some());
             let changed_blocks = versions.changed().len();

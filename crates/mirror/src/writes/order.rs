@@ -161,7 +161,7 @@ impl Writes {
 
     fn forward(&mut self, versions: &mut Versions, out: &mut Out, mut write: Write) {
         debug_assert!(!self.would_pass_trial(&write), "a write passes a trial of its blocks");
-        let (tries, span) = (write.tries.write_numbers().into(), write.span.clone());
+        let (tries, span) = (write.tries.write_numbers().clone(), write.span.clone());
         let label = self.label(versions, &mut write);
         self.unseen.placed(out.now, write.origin.client(), span.blocks(), &write.vetting);
         // A place here is none in the leader's order, so the leader must ask.

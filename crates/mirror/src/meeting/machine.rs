@@ -1,0 +1,39 @@
+//! Signs that a node's files, or its whole machine, have been put back from a backup.
+
+use minicbor::{Decode, Encode};
+
+use crate::versions::Versions;
+
+#[derive(Debug, Encode, Decode)]
+#[cbor(map)]
+pub(super) struct MachinePart {
+    /// Its files are copies, and so may be a backup.
+    #[n(0)]
+    pub(super) has_moved: bool,
+    /// Names those copies, until a peer has vouched for them or an operator has accepted them.
+    #[n(1)]
+    pub(super) moved_to: Option<u64>,
+    /// See [`Config::memo_born`](crate::Config::memo_born).
+    #[n(2)]
+    pub(super) memo_born: Option<u64>,
+}
+
+impl MachinePart {
+    pub(super) fn new(versions: &Versions) -> MachinePart {
+        MachinePart {
+            has_moved: versions.has_moved() || versions.ledger().was_restored,
+            moved_to: versions.config().home.filter(|_| versions.has_moved()),
+            memo_born: versions.config().memo_born,
+        }
+    }
+
+    /// Each names the loss that it is a sign of.
+    pub(super) fn signs_of_restore(&self, versions: &Versions, disk_id: u64) -> Vec<(u64, u64)> {
+        // Copied files may be a whole machine's backup, whatever writes they have. An empty disk
+        // vouches for nothing, so beside that they need an `accept` anyway.
+        let moved_to = self.moved_to.filter(|_| !versions.ledger().empty);
+        // So may a memo whose file is younger than the last meeting, even beside an empty data disk.
+        let memo_born = self.memo_born.filter(|&born| !versions.has_met_peer_since(born));
+        moved_to.map(|home| home ^ disk_id).into_iter().chain(memo_born).map(|it| (it, 0)).collect()
+    }
+}

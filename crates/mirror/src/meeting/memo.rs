@@ -1,0 +1,69 @@
+//! What a node knows to have been acknowledged, and to have been lost.
+
+use minicbor::{Decode, Encode};
+use twinvol_history::Tip;
+
+use crate::versions::{Extent, Versions};
+use crate::wire::twins::Losses;
+
+#[derive(Debug, Encode, Decode)]
+#[cbor(map)]
+pub(super) struct MemoPart {
+    #[n(0)]
+    pub(super) number: u64,
+    #[n(1)]
+    pub(super) watermark: Tip,
+    /// Its volume has that, even if no history can show it any more.
+    #[n(2)]
+    pub(super) has_watermark: bool,
+    #[n(3)]
+    pub(super) one_disk_blocks: u64,
+    /// A version, an earlier one, and in at most how many blocks they differ. Last, whether that count is unbroken.
+    #[n(4)]
+    pub(super) extent: (Tip, Tip, u64, bool),
+    /// When its volume last had every acknowledged write.
+    #[n(5)]
+    pub(super) level_unix_seconds: Option<u64>,
+    /// No write that its memo names, and its volume lacks, is older. 0 if nothing shows their age.
+    #[n(6)]
+    pub(super) missed_since: Option<u64>,
+    /// The volume that its memo tells of has been level, and has run on without a resync, since it had this.
+    #[n(7)]
+    pub(super) unbroken_from: Tip,
+    /// The watermark that an `accept` has replaced, and the receiver's `number` at their last meeting before that.
+    #[n(8)]
+    pub(super) replaced: (Tip, u64),
+    /// What it knows the other volume to have had. A volume that lacks it has gone back.
+    #[n(9)]
+    pub(super) has_seen: Tip,
+    /// Acknowledged writes that it misses, or has reported as lost.
+    #[n(10)]
+    pub(super) misses: Tip,
+    #[n(11)]
+    pub(super) losses: Losses,
+}
+
+impl MemoPart {
+    pub(super) fn new(versions: &Versions) -> MemoPart {
+        let extent = versions.extent();
+        MemoPart {
+            number: versions.memo_number(),
+            watermark: versions.watermark(),
+            has_watermark: !versions.is_outdated(),
+            one_disk_blocks: versions.one_disk_blocks(),
+            extent: (extent.tip.clone(), extent.base.clone(), extent.blocks, extent.is_unbroken),
+            level_unix_seconds: versions.ledger().level_unix_seconds,
+            missed_since: versions.missed_since(),
+            unbroken_from: versions.unbroken_from().clone(),
+            replaced: (versions.replaced_watermark().0.clone(), versions.replaced_watermark().1),
+            has_seen: versions.seen_on_peer().clone(),
+            misses: versions.missed_writes(),
+            losses: versions.loss_news().into(),
+        }
+    }
+
+    pub(super) fn extent(&self) -> Extent {
+        let (tip, base, blocks, is_unbroken) = self.extent.clone();
+        Extent { tip, base, blocks, is_unbroken }
+    }
+}

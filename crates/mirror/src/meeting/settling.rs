@@ -1,0 +1,166 @@
+//! The order in which a node takes in the parts of its peer's hello, where they bear on each other.
+
+use std::collections::BTreeSet;
+
+use twinvol_history::{Tip, WriteNumber};
+
+use super::copies::{Listed, tips};
+use super::hello::Hello;
+use super::reuse::is_disputed;
+use crate::api::LinkLoss;
+use crate::hold::Hold;
+use crate::versions::{Evidence, Extent, PeerView, Versions};
+use crate::wire::DiskState;
+
+/// Learns the peer's history, and makes sure that equal numbers stand for equal writes. See [`is_disputed`].
+pub(super) fn compare_writes(
+    theirs: &Hello,
+    disowned: &[WriteNumber],
+    versions: &mut Versions,
+) -> Result<bool, LinkLoss> {
+    theirs.volume.hear_history(versions, &theirs.memo.watermark)?;
+    let copies = tips(theirs.copies.listed()?.all());
+    let peer = Evidence {
+        node: theirs.identity.name(),
+        tip: theirs.volume.tip.clone(),
+        has: copies.iter().chain([&theirs.volume.writes()]).flat_map(Tip::write_numbers).collect(),
+        misses: theirs.memo.misses.clone(),
+        trails: theirs.reuse.trails()?,
+        unsent_since: theirs.reuse.unsent_since,
+        disowns: disowned.into(),
+    };
+    is_disputed(versions, &peer)
+}
+
+/// The two hellos of a pair.
+pub(super) struct Hellos<'a> {
+    pub(super) ours: &'a Hello,
+    pub(super) theirs: &'a Hello,
+    /// The peer's, if they count: see [`Hello::both_have_disks`].
+    pub(super) copies: Listed,
+    copies_tips: Vec<Tip>,
+    whole_copies_tips: Vec<Tip>,
+    extent: Extent,
+}
+
+impl<'a> Hellos<'a> {
+    pub(super) fn new(ours: &'a Hello, theirs: &'a Hello) -> Result<Hellos<'a>, LinkLoss> {
+        let copies =
+            if ours.both_have_disks(theirs) { theirs.copies.listed()? } else { Listed::default() };
+        let (copies_tips, whole_copies_tips) = (tips(copies.all()), tips(copies.whole()));
+        Ok(Hellos {
+            ours,
+            theirs,
+            copies,
+            copies_tips,
+            whole_copies_tips,
+            extent: theirs.memo.extent(),
+        })
+    }
+
+    pub(super) fn peer(&self) -> PeerView<'_> {
+        let Hello { volume, memo, machine, .. } = self.theirs;
+        PeerView {
+            tip: &volume.tip,
+            replica: volume.replica.as_ref(),
+            replica_is_whole: volume.replica_is_whole,
+            used_blocks: volume.used_blocks,
+            copies: &self.copies_tips,
+            whole_copies: &self.whole_copies_tips,
+            watermark: &memo.watermark,
+            one_disk_blocks: memo.one_disk_blocks,
+            extent: &self.extent,
+            level_unix_seconds: memo.level_unix_seconds,
+            missed_since: memo.missed_since,
+            unbroken_from: &memo.unbroken_from,
+            has_watermark: memo.has_watermark,
+            replaced: (&memo.replaced.0, memo.replaced.1),
+            has_seen: &memo.has_seen,
+            misses: &memo.misses,
+            has_moved: machine.has_moved,
+        }
+    }
+
+    /// `was_down`: this node has not met its peer since it started or was paused.
+    pub(super) fn settle(
+        &self,
+        versions: &mut Versions,
+        hold: &mut Hold,
+        was_down: bool,
+    ) -> Result<(), LinkLoss> {
+        let (Hellos { ours, theirs, .. }, peer) = (self, self.peer());
+        let (name, both_have_disks) = (theirs.identity.name(), ours.both_have_disks(theirs));
+        theirs.hold.hear(versions, hold);
+        // That is saved before it learns anything which would end the evidence.
+        if versions.find_if_restored(&peer, self.copies.all()) {
+            return Err(LinkLoss::MeetAgain);
+        }
+        let losses = theirs.memo.losses.checked()?;
+        // A disk that is out cannot pass its copies on, but its node knows of them.
+        let view = PeerView { copies: &tips(theirs.copies.listed()?.all()), ..peer };
+        let (disk_id, is_new) = (theirs.identity.disk_id, theirs.identity.lineage.is_none());
+        let mut machine =
+            versions.replaced_machine(&view, disk_id, is_new, &losses, &theirs.copies.noted);
+        machine.extend(theirs.machine.signs_of_restore(versions, disk_id));
+        let (known, its_open) = (versions.loss_news().open, losses.open.clone());
+        versions.hear_of_losses_at_meeting(losses, theirs.memo.number);
+        versions.find_writes_in(&self.on_working_disks()?);
+        versions.hear_watermark_at_meeting(&peer);
+        versions.hear_peers_time(&peer);
+        if both_have_disks {
+            theirs.copies.hear_released_versions(versions, &peer)?;
+        }
+        versions.hear_what_peer_watches(peer.misses, &ours.memo.watermark);
+        let mut must_meet_again = false;
+        if both_have_disks {
+            theirs.copies.hear(versions, &ours.copies)?;
+            versions.find_losses(&peer, &name);
+            versions.settle(&peer);
+            versions.raise_watermark_to_base();
+            must_meet_again = self.settle_replica(versions);
+        }
+        // The next hello waits until that loss is durable.
+        must_meet_again |=
+            versions.meet_replaced_machine(&name, machine, was_down, &known, &its_open);
+        if must_meet_again {
+            return Err(LinkLoss::MeetAgain);
+        }
+        versions.hear_of_peers_disk(theirs.disk == DiskState::Out);
+        versions.set_peer(&name);
+        Ok(())
+    }
+
+    /// Leaves the replica if the peer's volume has. True if our hello no longer holds after that.
+    fn settle_replica(&self, versions: &mut Versions) -> bool {
+        let is_whole = |versions: &Versions, id| {
+            versions.catalogue().get(id).and_then(|it| it.holes(versions.contents())) == Some(0)
+        };
+        let lacked =
+            Vec::from_iter(self.copies.all().map(|it| it.id).filter(|&id| !is_whole(versions, id)));
+        versions.leave_replica_unless_within(&self.theirs.volume.tip);
+        // The replica has become one of the peer's copies. The peer may lack blocks of that, and must
+        // not release it before this is durable, or a crash would bring it back under another name.
+        let is_copy = lacked.into_iter().any(|id| is_whole(versions, id));
+        // The replica goes on as a merge. By our hello, the peer's marks would prove nothing of it.
+        let replica = self.ours.volume.replica.as_ref().zip(versions.replica_tip());
+        is_copy || replica.is_some_and(|(told, now)| !versions.history().contains(told, now))
+    }
+
+    /// The writes of their whole versions. Both nodes work that out alike.
+    fn on_working_disks(&self) -> Result<Tip, LinkLoss> {
+        let hellos = [self.ours, self.theirs];
+        let released = BTreeSet::from_iter(hellos.iter().flat_map(|it| &it.copies.released));
+        let mut held = Tip::default();
+        for Hello { volume, memo, copies, .. } in
+            hellos.into_iter().filter(|it| it.disk != DiskState::Out)
+        {
+            let replica = volume.replica.as_ref().filter(|_| volume.replica_is_whole);
+            let vouched = Some(&memo.watermark).filter(|_| memo.has_watermark);
+            let copies = tips(copies.listed()?.whole().filter(|it| !released.contains(&it.id)));
+            for tip in replica.into_iter().chain(vouched).chain([&volume.tip]).chain(&copies) {
+                held = held.union(tip);
+            }
+        }
+        Ok(held)
+    }
+}

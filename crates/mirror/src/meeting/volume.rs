@@ -1,0 +1,53 @@
+//! Which writes a node's volume and replica have.
+
+use minicbor::{Decode, Encode};
+use twinvol_history::Tip;
+
+use crate::api::LinkLoss;
+use crate::versions::Versions;
+use crate::wire::twins::Generation;
+
+#[derive(Debug, Encode, Decode)]
+#[cbor(map)]
+pub(super) struct VolumePart {
+    #[n(0)]
+    pub(super) generations: Vec<Generation>,
+    #[n(1)]
+    pub(super) tip: Tip,
+    #[n(2)]
+    pub(super) replica: Option<Tip>,
+    #[n(3)]
+    pub(super) replica_is_whole: bool,
+    /// How many blocks with data its store has.
+    #[n(4)]
+    pub(super) used_blocks: u64,
+}
+
+impl VolumePart {
+    pub(super) fn new(versions: &Versions) -> VolumePart {
+        VolumePart {
+            generations: versions.history().generations().map(Into::into).collect(),
+            tip: versions.tip().clone(),
+            replica: versions.replica_tip().cloned(),
+            replica_is_whole: versions.replica_is_whole(),
+            used_blocks: versions.store().used_bytes() / crate::BLOCK_BYTES as u64,
+        }
+    }
+
+    /// In either version.
+    pub(super) fn writes(&self) -> Tip {
+        self.replica.iter().fold(self.tip.clone(), |all, it| all.union(it))
+    }
+
+    /// `noted`: the writes that the peer's memo names.
+    pub(super) fn hear_history(
+        &self,
+        versions: &mut Versions,
+        noted: &Tip,
+    ) -> Result<(), LinkLoss> {
+        let generations = self.generations.iter().map(Generation::checked);
+        versions
+            .learn_all(&generations.collect::<Result<Vec<_>, _>>()?, &self.writes().union(noted));
+        Ok(())
+    }
+}

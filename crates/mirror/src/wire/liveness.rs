@@ -1,0 +1,76 @@
+//! What shows that the peer is there, and how well the link carries.
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use strum::{EnumCount, EnumDiscriminants};
+
+/// The heartbeat of a session. It is also sent whenever more than its counts of blocks change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct Pulse {
+    /// Of the receiver's volume, and of copies.
+    #[n(0)]
+    pub(crate) missing_blocks: [u64; 2],
+    /// The sender has all of the receiver's marks.
+    #[n(1)]
+    pub(crate) has_started: bool,
+    /// The sender's disk has all of the receiver's volume.
+    #[n(2)]
+    pub(crate) is_whole: bool,
+    /// The sender's holes: in its volume, and in all its versions. The receiver may have those blocks.
+    /// The second counts what its copies have given up, too.
+    #[n(3)]
+    pub(crate) holes: [u64; 2],
+    /// The copies of which it has all that there is.
+    #[n(4)]
+    pub(crate) whole_copies: usize,
+    /// Of all messages on this link, which shows the sender how fast the link carries them.
+    #[n(5)]
+    pub(crate) received_bytes: u64,
+    #[n(6)]
+    pub(crate) is_short_of_space: bool,
+    /// What all of the sender's versions take.
+    #[n(7)]
+    pub(crate) used_bytes: u64,
+    #[n(8)]
+    pub(crate) last_own_write_unix_seconds: Option<u64>,
+}
+
+/// See `node::lease`.
+#[derive(Debug, Encode, Decode, EnumCount, EnumDiscriminants)]
+#[cbor(map)]
+pub(crate) enum LeaseMessage {
+    /// By the sender's own clock. Unless it is urgent, the answer may wait for the next heartbeat.
+    #[n(0)]
+    Ask {
+        #[n(0)]
+        at_micros: u64,
+        #[n(1)]
+        is_urgent: bool,
+    },
+    /// The sender acknowledges nothing alone for so long after it heard that ask.
+    #[n(1)]
+    Grant {
+        #[n(0)]
+        asked_at_micros: u64,
+        #[n(1)]
+        length_micros: u64,
+    },
+    /// The sender has let go of this link, and of its lease.
+    #[n(2)]
+    Goodbye,
+}
+
+/// See `node::width`.
+#[derive(Debug, Serialize, Deserialize, EnumCount, EnumDiscriminants)]
+pub(crate) enum ProbeMessage {
+    /// It is answered at once, with `bytes_back` of ballast.
+    Ask {
+        ballast: Bytes,
+        bytes_back: u64,
+    },
+    Answer {
+        ballast: Bytes,
+    },
+}

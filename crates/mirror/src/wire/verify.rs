@@ -1,0 +1,65 @@
+//! Reading both disks: for an operator, or before a node gives up a version or a disk.
+
+use minicbor::{Decode, Encode};
+use strum::{EnumCount, EnumDiscriminants};
+use twinvol_store::BlockSet;
+
+use super::basics::Hash;
+use super::forms::packed;
+use crate::api::Verification;
+
+#[derive(Debug, Encode, Decode, EnumCount, EnumDiscriminants)]
+#[cbor(map)]
+pub(crate) enum VerifyMessage {
+    /// From the follower, whose operator asked.
+    #[n(0)]
+    Start,
+    #[n(1)]
+    Checked {
+        #[n(0)]
+        start: u32,
+        #[cbor(n(1), with = "packed")]
+        hashes: Vec<(u32, Option<Hash>)>,
+        #[n(2)]
+        repaired: u64,
+    },
+    #[n(2)]
+    Finished(#[n(0)] Verification),
+    /// From the leader.
+    #[n(3)]
+    ReadCopies,
+    #[n(4)]
+    CopiesRead {
+        #[n(0)]
+        repaired: u64,
+        #[n(1)]
+        damaged: u64,
+    },
+}
+
+/// See `session::readable`.
+#[derive(Debug, Encode, Decode, EnumCount, EnumDiscriminants)]
+#[cbor(map)]
+pub(crate) enum ReadableMessage {
+    /// Read these blocks of your volume.
+    #[n(0)]
+    Ask(#[cbor(n(0), with = "packed")] BlockSet),
+    #[n(1)]
+    Answer {
+        #[n(0)]
+        is_readable: bool,
+    },
+}
+
+/// See `session::leaving`.
+#[derive(Debug, Encode, Decode, EnumCount, EnumDiscriminants)]
+#[cbor(map)]
+pub(crate) enum LeavingMessage {
+    #[n(0)]
+    Ask,
+    #[n(1)]
+    Answer {
+        #[n(0)]
+        is_granted: bool,
+    },
+}
