@@ -1,171 +1,16 @@
 //! A peer that runs a plain resync, although this node has written alone, or that lies about the hold.
 //!
-//! The oracle would object to the liar, so these two nodes run without a world: their disks answer
-//! at once, and their link delivers whatever a test makes of each message.
-
-use std::time::Duration;
+//! The oracle would object to the liar, so these two nodes run without a world.
 
 use bytes::Bytes;
-use twinvol_mirror::{
-    Access, Client, Config, Effect, Event, Export, Identity, LinkLoss, Node, Notice, Reply,
-    Request, Rule, State,
-};
+use twinvol_mirror::{Access, Client, Event, Export, Reply, Request, Rule, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
-use twinvol_store::{BLOCK_BYTES, Tuning, offset_of};
+use twinvol_store::{BLOCK_BYTES, offset_of};
 
+use crate::bare::{Depot, HELLO, HOLD, Link, ORDERED, SALE, STANDING, edited, remove_field};
 use crate::millis;
 
-// A message's first byte. Each test checks that its lie was believed, so these cannot go stale.
-const HELLO: u8 = 1;
-const STANDING: u8 = 2;
-const ORDERED: u8 = 4;
-const HOLD: u8 = 13;
-
-const SALE: u8 = 0x5a;
-
-#[derive(Clone, Default)]
-struct MemoryDisk([Vec<u8>; 3]);
-
-impl MemoryDisk {
-    fn range(&mut self, file: File, offset: u64, bytes: usize) -> &mut [u8] {
-        let (file, start) = (&mut self.0[file as usize], usize::try_from(offset).unwrap());
-        file.resize(file.len().max(start + bytes), 0);
-        &mut file[start..][..bytes]
-    }
-}
-
-impl Disk for MemoryDisk {
-    fn length(&mut self, file: File) -> Result<u64, DiskError> {
-        Ok(self.0[file as usize].len() as u64)
-    }
-
-    fn run(&mut self, op: Op) -> Outcome {
-        match op {
-            Op::Read { file, offset, bytes } => {
-                return Ok(self.range(file, offset, bytes).to_vec().into());
-            }
-            Op::Write { file, offset, parts } => {
-                let data = parts.concat();
-                self.range(file, offset, data.len()).copy_from_slice(&data);
-            }
-            Op::Reserve { file, offset, bytes } => _ = self.range(file, offset + bytes, 0),
-            Op::Sync { .. } | Op::Refill { .. } | Op::Punch { .. } => {}
-        }
-        Ok(Bytes::new())
-    }
-}
-
-struct Depot {
-    disks: [MemoryDisk; 2],
-    nodes: [Node; 2],
-    now: Duration,
-    link: u64,
-    reply: Option<Reply>,
-    verdicts: [Option<Rule>; 2],
-    /// It has dropped a link because of a message.
-    has_objected: [bool; 2],
-}
-
-/// Given the sender and its message, it returns what arrives.
-type Link<'a> = &'a mut dyn FnMut(Side, Bytes) -> Option<Bytes>;
-
 impl Depot {
-    /// Both nodes start, and give up looking for each other.
-    fn start(disks: [MemoryDisk; 2], seed: u64) -> Depot {
-        Depot::start_with(disks, seed, Access::Auto)
-    }
-
-    fn start_with(mut disks: [MemoryDisk; 2], seed: u64, access: Access) -> Depot {
-        let config = Config { access, store: Tuning::tiny(), ..Config::default() };
-        let open = |side: Side| {
-            let mut rng = fastrand::Rng::with_seed(2 * seed + side as u64);
-            Node::open(&mut disks[side], config.clone(), None, Box::new(move || rng.u64(..)))
-        };
-        let nodes = Side::BOTH.map(open).map(Result::unwrap);
-        let (now, link, reply, verdicts, has_objected) = Default::default();
-        let mut depot = Depot { disks, nodes, now, link, reply, verdicts, has_objected };
-        depot.run(&mut |_, _| None);
-        depot
-    }
-
-    /// A pair that was level, and on which `seller` has since written [`SALE`] to block 1 alone.
-    fn after_a_sale(seller: Side) -> [MemoryDisk; 2] {
-        let create = |side: Side| {
-            let (volume, node) = ("tickets".into(), side.name().into());
-            let (identity, mut disk) =
-                (Identity { volume, node, size_bytes: offset_of(8) }, MemoryDisk::default());
-            Node::create(&mut disk, &identity, &Tuning::tiny(), side as u64).unwrap();
-            disk
-        };
-        let mut depot = Depot::start(Side::BOTH.map(create), 1);
-        depot.meet(&mut |_, message| Some(message));
-        depot.write(seller, 1, SALE);
-        depot.disks
-    }
-
-    /// Three seconds pass.
-    fn run(&mut self, link: Link) {
-        for side in Side::BOTH.into_iter().cycle().take(600) {
-            self.now += millis(5);
-            self.turn(side, self.now, link);
-        }
-    }
-
-    fn turn(&mut self, side: Side, now: Duration, link: Link) {
-        let mut effects = Vec::new();
-        self.nodes[side].poll(now, &mut effects);
-        for effect in effects {
-            let (to, event) = match effect {
-                Effect::Disk { id, op } => {
-                    (side, Event::Disk { id, outcome: self.disks[side].run(op) })
-                }
-                Effect::Send { link: id, parts, .. } => match link(side, parts.concat().into()) {
-                    Some(bytes) => (side.peer(), Event::Message { link: id, bytes }),
-                    None => continue,
-                },
-                Effect::SaveMemo { number, .. } => (side, Event::MemoSaved(number)),
-                Effect::Reply { result, .. } => {
-                    self.reply = Some(result.unwrap());
-                    continue;
-                }
-                Effect::Notice(Notice::Judged { rule }) => {
-                    self.verdicts[side] = Some(rule);
-                    continue;
-                }
-                Effect::Notice(Notice::LinkLost { cause: LinkLoss::BadMessage, .. }) => {
-                    self.has_objected[side] = true;
-                    continue;
-                }
-                _ => continue,
-            };
-            self.nodes[to].handle(if to == side { now } else { self.now }, event);
-        }
-    }
-
-    /// The nodes are linked for three seconds, and then cut off again.
-    fn meet(&mut self, link: Link) {
-        self.link += 1;
-        self.nodes.iter_mut().for_each(|node| node.handle(self.now, Event::LinkUp(self.link)));
-        self.run(link);
-        self.run(&mut |_, _| None);
-    }
-
-    fn ask(&mut self, side: Side, request: Request) -> Reply {
-        let (id, client) = (1, self.link);
-        self.nodes[side]
-            .handle(self.now, Event::Request { id, client, sent_after: self.now, request });
-        self.run(&mut |_, _| None);
-        self.reply.take().expect("a reply")
-    }
-
-    fn write(&mut self, side: Side, block: u32, byte: u8) {
-        self.ask(
-            side,
-            Request::Write { offset: offset_of(block), data: vec![byte; BLOCK_BYTES].into() },
-        );
-    }
-
     /// The sale is in its volume now, and after a restart, and an honest meeting finds the split.
     #[track_caller]
     fn assert_keeps_its_sale(mut self, seller: Side) {
@@ -206,16 +51,9 @@ fn f4_a_node_that_knows_that_both_wrote_obeys_no_plain_resync() {
     }
 }
 
-/// Makes `None` of `Standing::wrote`, which follows three one-byte fields. It holds a number, and
-/// an optional number.
+/// Makes `None` of `Standing::wrote`.
 fn without_its_first_write(standing: &[u8]) -> Bytes {
-    let (before, [1, wrote @ ..]) = standing.split_at(4) else { panic!("it did not write") };
-    let skip_number = |bytes: &[u8]| bytes.iter().position(|&byte| byte < 0x80).unwrap() + 1;
-    let rest = match &wrote[skip_number(wrote)..] {
-        [1, time @ ..] => &time[skip_number(time)..],
-        rest => &rest[1..],
-    };
-    [before, &[0], rest].concat().into()
+    edited(standing, |it| remove_field(it, 3))
 }
 
 /// The peer claims a history with the sale in it, so that even the seller's own verdict is wrong.
@@ -250,12 +88,12 @@ fn f4_nor_does_one_that_has_been_talked_into_following() {
     }
 }
 
-// What follows `HOLD`.
-const CLAIM: &[u8] = &[1];
-const GRANTED: &[u8] = &[2, 0, 0];
-const DECLINED: &[u8] = &[3];
-const RELEASED: &[u8] = &[4];
-const EVICTED: &[u8] = &[6];
+// What follows `HOLD`: a length, and in CBOR a pair of the message's number and its fields.
+const CLAIM: &[u8] = &[3, 0x82, 1, 0xa0];
+const GRANTED: &[u8] = &[5, 0x82, 2, 0xa1, 0, 0xa0];
+const DECLINED: &[u8] = &[3, 0x82, 3, 0xa0];
+const RELEASED: &[u8] = &[3, 0x82, 4, 0xa0];
+const EVICTED: &[u8] = &[3, 0x82, 6, 0xa0];
 
 /// A level pair with an exclusive volume, which A leads. A client of `holder` has it open, and `hearer`
 /// then gets these messages. Returns whether it objects to them. Nobody else may get the hold.

@@ -5,6 +5,7 @@ mod as_shown;
 mod audit;
 mod audit_log;
 mod backups;
+mod bare;
 mod behind;
 mod costs;
 mod disks;
