@@ -51,6 +51,7 @@ mod resync;
 mod rollbacks;
 mod runbook;
 mod second_thoughts;
+mod second_writer;
 mod security;
 mod separation;
 mod service;

@@ -117,6 +117,14 @@ impl Connection {
         self.session.as_ref().map(|session| &session.export)
     }
 
+    /// Whether the client has asked for those so far.
+    pub fn has_structured_replies(&self) -> bool {
+        match &self.expecting {
+            Expecting::Handshake(handshake, _) => handshake.structured_replies,
+            _ => self.session.as_ref().is_some_and(|session| session.structured_replies),
+        }
+    }
+
     /// How many requests were handed out and still await their reply.
     pub fn unanswered(&self) -> usize {
         self.unanswered

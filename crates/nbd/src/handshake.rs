@@ -66,7 +66,7 @@ pub(crate) struct Handshake {
     tls_started: bool,
     client_flags: Option<u16>,
     options_seen: u32,
-    structured_replies: bool,
+    pub(crate) structured_replies: bool,
     /// Contexts hold only for the export that they were selected on.
     selected: Option<(String, Vec<Context>)>,
 }

@@ -183,7 +183,7 @@ impl Pair {
             Action::ClientComes { on, cleanly, first, is_process } => {
                 let key = if first { "first" } else { "second" };
                 let who =
-                    Client { key: key.into(), is_process, is_local: is_process, name: key.into() };
+                    Client { key: key.into(), is_process, is_local: is_process, name: key.into(), program: None };
                 self.introduce_client(on.into(), cleanly, who);
             }
             Action::Evict { on, own } => {

@@ -78,7 +78,7 @@ impl Qemu {
     #[track_caller]
     pub(crate) fn wait_until_fenced_out(node: &Node, name: &str) {
         let refusal =
-            format!("refused to open the volume for {name}: this client has lost the hold");
+            format!("refused to open the volume for {name}: This client is fenced");
         wait_until("it is refused", || node.log().contains(&refusal));
     }
 

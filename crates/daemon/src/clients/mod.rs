@@ -175,7 +175,8 @@ impl Clients {
             if let Err(error) = client.receive(now, node, &mut self.quota, scratch, pass_on) {
                 failed.push((key, error));
             } else if client.is_unnamed() && !was_unnamed {
-                match self.names.identify((key, client.serial), &client.stream) {
+                let is_structured = client.nbd.has_structured_replies();
+                match self.names.identify((key, client.serial), &client.stream, is_structured) {
                     Ok(who) => who.into_iter().for_each(|who| self.introduce(key, who)),
                     Err(error) => failed.push((key, error)),
                 }

@@ -6,6 +6,10 @@
 //! If it is to persist, it forks instead, and it is the child that connects again under the kernel's
 //! cache. Only `/etc/nbdtab` may say so. So every `nbd-client` is known by its command line, which
 //! names its device, and lives as long as any process of that user has that command line.
+//!
+//! Only one *program* may hold a volume. That is a process with the workers that it has forked. Of an
+//! address, all that shows is whether it asks for structured replies. The kernel's client never does,
+//! and QEMU and libnbd do, which tells an import from the mount beside it.
 
 use std::collections::HashMap;
 use std::io;
@@ -19,7 +23,7 @@ use rustix::process::Pid;
 use twinvol_host::system::net::Stream;
 use twinvol_host::system::process::{self, Process, TcpEnd};
 use twinvol_host::system::queue::{self, Producer};
-use twinvol_mirror::{Client, ClientId};
+use twinvol_mirror::{Client, ClientId, Program};
 
 use super::MAX_CLIENTS;
 
@@ -39,6 +43,7 @@ struct Search {
     ours: SocketAddr,
     /// Its name if no process is found.
     address: Client,
+    is_structured: bool,
 }
 
 /// Read once, since the event loop must not wait for a disk.
@@ -68,21 +73,28 @@ impl Names {
         &self,
         connection: Connection,
         stream: &Stream,
+        is_structured: bool,
     ) -> io::Result<Option<Client>> {
         let socket = stream.socket();
         let Some(ours) = socket.local_addr()?.as_socket() else {
             let peer =
                 nix::sys::socket::getsockopt(socket, nix::sys::socket::sockopt::PeerCredentials)?;
-            return Ok(Some(self.machine.unix_peer(peer.pid().cast_unsigned(), peer.uid())));
+            return Ok(Some(self.machine.unix_peer(
+                peer.pid().cast_unsigned(),
+                peer.uid(),
+                is_structured,
+            )));
         };
         let theirs = socket.peer_addr()?.as_socket().expect("it is a TCP socket");
         let is_local = theirs.ip().to_canonical().is_loopback() || theirs.ip() == ours.ip();
-        let address = by_address(theirs, is_local, stream);
+        let (key, name) = by_address(theirs, stream);
+        let address = without_process(key, name, is_local, is_structured);
         if !is_local {
             return Ok(Some(address));
         }
         // Calling it by its address instead would let a fenced process write.
-        let queued = self.searches.try_send(Search { connection, theirs, ours, address });
+        let queued =
+            self.searches.try_send(Search { connection, theirs, ours, address, is_structured });
         queued.map(|()| None).map_err(|_| io::Error::other("too many are connecting at once"))
     }
 
@@ -91,17 +103,21 @@ impl Names {
     }
 }
 
-/// A certificate stays the same when its host's address changes.
-fn by_address(address: SocketAddr, is_local: bool, stream: &Stream) -> Client {
+/// The key and the name. A certificate stays the same when its host's address changes.
+fn by_address(address: SocketAddr, stream: &Stream) -> (String, String) {
     let ip = address.ip().to_canonical();
-    let (key, name) = match stream.tls().and_then(|tls| tls.peer_certificates()?.first()) {
+    match stream.tls().and_then(|tls| tls.peer_certificates()?.first()) {
         Some(certificate) => {
             let hash = hex::encode(digest(&SHA256, certificate));
             (format!("certificate {hash}"), format!("{ip} with certificate {}", &hash[..8]))
         }
         None => (format!("address {ip}"), ip.to_string()),
-    };
-    Client { key, is_process: false, is_local, name }
+    }
+}
+
+fn without_process(key: String, name: String, is_local: bool, is_structured: bool) -> Client {
+    let program = Some(Program(format!("{key} {is_structured}")));
+    Client { key, is_process: false, is_local, name, program }
 }
 
 /// It says all that is needed to find the process again, after a restart of the daemon too.
@@ -143,7 +159,10 @@ impl Machine {
         let command = process.as_ref().map_or("a process", |it| &it.command);
         let by_pid = || process_key(&self.boot_id, pid, process.as_ref().map(|it| it.started));
         let by_command = process.as_ref().and_then(|it| nbd_client_key(&self.boot_id, it));
+        let founder = process.as_ref().map(Process::founder);
+        let program = founder.map(|it| process_key(&self.boot_id, it.pid, Some(it.started)));
         Client {
+            program: Some(Program(program.unwrap_or_else(by_pid))),
             key: by_command.unwrap_or_else(by_pid),
             is_process: true,
             is_local: true,
@@ -152,22 +171,22 @@ impl Machine {
     }
 
     /// The kernel gives no pid for a process outside this one's namespace.
-    fn unix_peer(&self, pid: u32, uid: u32) -> Client {
+    fn unix_peer(&self, pid: u32, uid: u32, is_structured: bool) -> Client {
         if pid != 0 {
             return self.process(pid, Process::with(pid), uid);
         }
         let name = format!("a process in another namespace ({})", self.user(uid));
-        Client { key: format!("uid {uid}"), is_process: false, is_local: true, name }
+        without_process(format!("uid {uid}"), name, true, is_structured)
     }
 
     fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Client) {
-        let Search { connection, theirs, ours, address } = search;
+        let Search { connection, theirs, ours, address, is_structured } = search;
         let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, address) };
         if let Some(owner) = end.owner(*last_pid) {
             return (connection, self.process(*last_pid.insert(owner.pid), Some(owner), end.uid));
         }
         let key = format!("{} uid {}", address.key, end.uid);
         let name = format!("{} ({})", address.name, self.user(end.uid));
-        (connection, Client { key, name, ..address })
+        (connection, without_process(key, name, true, is_structured))
     }
 }

@@ -58,6 +58,7 @@ impl Scene {
             is_process: false,
             is_local: true,
             name: "k".into(),
+            program: None,
         };
         scene.client.set_name(who);
         scene.client.open();

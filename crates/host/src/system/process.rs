@@ -20,6 +20,8 @@ pub struct Process {
     parent: u32,
     /// All its threads have ended, and only its parent has yet to notice.
     is_zombie: bool,
+    /// It has started no other program since it was forked.
+    is_fork: bool,
 }
 
 impl Process {
@@ -40,6 +42,16 @@ impl Process {
         (!line.is_empty()).then_some((uid, line))
     }
 
+    /// The process that started the program which this one runs, and forked it as a worker. One that
+    /// has outlived that has been adopted by another program, and stands for itself.
+    pub fn founder(&self) -> Process {
+        let forker = |child: &Process| {
+            let parent = child.is_fork.then(|| Process::with(child.parent))??;
+            (parent.command == child.command).then_some(parent)
+        };
+        std::iter::successors(Some(self.clone()), forker).last().expect("it begins with one")
+    }
+
     fn read(pid: u32) -> io::Result<Process> {
         let stat = fs::read(format!("/proc/{pid}/stat"))?;
         Process::parse(pid, &String::from_utf8_lossy(&stat))
@@ -52,7 +64,9 @@ impl Process {
         let field = |number: usize| rest.split_whitespace().nth(number - 3);
         let (parent, started) = (field(4)?.parse().ok()?, field(22)?.parse().ok()?);
         let is_zombie = matches!((field(3)?, field(20)?), ("Z" | "X", "0" | "1"));
-        Some(Process { pid, command: command.to_owned(), started, parent, is_zombie })
+        const PF_FORKNOEXEC: u64 = 0x40;
+        let is_fork = field(9)?.parse::<u64>().ok()? & PF_FORKNOEXEC != 0;
+        Some(Process { pid, command: command.to_owned(), started, parent, is_zombie, is_fork })
     }
 }
 
@@ -227,6 +241,7 @@ mod tests {
             started: 555,
             parent: 3,
             is_zombie: false,
+            is_fork: false,
         };
         assert_eq!(Process::parse(7, stat), Some(expected));
     }

@@ -3,6 +3,7 @@
 //!
 //! The hold begins when the cache does. On an *exclusive* volume, every client that has it open for
 //! writing is a *holder*, and two linked nodes that serve one volume never both have holders.
+//! All the holders on one node are of one program.
 //! `node::openings` decides who may open, and `session::holding` passes the hold.
 //!
 //! NBD cannot tell a reconnect from a new mount, so a holder that does not disconnect cleanly is
@@ -112,6 +113,10 @@ pub(crate) struct Hold {
     is_noting_fences: bool,
     /// A write of this turn has made the volume exclusive, and the cache has yet to take in those before it.
     has_just_turned: bool,
+    /// The holders may be of several programs, which opened before the volume was exclusive.
+    may_have_rivals: bool,
+    /// The connections of such rivals, until they are closed.
+    ousted: Vec<ClientId>,
     /// What the store held when it was opened, until that counts.
     found_layout: Option<&'static str>,
 }
@@ -150,6 +155,8 @@ impl Hold {
             revision: 0,
             is_noting_fences: false,
             has_just_turned: false,
+            may_have_rivals: false,
+            ousted: Vec::new(),
             found_layout: None,
         };
         hold.follow_access();
@@ -295,6 +302,7 @@ impl Hold {
 
     /// Whoever has the volume open for writing when it turns exclusive is a holder.
     fn follow_access(&mut self) {
+        self.may_have_rivals |= !self.is_exclusive();
         if self.access() == Access::Shared {
             return self.saved.clients.clear();
         } else if !self.is_exclusive() {
@@ -314,6 +322,7 @@ impl Hold {
             assert!(known.role != Role::Fenced, "a fenced client never opens");
             known.has_written = has_written || (known.has_written && known.role == Role::Holder);
             (known.role, known.away_until, known.is_replaced) = (Role::Holder, None, false);
+            known.client.program.clone_from(&client.program);
             return;
         }
         // It opened while the volume was shared. One that cannot be remembered may write no more.
@@ -412,7 +421,8 @@ impl Hold {
     }
 
     pub(crate) fn asks(&mut self, now: Duration, id: ClientId, client: &Client, writable: bool) {
-        let client = Client { key: plain(&client.key), name: plain(&client.name), ..*client };
+        let client =
+            Client { key: plain(&client.key), name: plain(&client.name), ..client.clone() };
         let stage = Stage::Undecided;
         self.connections.insert(
             id,
@@ -439,11 +449,26 @@ impl Hold {
     pub(crate) fn judge(&self, id: ClientId, is_pinned: bool) -> Option<Result<(), Denial>> {
         let Connection { client, writable, .. } = &self.connections[&id];
         let may_join = self.is_exclusive() && (client.is_process || !is_pinned);
-        if !writable || (may_join && self.is_connected(&client.key)) {
+        if !writable {
             Some(Ok(()))
+        } else if self.fenced().any(|it| it.key == client.key) {
+            Some(Err(Denial::Fenced))
+        } else if let Some(holder) = self.holder_against(client) {
+            Some(Err(Denial::InUse { client: holder.name.clone() }))
         } else {
-            self.fenced().any(|it| it.key == client.key).then_some(Err(Denial::Fenced))
+            (may_join && self.is_connected(&client.key)).then_some(Ok(()))
         }
+    }
+
+    /// One of the holders, unless this client is one of them, or of their program. A holder that is
+    /// away counts, or its mount would be written over whenever the daemon restarts.
+    fn holder_against(&self, client: &Client) -> Option<&Client> {
+        let may_be_back = client.is_process || !self.is_connected(&client.key);
+        let is_its_own = |holder: &Client| {
+            holder.program == client.program || (holder.key == client.key && may_be_back)
+        };
+        let holders = || self.with_role(Role::Holder).map(|known| &known.client);
+        holders().next().filter(|_| !holders().any(is_its_own))
     }
 
     pub(crate) fn decide(
@@ -674,6 +699,7 @@ impl Hold {
 
     /// Lets in the holders that are noted, and starts and ends grace periods.
     pub(crate) fn poll(&mut self, versions: &mut Versions, out: &mut Out) {
+        out.effects.extend(self.ousted.drain(..).map(Effect::Disconnect));
         let connections = self.connections.iter_mut().filter(|_| versions.is_noted());
         for (&client, it) in connections.filter(|(_, it)| it.stage != Stage::Undecided) {
             if std::mem::replace(&mut it.stage, Stage::Open) == Stage::Noting {
@@ -746,25 +772,50 @@ impl Hold {
             self.save(versions);
         }
         self.sent_write(versions);
-        self.fence_those_that_made_way(versions);
+        self.fence_those_that_made_way(versions, client);
     }
 
     /// Clients that hold together answer for each other. One that has made way does not know of
     /// their writes. Returns whether there was any.
-    fn fence_those_that_made_way(&mut self, versions: &mut Versions) -> bool {
+    fn fence_those_that_made_way(&mut self, versions: &mut Versions, writer: ClientId) -> bool {
         let has_made_way =
             |it: &Known| it.role == Role::Gone || (it.role == Role::Holder && it.is_replaced);
-        let is_news = self.is_exclusive() && self.reassign(has_made_way, Role::Fenced) > 0;
+        if !self.is_exclusive() {
+            return false;
+        }
+        let has_ousted =
+            std::mem::take(&mut self.may_have_rivals) && self.oust_rivals(versions, writer);
+        let is_news = self.reassign(has_made_way, Role::Fenced) > 0;
         if is_news {
             self.save(versions);
         }
-        is_news
+        is_news || has_ousted
+    }
+
+    /// Of the programs that had the volume open as it turned exclusive, the first to write keeps it.
+    /// Returns whether there was another.
+    fn oust_rivals(&mut self, versions: &mut Versions, writer: ClientId) -> bool {
+        let program = &self.connections[&writer].client.program;
+        let writers = || self.connections.values().filter(|it| it.may_write()).map(|it| &it.client);
+        let is_rival =
+            |one: &&Client| writers().all(|it| it.key != one.key || it.program != *program);
+        let rivals = BTreeMap::from_iter(
+            writers().filter(is_rival).map(|it| (it.key.clone(), it.name.clone())),
+        );
+        if self.reassign(|it| rivals.contains_key(&it.client.key), Role::Fenced) == 0 {
+            return false;
+        }
+        let is_theirs =
+            |_: &_, it: &mut Connection| it.may_write() && rivals.contains_key(&it.client.key);
+        self.ousted.extend(self.connections.extract_if(.., is_theirs).map(|(id, _)| id));
+        self.record_eviction(versions, rivals.into_values().collect(), None);
+        true
     }
 
     /// Whether this client's write may go to the peer yet. From there it lands even if the client or this
     /// node dies, so the fences that it calls for come first.
     pub(crate) fn may_send(&mut self, versions: &mut Versions, client: ClientId) -> bool {
-        if self.admit(Some(client)).is_ok() && self.fence_those_that_made_way(versions) {
+        if self.admit(Some(client)).is_ok() && self.fence_those_that_made_way(versions, client) {
             versions.await_memo();
             self.is_noting_fences = true;
         }
@@ -861,7 +912,8 @@ mod golden {
     #[test]
     fn the_golden_hold_of_format_4_is_unchanged() {
         let known = |(role, is_process, is_local)| {
-            let client = Client { key: "k".into(), name: "n".into(), is_process, is_local };
+            let client =
+                Client { key: "k".into(), name: "n".into(), is_process, is_local, program: None };
             let has_written = is_process == is_local;
             Known { client, role, has_written, is_replaced: is_local, away_until: None }
         };

@@ -172,6 +172,12 @@ impl Oracle {
         if let Err(denial) = result {
             let has_cause = match denial {
                 Denial::Held { .. } => self.peer_may_hold(side, asked),
+                Denial::InUse { client: holder } => {
+                    let holds = &self.holds[side];
+                    *holder != key
+                        && holds.holders.contains_key(holder)
+                        && !holds.holders.contains_key(&key)
+                }
                 Denial::Fenced => self.holds[side].may_be_fenced.contains(&key),
                 Denial::Behind { .. } => watched.claims.through_peer && !watched.outdated.holds(),
                 // It has too few clients for that.
@@ -192,6 +198,17 @@ impl Oracle {
         }
         self.holds[side].connections.entry(client).and_modify(|it| it.is_open = true);
         let holds = &mut self.holds[side];
+        let program = &holds.connections[&client].who.program;
+        let is_rival = |it: &Connection| {
+            it.writable
+                && it.is_open
+                && it.who.program != *program
+                && holds.holders.contains_key(&it.who.key)
+        };
+        assert!(
+            !(writable && holds.connections.values().any(is_rival)),
+            "{side} lets {key} in beside another program that holds the volume"
+        );
         for key in &holds.connections[&client].replaces {
             holds
                 .caches

@@ -37,6 +37,7 @@ pub(super) fn choose(setup: &mut Setup, rng: &mut Rng) -> Vec<(Act, u32)> {
     setup.config.hold_grace = Duration::from_millis(pick(rng, &[200, 1500, 1500, 30_000]));
     setup.known_by_address = rng.u8(..4) == 0;
     setup.programs = pick(rng, &[[0, 0, 0], [0, 0, 1], [0, 1, 2]]);
+    setup.has_rivals = setup.config.access == Access::Exclusive && setup.seed.is_multiple_of(3);
     // Each with the percentage of seeds that have it, and its greatest weight.
     let acts = [
         (Act::Hold(HoldAct::Leave), 80, 40),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use twinvol_mirror::{Client, ClientId, Denial, Event, Node, RequestError};
+use twinvol_mirror::{Client, ClientId, Denial, Event, Node, Program, RequestError};
 
 use super::{CLIENTS, World};
 use crate::Side;
@@ -39,7 +39,9 @@ impl World {
             true => format!("{side}{number}.{}", self.machines[side].programs.ended[number]),
             false => format!("{side}{number}"),
         };
-        Client { name: key.clone(), key, is_process, is_local: is_process }
+        let program =
+            Some(Program(if self.setup.has_rivals { key.clone() } else { side.to_string() }));
+        Client { name: key.clone(), key, is_process, is_local: is_process, program }
     }
 
     /// The client in use opens the volume for writing, unless it has it open.
@@ -88,7 +90,7 @@ impl World {
             side,
             client,
             match denial {
-                Denial::Held { .. } => RequestError::Held,
+                Denial::Held { .. } | Denial::InUse { .. } => RequestError::Held,
                 Denial::Fenced => RequestError::Fenced,
                 Denial::Behind { .. } | Denial::NoData | Denial::Undecided | Denial::Crowded => {
                     RequestError::Unavailable
@@ -168,6 +170,7 @@ impl World {
                 is_process: true,
                 is_local: true,
                 name: "idle".into(),
+                program: None,
             };
             let client = self.open(side, idle, false);
             self.machines[side].connections.idle.extend(client);

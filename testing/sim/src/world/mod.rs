@@ -46,6 +46,8 @@ pub struct Setup {
     pub socket_delay: Duration,
     /// The program behind each of a node's clients. Two with the same are one that has two connections.
     pub programs: [usize; CLIENTS],
+    /// Those programs have nothing to do with each other. Otherwise they are one's forked workers.
+    pub has_rivals: bool,
     /// The driver cannot tell which process a client is.
     pub known_by_address: bool,
     /// How often, in percent, the memo goes with the data: when a backup is restored, and when a disk is
@@ -82,6 +84,7 @@ impl Setup {
             burst: Duration::ZERO,
             socket_delay: Duration::ZERO,
             programs: [0, 1, 2],
+            has_rivals: false,
             known_by_address: false,
             memo_goes_too: [100, 0],
             reserve_blocks: None,

@@ -104,7 +104,13 @@ fn objects_to(holder: Side, hearer: Side, lies: &[&[u8]]) -> bool {
     depot.link += 1;
     depot.nodes.iter_mut().for_each(|node| node.handle(depot.now, Event::LinkUp(depot.link)));
     depot.run(honest);
-    let who = Client { key: "till".into(), name: "till".into(), is_process: true, is_local: true };
+    let who = Client {
+        key: "till".into(),
+        name: "till".into(),
+        is_process: true,
+        is_local: true,
+        program: None,
+    };
     let opening = Event::Opening { client: depot.link, who: Box::new(who), writable: true };
     depot.nodes[holder].handle(depot.now, opening);
     depot.run(honest);

@@ -1,0 +1,119 @@
+//! An exclusive volume takes one program's writes, also among the clients of one node.
+
+use std::fs;
+
+use twinvol_rig::nbd::Address;
+use twinvol_rig::{Builder, Link, Node, Output, PATIENCE, Pair, Side, run};
+
+use crate::support::*;
+
+const IN_USE: &str = "another client of this node holds";
+
+fn exclusive() -> Builder {
+    depot().size_bytes(64 * MIB).config("access = 'exclusive'\nhold_grace = '1h'")
+}
+
+/// Writes sevens over the first 4 MiB at `uri`, as the guide's import does, from `host`'s machine.
+fn import(pair: &Pair, host: &Node, uri: &str) -> Output {
+    let image = pair.scratch().join("night.img");
+    fs::write(&image, vec![7; 4 << 20]).unwrap();
+    let mut command = host.command("qemu-img");
+    run(command.args("convert -n -W -f raw -O raw".split(' ')).args([text(&image), uri]))
+}
+
+#[test]
+fn an_import_beside_the_holder_is_refused_until_that_has_disconnected() {
+    for (builder, side) in [(exclusive(), Side::B), (exclusive().nbd_over_tcp(), Side::A)] {
+        let pair = builder.start();
+        let (node, uri) = (pair.node(side), pair.node(side).uri().to_string());
+        let mut holder = Qemu::holding(node);
+        let refusal = import(&pair, node, &uri).refused();
+        assert_mentions(&refusal, IN_USE);
+        assert_mentions(&refusal, &holder.name());
+        assert_mentions(&assert_held(node), IN_USE);
+        holder.assert_reads(100, 1);
+        assert!(holder.write(101, 2));
+        holder.quit();
+        import(&pair, node, &uri).ok();
+        assert!(node.reader().read(100 * BLOCK, 4096).unwrap() == [7; 4096]);
+    }
+}
+
+#[test]
+fn a_holder_keeps_an_import_out_while_it_reconnects_but_not_once_it_is_dead_or_released() {
+    let pair = exclusive().start();
+    let import = || import(&pair, &pair.a, &pair.a.uri().to_string());
+    let mut holder = Qemu::holding(&pair.a);
+    assert!(holder.process.pause());
+    pair.a.kill();
+    pair.a.start();
+    pair.wait_for("connected");
+    assert_mentions(&import().refused(), IN_USE);
+    holder.process.resume();
+    holder.assert_reads(100, 1);
+    assert!(holder.write(101, 2));
+    assert_mentions(&import().refused(), IN_USE);
+    drop(holder);
+    import().ok();
+
+    let hung = Qemu::holding(&pair.a);
+    pair.a.run("hold", &["--release", "--yes"]).ok();
+    import().ok();
+    hung.assert_fenced(&pair.a, 100);
+}
+
+#[test]
+fn the_connections_and_forked_jobs_of_one_program_hold_an_exclusive_volume_together() {
+    for builder in [exclusive(), exclusive().nbd_over_tcp()] {
+        let pair = builder.start();
+        let uri = pair.b.uri().to_string();
+        let job = format!(
+            "--name=sales --ioengine=nbd --rw=randwrite --iodepth=8 --numjobs=4 --size=2m \
+             --offset_increment=2m --verify=crc32c --verify_fatal=1 --verify_state_save=0 --uri={uri}"
+        );
+        tool("fio", &Vec::from_iter(job.split(' ')));
+        let image = pair.scratch().join("in.img");
+        fs::write(&image, vec![3; 16 << 20]).unwrap();
+        tool("nbdcopy", &["--connections=4", "--threads=4", text(&image), &uri]);
+        assert!(pair.a.reader().read(0, 16 << 20).unwrap() == fs::read(&image).unwrap());
+        let _mounted = FuseFile::new(&[&uri]);
+        pair.b.wait_until("it has several connections", PATIENCE, |status| {
+            status["client_list"][0]["connections"].as_u64() > Some(1)
+        });
+        assert!(!pair.b.log().contains("refused"), "{}", pair.b.log());
+    }
+}
+
+/// The test's own client stands for the kernel's, since it asks for no structured replies either.
+#[test]
+fn an_import_is_refused_beside_a_mount_that_is_known_only_by_the_same_address() {
+    let pair = exclusive().cuttable().init();
+    let address = Address::Tcp(format!("{}:10809", Link::HOSTS[0]));
+    pair.a.configure(&format!("nbd = '{address}'\nnbd_insecure = true"));
+    pair.start();
+    pair.wait_for("connected");
+    let uri = address.export("");
+    let connect = || pair.b.connect(&uri, PATIENCE).unwrap();
+    let mut mount = [connect(), connect()];
+    mount[1].write(0, b"sale").unwrap();
+    for host in pair.nodes() {
+        assert_mentions(&import(&pair, host, &uri.to_string()).refused(), IN_USE);
+    }
+    // A host that has restarted leaves its old connections open.
+    assert_eq!(connect().read(0, 4).unwrap(), b"sale");
+}
+
+#[test]
+fn a_program_that_was_open_before_another_made_a_file_system_is_fenced() {
+    for side in Side::BOTH {
+        let pair = depot().size_bytes(64 * MIB).start();
+        let (node, image) = (pair.node(side), pair.scratch().join("new.img"));
+        let bystander = Qemu::holding(node);
+        tool("mkfs.ext4", &["-q", text(&image), "64M"]);
+        let (mut mount, start) = (node.client(), fs::read(&image).unwrap()[..1 << 20].to_vec());
+        mount.write(0, &start).unwrap();
+        bystander.assert_fenced(node, 1);
+        mount.write(8 * MIB, b"sale").unwrap();
+        assert!(mount.read(0, 1 << 20).unwrap() == start);
+    }
+}
