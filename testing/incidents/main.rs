@@ -16,6 +16,7 @@ mod copied_files;
 mod damage;
 mod demo;
 mod diff;
+mod disconnects;
 mod divergence;
 mod export;
 mod failed_disk;

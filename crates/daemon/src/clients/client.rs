@@ -1,10 +1,10 @@
 //! One NBD connection.
 //!
-//! A client has *gone* once nobody can be waiting for its replies: its socket is closed or reset,
-//! or its input ends without `NBD_CMD_DISC`. libnbd sends that command, shuts down only its sending
-//! half, and waits, so such a client is served to the end. Over TCP that looks the same as a close,
-//! until a reply is refused. So there it counts as gone too, once there has been no reply to try for
-//! as long as it takes the peer to go on alone. Other ends are not seen at all: that is in `presence`.
+//! A client has *gone* once its input ends without `NBD_CMD_DISC`, and its requests are then dropped.
+//! Those before that command are carried out, whether it waits for the replies, as libnbd does, or
+//! closes. One that has closed is *parting*: its replies are thrown away, and the node fails any of its
+//! writes that might land on a newer one. Over TCP, a close shows only once a byte is refused, and other
+//! ends are not seen at all: that is in `presence`.
 //!
 //! A client leaves *cleanly*, and so gives up the hold, if it sent `NBD_CMD_DISC` and all its writes
 //! were answered. QEMU and the kernel close the socket straight after that command.
@@ -101,7 +101,8 @@ pub(super) struct Client {
     /// No request before that command is left unparsed.
     reached_disconnect: bool,
     is_tcp: bool,
-    last_sent: Duration,
+    /// The node has been told that it is parting.
+    is_parting: bool,
     /// Parsed, but not yet within the quota.
     held_back: Option<Request>,
     /// The size of the large payload that is being read.
@@ -109,6 +110,10 @@ pub(super) struct Client {
     /// What the quota was last told that the input and the unsent replies take.
     charged_bytes: usize,
     moved_bytes: usize,
+}
+
+fn is_hang_up(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)
 }
 
 impl Client {
@@ -146,7 +151,7 @@ impl Client {
             asked_to_disconnect: false,
             reached_disconnect: false,
             is_tcp,
-            last_sent: Duration::ZERO,
+            is_parting: false,
             held_back: None,
             reserved_bytes: 0,
             charged_bytes: 0,
@@ -270,6 +275,12 @@ impl Client {
                 self.input_ended = true;
                 0
             }
+            // It comes after all that had arrived.
+            Err(error) if is_hang_up(&error) => {
+                self.stream.note_hang_up();
+                self.input_ended = true;
+                0
+            }
             count => count?,
         };
         self.moved_bytes += count;
@@ -280,15 +291,10 @@ impl Client {
     /// Once the client's input ends, this reads the rest of it, even past the quota, to see how.
     pub(super) fn has_gone(&mut self, quota: &mut Quota, scratch: &mut [u8]) -> io::Result<bool> {
         let ends = self.input_ended || self.stream.input_ends();
-        if self.export.is_none() || !ends {
-            return Ok(false);
-        }
-        if self.stream.is_hung_up() {
-            // Its last command may have come since the last read.
-            if self.phase == Phase::Reading && self.read_once(scratch).is_ok() {
-                self.reached_disconnect = self.nbd.disconnects_next(&self.input);
-            }
+        if self.stream.is_hung_up() && self.nbd.export().is_none() {
             return Ok(true);
+        } else if self.export.is_none() || !ends {
+            return Ok(false);
         }
         if !self.asked_to_disconnect {
             if !quota.could_hold(Load::bytes(self.stream.unread_bytes()?)) {
@@ -301,7 +307,22 @@ impl Client {
             self.asked_to_disconnect = self.nbd.leads_to_disconnect(&self.input);
             self.charge(quota);
         }
-        Ok(!self.asked_to_disconnect)
+        if !self.stream.is_hung_up() {
+            return Ok(!self.asked_to_disconnect);
+        }
+        // Its last command may have come since the last read.
+        self.reached_disconnect |=
+            self.phase == Phase::Reading && self.nbd.disconnects_next(&self.input);
+        Ok(!self.asked_to_disconnect || !self.is_writable || self.has_finished_cleanly())
+    }
+
+    fn part(&mut self, now: Duration, node: &mut Node) {
+        if !std::mem::replace(&mut self.is_parting, true) {
+            node.handle(now, twinvol_mirror::Event::ClientParting(self.serial));
+        }
+        for _ in 0..node.waits_to_see(self.serial).count() {
+            node.handle(now, twinvol_mirror::Event::ClientCannotBeAsked(self.serial));
+        }
     }
 
     /// For a client that is not known to have gone: tells the node when it was last there, and asks it
@@ -312,7 +333,10 @@ impl Client {
         node: &mut Node,
         asks_all: bool,
     ) -> io::Result<()> {
-        if !self.writes_over_tcp() {
+        if self.stream.is_hung_up() {
+            self.part(now, node);
+            return Ok(());
+        } else if !self.writes_over_tcp() {
             return Ok(());
         }
         let input = match self.stream.is_readable() && !self.reached_disconnect {
@@ -401,21 +425,14 @@ impl Client {
         self.presence.backlog_date().map_or(sent_after, |date| date.min(sent_after))
     }
 
-    /// Its acknowledgements matter, and they cause no event.
+    /// Its acknowledgements matter, or that there will be none, and neither causes an event.
     pub(super) fn is_watched(&self) -> bool {
-        self.is_tcp && (self.unanswered_writes > 0 || self.presence.backlog_date().is_some())
+        let has_writes = self.unanswered_writes > 0 || self.presence.backlog_date().is_some();
+        self.is_parting || (self.is_tcp && has_writes)
     }
 
     pub(super) fn is_awaited_by(&self, node: &Node) -> bool {
         self.is_watched() && node.waits_to_see(self.serial).next().is_some()
-    }
-
-    /// If it may have closed without our seeing that: the last time that it was surely there, or
-    /// would have been found out.
-    pub(super) fn in_doubt_since(&self) -> Option<Duration> {
-        let has_requests = self.submitted != Load::NONE || self.is_waiting();
-        let is_hidden = self.is_tcp && self.stream.input_ends() && !self.has_unsent();
-        (has_requests && is_hidden).then(|| self.last_sent.max(self.read_sent_after))
     }
 
     fn admit(&mut self, quota: &mut Quota, more: Load) -> bool {
@@ -440,16 +457,11 @@ impl Client {
             quota.leave_queue(self.serial);
         }
         self.charge(quota);
-        if self.has_unsent() {
-            self.last_sent = now;
-            if self.submitted == Load::NONE && !self.stream.is_readable() {
-                self.arrivals.all_answered();
-            }
+        if self.has_unsent() && self.submitted == Load::NONE && !self.stream.is_readable() {
+            self.arrivals.all_answered();
         }
         let sent_before = self.stream.sent_bytes();
-        for _ in 0..WRITES_PER_TURN {
-            self.moved_bytes += self.stream.send(self.nbd.output())?;
-        }
+        self.send_or_discard()?;
         if self.is_tcp && (self.has_unsent() || self.stream.sent_bytes() > sent_before) {
             self.presence.is_sent(now, sent_before);
         }
@@ -458,6 +470,23 @@ impl Client {
             let config = self.tls.clone().expect("TLS is offered only when it is configured");
             self.stream.start_tls(ServerConnection::new(config).map_err(io::Error::other)?);
             self.phase = Phase::Reading;
+        }
+        Ok(())
+    }
+
+    fn send_or_discard(&mut self) -> io::Result<()> {
+        let output = self.nbd.output();
+        for _ in 0..WRITES_PER_TURN {
+            if self.stream.is_hung_up() {
+                break;
+            }
+            match self.stream.send(output) {
+                Err(error) if is_hang_up(&error) => self.stream.note_hang_up(),
+                sent => self.moved_bytes += sent?,
+            }
+        }
+        if self.stream.is_hung_up() {
+            output.advance(output.remaining());
         }
         Ok(())
     }
@@ -520,20 +549,15 @@ impl Client {
     pub(super) fn has_work(&self) -> bool {
         (self.phase == Phase::Reading && (self.stream.is_readable() || self.input_ended))
             || (self.has_unsent() && self.stream.is_writable())
+            || (self.stream.is_hung_up() && !self.is_parting)
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        match self.phase {
-            Phase::Reading | Phase::StartingTls | Phase::Unnamed | Phase::Opening => false,
-            Phase::Waiting => self.stream.is_hung_up(),
-            Phase::Closing => {
-                self.stream.is_hung_up() || (self.submitted == Load::NONE && !self.has_unsent())
-            }
-        }
+        self.phase == Phase::Closing && self.submitted == Load::NONE && !self.has_unsent()
     }
 
     fn has_unsent(&self) -> bool {
-        self.nbd.has_output() || self.stream.has_backlog()
+        !self.stream.is_hung_up() && (self.nbd.has_output() || self.stream.has_backlog())
     }
 
     /// Requests that the node still has stay in the quota until it answers them.

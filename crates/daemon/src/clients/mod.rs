@@ -15,7 +15,7 @@ mod refusals;
 mod tests;
 pub mod tls;
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -54,7 +54,6 @@ pub(crate) struct Clients {
     /// Gone once the daemon is stopping.
     listener: Option<Listener>,
     tls: Option<Arc<ServerConfig>>,
-    doubt_limit: Duration,
     clients: Slab<Client>,
     /// Those that may have something to do. An idle client costs a turn nothing.
     active: Vec<usize>,
@@ -89,14 +88,12 @@ impl Clients {
     pub(crate) fn new(
         listener: Socket,
         tls: Option<Arc<ServerConfig>>,
-        doubt_limit: Duration,
         registry: &Registry,
         waker: Arc<Waker>,
     ) -> io::Result<Clients> {
         Ok(Clients {
             listener: Some(Listener::new(listener, registry, token::NBD_LISTENER)?),
             tls,
-            doubt_limit,
             clients: Slab::new(),
             active: Vec::new(),
             submitted: Slab::new(),
@@ -229,11 +226,7 @@ impl Clients {
         for &key in &self.active {
             let client = &mut self.clients[key];
             match client.has_gone(&mut self.quota, scratch) {
-                Ok(false)
-                    if client
-                        .in_doubt_since()
-                        .is_none_or(|since| now <= since + self.doubt_limit) =>
-                {
+                Ok(false) => {
                     let outcome = client.check_presence(now, node, asks_all);
                     ended.extend(outcome.err().map(|error| (key, Some(error))));
                 }
@@ -301,7 +294,10 @@ impl Clients {
         match result {
             // Nobody saw it fail, so it should raise no alert.
             Err(RequestError::Abandoned)
-                if self.clients.get(key).is_none_or(|client| client.serial != serial) => {}
+                if self
+                    .clients
+                    .get(key)
+                    .is_none_or(|it| it.serial != serial || it.stream.is_hung_up()) => {}
             Err(RequestError::Held | RequestError::Fenced) => self.requests.refused += 1,
             _ => self.requests.record(operation, now.saturating_sub(since), result.is_err()),
         }
@@ -337,10 +333,7 @@ impl Clients {
             if failure.is_some() || client.is_finished() {
                 ended.push((key, failure));
             }
-            client.active = client.has_work()
-                || client.is_waiting()
-                || client.is_watched()
-                || client.in_doubt_since().is_some();
+            client.active = client.has_work() || client.is_waiting() || client.is_watched();
             client.active
         });
         for (key, failure) in ended {
@@ -454,7 +447,6 @@ impl Clients {
         }));
         client.close(&mut self.quota);
         if let Some(error) = failure
-            && !matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)
             && self.complaints.allows(now)
         {
             log!("closed an NBD client: {error}");

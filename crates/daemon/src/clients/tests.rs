@@ -102,13 +102,13 @@ fn a_request_is_dated_before_its_first_byte_and_after_the_last_idle_turn() {
 }
 
 #[test]
-fn only_a_client_that_asked_to_disconnect_and_still_listens_has_not_gone() {
+fn a_client_whose_input_ends_has_gone_unless_it_asked_to_disconnect() {
     let decoy = request(DISC, &[]);
     // The second is past the quota, so that the end of its input would not be read in its turn.
     for writes in [1, 1500] {
         for (asks, ending, has_gone) in [
             (true, Shutdown::Write, false),
-            (true, Shutdown::Both, true),
+            (true, Shutdown::Both, false),
             (false, Shutdown::Write, true),
             (false, Shutdown::Both, true),
         ] {
@@ -147,7 +147,7 @@ fn a_client_leaves_cleanly_only_if_it_said_so_and_its_writes_were_answered() {
             } else {
                 scene.look();
             }
-            assert!(scene.has_gone());
+            assert_eq!(scene.has_gone(), is_answered);
             assert_eq!(scene.client.has_finished_cleanly(), is_answered && asks);
             scene.client.stop_reading();
             assert!(!scene.client.has_finished_cleanly());

@@ -95,6 +95,8 @@ struct Connection {
     has_written: bool,
     /// Nothing was known of its client before, so it is no stranger at a holder's address.
     is_first: bool,
+    /// It has closed, and only its last writes keep it here.
+    is_parting: bool,
 }
 
 pub(crate) struct Hold {
@@ -433,6 +435,7 @@ impl Hold {
                 asked_at: now,
                 has_written: false,
                 is_first: false,
+                is_parting: false,
             },
         );
     }
@@ -661,6 +664,15 @@ impl Hold {
         if is_first && self.access() != Access::Shared {
             self.save_quietly(versions);
         }
+    }
+
+    pub(crate) fn parts(&mut self, id: ClientId) {
+        self.connections.entry(id).and_modify(|it| it.is_parting = true);
+    }
+
+    /// A holder may be about to leave, so the next one had better wait.
+    pub(crate) fn has_parting_holder(&self) -> bool {
+        self.connections.values().any(|it| it.may_write() && it.is_parting)
     }
 
     pub(crate) fn left(&mut self, versions: &mut Versions, id: ClientId, cleanly: bool) {

@@ -63,11 +63,6 @@ impl Periods {
         self.link_timeout / 2
     }
 
-    /// A client that may have closed unseen for this long is taken to have gone, with its requests.
-    pub fn client_in_doubt(self) -> Duration {
-        self.link_timeout
-    }
-
     /// A disk that completes nothing for this long takes its node out of the pair.
     pub(crate) fn hung_disk(self) -> Duration {
         self.disk_timeout

@@ -74,6 +74,11 @@ impl Writes {
         Vec::from_iter(waited).into_iter().rev().for_each(|(_, write)| self.requeue(write));
     }
 
+    /// See [`crate::Event::ClientParting`].
+    pub(crate) fn client_parts(&mut self, client: ClientId) {
+        self.unseen.parts(client);
+    }
+
     /// See [`crate::Event::ClientCannotBeAsked`]. One that the leader has asked about goes first.
     pub(crate) fn fail_one_unseen(&mut self, out: &mut Out, client: ClientId) {
         let asked = self.put_off_for(client).next().map(|question| question.token);

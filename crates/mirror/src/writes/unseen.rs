@@ -23,14 +23,21 @@ const SAME_MOMENT: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Unseen {
-    /// When each such client was last known to be there.
-    last_seen: BTreeMap<ClientId, Duration>,
+    last_seen: BTreeMap<ClientId, Sighting>,
     /// The latest writes, in the order in which they got their places.
     recent: VecDeque<Placed>,
     /// How many have left `recent`, and a time by which they had all begun.
     forgotten: (u64, Duration),
     /// All that the peer has sent was read by then, which may be long after the turn's time.
     link_read_by: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sighting {
+    /// When the client was last known to be there.
+    at: Duration,
+    /// How long after that it is taken to be there still.
+    holds_for: Duration,
 }
 
 struct Placed {
@@ -88,9 +95,14 @@ impl Vetting {
 impl Unseen {
     pub(super) fn set(&mut self, client: ClientId, last_seen: Option<Duration>) {
         match last_seen {
-            Some(time) => self.last_seen.insert(client, time),
+            Some(at) => self.last_seen.insert(client, Sighting { at, holds_for: SAME_MOMENT }),
             None => self.last_seen.remove(&client),
         };
+    }
+
+    /// It is known to have gone, and whoever comes after it may write at once.
+    pub(super) fn parts(&mut self, client: ClientId) {
+        self.last_seen.entry(client).or_default().holds_for = Duration::ZERO;
     }
 
     /// See [`crate::Event::LinkRead`]. What the link has brought in this turn is no older than that.
@@ -148,7 +160,8 @@ impl Unseen {
 
     /// From when on the sender may have been gone. `None` if the driver would have seen that.
     fn in_doubt_from(&self, caller: Caller) -> Option<Duration> {
-        Some(caller.sent_after.max(*self.last_seen.get(&caller.client)?) + SAME_MOMENT)
+        let seen = self.last_seen.get(&caller.client)?;
+        Some(caller.sent_after.max(seen.at) + seen.holds_for)
     }
 
     pub(super) fn may_have_gone_by(&self, caller: Caller, time: Duration) -> bool {
@@ -203,6 +216,16 @@ mod tests {
         assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), Rivals::None);
         unseen.link_read(at(101), at(300));
         assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), Rivals::Any);
+    }
+
+    #[test]
+    fn a_client_that_has_closed_gives_way_to_a_write_of_the_very_next_moment() {
+        let mut unseen = Unseen::default();
+        unseen.parts(CALLER.client);
+        for (arrived, rivals) in [(99, Rivals::None), (101, Rivals::Any)] {
+            unseen.placed(at(arrived), Some(2), 5..6, &Vetting::default());
+            assert_eq!(unseen.rivals(CALLER, &(5..6), &mut Vetting::default()), rivals);
+        }
     }
 
     #[test]

@@ -62,6 +62,11 @@ impl Stream {
         self.writable |= event.is_writable() || self.hung_up;
     }
 
+    /// A call has shown that the other side has closed, before any event did.
+    pub fn note_hang_up(&mut self) {
+        (self.hung_up, self.input_ends, self.readable) = (true, true, true);
+    }
+
     /// Makes the next `receive` ask the kernel, whatever the last events said.
     pub fn assume_readable(&mut self) {
         self.readable = true;
