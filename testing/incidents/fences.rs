@@ -1,10 +1,11 @@
 //! A client whose cache is stale never writes, whatever has befallen its node since.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
 
 use serde_json::json;
 use twinvol_rig::Side::A;
-use twinvol_rig::{Node, Pair, run, tied_command};
+use twinvol_rig::{Node, Pair, Process, run, tied_command};
 
 use crate::support::*;
 
@@ -89,6 +90,20 @@ fn a_fence_comes_with_the_old_disk_that_is_attached_to_a_rebuilt_server() {
     );
 }
 
+/// Forks workers that each open the volume, until one is refused, and says how many were not.
+const CROWD: &str = r#"
+import nbd, os, signal, sys
+(answers, answer), (end, life) = os.pipe(), os.pipe()
+for count in range(401):
+    if os.fork() == 0:
+        os.close(life); h = nbd.NBD()
+        try: h.connect_uri(sys.argv[1]); os.write(answer, b'y')
+        except nbd.Error: os.write(answer, b'n')
+        os.read(end, 1); os._exit(0)
+    if os.read(answers, 1) == b'n': break
+print(count, flush=True); signal.pause()
+"#;
+
 #[test]
 fn a_fence_outlasts_any_number_of_other_clients() {
     let pair = depot().config("access = 'exclusive'\nhold_grace = '1h'").start();
@@ -96,12 +111,14 @@ fn a_fence_outlasts_any_number_of_other_clients() {
     pair.b.run("hold", &["--take", "--yes"]).ok();
     wait_for_holders(&pair.a, &[]);
 
-    let mut crowd = Vec::new();
-    let refusal =
-        (0..400).find_map(|_| LocalProcess::try_open(&pair.a).map(|it| crowd.push(it)).err());
+    let (results, output) = std::io::pipe().unwrap();
+    let mut command = tied_command("/usr/bin/python3");
+    command.args(["-c", CROWD, &pair.a.uri().to_string()]).stdout(output);
+    let crowd = Process::spawn(command);
+    let count: u32 = BufReader::new(results).lines().next().unwrap().unwrap().parse().unwrap();
     assert_mentions(&try_open(&pair.a).err().expect("it is still fenced"), "has lost the hold");
-    assert_mentions(&refusal.expect("the memo has a size").to_string(), "any more clients");
-    assert!(crowd.len() > 100, "only {} had room", crowd.len());
+    assert!((101..400).contains(&count), "{count} had room");
+    twinvol_rig::wait_until("the log says why", || pair.a.log().contains("any more clients"));
 
     pair.a.kill();
     pair.a.start();

@@ -220,11 +220,13 @@ fn a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write() {
     for (builder, side) in [(exclusive(), Side::A), (exclusive().nbd_over_tcp(), Side::B)] {
         let pair = builder.cuttable().start();
         let (here, there) = (pair.node(side), pair.node(side.other()));
-        let mut hung = Qemu::holding(here);
-        // QEMU waits ever longer between its attempts. This process loses the hold along with it,
+        // QEMU waits ever longer between its attempts. This process loses the hold just before it,
         // and can make an attempt at each stage.
         let mut twin = here.client();
         twin.write(102 * BLOCK, &[1; 4096]).unwrap();
+        there.run("hold", &["--take", "--yes"]).ok();
+        wait_for_holders(here, &[]);
+        let mut hung = Qemu::holding(here);
         assert!(hung.process.pause());
         hung.begin_write(100, 9);
         there.run("hold", &["--take", "--yes"]).ok();
@@ -234,7 +236,7 @@ fn a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write() {
         hung.process.resume();
         Qemu::wait_until_fenced_out(here, &hung.name());
         assert_everywhere(&pair, 100, 2);
-        assert_eq!(here.status()["fenced"][0], json!(hung.name()));
+        assert_eq!(here.status()["fenced"][1], json!(hung.name()));
         assert_mentions(&here.log(), "its cache may be stale");
 
         let assert_still_fenced = || {

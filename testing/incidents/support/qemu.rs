@@ -77,8 +77,7 @@ impl Qemu {
     /// It has lost its connection, and has come back by itself. `name` is what `node` calls it.
     #[track_caller]
     pub(crate) fn wait_until_fenced_out(node: &Node, name: &str) {
-        let refusal =
-            format!("refused to open the volume for {name}: This client is fenced");
+        let refusal = format!("refused to open the volume for {name}: This client is fenced");
         wait_until("it is refused", || node.log().contains(&refusal));
     }
 
