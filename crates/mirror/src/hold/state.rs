@@ -449,14 +449,19 @@ impl Hold {
     /// The answer to an opening, if that does not depend on the peer.
     /// `is_pinned`: the holders keep an old volume. A host that has restarted must not be given that
     /// for the sake of a connection that only seems to be there.
-    pub(crate) fn judge(&self, id: ClientId, is_pinned: bool) -> Option<Result<(), Denial>> {
+    pub(crate) fn judge(
+        &self,
+        now: Duration,
+        id: ClientId,
+        is_pinned: bool,
+    ) -> Option<Result<(), Denial>> {
         let Connection { client, writable, .. } = &self.connections[&id];
         let may_join = self.is_exclusive() && (client.is_process || !is_pinned);
         if !writable {
             Some(Ok(()))
         } else if self.fenced().any(|it| it.key == client.key) {
             Some(Err(Denial::Fenced))
-        } else if let Some(holder) = self.holder_against(client) {
+        } else if let Some(holder) = self.holder_against(now, client) {
             Some(Err(Denial::InUse { client: holder.name.clone() }))
         } else {
             (may_join && self.is_connected(&client.key)).then_some(Ok(()))
@@ -465,12 +470,13 @@ impl Hold {
 
     /// One of the holders, unless this client is one of them, or of their program. A holder that is
     /// away counts, or its mount would be written over whenever the daemon restarts.
-    fn holder_against(&self, client: &Client) -> Option<&Client> {
+    fn holder_against(&self, now: Duration, client: &Client) -> Option<&Client> {
         let may_be_back = client.is_process || !self.is_connected(&client.key);
         let is_its_own = |holder: &Client| {
             holder.program == client.program || (holder.key == client.key && may_be_back)
         };
-        let holders = || self.with_role(Role::Holder).map(|known| &known.client);
+        let holds = |known: &&Known| known.away_until.is_none_or(|until| now < until);
+        let holders = || self.with_role(Role::Holder).filter(holds).map(|known| &known.client);
         holders().next().filter(|_| !holders().any(is_its_own))
     }
 
