@@ -149,7 +149,7 @@ for _ in sys.stdin:
 
 #[test]
 fn an_nbd_client_that_persists_is_fenced_until_its_child_has_ended() {
-    use std::io::{BufRead, BufReader, Write};
+    use std::io::Write;
     let pair = Servers::start(depot().config("access = 'exclusive'\nhold_grace = '1h'"));
     let twinvol_rig::nbd::Address::Unix(path) = &pair.a.settings.nbd else { unreachable!() };
     let start = || {

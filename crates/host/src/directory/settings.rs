@@ -94,7 +94,7 @@ pub const OPTIONAL_KEYS: &str = r#"
 # Optional, shown with their defaults. Restart the daemon after a change.
 
 # Who may write while the nodes are linked. With "shared", clients of both may. With "exclusive",
-# the node whose client opens the volume holds it, and the other opens only the read-only export.
+# the program that opens the volume holds it, and all others open only the read-only export.
 # "auto" is shared until the volume is seen to hold a file system, a partition table, LVM or LUKS;
 # with auto_merge it stays shared. Use the same value on both nodes, or the stricter holds.
 # access = "auto"

@@ -423,8 +423,8 @@ impl Hold {
     }
 
     pub(crate) fn asks(&mut self, now: Duration, id: ClientId, client: &Client, writable: bool) {
-        let client =
-            Client { key: plain(&client.key), name: plain(&client.name), ..client.clone() };
+        let name = plain(&client.name);
+        let client = Client { key: plain(&client.key), name, ..client.clone() };
         let stage = Stage::Undecided;
         self.connections.insert(
             id,
