@@ -313,7 +313,7 @@ fn release_says_what_it_destroys_and_waits_for_a_yes() {
     for answer in ["n\n", "\n", "yes, but\n", end_of_input] {
         let session = on_a_terminal(&release, answer);
         assert!(!session.succeeded);
-        for fact in ["destroyed on both nodes", "200 blocks", "that b wrote", "twinvol export"] {
+        for fact in ["destroyed on both nodes", "200 blocks", "b's version", "twinvol export"] {
             assert_mentions(&session.screens[0], fact);
         }
         assert_mentions(&session.screens[1], "nothing was changed");

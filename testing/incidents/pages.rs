@@ -63,7 +63,7 @@ fn a_nodes_page_follows_a_divergence_to_its_end_without_being_reloaded() {
     assert_mentions(&browser.text("#copies"), copy_id(&pair.a.copies()[0]));
     // The loser's writes are no part of the volume's history. They are in the table of copies.
     assert_eq!(browser.evaluate(lanes), json!([2, 2, 0]));
-    assert_mentions(&browser.text("#copies"), "that b wrote");
+    assert_mentions(&browser.text("#copies"), "b's version of");
     browser.screenshot("connected-with-a-copy");
 
     pair.b.stop();

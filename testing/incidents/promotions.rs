@@ -97,6 +97,24 @@ fn after_a_promote_diff_shows_only_the_blocks_in_which_the_volumes_differ() {
     }
 }
 
+/// N163.
+#[test]
+fn after_a_promote_status_and_copies_count_only_what_differs_and_name_no_writer() {
+    let (pair, copy) = resolved_for_b();
+    promote(&pair.a, &copy);
+    pair.wait_for("diverged");
+    pair.wait_for_replicas();
+    // Of these, b wrote 40, and the other 5 are only in the promoted copy.
+    assert_mentions(&pair.a.run("copies", &[]).ok(), "a's version of 45 blocks");
+    assert_mentions(&pair.a.run("diff", &[]).ok(), "b differs in 45 blocks");
+    assert_eq!(pair.b.status()["changed_blocks"], 45);
+    pair.separate();
+    assert_eq!(pair.b.status()["changed_blocks"], 45);
+    assert_eq!(copy_of(&pair.a, "b")["changed_blocks"], 45);
+    pair.a.stop();
+    assert_mentions(&pair.a.run("copies", &[]).ok(), "b's version of 45 blocks");
+}
+
 /// N160. The map of the last copy has 400 to 409, of which b knows nothing. b has written more than that.
 #[test]
 fn the_copy_that_a_second_promote_makes_has_one_map() {

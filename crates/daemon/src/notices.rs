@@ -87,7 +87,7 @@ pub(super) fn describe(notice: &Notice) -> String {
             lost_writes(node, *blocks, *since_unix_seconds)
         ),
         Notice::CopyMade { id, node, changed_blocks } => {
-            format!("divergence copy {id} keeps {} that {node} wrote", blocks(*changed_blocks))
+            format!("divergence copy {id} keeps {node}'s version of {}", blocks(*changed_blocks))
         }
         Notice::DoubtCopyMade { id, blocks: kept } => format!(
             "copy {id} keeps {} that were in flight, and are now replaced",

@@ -26,7 +26,7 @@ pub(super) fn diff(directory: &Directory, json: bool, ranges: Option<usize>) -> 
         None => say!("Separated: only this node's writes are known until the two have met."),
     }
     for side in &diff.sides {
-        print_side(side)?;
+        print_side(side, verb(&diff))?;
     }
     if let Some(overlap) = &diff.overlap {
         say!("\nOverlap: {}", blocks(overlap.changed_blocks));
@@ -45,9 +45,14 @@ pub(super) fn diff(directory: &Directory, json: bool, ranges: Option<usize>) -> 
     }
 }
 
-fn print_side(side: &SideReport) -> Result<()> {
+/// Once a volume has gone back, nothing shows which side wrote a block.
+fn verb(diff: &Diff) -> &'static str {
+    if diff.rule == Some(twinvol_mirror::Rule::OldDiskWrote) { "differs in" } else { "wrote" }
+}
+
+fn print_side(side: &SideReport, verb: &str) -> Result<()> {
     let amount = blocks(side.changes.changed_blocks);
-    say!("\n{} wrote {amount}, and has {} client(s)", side.node, side.clients);
+    say!("\n{} {verb} {amount}, and has {} client(s)", side.node, side.clients);
     match (side.first_write_unix_seconds, side.last_write_unix_seconds) {
         (Some(first), Some(last)) => say!("  from {} to {}, by its clock", date(first), date(last)),
         (Some(first), None) => say!("  from {} on, by its clock", date(first)),
@@ -100,7 +105,7 @@ fn print_table(diff: &Diff, table: &TableReport) -> Result<()> {
         Vec::from_iter(head.into_iter().chain(amounts))
     };
     let mut titles = Vec::from(["no.", "name", "start", "size"].map(String::from));
-    titles.extend(diff.sides.iter().map(|side| format!("{} wrote", side.node)));
+    titles.extend(diff.sides.iter().map(|side| format!("{} {}", side.node, verb(diff))));
     titles.extend(both.then(|| "overlap".to_owned()));
     let mut rows = vec![titles];
     for p in &table.partitions {
@@ -126,7 +131,9 @@ fn print_choices(directory: &Directory, diff: &Diff, sides: [&SideReport; 2]) ->
         let (amount, clients) = (blocks(loser.changes.changed_blocks), loser.clients);
         let (holds, winner, loser) = (loser.holds, &winner.node, &loser.node);
         say!("  {resolve} {winner}");
-        say!("      Keeps {winner}'s volume. A divergence copy keeps {amount} that {loser} wrote.");
+        say!(
+            "      Keeps {winner}'s volume. A divergence copy keeps {loser}'s version of {amount}."
+        );
         if holds {
             say!(
                 "      First unmount and disconnect {loser}'s holder, or add --disconnect-clients."

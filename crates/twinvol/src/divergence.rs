@@ -78,7 +78,7 @@ fn describe(plan: &Preview, resolution: &Resolution) -> String {
     }
     lines.push(match plan.copy_blocks {
         0 => format!("Nothing that {loser} has written so far is replaced."),
-        count => format!("A divergence copy keeps {} that {loser} wrote.", blocks(count)),
+        count => format!("A divergence copy keeps {loser}'s version of {}.", blocks(count)),
     });
     match (losers_clients, resolution.clients) {
         (0, _) | (_, LosersClients::Refuse) => {}

@@ -144,7 +144,7 @@ fn a_log_from_the_first_design_verifies_and_is_printed_with_all_its_facts() {
     assert!(audit.intact && audit.head.starts_with("939639a4cc8ab4c5"), "{audit:?}");
     let line = |number: usize| words::line(&audit.entries[number - 1].event);
     for (number, parts) in [
-        (10, ["on node a chose a; copy e7021e7e keeps 1 block", r#""force":true"#]),
+        (10, ["on node a chose a; copy e7021e7e keeps b's version of 1 block", r#""force":true"#]),
         (18, ["shared_generation", r#""receive_blocks":2048"#]),
         (21, ["revert", "uid 0 on the control socket"]),
     ] {

@@ -69,7 +69,7 @@ fn describe(act: &Act) -> String {
                 (false, _) => "chose",
             },
             copy.as_ref().map_or(String::new(), |copy| {
-                format!("; copy {copy} keeps {} that {loser} wrote", blocks(*copy_blocks))
+                format!("; copy {copy} keeps {loser}'s version of {}", blocks(*copy_blocks))
             })
         ),
         Act::Promote { asker, promoted, force, copy } => format!(
@@ -121,11 +121,11 @@ fn describe(act: &Act) -> String {
         Act::Attach { empty: true } => "an empty disk took the place of one that failed".into(),
         Act::Attach { empty: false } => "a disk with data took the place of one that failed".into(),
         Act::Copy { copy, writer, copy_blocks } => {
-            format!("copy {copy} keeps {} that {writer} wrote", blocks(*copy_blocks))
+            format!("copy {copy} keeps {writer}'s version of {}", blocks(*copy_blocks))
         }
         Act::Release { asker, copy, writer, copy_blocks, .. }
         | Act::OldRelease { asker, copy, writer, copy_blocks } => format!(
-            "{} destroyed copy {copy}, with {} that {writer} wrote",
+            "{} destroyed copy {copy}, with {writer}'s version of {}",
             who(asker.as_ref()),
             blocks(*copy_blocks)
         ),

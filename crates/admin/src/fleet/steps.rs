@@ -191,7 +191,7 @@ fn describe(plan: &Preview, resolution: &Resolution) -> (String, String) {
     if plan.copy_blocks == 0 {
         parts.push("no copy is needed so far".into());
     } else {
-        parts.push(format!("a copy keeps {} that {loser} wrote", blocks(plan.copy_blocks)));
+        parts.push(format!("a copy keeps {loser}'s version of {}", blocks(plan.copy_blocks)));
     }
     if *losers_clients > 0 {
         parts.push(format!("{loser} has {losers_clients} client(s)"));

@@ -188,7 +188,7 @@ fn replica_held(report: &Report) -> Option<Finding> {
             _ => "bring that node back, or if it is gone for good, see `twinvol copies` and `twinvol promote`",
         };
         REPLICA_HELD.finding(format!(
-            "replica {} has {}{} that {} wrote, and that this volume lacks; {advice}",
+            "replica {} has {}{} of {}'s volume that this volume lacks; {advice}",
             replica.id,
             if replica.partial { "only part of the " } else { "" },
             blocks(replica.changed_blocks),

@@ -129,7 +129,7 @@ pub struct AuditReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyReport {
     pub id: String,
-    /// Whose writes it holds.
+    /// Whose volume it was.
     pub node: String,
     pub changed_blocks: u64,
     pub uri: String,
@@ -207,11 +207,11 @@ impl CopyReport {
     pub fn describe(&self) -> String {
         let (amount, date) = (blocks(self.changed_blocks), date(self.created_unix_seconds));
         match self.replica {
-            true => format!("{amount} that {} wrote, in this node's replica of it", self.node),
+            true => format!("{}'s version of {amount}, in this node's replica of it", self.node),
             false if self.in_flight => {
                 format!("{amount} that were in flight on {}, set aside at {date}", self.node)
             }
-            false => format!("{amount} that {} wrote, set aside at {date}", self.node),
+            false => format!("{}'s version of {amount}, set aside at {date}", self.node),
         }
     }
 

@@ -57,7 +57,7 @@ impl fmt::Display for Rule {
             Rule::BothWrote => "both sides wrote alone",
             Rule::OldDiskWrote => {
                 "one volume has gone back, with an old disk or by a promote, and has writes that the \
-                 other lacks; any block with data may count as written, whoever wrote it"
+                 other lacks; any block in which they differ may count as changed, whoever wrote it"
             }
             Rule::NoCurrentSource => {
                 "the disk with the newest data is gone, has failed, or is known to be an old one"

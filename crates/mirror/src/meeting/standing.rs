@@ -61,7 +61,7 @@ pub(super) fn standing(
         is_superseded: hold.is_superseded_by(versions, &peer),
         evicts: hold.saved().evicts_peer,
         auto_merge: versions.config().auto_merge && !hold.is_exclusive(),
-        changed_blocks: versions.changed().len(),
+        changed_blocks: versions.changed_blocks(),
         resync_limit,
     }
 }

@@ -304,7 +304,7 @@ fn copy_row(copy: &CopyReport) -> Markup {
         tr {
             td { code { (copy.id) } }
             td title=(blocks(copy.changed_blocks)) {
-                (amount(copy.changed_blocks)) " that " b { (copy.node) } " wrote"
+                b { (copy.node) } "'s version of " (amount(copy.changed_blocks))
                 @for caveat in copy.caveats() { div.quiet { (caveat) } }
             }
             @if copy.replica {
