@@ -234,9 +234,11 @@ pub(crate) struct Oracle {
     accepted_loss_at: [Tick; 2],
     /// Acknowledged, but passing for writes in flight after a whole machine was rolled back.
     gave_way: Pieces,
-    /// A level pair had settled them, and both disks have gone back to before that. A later pair may have
-    /// settled them the other way.
+    /// A level pair had settled them, and both disks have gone back to before that, or one has and an
+    /// operator has then replaced a volume. A later pair may have settled them the other way.
     settled_twice: Pieces,
+    /// One disk has gone back to when it had them in flight.
+    unsettled_again: Pieces,
     /// An operator has accepted whatever was lost of these, and no meeting has shown them since.
     written_off: Pieces,
     /// When an operator last had a volume replaced.
@@ -289,6 +291,7 @@ impl Oracle {
             accepted_loss_at: [0; 2],
             gave_way: Pieces::default(),
             settled_twice: Pieces::default(),
+            unsettled_again: Pieces::default(),
             written_off: Pieces::default(),
             merged_at: 0,
             copies: BTreeMap::new(),
@@ -424,6 +427,10 @@ impl Oracle {
         self.since_level.lone_backup |= unsettled.iter().any(is_lone);
         let [old, peers] = [side, side.peer()].map(|it| &self.nodes[it].disk.settled);
         self.settled_twice.add(&old.without(&disk.settled).without(peers));
+        if self.overruled_at > self.replaced_at {
+            self.settled_twice.add(&std::mem::take(&mut self.unsettled_again));
+        }
+        self.unsettled_again.extend(unsettled.iter().filter(|&piece| old.contains(piece)));
         let mut its_own = std::mem::replace(&mut disk.known, self.nodes[side].disk.known.clone());
         its_own.seen.remove(&self.written_off);
         // The memo is a backup's, and this disk has been in use since. Its note is then the newer.
