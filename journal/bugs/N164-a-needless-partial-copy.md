@@ -1,6 +1,6 @@
 # N164: A promote during a paused resync leaves a needless partial copy
 
-Status: open
+Status: not a bug
 Found by: an independent tester of the core.
 
 ## How it showed
@@ -11,10 +11,13 @@ The resync of a diverged pair was paused, and an operator ran `promote` on one n
 
 The other node's replica of the old volume was not whole, and nothing will feed it any more. Its own volume lacks those writes, so it makes the replica a copy (rule 4). Only a whole replica can stand in for the peer's copy.
 
-## Test
+## Why that is right
 
-`a_promote_during_a_paused_resync_leaves_no_partial_copy` is expected to fail.
+Until the whole copy has been fetched, the replica is the only second home of the writes that had arrived. It is listed truthfully, as partial, and an operator releases it once the whole copy is on both nodes.
 
-## What is left
+This file once proposed to let the replica stand in for the peer's copy, with its missing blocks. That was tried. It left no partial copy, and **lost an acknowledged sale**.
+The replica had a sale in a block that was missing because of a later one, and the promoting node's disk then died.
 
-No fix was built. To drop the replica would be wrong: until the whole copy has been fetched, it is the only second home of the writes that had arrived. A sound fix lets it stand in for the peer's copy with its missing blocks, and needs the map to be fetched later, as [N163](N163-maps-and-counts-after-a-promote.md) does.
+## Tests
+
+`a_sale_that_had_reached_a_partial_replica_outlasts_the_promoting_nodes_disk` has that run. `a_promote_during_a_paused_resync_keeps_the_partial_replica_beside_the_whole_copy` replaces the expected failure.

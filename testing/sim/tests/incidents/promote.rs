@@ -171,10 +171,9 @@ fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
     assert_eq!(listed.changed_blocks, 292);
 }
 
-/// N164.
+/// Until the whole copy has arrived, that is the only second home of its writes. The next test needs it.
 #[test]
-#[should_panic = "a partial copy is listed beside the whole one"]
-fn a_promote_during_a_paused_resync_leaves_no_partial_copy() {
+fn a_promote_during_a_paused_resync_keeps_the_partial_replica_beside_the_whole_copy() {
     let mut pair = diverged_pair(8);
     let losers = pair.resolve(A, false).unwrap().unwrap();
     pair.heal_and_settle();
@@ -185,13 +184,17 @@ fn a_promote_during_a_paused_resync_leaves_no_partial_copy() {
     promote(&mut pair, B, losers, false).unwrap();
     pair.limit_resync(None);
     pair.run_for(millis(3000));
-    let is_partial = copies(&pair, A).iter().any(|copy| copy.partial);
-    assert!(!is_partial, "a partial copy is listed beside the whole one");
+    for side in Side::BOTH {
+        let new = copies(&pair, side).into_iter().filter(|it| it.id != losers && !it.replica);
+        let mut new = Vec::from_iter(new.map(|it| (it.partial, it.unreadable_blocks > 0)));
+        new.sort();
+        assert_eq!(new, [(false, false), (true, true)]);
+    }
 }
 
 /// The replica has a sale, and lacks a later one in the same block. `B` promotes, and its disk then dies.
 #[test]
-fn a_sale_that_had_reached_that_replica_outlasts_the_promoting_nodes_disk() {
+fn a_sale_that_had_reached_a_partial_replica_outlasts_the_promoting_nodes_disk() {
     let mut pair = diverged_pair(8);
     let losers = pair.resolve(A, false).unwrap().unwrap();
     pair.heal_and_settle();
