@@ -1,6 +1,6 @@
 # N163: After a promote or a restore, counts and maps name blocks that their side did not write
 
-Status: open
+Status: fixed
 Found by: independent testers of the core and of the operators' commands.
 
 ## How it showed
@@ -15,15 +15,19 @@ The data of every copy is right. But whoever writes back all the blocks of such 
 
 Marks count from a version that both nodes had. Once a volume has gone back behind that, they prove nothing, so every block with data counts as written. A version that is left also gains all the blocks in which it differs from the volume, since some may have been trimmed. Each node does that for itself, against its volume of that moment. Nothing records who wrote a block, so a copy bears the name of the node whose volume it was.
 
+## Fix
+
+The marks stay as they are, since they also say what a feed must send. What is shown has changed.
+
+- Where marks prove nothing, a copy's map and `diff` have the blocks in which the two versions differ.
+- A copy's map always comes from the node that made it. A replica that stands in for the copy records that its map is still to come. That replaces the special case of [N160](N160-two-maps-of-one-copy.md).
+- `status`, the audit log and a listed replica count no more blocks than the volume and the replica can differ in. That takes no walk, and is exact once the replica is whole. Until then the blocks that have yet to be compared count too.
+- A copy is called "a's version of 45 blocks", which is always true, and no longer "45 blocks that a wrote". In JSON, `node` and `writer` say whose volume it was. A flag for the copies that were compared was the other way, at the price of a field in the store and on the link.
+
 ## Tests
 
-`after_a_promote_diff_shows_only_the_blocks_in_which_the_volumes_differ` and `the_copy_that_a_promoted_side_leaves_in_a_cut_has_one_map` are expected to fail.
+With real processes: `after_a_promote_diff_shows_only_the_blocks_in_which_the_volumes_differ`, `the_copy_that_a_promoted_side_leaves_in_a_cut_has_one_map`, and `after_a_promote_status_and_copies_count_only_what_differs_and_name_no_writer`.
 
-## What is left
+## Cost
 
-`status` and `diff` now say that any block may count as written ([N161](N161-a-promoted-copy-is-called-an-old-disk.md)), and the map that could lack blocks is fixed ([N160](N160-two-maps-of-one-copy.md)). These were weighed and not built.
-
-- To cut the marks down to the blocks that differ. The same marks say what a feed must send, and what a copy keeps when it shrinks for room, so a mistake there loses writes.
-- To let no replica with void marks stand in for a copy. Every `resolve` against a restored or promoted side would then leave two copies.
-
-A sound fix for the two maps lets the replica stand in, and then fetches the map from the node that made the copy. The store must remember that the map is still to come, which changes its format.
+After a `promote` or a restore, `diff` shows what differs, and not who wrote it. To know that, the store would have to keep a writer for every block. Nothing is added to a write.

@@ -1,19 +1,19 @@
 # N170: The winner's backup from a divergence brings back a released copy
 
-Status: open
+Status: fixed
 Found by: an independent tester of restores. The release 4758c70 has it too.
 
-## How it shows
+## How it showed
 
 A pair diverges, and the data disk of the later winner is backed up. The pair is resolved, the loser's copy is released, and that backup is put back.
-Both nodes then list the copy again, under a new id, and warn with `COPIES_HELD`. That breaks G17. Nothing is lost, and the volume is right. Release the copy again.
+Both nodes then list the copy again, under a new id, and warn with `COPIES_HELD`. That breaks G17. Nothing is lost, and the volume is right.
 
 ## Cause
 
 The backup has the loser's version as its replica, under an id that the winner chose. The copy got another id from the loser, and the memo remembers a release only by that id.
 At the meeting, `leave_replica_unless_within` cannot prove that the volume has the replica's writes, so it makes the replica a copy, as rule 4 demands.
 
-## Why it is still open
+## What was not built
 
 Two small fixes were weighed against the code, and neither was built, because each can drop data that nobody has released.
 
@@ -23,9 +23,15 @@ Two small fixes were weighed against the code, and neither was built, because ea
 
 Under either, the released copy may have had unreadable blocks that the backup has whole, and the operator never saw those.
 
-A safe fix seems possible. The memo would keep the tip of each released copy that was whole on this node, apart from accepted losses, and a replica within such a tip would be dropped.
-That changes the memo's format, and the protocol if a memo that goes back with its disk is to be covered. It also adds a second way to drop a version without a proof from the volume's history, so the oracle must learn it first.
+## Fix
+
+A release is of a version, whatever its name. The store keeps the tip of each released copy that was whole, and each disk hears of it once, at a meeting (`versions/released.rs`).
+It then drops a replica that is within that version, unless a memo still names one of its writes that no volume has. Such a write has come back since the release, and is owed again.
 
 ## Tests
 
-`nor_does_the_winners_backup_from_the_divergence` is expected to fail. `a_backup_does_not_bring_back_a_released_copy` shows that a backup from after the resolve brings nothing back.
+`nor_does_the_winners_backup_from_the_divergence` was expected to fail. `nor_does_one_from_before_the_losers_last_sale_with_or_without_its_memo` has an older backup, and its memo.
+
+## Cost
+
+Up to 256 tips in the store and in each hello. If both data disks go back to before the release, neither has that tip, so the version is kept.

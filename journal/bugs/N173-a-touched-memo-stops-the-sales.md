@@ -1,9 +1,7 @@
 # N173: A `chown`, link or move of a stopped node's memo passes for a restore
 
-Status: open
+Status: fixed
 Found by: an independent tester of the first fix of [N149](N149-a-restore-after-a-power-loss-took-the-stamp.md).
-
-The refusal to sell is fixed, but for the cases under "What it cannot do". What is open is a needless report of a loss after the memo has been moved.
 
 ## How it showed
 
@@ -22,7 +20,7 @@ A stamp that is untouched, and names no later save, now vouches for the memo wha
 ## Tests
 
 `a_stopped_nodes_memo_that_is_touched_alone_is_no_backup` and `one_that_is_touched_with_its_stamp_or_moved_does_not_stop_the_sales`, with real processes, fail without the fix. The first cases were run again.
-`nor_is_a_moved_memo_a_loss_beside_a_node_that_was_down` is expected to fail.
+`nor_is_a_moved_memo_a_loss_beside_a_node_that_was_down` was expected to fail until the second fix.
 
 ## Changed tests
 
@@ -34,10 +32,10 @@ Two unit tests changed only the times of the newest memo, beside an untouched st
 
 A clean stop takes one more save, for which it waits half a second at most.
 
-## What is open
+## The second fix
 
-A memo that is moved has no stamp beside it, so a peer that was down too reports a loss. The node sells, and `accept` ends the report.
-The stamp that stayed behind the link could vouch for it. That was not built, because that stamp is never set again, and would later vouch for a backup of that moment too. A move to another disk makes a new file, which [N110](N110-a-server-rebuilt-with-an-empty-data-disk.md) reports in any case.
+A memo that is moved has no stamp beside it, so a peer that was down too reported a loss. The stamp that stayed behind the link now vouches for it, at one start, and is then removed.
+If it stayed, it would later vouch for a backup of that moment too. A move to another disk makes a new file, which [N110](N110-a-server-rebuilt-with-an-empty-data-disk.md) reports in any case.
 
 ## What it cannot do
 

@@ -1,23 +1,21 @@
 # N185: After a restart, an earlier client's unanswered write can be taken back under a holder
 
-Status: open
+Status: fixed
 Found by: an independent tester of the fix of [N165](N165-a-holder-is-left-on-the-old-volume.md). 4758c70 has it too.
 
-## How it shows
+## How it showed
 
 Node a's disk fails under a writer, which dies. Its last write was never answered, and only b has it. A new holder opens on a through b, reads that write, and writes nothing. The link is cut, and a's daemon is restarted on the old disk.
 The holder is not fenced, although the volume now lacks a write that it has cached. That happened in 10 of 11 such rounds with real processes. No acknowledged write was lost, but a file system could be left inconsistent.
 
-**Give a running node its disk back with `attach`, or mount anew after such a restart.**
-
 ## Cause
 
-The history names only the node whose clients made a write, so the earlier client's write passes for the holder's own. N165's fix tells them apart by the version on which the holder opened, and keeps that only in memory.
+The history names only the node whose clients made a write, so the earlier client's write passes for the holder's own. N165's fix tells them apart by the version on which the holder opened, and kept that only in memory.
+
+## Fix
+
+The memo keeps that version with the hold, until the node's own disk serves it. That costs one more save of the memo when the disk is back, and nothing for a write.
 
 ## Test
 
-`a_restart_does_not_hide_that_an_earlier_clients_write_is_taken_back` is expected to fail.
-
-## What a fix needs
-
-The memo must keep that version with the hold, which changes its format. That has not been tried.
+`a_restart_does_not_hide_that_an_earlier_clients_write_is_taken_back` was expected to fail.
