@@ -943,10 +943,15 @@ fn mirrored_sales_of_an_abandoned_life_are_missed_when_its_memo_comes_back() {
 }
 
 /// The limit of R9: no bounded record tells this run from the one in which no machine goes back.
+/// An alarm here would also stop the sound node of the two tests above that raise none.
 #[test]
-#[should_panic = "nothing is reported"]
 fn a_mirrored_life_that_went_far_beyond_the_memo_passes_for_the_memos_own() {
-    reports_a_loss(&mut mirrored_far_beyond_a_memo(true, 4200));
+    let mut pair = mirrored_far_beyond_a_memo(true, 4200);
+    pair.heal_link();
+    pair.run_for(millis(3000));
+    for side in [A, B] {
+        assert_eq!((pair.status(side).state, pair.status(side).losses), (State::Connected, vec![]));
+    }
 }
 
 /// The notes with `B`'s lists of pins.
