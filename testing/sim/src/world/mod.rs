@@ -210,9 +210,14 @@ pub struct World {
 
 impl World {
     /// Two new nodes, just started.
+    ///
+    /// `TWINVOL_SIM_SHIFT=N` draws other latencies and torn writes than the seed's own. That shows
+    /// whether an incident passes only by luck.
     pub fn new(setup: Setup) -> World {
+        let shift = std::env::var("TWINVOL_SIM_SHIFT").ok();
+        let shift: u32 = shift.map_or(0, |it| it.parse().expect("TWINVOL_SIM_SHIFT is a number"));
         let mut world = World {
-            rng: Rng::with_seed(setup.seed),
+            rng: Rng::with_seed(setup.seed.wrapping_add(u64::from(shift) << 32)),
             audits: Rng::with_seed(!setup.seed),
             oracle: Oracle::new(&setup),
             coverage: Coverage::default(),
