@@ -222,19 +222,43 @@ fn nor_is_one_whose_meetings_come_to_nothing() {
 /// seller does not know that.
 #[test]
 fn a_sale_that_the_peer_has_only_heard_of_does_not_come_to_pass_for_lost() {
-    for steps in (0..60).step_by(3) {
-        let mut pair = forgetful_pair(8);
+    let moments = (0..60).step_by(3).map(|steps| (8, steps));
+    // The hello crosses within the first few steps, and the latencies decide which node hears one.
+    for (seed, steps) in moments.chain((0..40).flat_map(|seed| [(seed, 3), (seed, 6)])) {
+        let mut pair = forgetful_pair(seed);
         pair.split_writing(A, &[8], &[]);
         pair.heal_until_dialled();
         (0..steps).for_each(|_| _ = pair.step(millis(u64::MAX)));
         pair.separate();
-        for _ in 0..2 * REMEMBERED {
-            pair.power_cycle(A);
-            pair.write(A, 9);
-        }
-        pair.heal_and_settle();
-        assert_eq!(Side::BOTH.map(|side| pair.status(side).losses), [[], []]);
+        assert_no_loss_once_the_history_has_turned_over(&mut pair);
     }
+}
+
+#[test]
+fn a_sale_that_was_told_to_a_peer_without_a_disk_does_not_come_to_pass_for_lost() {
+    for seed in 0..10 {
+        let mut pair = forgetful_pair(seed);
+        pair.break_disk(B);
+        pair.write(A, 7);
+        pair.power_cycle(A);
+        pair.run_for(millis(3000));
+        pair.write(A, 8);
+        pair.run_for(millis(1500));
+        pair.lose_power(A);
+        pair.separate();
+        assert!(pair.attach(B, false));
+        assert_no_loss_once_the_history_has_turned_over(&mut pair);
+    }
+}
+
+#[track_caller]
+fn assert_no_loss_once_the_history_has_turned_over(pair: &mut Pair) {
+    for _ in 0..2 * REMEMBERED {
+        pair.power_cycle(A);
+        pair.write(A, 9);
+    }
+    pair.heal_and_settle();
+    assert_eq!(Side::BOTH.map(|side| pair.status(side).losses), [[], []]);
 }
 
 /// The writes in doubt are siblings, and the oldest generation that is left takes them all over as its
