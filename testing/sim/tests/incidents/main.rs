@@ -37,6 +37,7 @@ mod resync;
 mod reused_numbers;
 mod room;
 mod short_turns;
+mod sound_memos;
 mod stale_caches;
 mod unseen;
 mod waking;
