@@ -443,3 +443,18 @@ fn a_connected_node_that_alone_has_some_blocks_says_so() {
     };
     assert!(!pair.run_until(millis(30_000), is_silent), "B has no problem to show");
 }
+
+/// The pause between two passes has grown to minutes by then, though none of them could ask the peer.
+#[test]
+fn a_hole_from_a_long_cut_is_mended_as_soon_as_the_peer_can_be_asked() {
+    let mut pair = crate::paused_resync(1, A);
+    pair.separate();
+    pair.run_for(millis(2000));
+    assert!(pair.damage_block(A, 6, true));
+    assert!(pair.try_read(A, Export::Volume, 6).is_err());
+    pair.run_for(millis(70_000));
+    assert_eq!(pair.status(A).lost_blocks, 1);
+    pair.heal_until(State::Resyncing);
+    pair.run_for(millis(1000));
+    assert_eq!(pair.status(A).lost_blocks, 0);
+}
