@@ -77,7 +77,7 @@ tests:
           - exp_labels: {volume: v, node: a, severity: warning}
             exp_annotations:
               summary: "v on a has refused to open for a client"
-              description: "The log names the client and the reason. Point probes and backups at the read-only export."
+              description: "The log names the client and the reason. Point probes at NAME.ro, and backups at NAME@now."
       - {alertname: TwinvolWritesRefused, eval_time: 5m, exp_alerts: []}
       - alertname: TwinvolWritesRefused
         eval_time: 6m

@@ -47,7 +47,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.volume }} on {{ $labels.node }} has refused to open for a client"
-          description: "The log names the client and the reason. Point probes and backups at the read-only export."
+          description: "The log names the client and the reason. Point probes at NAME.ro, and backups at NAME@now."
 
       - alert: TwinvolNotMirroring
         expr: twinvol_state{state="separated"} == 1

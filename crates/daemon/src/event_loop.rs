@@ -695,6 +695,7 @@ impl EventLoop {
             trusted_keys: self.link.trusted_keys().to_vec(),
             uri: self.settings.nbd_uri(None),
             read_only_uri: self.settings.read_only_uri(),
+            backup_uri: self.settings.backup_uri(),
             dial_error: self.link.dial_error(),
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
             copies,

@@ -346,7 +346,7 @@ impl Reads {
         let (blocks, mut entries) = (read.blocks(), Vec::new());
         let (writes, made) = match read.export {
             Export::Volume => (writes.needed_for(&blocks), versions.last_switch()),
-            Export::Copy(_) | Export::Frozen(_) => (0, versions.ticket()),
+            Export::Copy(_) | Export::Frozen(_) | Export::Now => (0, versions.ticket()),
         };
 
         if let (Export::Volume, Some(client)) = (read.export, read.origin.client()) {

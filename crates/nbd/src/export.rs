@@ -9,6 +9,8 @@ pub struct Export {
     pub description: String,
     pub size_bytes: u64,
     pub read_only: bool,
+    /// All connections see the same data, so a client may spread its requests over several.
+    pub multi_conn: bool,
 }
 
 /// The server's exports at this moment. Consulted only during the handshake.
@@ -37,12 +39,13 @@ impl<F: Fn() -> Vec<Export>> Exports for F {
 
 impl Export {
     pub(crate) fn flags(&self, structured_replies: bool) -> u16 {
-        let always = flag::HAS_FLAGS | flag::SEND_FLUSH | flag::SEND_FUA | flag::CAN_MULTI_CONN;
+        let always = flag::HAS_FLAGS | flag::SEND_FLUSH | flag::SEND_FUA;
+        let multi_conn = if self.multi_conn { flag::CAN_MULTI_CONN } else { 0 };
         let access = if self.read_only {
             flag::READ_ONLY
         } else {
             flag::SEND_TRIM | flag::SEND_WRITE_ZEROES | flag::SEND_FAST_ZERO
         };
-        always | access | if structured_replies { flag::SEND_DF } else { 0 }
+        always | multi_conn | access | if structured_replies { flag::SEND_DF } else { 0 }
     }
 }

@@ -114,7 +114,10 @@ pub(super) enum Command {
     },
     /// Compare the two nodes' contents, online; exit 0 if they are equal
     Verify(Node),
-    /// Write the volume or a copy as a sparse raw image, with the daemon running or stopped
+    /// Write the volume or a copy as a raw image, to a sparse file or a pipe, with the daemon running or stopped
+    ///
+    /// A node that may lack the other's latest writes replaces no image and fills no pipe without
+    /// --salvage. That is one that is stopped, or that is cut off and was not the one in use.
     Export(Export),
     /// Cap, pause or resume this pair's resync, until the next such order, or until both daemons are down
     Resync {
@@ -365,7 +368,7 @@ pub(super) struct Audit {
 pub(super) struct Export {
     #[command(flatten)]
     pub(super) node: Node,
-    /// The image to create
+    /// The image to create, a pipe, or - for standard output
     pub(super) file: PathBuf,
     /// Export this copy instead of the volume
     #[arg(long, value_name = "ID", value_parser = copy_id)]
@@ -376,8 +379,8 @@ pub(super) struct Export {
     /// Put zeros for blocks that are damaged or lost, instead of failing
     #[arg(long)]
     pub(super) zero_unreadable: bool,
-    /// Take what a stopped node has even if it is outdated, behind or partial, and let a running
-    /// node that is behind, or reports a loss, replace FILE. It includes --zero-unreadable
+    /// Take what this node has, and replace FILE or fill a pipe with it, even if it may lack writes
+    /// or is partial. It includes --zero-unreadable
     #[arg(long)]
     pub(super) salvage: bool,
 }

@@ -10,7 +10,8 @@ use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{
-    Acceptance, CopyId, DivergenceId, Preview, Resolution, ShownClients, Verification, Witness,
+    Acceptance, BackupFlaw, CopyId, DivergenceId, Preview, Resolution, ShownClients, Verification,
+    Witness,
 };
 
 use crate::audit::Event;
@@ -56,7 +57,8 @@ pub enum Query {
     LimitResync {
         bytes_per_second: Option<u64>,
     },
-    /// Answered by any number of `Data` and `Unreadable`, and then `Done`. The rest is zeros.
+    /// Answered by `Flawed` if it is, by any number of `Data` and `Unreadable` in the order of their
+    /// offsets, and then by `Done`. The rest is zeros.
     Export {
         copy: Option<CopyId>,
     },
@@ -95,6 +97,7 @@ pub enum Response {
     Verified(Verification),
     Event(Event),
     Witness(Witness),
+    Flawed(BackupFlaw),
     /// The bytes themselves follow the line.
     Data(Range),
     Unreadable(Range),

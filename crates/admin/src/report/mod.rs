@@ -31,9 +31,12 @@ pub struct Report {
     pub key: PublicKey,
     pub trusted_keys: Vec<PublicKey>,
     pub uri: String,
-    /// For probes and backups: it always opens, and never takes the hold.
+    /// For probes: it always opens, and never takes the hold.
     #[serde(default)]
     pub read_only_uri: String,
+    /// For backups: the volume as of the opening.
+    #[serde(default)]
+    pub backup_uri: String,
     /// Why the last attempt to reach the other node failed.
     pub dial_error: Option<String>,
     pub resync_bytes_per_second: Option<u64>,

@@ -147,6 +147,11 @@ pub fn render(report: &Report) -> String {
     if !report.read_only_uri.is_empty() {
         row("readers", &report.read_only_uri);
     }
+    match status.backup_flaw {
+        Some(flaw) => row("backups", &format!("refused, since {flaw}")),
+        None if report.backup_uri.is_empty() => {}
+        None => row("backups", &report.backup_uri),
+    }
     row("clients", &[vec![own], client_lines(status)].concat().join("\n"));
     if let Some(oldest) = report.held_copies().map(|copy| copy.created_unix_seconds).min() {
         let partial = match report.held_copies().filter(|copy| copy.partial).count() {

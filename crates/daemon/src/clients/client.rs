@@ -223,7 +223,7 @@ impl Client {
                     self.edition = exports::edition(node, exports::identify(&export));
                     self.is_writable = !export.read_only;
                     match self.export {
-                        Some(Export::Volume) => self.phase = Phase::Unnamed,
+                        Some(Export::Volume | Export::Now) => self.phase = Phase::Unnamed,
                         _ => self.nbd.open(),
                     }
                 }

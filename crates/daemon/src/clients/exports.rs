@@ -1,6 +1,6 @@
 //! The node's volume and copies as NBD exports, and its requests and replies in NBD's terms.
 
-use twinvol_host::directory::settings::{COPY_EXPORT_PREFIX, READ_ONLY_SUFFIX};
+use twinvol_host::directory::settings::{COPY_EXPORT_PREFIX, NOW_SUFFIX, READ_ONLY_SUFFIX};
 use twinvol_mirror::{Export, Node, Reply, Request, RequestError};
 use twinvol_nbd::{self as nbd, Command, Connection, Errno, ReplyTo};
 
@@ -11,35 +11,39 @@ pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
         description: format!("the mirrored volume, on node {}", identity.node),
         size_bytes: identity.size_bytes,
         read_only: false,
+        multi_conn: true,
     };
-    let read_only = nbd::Export {
-        name: format!("{}{READ_ONLY_SUFFIX}", identity.volume),
-        description: format!("{}, read-only", volume.description),
-        size_bytes: identity.size_bytes,
-        read_only: true,
-    };
-    let copies = node.copies().into_iter().map(|copy| nbd::Export {
-        name: format!("{COPY_EXPORT_PREFIX}{}", copy.id),
-        description: match copy.partial {
+    let read_only =
+        |name, description| nbd::Export { name, description, read_only: true, ..volume };
+    let live = read_only(
+        format!("{}{READ_ONLY_SUFFIX}", volume.name),
+        format!("{}, read-only; it changes while it is read", volume.description),
+    );
+    let now = read_only(
+        format!("{}{NOW_SUFFIX}", volume.name),
+        format!("{}, as of the opening; for backups", volume.description),
+    );
+    // Each connection has a moment of its own.
+    let now = nbd::Export { multi_conn: false, ..now };
+    let copies = node.copies().into_iter().map(|copy| {
+        let description = match copy.partial {
             true => format!("partial copy: node {}'s volume, as far as it arrived", copy.node),
             false => format!("divergence copy: the volume as node {} had it", copy.node),
-        },
-        size_bytes: identity.size_bytes,
-        read_only: true,
+        };
+        read_only(format!("{COPY_EXPORT_PREFIX}{}", copy.id), description)
     });
-    let doubt_copies = node.doubt_copies().into_iter().map(|copy| nbd::Export {
-        name: format!("{COPY_EXPORT_PREFIX}{}", copy.id),
-        description: "copy of writes in flight: their blocks, and zeros elsewhere".into(),
-        size_bytes: identity.size_bytes,
-        read_only: true,
+    let doubt_copies = node.doubt_copies().into_iter().map(|copy| {
+        let description = "copy of writes in flight: their blocks, and zeros elsewhere";
+        read_only(format!("{COPY_EXPORT_PREFIX}{}", copy.id), description.into())
     });
-    [volume, read_only].into_iter().chain(copies).chain(doubt_copies).collect()
+    [volume.clone(), live, now].into_iter().chain(copies).chain(doubt_copies).collect()
 }
 
 /// Takes one that [`list`] gave.
 pub(super) fn identify(export: &nbd::Export) -> Export {
     match export.name.strip_prefix(COPY_EXPORT_PREFIX) {
         Some(id) => Export::Copy(id.parse().expect("no volume's name has this prefix")),
+        None if export.name.ends_with(NOW_SUFFIX) => Export::Now,
         None => Export::Volume,
     }
 }

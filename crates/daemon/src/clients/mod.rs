@@ -249,6 +249,10 @@ impl Clients {
         // These come after, so that none is refused for the sake of a client that is dead. One that
         // has itself gone in this turn takes no hold.
         for client in self.openings.drain(..).filter_map(|key| self.clients.get(key)) {
+            if client.export == Some(Export::Now) {
+                node.handle(now, Event::OpeningNow(client.serial));
+                continue;
+            }
             let who = client.who.clone().expect("it was named").into();
             let (client, writable) = (client.serial, client.is_writable);
             node.handle(now, Event::Opening { client, who, writable });

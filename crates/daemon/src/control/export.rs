@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use socket2::Socket;
 use twinvol_admin::control::{Response, write_line};
 use twinvol_admin::report::Range;
-use twinvol_mirror::{Answer, Command, CopyId, Export, Reply, Request, RequestError};
+use twinvol_mirror::{Answer, BackupFlaw, Command, CopyId, Export, Reply, Request, RequestError};
 use twinvol_store::BLOCK_BYTES;
 
 use crate::{Handle, Pending};
@@ -25,15 +25,18 @@ pub(super) fn send(handle: &Handle, copy: Option<CopyId>, socket: &Socket) -> Re
         _ => Ok(0),
     };
     let first_edition = edition()?;
-    let export = match copy {
-        Some(id) => Export::Copy(id),
+    // A pipe may take hours over one hole. An instant that is forgotten gives way to a full disk.
+    socket.set_write_timeout(None)?;
+    let (export, flaw) = match copy {
+        Some(id) => (Export::Copy(id), None),
         None => match handle.command(Command::Freeze)? {
-            Answer::Frozen(export) => export,
+            Answer::Frozen(export, flaw) => (export, flaw),
             other => unreachable!("{other:?} is no frozen image"),
         },
     };
     let output = BufWriter::with_capacity(READ_BYTES, socket);
-    let mut sent = Transfer { handle, export, output, in_flight: VecDeque::new() }.run(size_bytes);
+    let mut sent =
+        Transfer { handle, export, output, in_flight: VecDeque::new() }.run(flaw, size_bytes);
     if let Export::Frozen(image) = export {
         let has_gone =
             |error: &anyhow::Error| error.downcast_ref() == Some(&RequestError::NoSuchExport);
@@ -48,7 +51,7 @@ pub(super) fn send(handle: &Handle, copy: Option<CopyId>, socket: &Socket) -> Re
     }
     ensure!(
         edition()? == first_edition,
-        "the other node came back, and has changed this replica meanwhile, so no image was written; \
+        "the other node came back, and has changed this replica meanwhile, so there is no whole image; \
          see `twinvol copies`, and export again"
     );
     sent
@@ -62,7 +65,11 @@ struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    fn run(mut self, size_bytes: u64) -> Result<()> {
+    fn run(mut self, flaw: Option<BackupFlaw>, size_bytes: u64) -> Result<()> {
+        if let Some(flaw) = flaw {
+            write_line(&mut self.output, &Response::Flawed(flaw))?;
+            self.output.flush()?;
+        }
         let mut offset = 0;
         while offset < size_bytes {
             let length = u32::try_from(SURVEY_BYTES.min(size_bytes - offset))?;
@@ -104,7 +111,9 @@ impl Transfer<'_> {
                 Ok(other) => unreachable!("{other:?} is no data"),
                 // One bad block must not take its neighbours with it.
                 Err(RequestError::Unavailable) if range.length > BLOCK_BYTES as u64 => {
+                    let later = self.in_flight.len();
                     split(range, BLOCK_BYTES).try_for_each(|block| self.read(block))?;
+                    self.in_flight.rotate_left(later);
                 }
                 Err(RequestError::Unavailable) => {
                     write_line(&mut self.output, &Response::Unreadable(range))?;

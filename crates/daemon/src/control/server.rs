@@ -18,7 +18,7 @@ use crate::Handle;
 
 const MAX_CONNECTIONS: usize = 64;
 const QUERY_LIMIT: Duration = Duration::from_secs(5);
-/// An export that nobody reads would otherwise hold its frozen image for ever.
+/// A caller that reads nothing would otherwise keep its thread for ever.
 const SEND_LIMIT: Duration = Duration::from_secs(600);
 
 pub(crate) fn start(

@@ -21,6 +21,7 @@ use crate::units;
 pub const COPY_EXPORT_PREFIX: &str = "copy-";
 /// The volume is exported read-only under its name, followed by this.
 pub const READ_ONLY_SUFFIX: &str = ".ro";
+pub const NOW_SUFFIX: &str = "@now";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -235,6 +236,11 @@ impl Settings {
     /// The volume, for a client that only reads. Opening it never takes the hold.
     pub fn read_only_uri(&self) -> String {
         self.uri_of(&format!("{}{READ_ONLY_SUFFIX}", self.volume))
+    }
+
+    /// The volume as of each opening.
+    pub fn backup_uri(&self) -> String {
+        self.uri_of(&format!("{}{NOW_SUFFIX}", self.volume))
     }
 
     fn uri_of(&self, export: &str) -> String {

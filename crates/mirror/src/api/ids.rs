@@ -14,6 +14,8 @@ pub enum Export {
     Copy(CopyId),
     /// The volume at the moment of a [`Command::Freeze`](crate::Command::Freeze).
     Frozen(u64),
+    /// The volume as of the client's [`Event::OpeningNow`](crate::Event::OpeningNow).
+    Now,
 }
 
 /// Names a copy on both nodes. Written as eight hexadecimal digits.

@@ -119,6 +119,8 @@ pub(crate) struct Hold {
     may_have_rivals: bool,
     /// The connections of such rivals, until they are closed.
     ousted: Vec<ClientId>,
+    /// The last write since the start was by a client of this node.
+    wrote_last: bool,
     /// What the store held when it was opened, until that counts.
     found_layout: Option<&'static str>,
 }
@@ -159,6 +161,7 @@ impl Hold {
             has_just_turned: false,
             may_have_rivals: false,
             ousted: Vec::new(),
+            wrote_last: false,
             found_layout: None,
         };
         hold.follow_access();
@@ -351,9 +354,16 @@ impl Hold {
     }
 
     pub(crate) fn holds(&self) -> bool {
-        self.is_exclusive()
-            && (self.with_role(Role::Holder).next().is_some()
-                || self.connections.values().any(Connection::may_write))
+        self.is_exclusive() && (self.with_role(Role::Holder).next().is_some() || self.has_writer())
+    }
+
+    /// Some connection has the volume open for writing.
+    pub(crate) fn has_writer(&self) -> bool {
+        self.connections.values().any(Connection::may_write)
+    }
+
+    pub(crate) fn wrote_last(&self) -> bool {
+        self.wrote_last
     }
 
     /// How good a claim this node's holders have.
@@ -777,6 +787,7 @@ impl Hold {
 
     /// One of this node's clients has written, or else one of the peer's. It is the same commit.
     pub(crate) fn written_by(&mut self, versions: &mut Versions, client: Option<ClientId>) {
+        self.wrote_last = client.is_some();
         let Some(client) = client else {
             if self.is_exclusive() && self.reassign(|it| it.role == Role::Gone, Role::Fenced) > 0 {
                 self.save(versions);

@@ -17,6 +17,7 @@ pub(crate) fn exports() -> Vec<Export> {
         description: format!("about {name}"),
         size_bytes: SIZE,
         read_only,
+        multi_conn: true,
     };
     vec![export("sales", false), export("copy", true)]
 }

@@ -188,7 +188,7 @@ impl Depot {
         self.pair.node(side)
     }
 
-    /// For probes and backups, which must not take the hold.
+    /// For probes, which must not take the hold.
     pub(crate) fn read_only_uri(&self, side: Side) -> Uri {
         let settings = &self.node(side).settings;
         settings.nbd.export(&format!("{}.ro", settings.volume))

@@ -267,7 +267,7 @@ impl Oracle {
                 self.nodes[side].disk.empty = true;
             }
             (Command::Empty, None) if emptying => self.nodes[side].disk.may_have_been_emptied(),
-            (Command::Freeze, Some(Ok(Answer::Frozen(Export::Frozen(number))))) => {
+            (Command::Freeze, Some(Ok(Answer::Frozen(Export::Frozen(number), _)))) => {
                 let mut version = freezing.expect("it was asked for");
                 version.or(&self.served(side));
                 // Two freezes may share an image, which then lasts until both are thawed.
@@ -590,6 +590,7 @@ impl Oracle {
         match export {
             Export::Copy(id) => self.copies.get(&id),
             Export::Frozen(number) => self.nodes[side].frozen.get(&number),
+            Export::Now => None,
             Export::Volume => None,
         }
     }
@@ -652,6 +653,7 @@ impl Oracle {
         let image = match export {
             Export::Copy(id) => self.copies.get_mut(&id),
             Export::Frozen(number) => self.nodes[side].frozen.get_mut(&number),
+            Export::Now => None,
             Export::Volume => None,
         };
         let image = image.unwrap_or_else(|| panic!("{side} invents {export:?}"));

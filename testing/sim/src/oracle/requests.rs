@@ -481,7 +481,7 @@ impl Oracle {
             Export::Copy(copy) => {
                 self.copies.get(&copy).map(|it| it.own.without(&it.alike)).unwrap_or_default()
             }
-            Export::Frozen(_) => Pieces::default(),
+            Export::Frozen(_) | Export::Now => Pieces::default(),
         };
         for extent in extents {
             let end = start + u64::from(extent.length);

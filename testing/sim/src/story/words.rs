@@ -109,6 +109,7 @@ impl Word for Export {
     fn say(&self, _: &str, world: &World) -> String {
         match *self {
             Export::Volume => "volume".into(),
+            Export::Now => unreachable!("a story takes its instants by `Freeze`"),
             Export::Copy(copy) => copy.say("", world),
             Export::Frozen(image) => {
                 frozen_images(world).position(|it| it == image).say("frozen", world)

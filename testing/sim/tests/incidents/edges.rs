@@ -235,7 +235,9 @@ fn a_write_that_fails_on_a_full_disk_does_not_end_an_export_that_holds_nothing()
     pair.separate();
     pair.limit_disk(A, Some(0));
     assert!((0..400).any(|block| pair.try_write(A, block).is_err()));
-    let Ok(Answer::Frozen(image)) = pair.command(A, Command::Freeze) else { panic!("it serves") };
+    let Ok(Answer::Frozen(image, _)) = pair.command(A, Command::Freeze) else {
+        panic!("it serves")
+    };
     assert_eq!(pair.try_write(A, 399), Err(RequestError::NoSpace));
     assert!(pair.try_read(A, image, 0).is_ok());
 }

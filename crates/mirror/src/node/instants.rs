@@ -1,0 +1,86 @@
+//! When an instant may be taken, and whether it is fit to be the backup.
+//!
+//! While the two nodes are apart, either may lack the other's writes. The backups of only one go on, so
+//! that none replaces a newer one: of the node whose clients were the last to use the volume before
+//! that, and for as long as they use it.
+
+use std::time::Duration;
+
+use super::state::Node;
+use crate::api::{BackupFlaw, Freshness, Refusal};
+use crate::instants::Owner;
+use crate::parts::Parts;
+use crate::reads::Source;
+use crate::session::Session;
+
+/// For a meeting, a lease or the memo. Under the ten seconds that are promised for an opening.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+impl Node {
+    /// Of a backup that was asked for at that time, and is taken now.
+    pub(super) fn backup_flaw(&self, asked_at: Duration) -> Option<BackupFlaw> {
+        let (versions, hold) = (&self.parts.versions, &self.parts.hold);
+        let has_all = self.is_current()
+            && !self.phase.session().is_some_and(Session::is_diverged)
+            && (!self.needs_lease() || self.lease.covers(asked_at));
+        // A shared volume's clients may come and go, without the work having moved.
+        let is_in_use = match hold.is_exclusive() {
+            true => hold.holds(),
+            false => hold.has_writer() || !versions.changed().is_empty(),
+        };
+        let goes_on = self.instants.is_survivor || (self.instants.was_in_use_here && is_in_use);
+        if versions.losses().next().is_some() {
+            Some(BackupFlaw::Loss)
+        } else if self.freshness().0 == Freshness::Behind {
+            Some(BackupFlaw::Behind)
+        } else if self.writes_out_of_reach().is_some_and(|it| it.blocks.is_some()) {
+            Some(BackupFlaw::OutOfReach)
+        } else if versions.has_lost_memo() {
+            Some(BackupFlaw::MemoLost)
+        } else {
+            (!has_all && !goes_on).then_some(BackupFlaw::Apart)
+        }
+    }
+
+    /// In each turn.
+    pub(super) fn serve_instants(&mut self) {
+        if let Some(session) = self.phase.session() {
+            let hold = &self.parts.hold;
+            self.instants.is_survivor &= !session.peer_has_disk();
+            if !session.is_diverged() && (self.is_current() || session.serves_through_peer()) {
+                self.instants.was_in_use_here =
+                    (hold.holds() || hold.wrote_last()) && !session.peer_holds();
+            }
+        }
+        for (owner, asked_at) in std::mem::take(&mut self.instants.wanted) {
+            self.try_instant(owner, asked_at);
+        }
+        let Parts { versions, out, .. } = &mut self.parts;
+        if self.disk.is_out() {
+            self.instants.give_up_unanswered(versions, out);
+        }
+        self.instants.answer_durable(versions, out);
+    }
+
+    /// A night's backup must not fail for a hiccup, so it waits while the answer is about to change.
+    pub(super) fn try_instant(&mut self, owner: Owner, asked_at: Duration) {
+        let (source, flaw) = (self.source(), self.backup_flaw(asked_at));
+        // It is not among the losses yet.
+        let has_unsaved_loss = self.parts.versions.has_unsaved_loss();
+        let is_serving = self.stopping.is_none() && !self.disk.is_out();
+        let may_hear_soon = self.lacks_lease() || self.expects_verdict();
+        let is_unsettled = source == Source::Wait
+            || has_unsaved_loss
+            || (flaw == Some(BackupFlaw::Apart) && may_hear_soon);
+        let (Parts { versions, out, .. }, instants) = (&mut self.parts, &mut self.instants);
+        if is_serving && is_unsettled && out.now < asked_at + LONGEST_WAIT {
+            return instants.wanted.push((owner, asked_at));
+        }
+        match source {
+            Source::Peer if is_serving => owner.refuse(out, Refusal::NotLevel),
+            Source::Local(_) if has_unsaved_loss => owner.refuse(out, Refusal::Unsettled),
+            Source::Local(_) if is_serving => instants.take(versions, out, owner, flaw),
+            _ => owner.refuse(out, Refusal::NotServing),
+        }
+    }
+}

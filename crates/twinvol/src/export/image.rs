@@ -1,0 +1,177 @@
+//! An image on its way to a file or a stream, and what it may replace there.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use anyhow::{Result, anyhow, ensure};
+use rustix::fs::SeekFrom;
+use rustix::io::Errno;
+use twinvol_host::directory::{Directory, sync_directory};
+use twinvol_host::units::{blocks, size};
+
+use super::draft::Draft;
+use super::stream::Stream;
+use crate::args;
+
+/// Neighbouring blocks are gathered into writes of this size.
+const RUN_BYTES: usize = 1 << 20;
+const BLANK: &str = "this image would be blank, and the earlier one is not";
+
+enum Destination {
+    File(Draft),
+    Stream(Stream),
+}
+
+pub(super) struct Image<'a> {
+    pub(super) args: &'a args::Export,
+    destination: Destination,
+    run_offset: u64,
+    /// Only [`Self::finish`] writes the last one, so a stream that fails is always too short.
+    run: Vec<u8>,
+    data_bytes: u64,
+    unreadable_blocks: u64,
+}
+
+impl<'a> Image<'a> {
+    pub(super) fn begin(args: &'a args::Export) -> Result<Image<'a>> {
+        let destination = match Stream::open(&args.file)? {
+            Some(stream) => {
+                fs::read_link(stream.link()).map_or(Ok(()), |it| check_not_a_nodes(args, &it))?;
+                Destination::Stream(stream)
+            }
+            None => {
+                check_file(args)?;
+                Destination::File(Draft::beside(&args.file).map_err(|it| cannot_write(args, it))?)
+            }
+        };
+        let (run_offset, run, data_bytes, unreadable_blocks) = Default::default();
+        Ok(Image { args, destination, run_offset, run, data_bytes, unreadable_blocks })
+    }
+
+    /// A volume that may lack writes is given with a warning, but not in place of another image.
+    pub(super) fn admit_flaw(&self, flaw: impl std::fmt::Display) -> Result<()> {
+        let args::Export { file, salvage, .. } = self.args;
+        match self.destination {
+            _ if *salvage => {}
+            Destination::File(_) => ensure!(
+                !file.metadata().is_ok_and(|found| found.len() > 0),
+                "{flaw}, so {} is left as it is; export on the other node, choose another name, or pass --salvage",
+                file.display()
+            ),
+            Destination::Stream(_) => anyhow::bail!(
+                "{flaw}, so nothing was sent; export on the other node, name a new file, or pass --salvage"
+            ),
+        }
+        eprintln!("WARNING: {flaw}.");
+        Ok(())
+    }
+
+    /// In the order of the offsets.
+    pub(super) fn put(&mut self, offset: u64, data: &[u8]) -> Result<()> {
+        if offset != self.run_offset + self.run.len() as u64 || self.run.len() >= RUN_BYTES {
+            self.write_run()?;
+            self.run_offset = offset;
+        }
+        self.run.extend_from_slice(data);
+        self.data_bytes += data.len() as u64;
+        Ok(())
+    }
+
+    pub(super) fn lack(&mut self, blocks: u64) -> Result<()> {
+        ensure!(
+            blocks == 0 || self.args.zero_unreadable || self.args.salvage,
+            "some blocks are damaged or are not on this node, so there is no whole image; export on \
+             the other node, or pass --zero-unreadable to put zeros in their place"
+        );
+        self.unreadable_blocks += blocks;
+        Ok(())
+    }
+
+    fn write_run(&mut self) -> Result<()> {
+        let written = match &mut self.destination {
+            Destination::File(draft) => draft.write_at(self.run_offset, &self.run),
+            Destination::Stream(stream) => stream.write_at(self.run_offset, &self.run),
+        };
+        self.run.clear();
+        written.map_err(|error| cannot_write(self.args, error))
+    }
+
+    pub(super) fn finish(mut self, size_bytes: u64) -> Result<()> {
+        self.write_run()?;
+        let (args, failed) = (self.args, |error| cannot_write(self.args, error));
+        let sizes = format!("{}, holding {}", size(size_bytes), size(self.data_bytes));
+        match &mut self.destination {
+            Destination::File(draft) => draft.seal(size_bytes).map_err(failed)?,
+            Destination::Stream(stream) => stream.finish(size_bytes).map_err(failed)?,
+        }
+        if self.unreadable_blocks > 0 {
+            let unreadable = blocks(self.unreadable_blocks);
+            eprintln!("WARNING: zeros stand in for unreadable data: {unreadable}.");
+        }
+        let Destination::File(draft) = &self.destination else {
+            eprintln!("Sent {sizes}.");
+            return Ok(());
+        };
+        // An export can take hours, in which something else may have taken the name.
+        check_file(args)?;
+        // A pair that was set up anew cannot know that it once had a volume, but its backup shows that.
+        if self.data_bytes == 0 && has_data(&args.file) {
+            self.admit_flaw(BLANK)?;
+        }
+        draft.rename(&args.file).map_err(failed)?;
+        sync_directory(&args.file.with_file_name("."))?;
+        say!("Wrote {}: {sizes}.", args.file.display());
+        Ok(())
+    }
+}
+
+/// A running daemon would keep the replaced file open, and the loss would show only at its next start.
+/// The file may as well belong to another node on this machine.
+fn check_not_a_nodes(args: &args::Export, file: &Path) -> Result<()> {
+    let neighbours = [".", ".."].map(|up| Directory::new(file.with_file_name(up)));
+    let mut nodes =
+        neighbours.into_iter().filter(Directory::has_settings).chain([args.node.directory()]);
+    ensure!(
+        !nodes.any(|node| node.owns(file)),
+        "{} is among a node's own files; put the image somewhere else",
+        file.display()
+    );
+    Ok(())
+}
+
+fn check_file(args: &args::Export) -> Result<()> {
+    let path = args.file.display();
+    check_not_a_nodes(args, &args.file)?;
+    let Ok(existing) = args.file.symlink_metadata() else { return Ok(()) };
+    ensure!(
+        existing.is_file(),
+        "{path} is not a regular file; name a new file for the image, or - for standard output"
+    );
+    ensure!(
+        existing.len() == 0 || args.overwrite,
+        "{path} already holds something; choose another name, or pass --overwrite"
+    );
+    Ok(())
+}
+
+/// Whether it is more than a hole. One that cannot be examined may be.
+fn has_data(path: &Path) -> bool {
+    match File::open(path) {
+        Ok(file) => rustix::fs::seek(file, SeekFrom::Data(0)) != Err(Errno::NXIO),
+        Err(error) => error.kind() != ErrorKind::NotFound,
+    }
+}
+
+fn cannot_write(args: &args::Export, error: io::Error) -> anyhow::Error {
+    let message = match args.file.to_string_lossy().as_ref() {
+        _ if error.kind() == ErrorKind::BrokenPipe => {
+            return anyhow!(
+                "the image is cut short, since its reader has gone; see why that ended"
+            );
+        }
+        "-" => "cannot write to standard output, so the image is cut short".to_owned(),
+        path => format!("cannot write {path}; check its directory and the free space there"),
+    };
+    anyhow::Error::new(error).context(message)
+}

@@ -1,0 +1,134 @@
+//! `twinvol export`: a raw image of the volume or a copy, from a running node or a stopped one.
+
+mod draft;
+mod image;
+mod stream;
+
+use std::io;
+
+use anyhow::{Result, bail, ensure};
+use twinvol_admin::control::client::{Connection, unexpected};
+use twinvol_admin::control::{Query, Response};
+use twinvol_admin::report::Report;
+use twinvol_host::directory::Directory;
+use twinvol_host::directory::memo::MemoFile;
+use twinvol_mirror::{BackupFlaw, CopyId, Export, Offline, Refusal};
+use twinvol_store::BLOCK_BYTES;
+
+use self::image::Image;
+use crate::args;
+
+const PARTIAL: &str = "WARNING: that copy never arrived whole, and mixes older and newer blocks.";
+
+pub(super) fn export(args: &args::Export) -> Result<()> {
+    let directory = args.node.directory();
+    // A data disk on another machine comes without the rest of its node's directory.
+    if directory.has_settings() || !directory.has_store()? {
+        directory.settings()?;
+    }
+    let mut image = Image::begin(args)?;
+    let size_bytes = match Connection::open(&directory)? {
+        Some(daemon) => read_from_daemon(&directory, &daemon.report()?, &mut image)?,
+        None => read_from_disk(&directory, &mut image)?,
+    };
+    image.finish(size_bytes)
+}
+
+fn is_partial(report: &Report, id: CopyId) -> bool {
+    report.copies.iter().any(|copy| copy.partial && copy.id == id.to_string())
+}
+
+/// Returns the volume's size.
+fn read_from_daemon(directory: &Directory, before: &Report, image: &mut Image<'_>) -> Result<u64> {
+    let mut daemon = Connection::require(directory)?;
+    let mut response = daemon.ask(&Query::Export { copy: image.args.copy })?;
+    // The image's moment lies between the two reports.
+    if let Some(id) = image.args.copy
+        && (is_partial(before, id) || is_partial(&Connection::require(directory)?.report()?, id))
+    {
+        eprintln!("{PARTIAL}");
+    }
+    let mut data = Vec::new();
+    loop {
+        match response {
+            Response::Flawed(flaw) => image.admit_flaw(flaw)?,
+            Response::Data(range) => {
+                data.resize(usize::try_from(range.length)?, 0);
+                daemon.read_data(&mut data)?;
+                image.put(range.offset, &data)?;
+            }
+            Response::Unreadable(range) => image.lack(range.length.div_ceil(BLOCK_BYTES as u64))?,
+            Response::Done => return Ok(before.status.size_bytes),
+            _ => return Err(unexpected()),
+        }
+        response = daemon.next_response()?;
+    }
+}
+
+/// Returns the volume's size.
+fn read_from_disk(directory: &Directory, image: &mut Image<'_>) -> Result<u64> {
+    let lock = directory.lock()?;
+    let mut files = directory.open_store(&lock, false)?;
+    directory.check_if_overwritten(&mut files, false);
+    let memo = MemoFile::peek(directory.memo());
+    let store = Offline::with_memo(&mut files, memo.as_deref())?;
+    let export = image.args.copy.map_or(Export::Volume, Export::Copy);
+    check_stopped(image, &store, memo.as_deref(), files.home())?;
+    image.lack(store.unreadable_blocks(export).ok_or(Refusal::NoSuchCopy)?)?;
+    store.read_all(&mut files, export, &mut |offset, block| {
+        let taken = match block {
+            Some(data) => image.put(offset, data),
+            None => image.lack(1),
+        };
+        taken.map_err(|error| io::Error::other(format!("{error:#}")))
+    })?;
+    Ok(store.identity().size_bytes)
+}
+
+/// No daemon is there to refuse, and a nightly backup reads no warnings.
+fn check_stopped(
+    image: &Image<'_>,
+    store: &Offline,
+    memo: Option<&[u8]>,
+    home: Option<u64>,
+) -> Result<()> {
+    let (args, copies, loss) = (image.args, store.copies(), BackupFlaw::Loss.to_string());
+    let flaw = match args.copy {
+        Some(id) => {
+            let is_partial = copies.iter().any(|copy| copy.id == id && copy.partial);
+            is_partial.then_some("that copy never arrived whole, and mixes older and newer blocks")
+        }
+        None if store.is_empty() => {
+            let part = copies.iter().find(|copy| copy.replica).map(|copy| {
+                format!(", or save what has arrived with --copy {} --salvage", copy.id)
+            });
+            bail!(
+                "this disk has yet to be filled, so no image was written; export on the other node{}",
+                part.unwrap_or_default()
+            );
+        }
+        None if store.has_loss(memo)? => Some(loss.as_str()),
+        None if store.is_behind(memo)? => Some("this volume lacks acknowledged writes"),
+        None => store
+            .has_moved(home)
+            .then_some("this node's files are copies, and may be an old backup"),
+    };
+    let Some(flaw) = flaw else {
+        if args.copy.is_none() {
+            // A disk that has been taken to another machine has none, and must still give a new image.
+            if store.has_lost_memo(memo)? {
+                image.admit_flaw(BackupFlaw::MemoLost)?;
+            }
+            image.admit_flaw(BackupFlaw::Stopped)?;
+        }
+        return Ok(());
+    };
+    // Whoever takes zeros for parts of a copy is salvaging it.
+    ensure!(
+        args.salvage || (args.copy.is_some() && args.zero_unreadable),
+        "{flaw}, so no image was written; export on the other node, or pass --salvage to take what \
+         is here"
+    );
+    eprintln!("WARNING: {flaw}.");
+    Ok(())
+}

@@ -1,0 +1,34 @@
+# Backups: whose, and of which moment
+
+## The problem
+
+Three ways to a wrong backup exited 0: [W4](bugs/W04-a-standbys-export-replaces-a-newer-image.md), [W5](bugs/W05-torn-backups.md) and [W6](bugs/W06-export-to-a-pipe.md). The options below were weighed by counterexample. Only the chosen ones were built.
+
+## Whose backups go on in a cut
+
+Neither node can know what the other has written. But the two can agree beforehand on one whose backups go on, and then none replaces a newer one.
+
+| Option | Verdict |
+|---|---|
+| Neither | The seller's sales are on one disk just then, so its backup matters most |
+| Each that holds the volume now | A standby that takes over wrongly replaces the seller's image |
+| Each that has written alone | The same, and an idle holder is refused |
+| Keep the history in an attribute of the image, and compare | Exact for one file, but a pipe has no attributes, and many file servers drop them |
+| **The last to hold or write while mirroring, for as long as it uses the volume** | Chosen. It needs no message and nothing on disk |
+
+A holder that lets go in a cut is refused, since that is what a planned move looks like. So is one that has restarted, since that is what a failover looks like, until `accept`.
+A stopped node is refused for both reasons. Sparing one that held the volume at a clean stop would spare exactly the node that has just handed over.
+
+## `NAME@now` and several connections
+
+`nbdcopy` opens four connections if the export allows that, and NBD has nothing that ties them together.
+
+| Option | Verdict |
+|---|---|
+| One instant for all who are connected | A forgotten connection makes every later backup old |
+| One for each process or address | The same behind one address, or in one backup server |
+| **One for each connection, without `CAN_MULTI_CONN`** | Chosen |
+
+An instant that is given up fails its reads, and keeps its connection. Closing that would invite a reconnect, to another moment. A client that reconnects by itself after a restart cannot be told from a new one.
+
+An export used to end by itself, and a connection need not. So an instant now gives way to a fetch too, but only if that would make it fit. Otherwise a diverged node with no room for a replica could never finish a backup.

@@ -1,0 +1,23 @@
+# W4: in a cut, the standby's export replaces a newer image
+
+Status: fixed
+
+## How it showed
+
+The holder sold through a cut, and exported. The standby's `export --overwrite` then warned, replaced that image with its older volume, and exited 0. A stopped node did the same.
+
+## Cause
+
+[N12](N12-export-in-a-cut.md) chose a warning, since the seller's backups had to go on, and a node was thought unable to tell that it is the seller.
+
+## Fix
+
+It can tell that it was, when the two last mirrored. The node judges that at the image's own moment (`node/instants.rs`), in place of the command's reading of two reports. See [backups](../backups.md).
+
+## Tests
+
+`in_a_cut_only_the_holders_backups_go_on_even_if_the_standby_takes_over`, `in_a_cut_a_shared_volume_is_backed_up_by_the_node_that_wrote_last_before_it`, `a_holder_that_has_died_replaces_no_backup_until_the_loss_of_its_peer_is_accepted`.
+
+## Cost
+
+A stopped node, a standby that has taken over, and a holder that has restarted in a cut need a new file or `--salvage`.
