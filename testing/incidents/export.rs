@@ -163,8 +163,9 @@ fn writes_that_were_set_aside_or_given_up_do_not_keep_a_stopped_node_from_export
         }
         for node in pair.nodes() {
             let image = pair.scratch().join("nightly.img");
-            node.run("export", &[text(&image), "--overwrite"]).ok();
+            node.run("export", &[text(&image)]).ok();
             record.assert_in_image(&image);
+            fs::remove_file(image).unwrap();
         }
         pair.start();
         pair.wait_for("connected");
@@ -205,8 +206,9 @@ fn an_export_warns_unless_its_node_knows_that_it_is_current() {
     let pair = depot().cuttable().start();
     let image = pair.scratch().join("standby.img");
     let warns = || {
-        let export = pair.b.run("export", &[text(&image), "--overwrite"]);
+        let export = pair.b.run("export", &[text(&image)]);
         assert!(export.succeeded(), "{export:?}");
+        fs::remove_file(&image).unwrap();
         export.stderr.contains("WARNING")
     };
     assert!(!warns());
@@ -316,6 +318,8 @@ fn no_backup_is_replaced_while_it_may_have_the_sales_that_are_reported_lost() {
     pair.b.stop();
     assert_salvaged(&pair, &pair.b, &old);
     pair.a.run("accept", &["--yes"]).ok();
+    pair.b.start();
+    pair.wait_for("connected");
     pair.a.run("export", &[text(&pair.scratch().join("nightly.img")), "--overwrite"]).ok();
 }
 
@@ -373,7 +377,7 @@ fn nor_does_one_that_has_lost_its_memo_and_is_stopped() {
         pair.assert_level(&record);
         pair.a.run("accept", &["--yes"]).ok();
         pair.a.stop();
-        pair.a.run("export", &[text(&fresh), "--overwrite"]).ok();
+        assert_mentions(&assert_backup_is_kept(&pair, &pair.a, &[]), "is stopped");
     }
 }
 
@@ -385,7 +389,7 @@ fn a_blank_volume_replaces_no_image_that_has_data() {
     (0..2).for_each(|_| _ = pair.a.run("export", &[text(&blank), "--overwrite"]).ok());
     assert_mentions(&assert_backup_is_kept(&pair, &pair.a, &[]), "blank");
     pair.a.stop();
-    assert_mentions(&assert_backup_is_kept(&pair, &pair.a, &[]), "blank");
+    assert_backup_is_kept(&pair, &pair.a, &[]);
     let backup = pair.scratch().join("nightly.img");
     pair.a.run("export", &[text(&backup), "--overwrite", "--salvage"]).ok();
 }

@@ -23,7 +23,6 @@ pub(super) fn export_stopped(stage: &Stage, cast: &Cast) -> Result<()> {
     let image = scratch.path().join("image");
     let export =
         || stage.depot.node(victim).run("export", &[&image.to_string_lossy(), "--overwrite"]);
-    fs::write(&image, LAST_NIGHT)?;
     stage.move_data(victim, true)?;
     await_two_disks(stage)?;
     stage.kill(victim)?;
@@ -36,16 +35,26 @@ pub(super) fn export_stopped(stage: &Stage, cast: &Cast) -> Result<()> {
     await_meeting(stage, victim)?;
     stage.linger(1200..1500);
     stage.kill(victim)?;
-    let output = export();
-    let is_kept = fs::metadata(&image)?.len() == LAST_NIGHT.len() as u64;
-    stage.recorder.inspect(Promise::HonestExport, output.code == Some(1) && is_kept, || {
-        format!("a node that lacks {} sales: {output:?}", tickets.sold())
-    });
+    let export_over_last_night_and_then_afresh = || {
+        fs::write(&image, LAST_NIGHT)?;
+        let output = export();
+        let is_kept = fs::metadata(&image)?.len() == LAST_NIGHT.len() as u64;
+        stage.recorder.inspect(Promise::HonestExport, output.code == Some(1) && is_kept, || {
+            format!("a stopped node, over an earlier image: {output:?}")
+        });
+        fs::remove_file(&image).map(|()| export())
+    };
+    let output = export_over_last_night_and_then_afresh()?;
+    stage.recorder.inspect(
+        Promise::HonestExport,
+        output.code == Some(1) && !image.exists(),
+        || format!("a node that lacks {} sales: {output:?}", tickets.sold()),
+    );
 
     stage.end_faults()?;
     await_two_disks(stage)?;
     stage.kill(victim)?;
-    let output = export();
+    let output = export_over_last_night_and_then_afresh()?;
     let is_whole = output.succeeded() && tickets.lacking(&tickets.in_image(&image)?) == 0;
     stage.recorder.inspect(Promise::HonestExport, is_whole, || format!("when level: {output:?}"));
     Ok(())
