@@ -7,19 +7,25 @@
 //! | Diverged | one each way, to a disk that has room | ours, until a `decision` |
 //! | Apart, Refuse | none | ours |
 //!
-//! `state` has the session itself, and `peer` what it does with messages and in each turn. `holding`
-//! passes the hold. `copies` and `verify` are the work of a pair whose volumes are level.
+//! `state` has the session itself, `beginning` its start, `peer` what it does with messages and in each
+//! turn, and `serving` what it means for clients. `pulses` and `comparison` say how the two nodes stand.
+//! `holding` passes the hold. `copies` and `verify` are the work of a pair whose volumes are level.
 //! `readable` comes before a full disk gives up a version, and `leaving` before a node gives up
 //! a disk that works. `recording` follows a decision.
 
+mod beginning;
+mod comparison;
 mod copies;
 mod deciding;
 mod decision;
+mod giving_up;
 mod holding;
 mod leaving;
 mod peer;
+mod pulses;
 mod readable;
 mod recording;
+mod serving;
 mod state;
 mod verify;
 

@@ -37,7 +37,7 @@ pub(crate) struct Pulse {
     pub(crate) last_own_write_unix_seconds: Option<u64>,
 }
 
-/// See `node::lease`.
+/// See `liveness::lease`.
 #[derive(Debug, Encode, Decode, EnumCount, EnumDiscriminants)]
 #[cbor(map)]
 pub(crate) enum LeaseMessage {
@@ -62,7 +62,7 @@ pub(crate) enum LeaseMessage {
     Goodbye,
 }
 
-/// See `node::width`.
+/// See `liveness::width`.
 #[derive(Debug, Serialize, Deserialize, EnumCount, EnumDiscriminants)]
 pub(crate) enum ProbeMessage {
     /// It is answered at once, with `bytes_back` of ballast.

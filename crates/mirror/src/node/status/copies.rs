@@ -1,0 +1,105 @@
+//! The copies of both kinds.
+
+use twinvol_store::Set;
+
+use super::problems::Problems;
+use crate::api::{CopyId, CopyInfo, DoubtCopyInfo, Problem};
+use crate::node::state::Node;
+use crate::session::Session;
+
+impl Node {
+    /// Oldest first, and then the replica while nothing feeds it.
+    pub fn copies(&self) -> Vec<CopyInfo> {
+        self.parts.versions.describe_copies(self.phase.session().is_some_and(Session::is_fed))
+    }
+
+    /// Oldest first.
+    pub fn doubt_copies(&self) -> Vec<DoubtCopyInfo> {
+        self.parts.versions.describe_doubt_copies()
+    }
+
+    /// A replica keeps its name while a feed changes it, so this counts those feeds. Whoever reads a
+    /// copy in several requests has seen one moment only if the count has stayed the same.
+    pub fn edition_of(&self, copy: CopyId) -> u64 {
+        self.memory.editions.get(&copy).copied().unwrap_or(0)
+    }
+
+    /// A feed is about to change the replica.
+    pub(crate) fn begin_edition(&mut self) {
+        let (copies, editions) =
+            (self.parts.versions.describe_copies(false), &mut self.memory.editions);
+        editions.retain(|&id, _| copies.iter().any(|copy| copy.id == id));
+        for replica in copies.iter().filter(|copy| copy.replica) {
+            *editions.entry(replica.id).or_default() += 1;
+        }
+    }
+
+    /// For how many seconds this node has listed each copy of either kind, by its own clock.
+    pub fn copy_ages(&self) -> impl Iterator<Item = (CopyId, u64)> {
+        let (now, catalogue) = (self.parts.versions.unix_time(), self.parts.versions.catalogue());
+        let copies = catalogue.copies().iter();
+        copies.map(move |it| (it.listing.id, now.as_secs().saturating_sub(it.listed_unix_seconds)))
+    }
+
+    pub(super) fn report_doubt_copies(&self, problems: &mut Problems) {
+        let versions = &self.parts.versions;
+        if versions.catalogue().doubt_copies_pile_up() {
+            let sentence = format!(
+                "{} copies of writes in flight are held, and from {} on the pair no longer \
+                 merges by itself, and needs an operator after a crash; see `twinvol copies`, then \
+                 `twinvol release` or `twinvol fleet release --in-flight`",
+                versions.catalogue().doubt_copies().count(),
+                versions.config().doubt_copies
+            );
+            problems.report(Problem::CopiesPileUp, true, &sentence);
+        }
+    }
+
+    pub(super) fn report_too_many_copies(&self, problems: &mut Problems) {
+        let versions = &self.parts.versions;
+        let session = self.phase.session();
+        problems.report(
+            Problem::TooManyCopies,
+            session.is_some_and(Session::follows) && versions.has_too_many_copies_to_switch(),
+            "there are too many divergence copies to finish the resync; release one",
+        );
+    }
+
+    pub(super) fn report_damaged_copies(&self, problems: &mut Problems) {
+        let versions = &self.parts.versions;
+        // A copy's own blocks are sales that no other version has.
+        for (version, lost) in versions.contents().lost() {
+            let mut copies = versions.catalogue().copies().iter();
+            let Some(copy) = copies.find(|it| it.version == Some(version)) else { continue };
+            let (id, blocks) =
+                (copy.listing.id, lost.intersection(versions.set(Set::Changed(version))).len());
+            let sentence = format!(
+                "{blocks} block(s) that only copy {id} has are damaged here and could not be had from the \
+                 other node so far; check the link and both disks, and if that lasts, save the rest with \
+                 `twinvol export --copy ID --zero-unreadable` and release it"
+            );
+            problems.report(Problem::BlocksLost, blocks > 0, &sentence);
+        }
+        for copy in self.copies().iter().filter(|copy| copy.unreadable_blocks > 0 && !copy.replica)
+        {
+            let CopyInfo { id, unreadable_blocks, .. } = copy;
+            let version = versions.fillable_copy(*id).map(|it| it.version());
+            let is_shrunk = version.is_some_and(|it| versions.contents().is_shrunk(it));
+            let is_damaged = version.is_some_and(|it| !versions.set(Set::Lost(it)).is_empty());
+            // A node asks its peer for all that it lacks of a copy, so as a rule a hole is on both.
+            let advice = if is_shrunk {
+                "some were given up for space, so try the other node; they are fetched again once there is room"
+            } else if !copy.complete {
+                "this node is still fetching it, so try the other node"
+            } else if is_damaged {
+                "some are damaged, so try the other node; if that fails too, save the rest with `twinvol export --copy ID --zero-unreadable`"
+            } else {
+                "the other node's copy lacks them too, so save the rest with `twinvol export --copy ID --zero-unreadable`"
+            };
+            let sentence = format!(
+                "{unreadable_blocks} block(s) of divergence copy {id} cannot be read here; {advice}"
+            );
+            problems.report(Problem::CopyUnreadable, true, &sentence);
+        }
+    }
+}

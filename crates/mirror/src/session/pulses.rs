@@ -1,0 +1,89 @@
+//! What each node keeps telling the other of its own progress.
+
+use twinvol_store::Set;
+
+use super::state::Session;
+use crate::api::Lane;
+use crate::feed::Inbound;
+use crate::parts::Parts;
+use crate::versions::Versions;
+use crate::wire::{Message, Pulse};
+
+impl Session {
+    pub(super) fn send_pulse(&mut self, parts: &mut Parts, heartbeat_is_due: bool) {
+        let versions = &parts.versions;
+        let pulse = Pulse {
+            missing_blocks: [
+                if self.is_fed() { self.missing_blocks(versions) } else { 0 },
+                versions.missing_in_copies(),
+            ],
+            has_started: self.inbound.as_ref().is_some_and(Inbound::has_started),
+            is_whole: self.has_whole_replica(versions),
+            holes: [
+                versions.set(Set::Lost(versions.volume())).len(),
+                versions.contents().lost_blocks() + versions.given_up_blocks().iter().sum::<u64>(),
+            ],
+            whole_copies: self.copies.whole(versions),
+            received_bytes: parts.out.received_bytes,
+            used_bytes: versions.store().used_bytes(),
+            is_short_of_space: versions.is_out_of_room(),
+            last_own_write_unix_seconds: versions.ledger().last_own_write_unix_seconds,
+        };
+        let is_news = self.our_pulse.is_none_or(|last| {
+            Pulse {
+                missing_blocks: pulse.missing_blocks,
+                received_bytes: pulse.received_bytes,
+                used_bytes: pulse.used_bytes,
+                ..last
+            } != pulse
+        });
+        if is_news || heartbeat_is_due {
+            parts.out.send(Lane::Control, Message::Pulse(pulse));
+            self.our_pulse = Some(pulse);
+        }
+    }
+
+    /// On both nodes.
+    pub(super) fn has_all_copies(&self, versions: &Versions) -> bool {
+        let copies = versions.catalogue().copies().len();
+        let has_all =
+            |pulse: Option<Pulse>| pulse.is_some_and(|pulse| pulse.whole_copies >= copies);
+        has_all(self.our_pulse) && has_all(self.peers_pulse)
+    }
+
+    pub(crate) fn peers_used_bytes(&self) -> u64 {
+        self.peers_pulse.map_or(0, |pulse| pulse.used_bytes)
+    }
+
+    /// What the peer has yet to fetch of this volume, once it knows.
+    pub(crate) fn peer_missing_blocks(&self) -> Option<u64> {
+        let pulse = self.peers_pulse.filter(|pulse| pulse.has_started)?;
+        let at_least = u64::from(pulse.holes[1] == 0);
+        Some(if pulse.is_whole { 0 } else { pulse.missing_blocks[0].max(at_least) })
+    }
+
+    /// In all of the peer's versions, once it has said.
+    pub(crate) fn peers_holes(&self) -> Option<u64> {
+        self.peers_pulse.map(|pulse| pulse.holes[1])
+    }
+
+    /// Whether this disk may have the only good instance of a block of the peer's volume. `None` until
+    /// the peer has said.
+    pub(crate) fn peers_volume_has_holes(&self) -> Option<bool> {
+        self.peers_pulse.map(|pulse| pulse.holes[0] > 0)
+    }
+
+    pub(crate) fn received_by_peer(&self) -> Option<u64> {
+        self.peers_pulse.map(|pulse| pulse.received_bytes)
+    }
+
+    /// Left to move, in both directions, and the total that this is part of.
+    pub(crate) fn progress(&self, versions: &Versions) -> (u64, u64) {
+        let peers = self.peers_pulse.into_iter().flat_map(|pulse| pulse.missing_blocks);
+        let left = peers.fold(
+            self.missing_blocks(versions) + versions.missing_in_copies(),
+            u64::saturating_add,
+        );
+        (left, self.total_blocks.max(left))
+    }
+}
