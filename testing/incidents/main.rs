@@ -19,6 +19,7 @@ mod demo;
 mod diff;
 mod disconnects;
 mod divergence;
+mod encodings;
 mod export;
 mod failed_disk;
 mod failover;

@@ -10,4 +10,5 @@ pub mod log;
 pub mod directory;
 pub mod disk;
 pub mod system;
+pub mod text;
 pub mod units;

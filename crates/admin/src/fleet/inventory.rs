@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use twinvol_host::directory::settings::check_name;
+use twinvol_host::text;
 use wildmatch::WildMatch;
 
 use crate::control::admin::client::Endpoint;
@@ -25,10 +26,8 @@ pub type Inventory = BTreeMap<String, Vec<Entry>>;
 
 pub fn read(path: &Path) -> Result<Inventory> {
     let shown = path.display();
-    let bytes = std::fs::read(path).with_context(|| {
-        format!("cannot read {shown}; pass --inventory, or make that file: {REMEDY}")
-    })?;
-    let inventory = parse(&String::from_utf8_lossy(&bytes));
+    let advice = format!("pass --inventory, or make that file: {REMEDY}");
+    let inventory = parse(&text::read_lossy(path).map_err(|it| text::explain(it, path, &advice))?);
     ensure!(!inventory.is_empty(), "{shown} lists no nodes; {REMEDY}");
     Ok(inventory)
 }
@@ -48,7 +47,7 @@ pub fn select(mut inventory: Inventory, patterns: &[String]) -> Result<Inventory
 
 fn parse(text: &str) -> Inventory {
     let (mut inventory, mut first_lines) = (Inventory::new(), HashMap::new());
-    for (text, line) in text.lines().zip(1..) {
+    for (text, line) in text.lines().flat_map(|line| line.split('\r')).zip(1..) {
         let before_comment = text.split('#').next().unwrap_or_default();
         let words: Vec<_> = before_comment.split_whitespace().collect();
         let Some(pair) = words.first() else { continue };
@@ -76,6 +75,9 @@ pub(super) fn repeats(first_line: usize) -> String {
 }
 
 fn parse_line(words: &[&str]) -> Result<Endpoint, String> {
+    if words.iter().any(|word| word.contains(char::REPLACEMENT_CHARACTER)) {
+        return Err(format!("this {}", text::NOT_UTF_8));
+    }
     let [pair, address, key] = words else {
         return Err(format!("this is not PAIR HOST:PORT KEY; {REMEDY}"));
     };

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use twinvol_host::directory::keys::SecretKey;
+use twinvol_host::text;
 
 /// `name` in the user's configuration directory.
 pub fn default_path(name: &str) -> Result<PathBuf> {
@@ -17,9 +18,8 @@ pub fn default_path(name: &str) -> Result<PathBuf> {
 
 pub fn read(path: &Path) -> Result<SecretKey> {
     let shown = path.display();
-    let text = fs::read_to_string(path).with_context(|| {
-        format!("cannot read {shown}; pass --key, or make a key with `twinvol fleet keygen`")
-    })?;
+    let advice = "pass --key, or make a key with `twinvol fleet keygen`";
+    let text = text::read(path).map_err(|error| text::explain(error, path, advice))?;
     ensure!(
         fs::metadata(path)?.mode() & 0o077 == 0,
         "{shown} is open to other users; run `chmod 600 {shown}`"

@@ -40,7 +40,7 @@ use self::operators::Operator;
 use self::settings::{NbdAddress, Settings};
 use crate::disk::{Files, SEAL};
 use crate::system::process;
-use crate::units;
+use crate::{text, units};
 
 const SETTINGS: &str = "twinvol.toml";
 const KEY: &str = "key";
@@ -219,13 +219,9 @@ impl Directory {
 
     fn settings_text(&self) -> Result<String> {
         let path = self.path.join(SETTINGS);
-        fs::read_to_string(&path).with_context(|| {
-            format!(
-                "cannot read {}; check the directory, or run `twinvol init`, which keeps what an old \
-                 data disk holds",
-                path.display()
-            )
-        })
+        let advice =
+            "check the directory, or run `twinvol init`, which keeps what an old data disk holds";
+        text::read(&path).map_err(|error| text::explain(error, &path, advice))
     }
 
     /// Keeps the rest of the file as the operator wrote it.
@@ -274,7 +270,7 @@ impl Directory {
     fn read_key(&self, name: &str) -> Result<Option<SecretKey>> {
         let path = self.path.join(name);
         let failed = || format!("cannot use {}", path.display());
-        let text = match fs::read_to_string(&path) {
+        let text = match text::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             text => text.with_context(failed)?,
         };

@@ -25,8 +25,8 @@ impl Directory {
             "{} is in /etc/fstab, and nothing is mounted there; mount the data disk, or a new one",
             data.display()
         );
-        let noted = fs::read_to_string(&note).ok().filter(|text| !text.trim().is_empty());
-        if let Some(point) = noted.map(|text| own.join(text.trim_end_matches('\n')))
+        let noted = crate::text::read(&note).ok().filter(|text| !text.trim().is_empty());
+        if let Some(point) = noted.map(|text| own.join(text.trim_end_matches(['\r', '\n'])))
             && data.starts_with(&point)
             && is_bare(&point)
         {

@@ -176,7 +176,7 @@ fn act(
 }
 
 fn read_plan(path: &Path) -> Result<Vec<Step>> {
-    let read = || -> Result<_> { Ok(serde_json::from_slice(&std::fs::read(path)?)?) };
+    let read = || -> Result<_> { Ok(serde_json::from_str(&twinvol_host::text::read(path)?)?) };
     read().with_context(|| {
         format!("cannot use {} as a plan; save one with --dry-run --json", path.display())
     })
