@@ -48,6 +48,7 @@ mod pages;
 mod power;
 mod prometheus;
 mod promotions;
+mod reachable;
 mod replicas;
 mod reserve;
 mod resync;

@@ -85,7 +85,7 @@ pub(super) struct Parts {
     pub(super) memo_shares_disk: bool,
     pub(super) credentials: Credentials,
     pub(super) nbd_listener: Socket,
-    pub(super) nbd_tls: Option<Arc<rustls::ServerConfig>>,
+    pub(super) nbd_tls: Option<super::clients::tls::Certificates>,
     /// The moment that the node's `now` counts from.
     pub(super) origin: Moment,
 }
@@ -184,7 +184,12 @@ impl EventLoop {
             observers: Observers::new(&parts.node, audit_log, &parts.apart, waker.clone())?,
             node: parts.node,
             link: Link::new(&settings.peer, parts.credentials, config.periods(), waker.clone())?,
-            clients: Clients::new(parts.nbd_listener, parts.nbd_tls, registry, waker.clone())?,
+            clients: Clients::new(
+                parts.nbd_listener,
+                parts.nbd_tls.clone(),
+                registry,
+                waker.clone(),
+            )?,
             gauge: parts.gauge,
             disk: Drive::new(parts.engine),
             memo: parts.memo,
@@ -234,6 +239,7 @@ impl EventLoop {
                 directory,
                 opener,
                 ports: Ports::default(),
+                nbd_tls: parts.nbd_tls,
                 meter,
             },
         ))
@@ -515,6 +521,9 @@ impl EventLoop {
                         "WARNING: cannot listen for the other node, and can only dial it: {error}"
                     );
                 }
+            }
+            Call::ListenForClients(socket, answer) => {
+                drop(answer.send(self.clients.listen(socket, self.poll.registry())))
             }
             Call::MayAttach(answer) => {
                 self.leave_displaced_files();

@@ -16,6 +16,7 @@ use twinvol_mirror::{
     Answer, Asker, Command, Refusal, Reply, Request, RequestError, State, Witness,
 };
 
+use super::clients::tls::Certificates;
 use super::gauge::Meter;
 use super::notices;
 use super::observers::{MAX_UNREAD, News};
@@ -42,6 +43,7 @@ pub(super) enum Call {
     SetCredentials(Credentials, Sender<()>),
     /// The link's port has been opened.
     Listen(Socket),
+    ListenForClients(Socket, Sender<std::io::Result<()>>),
     /// The answer waits until the disk has shown whether it works.
     MayAttach(Sender<bool>),
     Attach(Box<NewDisk>, Sender<Result<()>>),
@@ -56,6 +58,7 @@ pub struct Handle {
     pub(super) directory: Directory,
     pub(super) opener: Arc<Opener>,
     pub(super) ports: Ports,
+    pub(super) nbd_tls: Option<Certificates>,
     /// That of the disk which is in service.
     pub(super) meter: Arc<Mutex<Meter>>,
 }
@@ -85,6 +88,7 @@ impl Handle {
         let meter = self.meter.lock().expect("nothing panics with it").clone();
         report.space = meter.space(report.status.used_bytes + report.overhead_bytes);
         report.findings.extend(self.ports.findings());
+        report.findings.extend(self.nbd_tls.as_ref().and_then(Certificates::finding));
         report.findings.extend(meter.no_reserve.finding());
         health::assess(&mut report);
         report

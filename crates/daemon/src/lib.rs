@@ -40,6 +40,7 @@ mod waiter;
 
 use std::fs::Permissions;
 use std::io;
+use std::net::Shutdown;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -90,6 +91,9 @@ pub fn serve(directory: &Directory) -> Result<()> {
         waker: Arc::new(Waker::new(poll.registry(), token::WAKER)?),
     };
     let apart = Apart::new()?;
+    if let Some(certificates) = nbd_tls.clone() {
+        let _it_never_ends = apart.spawn("certificates", move || certificates.follow_files());
+    }
 
     // The store's files never leave this thread's table.
     let ((opened, is_open), (go_on, cue)) = (mpsc::channel(), mpsc::channel());
@@ -114,7 +118,6 @@ pub fn serve(directory: &Directory) -> Result<()> {
     if control_listens {
         keep_control_private(directory)?;
     }
-    let late_nbd = (!nbd_listens).then(|| nbd_listener.try_clone()).transpose()?;
 
     // Only now, since a command that changed the keys earlier found no daemon to tell.
     let Settings { trusted_keys, operators, .. } = directory.settings()?;
@@ -158,16 +161,13 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
     let roster = Roster::new(&directory.key()?, &operators)?;
     open_ports(&settings, &handle, &roster)?;
-    if let (Some(socket), NbdAddress::Unix(path)) = (late_nbd, settings.nbd.clone()) {
-        let ports = &handle.ports;
-        ports.open_once_there_is_room(path.clone(), ports::NBD, move || {
-            net::listen_unix(&socket, &path)
+    if let NbdAddress::Unix(path) = settings.nbd.clone() {
+        let node = handle.clone();
+        handle.ports.keep_socket(path, ports::NBD, nbd_listens, move |socket| {
+            Ok(node.call(|answer| Call::ListenForClients(socket, answer)).wait()??)
         })?;
     }
-    if !control_listens {
-        open_control_late(control_listener.try_clone()?, &handle, &roster)?;
-    }
-    control::server::start(control_listener, handle, directory.clone(), roster)?;
+    serve_control(control_listens.then_some(control_listener), &handle, &roster)?;
     log!(
         "node {} of volume {} ({}) is at {}; listening on {}, peer at {}",
         settings.node,
@@ -263,17 +263,23 @@ fn keep_control_private(directory: &Directory) -> io::Result<()> {
     std::fs::set_permissions(directory.control_socket(), Permissions::from_mode(0o600))
 }
 
-fn open_control_late(socket: Socket, handle: &Handle, roster: &Roster) -> io::Result<()> {
-    let (node, roster) = (handle.clone(), roster.clone());
-    handle.ports.open_once_there_is_room(handle.directory.control_socket(), "control", move || {
-        let directory = &node.directory;
-        net::listen_unix(&socket, &directory.control_socket())?;
-        let _each_caller_is_checked_too = keep_control_private(directory);
+fn serve_control(first: Option<Socket>, handle: &Handle, roster: &Roster) -> io::Result<()> {
+    let (node, operators, mut last) = (handle.clone(), roster.clone(), None::<Socket>);
+    let mut start = move |socket: Socket| {
+        if let Some(old) = last.replace(socket.try_clone()?) {
+            old.shutdown(Shutdown::Read)?;
+        }
+        control::server::start(socket, node.clone(), node.directory.clone(), operators.clone())
+    };
+    let listens = first.map(&mut start).transpose()?.is_some();
+    let (node, roster, path) = (handle.clone(), roster.clone(), handle.directory.control_socket());
+    handle.ports.keep_socket(path, ports::CONTROL, listens, move |socket| {
+        let _each_caller_is_checked_too = keep_control_private(&node.directory);
         // A command that has changed them meanwhile found no daemon to tell.
-        if let Err(error) = control::server::reload_keys(&node, directory, &roster) {
+        if let Err(error) = control::server::reload_keys(&node, &node.directory, &roster) {
             log!("WARNING: cannot reload the keys: {error:#}");
         }
-        Ok(())
+        Ok(start(socket)?)
     })
 }
 
@@ -306,10 +312,7 @@ impl SocketFiles {
         if outcome.as_ref().is_err_and(ballast::is_full) {
             return Ok((socket, false));
         }
-        outcome.with_context(|| {
-            let path = path.display();
-            format!("cannot listen on {path}; check that its directory exists and it is not in use")
-        })?;
+        outcome.map_err(|error| ports::explain(error, path))?;
         self.0.push(path.to_owned());
         Ok((socket, true))
     }

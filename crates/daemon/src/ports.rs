@@ -1,22 +1,26 @@
 //! The ports that a node can sell without: the link's, since it also dials, and the operators'. A
 //! name server or a network that is down must not stop a start, nor hold one up. Nor must a disk that
-//! is too full for a Unix socket's file.
+//! is too full for a Unix socket's file. Such a file is also made again if it goes.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::fs::{self, Metadata};
+use std::os::unix::fs::{MetadataExt, lchown};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Context, Result};
-use socket2::Socket;
+use socket2::{Domain, Socket, Type};
 use twinvol_admin::report::health::{self, Finding};
+use twinvol_host::directory::ballast;
 use twinvol_host::directory::settings::HostPort;
 use twinvol_host::system::net;
 
 const RETRY: Duration = Duration::from_secs(1);
 /// The name of the clients' socket.
 pub(super) const NBD: &str = "nbd";
+pub(super) const CONTROL: &str = "control";
 
 /// Why each port is not open yet, by the name of its setting.
 #[derive(Clone, Default)]
@@ -66,27 +70,31 @@ impl Ports {
         thread::Builder::new().name("port".into()).spawn(keep_trying).map(drop)
     }
 
-    /// For a Unix socket whose disk was too full: a thread keeps calling `listen`.
-    pub(super) fn open_once_there_is_room(
+    /// Gives `serve` a new Unix socket whenever the file at `path` has been removed or replaced. Unless
+    /// one `listens` there already, the disk was too full for it.
+    pub(super) fn keep_socket(
         &self,
         path: PathBuf,
         name: &'static str,
-        listen: impl Fn() -> io::Result<()> + Send + 'static,
+        listens: bool,
+        mut serve: impl FnMut(Socket) -> Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        let advice = format!("cannot listen on {}; make room on that disk", path.display());
-        self.note(
-            name,
-            &anyhow::Error::from(io::Error::from(io::ErrorKind::StorageFull)).context(advice),
-        );
-        let ports = self.clone();
-        let keep_trying = move || {
-            while listen().is_err() {
-                thread::sleep(RETRY);
+        if !listens {
+            self.note(name, &explain(io::ErrorKind::StorageFull.into(), &path));
+        }
+        let parent = |path: &Path| path.with_file_name(".").metadata().ok().as_ref().map(inode);
+        let (ports, first_parent) = (self.clone(), parent(&path));
+        let mut file = SocketFile { own: path.symlink_metadata().ok().filter(|_| listens), path };
+        let keep = move || loop {
+            thread::sleep(RETRY);
+            // A directory that has taken the place of this node's may be another node's.
+            let is_due = file.is_gone() && (name != CONTROL || parent(&file.path) == first_parent);
+            match if is_due { file.renew(&mut serve) } else { Ok(()) } {
+                Ok(()) => drop(ports.closed().remove(name)),
+                Err(error) => ports.note(name, &error),
             }
-            ports.closed().remove(name);
-            log!("listening on {}", path.display());
         };
-        thread::Builder::new().name("port".into()).spawn(keep_trying).map(drop)
+        thread::Builder::new().name("port".into()).spawn(keep).map(drop)
     }
 
     pub(super) fn findings(&self) -> impl Iterator<Item = Finding> {
@@ -108,4 +116,53 @@ impl Ports {
     fn closed(&self) -> MutexGuard<'_, BTreeMap<&'static str, String>> {
         self.0.lock().expect("nothing panics with it")
     }
+}
+
+struct SocketFile {
+    path: PathBuf,
+    /// As it was last seen.
+    own: Option<Metadata>,
+}
+
+impl SocketFile {
+    fn is_gone(&mut self) -> bool {
+        let Some(own) = &mut self.own else { return true };
+        match self.path.symlink_metadata() {
+            Ok(found) if inode(&found) == inode(own) => {
+                *own = found;
+                false
+            }
+            Ok(_) => true,
+            // Any other error says nothing of where the file is.
+            Err(error) => {
+                matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+            }
+        }
+    }
+
+    fn renew(&mut self, serve: impl FnOnce(Socket) -> Result<()>) -> Result<()> {
+        let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+        net::listen_unix(&socket, &self.path).map_err(|error| explain(error, &self.path))?;
+        // An operator may have given the old one to the clients' user.
+        if let Some(old) = &self.own {
+            let _not_everyone_may = lchown(&self.path, Some(old.uid()), Some(old.gid()));
+            fs::set_permissions(&self.path, old.permissions())?;
+        }
+        serve(socket)?;
+        self.own = self.path.symlink_metadata().ok();
+        log!("listening on {}, where there was no socket", self.path.display());
+        Ok(())
+    }
+}
+
+fn inode(file: &Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
+}
+
+pub(super) fn explain(error: io::Error, socket: &Path) -> anyhow::Error {
+    let advice = match ballast::is_full(&error) {
+        true => "make room on that disk",
+        false => "check that its directory exists and it is not in use",
+    };
+    anyhow::Error::from(error).context(format!("cannot listen on {}; {advice}", socket.display()))
 }

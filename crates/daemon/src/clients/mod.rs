@@ -20,7 +20,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::{Registry, Token, Waker};
-use rustls::ServerConfig;
 use slab::Slab;
 use socket2::Socket;
 use twinvol_admin::report::latency::{Operation, Requests};
@@ -53,7 +52,7 @@ const STALL_LIMIT: Duration = Duration::from_secs(2);
 pub(crate) struct Clients {
     /// Gone once the daemon is stopping.
     listener: Option<Listener>,
-    tls: Option<Arc<ServerConfig>>,
+    tls: Option<tls::Certificates>,
     clients: Slab<Client>,
     /// Those that may have something to do. An idle client costs a turn nothing.
     active: Vec<usize>,
@@ -87,7 +86,7 @@ struct Submitted {
 impl Clients {
     pub(crate) fn new(
         listener: Socket,
-        tls: Option<Arc<ServerConfig>>,
+        tls: Option<tls::Certificates>,
         registry: &Registry,
         waker: Arc<Waker>,
     ) -> io::Result<Clients> {
@@ -109,6 +108,14 @@ impl Clients {
             complaints: Throttle::default(),
             requests: Requests::default(),
         })
+    }
+
+    /// This socket takes the place of one that has no file.
+    pub(crate) fn listen(&mut self, socket: Socket, registry: &Registry) -> io::Result<()> {
+        if let Some(listener) = &mut self.listener {
+            *listener = Listener::new(socket, registry, token::NBD_LISTENER)?;
+        }
+        Ok(())
     }
 
     /// What the event reports happened after `quiet`.
@@ -424,7 +431,8 @@ impl Clients {
         let entry = self.clients.vacant_entry();
         let stream = Stream::new(socket, registry, Token(token::CLIENTS.0 + entry.key()))?;
         self.last_serial += 1;
-        entry.insert(Client::new(self.last_serial, stream, tcp, self.tls.clone(), now));
+        let tls = self.tls.as_ref().map(tls::Certificates::config);
+        entry.insert(Client::new(self.last_serial, stream, tcp, tls, now));
         Ok(())
     }
 

@@ -99,6 +99,8 @@ pub fn serve_on_threads(
                     let _closed_if_refused = thread().spawn(move || serve(socket));
                 }
                 Ok(_) => {}
+                // It has been shut down.
+                Err(error) if error.kind() == ErrorKind::InvalidInput => return,
                 Err(_) => std::thread::sleep(Duration::from_millis(100)),
             }
         }
