@@ -13,6 +13,7 @@ mod backups;
 mod bad_input;
 mod behind;
 mod clients;
+mod cold_backups;
 mod copied_files;
 mod damage;
 mod demo;

@@ -51,6 +51,7 @@ impl Handle {
         }
         // The files' locks keep this from the old disk while that still has writes under way.
         let mut files = directory.open_store(lock, true)?;
+        let _the_start_has_removed_the_other = directory.forget_stop_of_data();
         let config = Config { home: files.home(), ..config.clone() };
         let store = Opened::open(&mut files, &config)
             .with_context(|| format!("cannot open the store in {}", data.display()))?;

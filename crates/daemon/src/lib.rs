@@ -44,6 +44,7 @@ use std::net::Shutdown;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mio::{Poll, Waker};
@@ -177,7 +178,16 @@ pub fn serve(directory: &Directory) -> Result<()> {
         settings.listen,
         settings.peer
     );
-    event_loop.run()
+    event_loop.run()?;
+    note_stop(directory.clone(), &handle.apart);
+    Ok(())
+}
+
+/// A disk that hangs must not hold up the end.
+fn note_stop(directory: Directory, apart: &Apart) {
+    let (done, is_done) = mpsc::channel();
+    let _not_awaited = apart.spawn("stop", move || done.send(directory.note_stop()));
+    let _or_the_times_decide = is_done.recv_timeout(Duration::from_secs(1));
 }
 
 fn open_store(directory: &Directory, settings: &Settings, lock: &Lock) -> Result<Files> {
@@ -212,6 +222,7 @@ fn recover(
     memo: Option<&[u8]>,
 ) -> Result<Recovered> {
     let config = Config { home: files.home(), ..config };
+    directory.forget_stop()?;
     let node = Node::open(&mut files, config.clone(), memo, Box::new(keys::random_number))
         .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
     directory.check_identity(settings, node.identity())?;

@@ -97,10 +97,7 @@ impl MemoFile {
             log!("WARNING: {} is damaged; going by what the store knows", path.display());
         }
         let (sequence, found) = newest.map_or((0, 0), |(sequence, slot, _)| (sequence + 1, slot));
-        let touched_at = newest.and_then(|(sequence, ..)| {
-            let file = path.metadata().ok()?;
-            touched(&file, sequence).filter(|_| !is_vouched_for(&path, &file, sequence))
-        });
+        let touched_at = newest.and_then(|(sequence, ..)| unexplained_change(&path, sequence));
         if touched_at.is_some() {
             log!("{} was changed after its last save, and may be a backup", path.display());
             if let Err(error) = renew(&path, &contents) {
@@ -138,7 +135,7 @@ impl MemoFile {
     /// When something else wrote to the file, if that was after its last save. The whole directory
     /// may then have been written over, which leaves no trace in the store's files.
     pub(crate) fn overwritten_at(path: PathBuf) -> Option<Duration> {
-        let (sequence, ..) = newest(&fs::read(&path).ok()?)?;
+        let sequence = last_sequence(&path)?;
         let file = path.metadata().ok()?;
         written_at(&file)
             .filter(|&at| is_after(at, sequence) && !is_vouched_for(&path, &file, sequence))
@@ -147,10 +144,20 @@ impl MemoFile {
     /// When `other` was written, if that and some change to the memo's file were both after its last
     /// save. A restore may have kept the memo's times, and not that file's.
     pub(crate) fn overwritten_beside(path: PathBuf, other: &Path) -> Option<Duration> {
-        let (sequence, ..) = newest(&fs::read(&path).ok()?)?;
-        let file = path.metadata().ok()?;
-        touched(&file, sequence).filter(|_| !is_vouched_for(&path, &file, sequence))?;
+        let sequence = last_sequence(&path)?;
+        unexplained_change(&path, sequence)?;
         written_at(&other.metadata().ok()?).filter(|&at| is_after(at, sequence))
+    }
+
+    /// Whether its times would make a start take it for one.
+    pub(super) fn may_be_backup(path: &Path) -> bool {
+        last_sequence(path).is_none_or(|sequence| unexplained_change(path, sequence).is_some())
+    }
+
+    /// Its last save is known to be the latest that there has been, so the stamp may say so again.
+    pub(super) fn vouch_for(path: &Path) {
+        let _or_it_passes_for_a_backup =
+            last_sequence(path).map(|sequence| set_stamp(path, sequence, &Turn::default()));
     }
 
     /// Comes before a start changes anything. A memo of another version may name losses and fences.
@@ -278,10 +285,14 @@ impl Written {
     }
 }
 
-/// On the memo's own disk, if that is behind a link.
 fn stamp_of(memo: &Path) -> PathBuf {
+    beside(memo, MEMO_STAMP)
+}
+
+/// On the memo's own disk, if that is behind a link.
+pub(super) fn beside(memo: &Path, name: &str) -> PathBuf {
     let target = fs::read_link(memo).map(|target| memo.with_file_name(target));
-    target.as_deref().unwrap_or(memo).with_file_name(MEMO_STAMP)
+    target.as_deref().unwrap_or(memo).with_file_name(name)
 }
 
 /// The stamp beside a link speaks for a memo that has just been moved, at one start. No save sets it
@@ -362,6 +373,10 @@ fn is_vouched_for(path: &Path, file: &fs::Metadata, sequence: u64) -> bool {
     })
 }
 
+fn last_sequence(path: &Path) -> Option<u64> {
+    newest(&fs::read(path).ok()?).map(|(sequence, ..)| sequence)
+}
+
 fn written_at(file: &fs::Metadata) -> Option<Duration> {
     file.modified().ok()?.duration_since(UNIX_EPOCH).ok()
 }
@@ -379,6 +394,12 @@ fn is_after(time: Duration, sequence: u64) -> bool {
 /// When the file was last changed in any way, if that was after the save with that sequence.
 fn touched(file: &fs::Metadata, sequence: u64) -> Option<Duration> {
     Some(changed_at(file)).filter(|&at| is_after(at, sequence))
+}
+
+/// The same, unless the stamp vouches for the file.
+fn unexplained_change(path: &Path, sequence: u64) -> Option<Duration> {
+    let file = path.metadata().ok()?;
+    touched(&file, sequence).filter(|_| !is_vouched_for(path, &file, sequence))
 }
 
 /// Puts a copy in the file's place. The next save wipes out the trace of a restore, but not a birth time.

@@ -8,6 +8,7 @@
 //! audit.log      what happened and who asked for it, hash-chained
 //! memo           what the node must still know if `data/` is lost, missing or rolled back
 //! memo-stamp     names the memo's last durable save, and is dated as that
+//! stopped        how a clean stop left the files, until the next start
 //! lock           held by whoever has the store open
 //! control        the running daemon's socket
 //! ballast        on XFS, room for a start to make its sockets on a full disk
@@ -21,6 +22,7 @@ mod mount;
 mod names;
 pub mod operators;
 pub mod settings;
+mod stopped;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -50,6 +52,7 @@ const DATA_MOUNT: &str = "data-mount";
 const AUDIT_LOG: &str = "audit.log";
 const MEMO: &str = "memo";
 const MEMO_STAMP: &str = "memo-stamp";
+const STOPPED: &str = "stopped";
 const LOCK: &str = "lock";
 const CONTROL: &str = "control";
 const BALLAST: &str = "ballast";
@@ -113,8 +116,18 @@ impl Directory {
         self.path.join(MEMO)
     }
 
-    /// `rsync --inplace` without times leaves a trace only in the memo, and the next save wipes that out.
+    /// Settles whether these files are the node's own, or count as copies.
     pub fn check_if_overwritten(&self, files: &mut Files, writable: bool) {
+        let Some(home) = self.home_at_stop() else { return self.check_times(files, writable) };
+        // From here on it is as if they had been touched while the node ran.
+        files.keep_home(home);
+        if writable {
+            memo::MemoFile::vouch_for(&self.memo());
+        }
+    }
+
+    /// `rsync --inplace` without times leaves a trace only in the memo, and the next save wipes that out.
+    fn check_times(&self, files: &mut Files, writable: bool) {
         let blocks = self.data().join(twinvol_store::disk::File::Blocks.name());
         let beside = || memo::MemoFile::overwritten_beside(self.memo(), &blocks);
         if let Some(at) = memo::MemoFile::overwritten_at(self.memo()).or_else(beside) {
@@ -136,7 +149,7 @@ impl Directory {
         let Some(holder) = inode(&path.with_file_name(".")) else { return false };
         let own = [
             SETTINGS, KEY, NEXT_KEY, DATA, DATA_MOUNT, AUDIT_LOG, MEMO, MEMO_STAMP, LOCK, CONTROL,
-            BALLAST,
+            BALLAST, STOPPED,
         ];
         inode(&self.data()) == Some(holder)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))
@@ -349,7 +362,7 @@ impl Directory {
                 .with_context(failed)?,
         };
         // `data/` may be the mount point of a fresh file system.
-        if names.iter().all(|name| name == "lost+found" || name == SEAL) {
+        if names.iter().all(|name| name == "lost+found" || name == SEAL || name == STOPPED) {
             return Ok(false);
         }
         match disk::File::ALL.iter().find(|file| !names.iter().any(|name| name == file.name())) {

@@ -26,6 +26,8 @@ pub struct Files {
     direct: bool,
     /// When the seal last changed, if there is one.
     sealed: Option<Duration>,
+    /// See [`Self::keep_home`].
+    kept_home: Option<u64>,
     pub(super) pool: Pool,
 }
 
@@ -133,7 +135,7 @@ impl Files {
         }
         let spare = options.open(directory.join(File::Blocks.name()))?;
         let sealed = directory.join(SEAL).symlink_metadata().ok().map(|found| changed_at(&found));
-        Ok(Files { files, spare, direct, sealed, pool: Pool::default() })
+        Ok(Files { files, spare, direct, sealed, kept_home: None, pool: Pool::default() })
     }
 
     /// False where the file system refuses direct I/O, so that the page cache is used.
@@ -144,7 +146,12 @@ impl Files {
     /// See [`Config::home`](twinvol_mirror::Config::home). The device's number is left out, since
     /// a reboot may change it. An inode's number is soon used again, so it needs the birth time.
     pub fn home(&self) -> Option<u64> {
-        Some(home(identity_of(self.get(File::Blocks))?, self.sealed))
+        self.kept_home.or_else(|| Some(home(identity_of(self.get(File::Blocks))?, self.sealed)))
+    }
+
+    /// They are known to be the files that had this home, whatever the seal shows.
+    pub(crate) fn keep_home(&mut self, home: u64) {
+        self.kept_home = Some(home);
     }
 
     /// The same, for files that were opened now. `None` also if the seal cannot be seen.

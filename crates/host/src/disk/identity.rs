@@ -13,7 +13,7 @@ pub(super) fn nanos(time: Duration) -> Option<u64> {
 }
 
 /// Tells a file from every other.
-pub(super) fn birth(file: &fs::Metadata) -> Option<u64> {
+pub(crate) fn birth(file: &fs::Metadata) -> Option<u64> {
     let born = file.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
     Some(file.ino().rotate_left(32) ^ nanos(born)?)
 }

@@ -23,6 +23,7 @@ use twinvol_store::disk::{Op, OpId, Outcome};
 pub use self::extents::shared_ranges;
 pub use self::files::changed_at;
 pub use self::files::{Files, SEAL};
+pub(crate) use self::identity::birth;
 use self::ring::Ring;
 use self::threads::Threads;
 

@@ -1,0 +1,87 @@
+//! Both nodes are stopped and backed up. That is no restore, and a restore is still found out.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde_json::json;
+use twinvol_rig::{Node, Pair};
+
+use crate::support::*;
+
+fn stop_both(pair: &Pair) {
+    pair.nodes().iter().for_each(|node| node.stop());
+    // A change within a second of the last save passes for that save.
+    std::thread::sleep(Duration::from_millis(1200));
+}
+
+fn archive(pair: &Pair, node: &Node) -> PathBuf {
+    pair.scratch().join(format!("{}.tar", node.settings.name))
+}
+
+/// With times to the nanosecond.
+fn back_up_both(pair: &Pair) {
+    for node in pair.nodes() {
+        let (file, dir) = (archive(pair, node), text(&node.settings.dir));
+        tool("tar", &["--atime-preserve", "--format=pax", "-Scf", text(&file), "-C", dir, "."]);
+    }
+}
+
+/// Into the files that are there, and with their times.
+fn restore_both(pair: &Pair) {
+    for node in pair.nodes() {
+        let unpacked = tempfile::tempdir_in(pair.scratch()).unwrap();
+        tool("tar", &["-xf", text(&archive(pair, node)), "-C", text(unpacked.path())]);
+        copy_dir(unpacked.path(), &node.settings.dir);
+    }
+}
+
+#[test]
+fn a_cold_backup_that_puts_access_times_back_or_a_chmod_costs_the_pair_nothing() {
+    let chmod = |pair: &Pair| {
+        for node in pair.nodes() {
+            tool("chmod", &["-R", "go-rwx", text(&node.settings.dir)]);
+        }
+    };
+    let pair = depot().size_bytes(64 * MIB).start();
+    for touch in [back_up_both, chmod] {
+        let record = Record::written(&pair.a, 0..10);
+        stop_both(&pair);
+        touch(&pair);
+        let image = pair.scratch().join("night.img");
+        pair.b.run("export", &[text(&image)]).ok();
+        record.assert_in_image(&image);
+        std::fs::remove_file(image).unwrap();
+        // The second start follows a crash, and must not go by what the backup has left behind.
+        for _ in 0..2 {
+            pair.start();
+            pair.assert_level(&record);
+            for node in pair.nodes() {
+                assert_eq!(node.status()["findings"], json!([]));
+                wait_for_rest(node);
+            }
+            pair.nodes().iter().for_each(|node| node.kill());
+        }
+        pair.start();
+        pair.wait_for("connected");
+    }
+}
+
+#[test]
+fn a_cold_backup_that_is_written_over_both_nodes_after_more_sales_is_found_out() {
+    for end in [Node::stop, Node::kill] {
+        let pair = depot().size_bytes(64 * MIB).start();
+        Record::written(&pair.a, 0..10);
+        stop_both(&pair);
+        back_up_both(&pair);
+        pair.start();
+        pair.wait_for("connected");
+        Record::written(&pair.a, 5..15);
+        pair.nodes().into_iter().for_each(end);
+        restore_both(&pair);
+        pair.start();
+        for node in pair.nodes() {
+            assert_critical(node, "OLD_DISK");
+            assert!(node.reader().read(5 * BLOCK, 4096).is_err());
+        }
+    }
+}
