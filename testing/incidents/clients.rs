@@ -196,3 +196,17 @@ fn busy_readers_do_not_starve_a_large_write() {
         outcome.unwrap();
     });
 }
+
+#[test]
+fn a_pause_of_the_daemon_does_not_make_a_client_pass_for_stalled() {
+    let pair = depot().start();
+    let stream = pair.a.dial(&pair.a.settings.nbd, PATIENCE).unwrap();
+    // It has been accepted, since a later one has.
+    pair.a.reader().read(0, 4096).unwrap();
+    assert!(pair.a.pause());
+    // It is the length of the fault: more than a handshake may take.
+    thread::sleep(Duration::from_secs(11));
+    pair.a.resume();
+    pair.wait_for("connected");
+    twinvol_rig::nbd::Client::over(stream, "").unwrap().write(0, b"sale").unwrap();
+}

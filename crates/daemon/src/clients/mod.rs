@@ -48,6 +48,8 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// A client that sits on memory for this long is closed, but only if others are waiting for it.
 /// A paused virtual machine is otherwise welcome to stay.
 const STALL_LIMIT: Duration = Duration::from_secs(2);
+/// If two tidies are further apart, the daemon has stood still. That time counts against no client.
+const LATE_TIDY: Duration = Duration::from_millis(1250);
 
 pub(crate) struct Clients {
     /// Gone once the daemon is stopping.
@@ -69,6 +71,7 @@ pub(crate) struct Clients {
     quota: Quota,
     /// See [`Node::writes_are_held_up`].
     held_up_since: Option<Duration>,
+    last_tidy: Duration,
     last_serial: ClientId,
     complaints: Throttle,
     pub(crate) requests: Requests,
@@ -104,6 +107,7 @@ impl Clients {
             refusals: Refusals::default(),
             quota: Quota::default(),
             held_up_since: None,
+            last_tidy: Duration::ZERO,
             last_serial: 0,
             complaints: Throttle::default(),
             requests: Requests::default(),
@@ -386,7 +390,13 @@ impl Clients {
 
     /// Called once a second or so.
     pub(crate) fn tidy(&mut self, now: Duration) {
-        self.clients.iter_mut().for_each(|(_, client)| client.tidy(now));
+        let interval = now - std::mem::replace(&mut self.last_tidy, now);
+        for (_, client) in &mut self.clients {
+            if interval > LATE_TIDY {
+                client.progressed = now.min(client.progressed + interval);
+            }
+            client.tidy(now);
+        }
         let contended = std::mem::take(&mut self.quota.contended);
         let overdue = |client: &Client| match client.export {
             None => now > client.progressed + HANDSHAKE_LIMIT,
