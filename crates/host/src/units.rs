@@ -6,10 +6,11 @@ use twinvol_store::BLOCK_BYTES;
 
 const BINARY_UNITS: [&str; 5] = ["B", "KiB", "MiB", "GiB", "TiB"];
 
-/// Reads `4096`, `64M`, `4TiB` or `4TB`. A bare letter is binary, as in `truncate` and `qemu-img`.
+/// Reads `4096`, `64M`, `4TiB` or `3.84TB`. A bare letter is binary, as in `truncate` and `qemu-img`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
-    let invalid = || format!("{text:?} is not a size; write a whole number and a unit, like 4TiB");
-    let (number, unit) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+    let invalid = || format!("{text:?} is not a size; write a number and a unit, like 4TiB");
+    let (number, unit) =
+        text.split_at(text.bytes().take_while(|it| matches!(it, b'0'..=b'9' | b'.')).count());
     let unit = unit.trim().to_ascii_lowercase();
     let scale = match unit.as_bytes() {
         [] | [b'b'] => 1,
@@ -22,7 +23,13 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
             }
         }
     };
-    number.parse::<u64>().ok().and_then(|number| number.checked_mul(scale)).ok_or_else(invalid)
+    let (whole, fraction) = number.split_once('.').filter(|_| scale > 1).unwrap_or((number, ""));
+    let bytes = || {
+        let scaled =
+            format!("{whole}{fraction}").parse::<u128>().ok()?.checked_mul(scale.into())?;
+        scaled.div_ceil(10u128.checked_pow(fraction.len().try_into().ok()?)?).try_into().ok()
+    };
+    bytes().ok_or_else(invalid)
 }
 
 /// The shortest text that [`parse_size`] reads back exactly.
@@ -97,7 +104,21 @@ mod tests {
         assert_eq!(parse_size("64M"), Ok(64 << 20));
         assert_eq!(parse_size("4 TB"), Ok(4_000_000_000_000));
         assert_eq!(parse_size(&exact_size(4_000_000_000_000)), Ok(4_000_000_000_000));
-        for bad in ["", "TiB", "-1", "1.5G", "4XB", "4Tbit", "99999999999T", "4é"] {
+        assert_eq!(parse_size("3.84TB"), Ok(3_840_000_000_000));
+        assert_eq!(parse_size("1.5G"), Ok(3 << 29));
+        for bad in [
+            "",
+            "TiB",
+            "-1",
+            "1.5",
+            ".G",
+            "1.000.000k",
+            "1,5G",
+            "4XB",
+            "4Tbit",
+            "99999999999T",
+            "4é",
+        ] {
             assert!(parse_size(bad).is_err(), "{bad}");
         }
     }

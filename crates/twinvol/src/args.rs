@@ -404,8 +404,13 @@ fn access() -> impl TypedValueParser<Value = Access> {
         .try_map(|name| serde_json::from_value::<Access>(name.into()))
 }
 
+/// A size as it is printed on a disk, such as 100GB, is rounded up to whole blocks.
 fn volume_size(text: &str) -> Result<Size, String> {
-    settings::check_volume_size(text.parse::<Size>()?.0)
+    let Size(bytes) = text.parse()?;
+    let rounded = bytes.checked_next_multiple_of(twinvol_host::units::block_bytes(1));
+    settings::check_volume_size(
+        rounded.filter(|_| bytes.is_multiple_of(1_000_000)).unwrap_or(bytes),
+    )
 }
 
 fn head_hash(text: &str) -> Result<[u8; 32], &'static str> {
@@ -422,5 +427,16 @@ mod tests {
     #[test]
     fn the_grammar_is_consistent() {
         <super::Cli as clap::CommandFactory>::command().debug_assert();
+    }
+}
+
+#[cfg(test)]
+mod size_tests {
+    use super::volume_size;
+
+    #[test]
+    fn a_decimal_size_is_rounded_up_and_any_other_odd_one_is_told_the_next() {
+        assert_eq!(volume_size("100GB").unwrap().0, 100_000_002_048);
+        assert!(volume_size("10737418752").unwrap_err().ends_with("the next is 10485764KiB"));
     }
 }

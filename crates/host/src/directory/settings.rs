@@ -263,11 +263,15 @@ impl Settings {
 }
 
 pub fn check_volume_size(bytes: u64) -> Result<Size, String> {
-    let fits =
-        (1..=MAX_VOLUME_BYTES).contains(&bytes) && bytes.is_multiple_of(units::block_bytes(1));
-    fits.then_some(Size(bytes)).ok_or_else(|| {
-        format!("use a multiple of 4KiB, from 4KiB to {}", units::exact_size(MAX_VOLUME_BYTES))
-    })
+    let most = units::exact_size(MAX_VOLUME_BYTES);
+    let rule = format!("use a multiple of 4KiB, from 4KiB to {most}");
+    if !(1..=MAX_VOLUME_BYTES).contains(&bytes) {
+        return Err(rule);
+    }
+    match bytes.next_multiple_of(units::block_bytes(1)) {
+        next if next == bytes => Ok(Size(bytes)),
+        next => Err(format!("{rule}; the next is {}", Size(next))),
+    }
 }
 
 /// Bytes, written with a unit.

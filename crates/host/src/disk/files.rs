@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustix::fs::{Advice, IFlags, OFlags, SeekFrom};
+use rustix::fs::{Advice, AtFlags, IFlags, OFlags, SeekFrom, StatxFlags};
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
 
 use super::buffer::Pool;
@@ -69,6 +69,18 @@ fn reseal(directory: &Path) -> io::Result<Duration> {
     Ok(changed_at(&seal.metadata()?))
 }
 
+/// A power loss could tear a larger sector, and with it blocks that were not being written.
+fn check_sectors(file: &fs::File) -> io::Result<()> {
+    let found = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    match found.map(|it| it.stx_dio_offset_align) {
+        Ok(bytes) if bytes as usize > twinvol_store::BLOCK_BYTES => Err(io::Error::other(format!(
+            "this disk has sectors of {} KiB; use one with sectors of 4 KiB or less",
+            bytes >> 10
+        ))),
+        _ => Ok(()),
+    }
+}
+
 impl Files {
     /// Makes all the files empty.
     pub fn create(directory: &Path) -> io::Result<Files> {
@@ -76,6 +88,7 @@ impl Files {
         options.write(true).create(true).mode(0o600).open(directory.join(SEAL))?.sync_all()?;
         let made =
             Files::with(directory, options.read(true).write(true).create(true).truncate(true))?;
+        check_sectors(made.get(File::Blocks))?;
         for file in &made.files {
             // Or btrfs needs free space for every overwrite, and a full disk stays full for good.
             let flags = rustix::fs::ioctl_getflags(file);
