@@ -268,6 +268,14 @@ fn nor_does_the_nodes_own_backup_that_was_tried_out_on_a_spare_machine() {
     assert_critical(&pair.a, "OLD_DISK");
 }
 
+/// This process has written on `a`, and holds the volume until its grace period ends.
+fn fence_this_process_and_a_qemu(pair: &Pair) -> Qemu {
+    pair.b.run("hold", &["--take", "--yes"]).ok();
+    let idle = Qemu::holding(&pair.a);
+    pair.b.run("hold", &["--take", "--yes"]).ok();
+    idle
+}
+
 /// The spare machine is this one, with the memo and the log of the snapshot. So the files are the same
 /// ones, as those of a cloned disk are.
 #[test]
@@ -276,8 +284,7 @@ fn nor_does_a_clone_of_its_disk_and_the_fences_and_the_log_stay_as_they_were() {
     let mut record = Record::written(&pair.a, 0..64);
     let (clone, own) = (snapshot(&pair, &pair.a), pair.scratch().join("own"));
     record.write(&pair.a, 0..64);
-    let idle = Qemu::holding(&pair.a);
-    pair.b.run("hold", &["--take", "--yes"]).ok();
+    let idle = fence_this_process_and_a_qemu(&pair);
     let fenced = pair.a.status()["fenced"].take();
     pair.nodes().into_iter().for_each(|node| node.stop());
     copy_dir(&pair.a.settings.dir, &own);
@@ -309,8 +316,7 @@ fn nor_does_a_clone_of_its_disk_and_the_fences_and_the_log_stay_as_they_were() {
 fn depot_with_much_to_remember() -> (Pair, Qemu, String) {
     let pair = exclusive_depot();
     Record::written(&pair.a, 0..10);
-    let idle = Qemu::holding(&pair.a);
-    pair.b.run("hold", &["--take", "--yes"]).ok();
+    let idle = fence_this_process_and_a_qemu(&pair);
     let fenced = pair.a.status()["fenced"][0].as_str().unwrap().to_owned();
     pair.a.stop();
     Record::written(&pair.b, 10..20);
