@@ -10,9 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinvol_history::Tip;
-use twinvol_store::{
-    BLOCK_BYTES, Block, BlockSet, Place, Set, Ticket, VersionId, offset_of, zeros,
-};
+use twinvol_store::{BLOCK_BYTES, Block, BlockSet, Set, Ticket, VersionId, View, offset_of, zeros};
 
 use crate::api::{
     ClientId, Export, Extent, Lane, LinkLoss, MAX_REQUEST_BYTES, Refusal, Reply, RequestError,
@@ -68,6 +66,12 @@ struct Started {
     result: Option<Result<Reply, RequestError>>,
 }
 
+struct PeersAnswer {
+    token: u64,
+    result: Result<Reply, RequestError>,
+    is_changed: bool,
+}
+
 const MAX_SEEN: usize = 1 << 16;
 
 #[derive(Default)]
@@ -79,6 +83,8 @@ pub(crate) struct Reads {
     on_disk: BTreeMap<u64, Started>,
     forwarded: BTreeMap<u64, Read>,
     tokens: u64,
+    /// Those of `forwarded` that wait only for the map.
+    answers: Vec<PeersAnswer>,
     /// They have their result, and wait until it is safe to show.
     finished: Vec<Started>,
     ahead: BTreeSet<ClientId>,
@@ -148,14 +154,21 @@ impl Read {
         Ok(Reply::Data(parts))
     }
 
+    /// The blocks that its reply is about.
+    fn reach(&self, versions: &Versions, version: VersionId) -> Range<u32> {
+        let blocks = self.blocks();
+        let end = match self.wants {
+            Wants::Data => None,
+            Wants::Extents => versions.contents().end_of_slice(version, blocks.start, MAX_EXTENTS),
+        };
+        blocks.start..blocks.end.min(end.unwrap_or(u32::MAX))
+    }
+
     /// Unknown and missing blocks count as data, so that no client skips them as zeros.
-    fn describe(&self, versions: &Versions, version: VersionId) -> Reply {
-        let (contents, mut blocks) = (versions.contents(), self.blocks());
-        let (entries, next) = contents.page(version, blocks.start, MAX_EXTENTS);
-        blocks.end = blocks.end.min(next.unwrap_or(u32::MAX));
+    fn describe(&self, versions: &Versions, version: VersionId, view: &View) -> Reply {
+        let (contents, blocks) = (versions.contents(), view.blocks());
         let part = |set| contents.set(set).within(blocks.clone());
-        let data: BlockSet =
-            entries.iter().map(|&(block, _)| block).filter(|b| *b < blocks.end).collect();
+        let data: BlockSet = view.slots(version).into_iter().map(|(block, _)| block).collect();
         let (data, changed) =
             (data.union(&part(Set::Unknown(version))), part(Set::Changed(version)));
         let data = data.union(&part(Set::Missing(version)));
@@ -253,8 +266,11 @@ impl Reads {
                     self.waiting.push(read);
                 }
                 Source::Local(version) => {
-                    surveys += usize::from(read.wants == Wants::Extents);
-                    self.start(versions, reader, writes, read, version);
+                    let is_survey = read.wants == Wants::Extents;
+                    match self.start(versions, reader, writes, read, version) {
+                        Ok(()) => surveys += usize::from(is_survey),
+                        Err(read) => self.waiting.push(read),
+                    }
                 }
                 Source::Peer if read.origin.token().is_some() => {
                     read.fail(out, RequestError::Unavailable)
@@ -278,22 +294,37 @@ impl Reads {
         self.forwarded.insert(token, read);
     }
 
-    /// The peer has answered. `is_newer` says whether this node's volume may be older in some blocks.
     pub(crate) fn answered(
         &mut self,
-        out: &mut Out,
         token: u64,
         result: Result<Reply, RequestError>,
-        is_newer: impl FnOnce(&Read) -> bool,
+        is_changed: bool,
     ) -> Result<(), LinkLoss> {
         let read = self.forwarded.get(&token).ok_or(LinkLoss::BadMessage)?;
         require(result.as_ref().ok().is_none_or(|reply| read.fits(reply)))?;
-        let read = self.forwarded.remove(&token).expect("it was just seen");
-        if result.is_ok() && read.export == Export::Volume && is_newer(&read) {
-            self.ahead.extend(read.origin.client());
-        }
-        read.reply(out, result, false);
+        require(self.answers.iter().all(|it| it.token != token))?;
+        self.answers.push(PeersAnswer { token, result, is_changed });
         Ok(())
+    }
+
+    /// `is_newer` says whether this node's volume may be older in some blocks, once it can tell.
+    pub(crate) fn pass_answers_on(
+        &mut self,
+        out: &mut Out,
+        is_newer: impl Fn(&Read, bool) -> Option<bool>,
+    ) {
+        for answer in std::mem::take(&mut self.answers) {
+            let read = &self.forwarded[&answer.token];
+            if answer.result.is_ok() && read.export == Export::Volume {
+                let Some(is_newer) = is_newer(read, answer.is_changed) else {
+                    self.answers.push(answer);
+                    continue;
+                };
+                self.ahead.extend(read.origin.client().filter(|_| is_newer));
+            }
+            let read = self.forwarded.remove(&answer.token).expect("it was just seen");
+            read.reply(out, answer.result, false);
+        }
     }
 
     /// False if that makes more generations than any one session writes in.
@@ -335,6 +366,7 @@ impl Reads {
         }
     }
 
+    /// Gives the read back if the map says "later".
     fn start(
         &mut self,
         versions: &mut Versions,
@@ -342,7 +374,10 @@ impl Reads {
         writes: &Writes,
         read: Read,
         version: VersionId,
-    ) {
+    ) -> Result<(), Read> {
+        let Some(view) = versions.map().load(read.reach(versions, version)) else {
+            return Err(read);
+        };
         let (blocks, mut entries) = (read.blocks(), Vec::new());
         let (writes, made) = match read.export {
             Export::Volume => (writes.needed_for(&blocks), versions.last_switch()),
@@ -355,11 +390,11 @@ impl Reads {
             }
         }
         let result = if read.wants == Wants::Extents {
-            Some(Ok(read.describe(versions, version)))
+            Some(Ok(read.describe(versions, version, &view)))
         } else if versions.set(Set::Unknown(version)).intersects(blocks.clone()) {
             Some(Err(RequestError::Unavailable))
         } else {
-            entries = versions.contents().slots_in(version, blocks);
+            entries = view.slots(version);
             entries.is_empty().then(|| read.assemble(Vec::new()))
         };
         let started = Started { read, writes, made, result };
@@ -370,14 +405,13 @@ impl Reads {
             reader.start(versions, entries, Job::Client(self.tokens));
             self.on_disk.insert(self.tokens, started);
         }
+        Ok(())
     }
 
     pub(crate) fn data_read(&mut self, versions: &Versions, token: u64, blocks: Vec<Block>) {
         let Some(mut started) = self.on_disk.remove(&token) else { return };
         let mut damaged = blocks.iter().filter(|block| block.data.is_none()).peekable();
-        let is_overwritten = |block: &Block| {
-            versions.contents().place(versions.volume(), block.number) != Place::Slot(block.entry)
-        };
+        let is_overwritten = |block: &Block| !versions.map().shows(versions.volume(), block);
         if damaged.peek().is_none() || started.read.export != Export::Volume {
             started.result = Some(started.read.assemble(blocks));
             self.finished.push(started);
@@ -422,6 +456,7 @@ impl Reads {
     /// The session has ended.
     pub(crate) fn interrupt(&mut self, out: &mut Out) {
         self.restart();
+        self.answers.clear();
         self.waiting.retain(|read| read.origin.token().is_none());
         for read in std::mem::take(&mut self.forwarded).into_values() {
             match read.origin {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use twinvol_store::{BLOCK_BYTES, VersionId};
+use twinvol_store::{BLOCK_BYTES, Slice, VersionId};
 
 use crate::out::Out;
 use crate::reader::{Job, Reader};
@@ -44,8 +44,8 @@ impl Scrub {
         // wake-ups.
         let blocks = if clients_are_writing { 4 } else { 128 };
         let (contents, volume) = (versions.contents(), versions.volume());
-        let (entries, next) =
-            contents.page(self.version.unwrap_or(volume), self.next_block, blocks);
+        let slice = versions.map().slice(self.version.unwrap_or(volume), self.next_block, blocks);
+        let Some(Slice { entries, next }) = slice else { return };
         // A copy that has given blocks up yields no entries for them, and so would give no pause.
         let passed = entries.len().max(if next.is_some() { blocks } else { 0 });
         let bytes = (passed * BLOCK_BYTES) as u64;

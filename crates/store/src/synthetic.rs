@@ -62,7 +62,10 @@ impl Layout {
 /// Gives this shape to a stopped store that was never written to. Its notes stay as they are.
 pub fn fill(disk: &mut dyn Disk, shape: Shape, tuning: &Tuning) -> Result<(), OpenError> {
     let Recovered { mut contents, superblock, end, .. } = crate::recover(disk)?;
-    assert!(contents.page(contents.volume(), 0, 1).0.is_empty(), "the store holds data");
+    assert!(
+        contents.slots_in(contents.volume(), crate::contents::ALL_BLOCKS).is_empty(),
+        "the store holds data"
+    );
     assert!((1..=superblock.volume_blocks).contains(&shape.blocks));
     let layout = Layout {
         volume: contents.volume(),

@@ -1,7 +1,7 @@
 //! A short form of `make sim`.
 
 use twinvol_sim::runner;
-use twinvol_sim::schedule::Kind;
+use twinvol_sim::schedule::{COLD_MAP_SEEDS, Kind};
 use twinvol_sim::search::Search;
 
 /// In every fourth, a full disk refuses even reserved space. That leaves 3,000 in which it does not.
@@ -58,6 +58,16 @@ fn so_do_schedules_that_leave_the_disks_full_or_broken() {
     let failures = report.describe_failures(|seed| format!("replay {seed} --trace --lasting"));
     assert!(failures.is_empty(), "{failures}");
     assert_eq!(report.coverage.gaps(Kind::Lasting), [""; 0], "they never exercise these");
+}
+
+#[test]
+fn schedules_keep_every_promise_when_the_map_answers_later() {
+    for kind in Kind::ALL {
+        let seeds = COLD_MAP_SEEDS..COLD_MAP_SEEDS + 250;
+        let report = runner::run(seeds, threads(), |seed| kind.run(seed, false));
+        let failures = report.describe_failures(|seed| format!("replay {seed}{}", kind.flag()));
+        assert!(failures.is_empty(), "{failures}");
+    }
 }
 
 #[test]

@@ -22,21 +22,6 @@ mod inbound;
 mod outbound;
 mod syncing;
 
-use std::ops::Range;
-
-use twinvol_store::{BlockSet, VersionId};
-
 pub(crate) use self::inbound::Inbound;
 pub(crate) use self::outbound::Outbound;
 pub(crate) use self::syncing::OnPeer;
-use crate::versions::Versions;
-
-/// At most so many of `blocks` hold data, since what was trimmed needs no room. Single blocks are as a
-/// rule writes, and far too many to look up.
-pub(crate) fn data_blocks(versions: &Versions, version: VersionId, blocks: &BlockSet) -> u64 {
-    let with_data = |run: Range<u32>| match run.len() {
-        1 => 1,
-        _ => versions.contents().slots_in(version, run).len() as u64,
-    };
-    blocks.ranges().map(with_data).sum()
-}

@@ -79,7 +79,7 @@ pub(crate) fn find_in_store(disk: &mut dyn Disk, contents: &Contents) -> Option<
     let versions = [contents.volume()].into_iter().chain(contents.versions());
     let mut seen = std::collections::BTreeSet::new();
     let telling =
-        |version| TELLING_BLOCKS.map(|block| contents.slots_in(version, block..block + 1));
+        |version| TELLING_BLOCKS.map(|block| contents.load_now(block..block + 1).slots(version));
     versions.flat_map(telling).flatten().filter(|it| seen.insert(it.1.slot)).find_map(|entry| {
         let block = read_now(disk, vec![entry]).0.pop()?;
         recognise(block.number, block.data?.first_chunk()?)

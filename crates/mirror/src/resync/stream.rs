@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use twinvol_store::{BlockSet, Contents, Entry, Place, Set, VersionId};
+use twinvol_store::{BlockSet, Contents, Entry, Place, Set, VersionId, View};
+
+use crate::versions::Versions;
 
 /// Blocks are sorted roughly into buckets of 4 MiB of slots, and exactly only when their turn comes.
 const BUCKET_SLOTS: u32 = 1024;
@@ -25,10 +27,10 @@ pub(super) struct Picked {
 }
 
 impl Picked {
-    fn add(&mut self, contents: &Contents, version: VersionId, blocks: Range<u32>) {
-        let missing = contents.set(Set::Missing(version));
+    fn add(&mut self, contents: &Contents, version: VersionId, view: &View) {
+        let (missing, blocks) = (contents.set(Set::Missing(version)), view.blocks());
         if blocks.len() == 1 {
-            return match contents.place(version, blocks.start) {
+            return match view.place(version, blocks.start) {
                 _ if missing.contains(blocks.start) => self.unknown.insert(blocks.start),
                 Place::Slot(entry) => self.entries.push((blocks.start, entry)),
                 Place::Zero => self.zeros.insert(blocks.start),
@@ -38,7 +40,7 @@ impl Picked {
         let unknown = contents.set(Set::Unknown(version)).within(blocks.clone());
         let unknown = unknown.union(&missing.within(blocks.clone()));
         let mut next = blocks.start;
-        for (block, entry) in contents.slots_in(version, blocks.clone()) {
+        for (block, entry) in view.slots(version) {
             self.zeros.insert_range(std::mem::replace(&mut next, block + 1)..block);
             self.entries.extend((!unknown.contains(block)).then_some((block, entry)));
         }
@@ -112,9 +114,9 @@ impl Stream {
     }
 
     /// Does one slice of work, which may yield nothing to send yet.
-    pub(super) fn pick(&mut self, contents: &Contents, version: VersionId, most: usize) -> Picked {
+    pub(super) fn pick(&mut self, versions: &Versions, version: VersionId, most: usize) -> Picked {
         if !self.sending {
-            return self.sort_slice(contents, version);
+            return self.sort_slice(versions, version);
         }
         let mut picked = Picked::default();
         for _ in 0..most {
@@ -126,26 +128,30 @@ impl Stream {
                 self.next = bucket;
                 self.next.sort_unstable_by(|a, b| b.cmp(a));
             }
-            let [_, _, block @ ..] = self.next.pop().expect("no bucket is empty");
+            let [_, _, block @ ..] = *self.next.last().expect("no bucket is empty");
             let block = u32::from_be_bytes(block);
             if !self.spared.contains(block) {
-                picked.add(contents, version, block..block + 1);
+                let Some(view) = versions.map().load(block..block + 1) else { break };
+                picked.add(versions.contents(), version, &view);
             }
+            self.next.pop();
         }
         picked
     }
 
     /// Blocks without data need no disk, so they are returned at once.
-    fn sort_slice(&mut self, contents: &Contents, version: VersionId) -> Picked {
+    fn sort_slice(&mut self, versions: &Versions, version: VersionId) -> Picked {
         let mut picked = Picked::default();
         let Some(unsorted) = self.unsorted.iter_mut().find(|left| !left.is_empty()) else {
             return picked;
         };
-        let (mut lookups, mut end) = (0, 0);
+        let (mut lookups, mut end) = (0, unsorted.first().unwrap_or(0));
         'slice: for run in unsorted.ranges() {
             for start in run.clone().step_by(RUN_BLOCKS as usize) {
-                end = run.end.min(start + RUN_BLOCKS);
-                picked.add(contents, version, start..end);
+                let view = versions.map().load(start..run.end.min(start + RUN_BLOCKS));
+                let Some(view) = view else { break 'slice };
+                end = view.blocks().end;
+                picked.add(versions.contents(), version, &view);
                 lookups += 1;
                 if lookups.max(picked.entries.len()) >= SLICE_LOOKUPS
                     || picked.zeros.len() >= SLICE_BLOCKS

@@ -70,12 +70,15 @@ pub(crate) struct Readable {
 }
 
 impl Asking {
+    /// Empty if there are none yet, and `None` at the end.
     fn next_blocks(&mut self, versions: &Versions) -> Option<BlockSet> {
         let (contents, volume) = (versions.contents(), versions.volume());
         if let Some(from) = self.volume_from {
-            let entries;
-            (entries, self.volume_from) = contents.page(volume, from, BLOCKS_ASKED);
-            return Some(entries.into_iter().map(|(block, _)| block).collect());
+            let Some(slice) = versions.map().slice(volume, from, BLOCKS_ASKED) else {
+                return Some(BlockSet::new());
+            };
+            self.volume_from = slice.next;
+            return Some(slice.entries.into_iter().map(|(block, _)| block).collect());
         }
         // Either version may have been written since the reading began, so it ends with another look.
         if self.left.is_empty() {
@@ -186,7 +189,7 @@ impl Readable {
             asking.unanswered = (!blocks.is_empty()).then(|| blocks.clone());
             match asking.unanswered.is_some() {
                 true => out.send(Lane::Control, ReadableMessage::Ask(blocks)),
-                false => out.goes_on = true,
+                false => out.goes_on |= !versions.map().is_loading(),
             }
             return None;
         }
@@ -208,8 +211,9 @@ impl Readable {
         let Some(reading) = self.reading.as_mut().filter(|it| !it.is_under_way) else { return };
         if !reading.left.is_empty() {
             let (blocks, volume) = (reading.left.take_front(BLOCKS_READ), versions.volume());
-            let entries = blocks.ranges().flat_map(|run| versions.contents().slots_in(volume, run));
-            let entries = Vec::from_iter(entries);
+            let Some(entries) = versions.map().slots_among(volume, &blocks) else {
+                return reading.left.union_with(&blocks);
+            };
             reading.is_under_way = !entries.is_empty();
             match reading.is_under_way {
                 true => {

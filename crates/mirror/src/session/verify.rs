@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use twinvol_store::{Block, Entry, VersionId};
+use twinvol_store::{Block, Entry, Set, Slice, VersionId};
 
 use crate::api::{Answer, CommandId, Lane, LinkLoss, Refusal, Verification};
 use crate::feed::Outbound;
@@ -48,7 +48,8 @@ struct Copies {
 }
 
 impl Copies {
-    /// The next few blocks that are in a slot which the volume does not have. `None` at the end.
+    /// The next few blocks that are in a slot which the volume does not have, if any are known yet.
+    /// `None` at the end.
     fn next_entries(&mut self, versions: &Versions, enough: usize) -> Option<Vec<(u32, Entry)>> {
         let (contents, volume) = (versions.contents(), versions.volume());
         let copies = versions.catalogue().copies().iter().filter_map(|copy| copy.version);
@@ -57,15 +58,19 @@ impl Copies {
         let reach = contents.reach_of_differences([version, volume], from, enough);
         let reach = reach.filter(|_| !contents.is_excerpt(version));
         let blocks = from..reach.unwrap_or(u32::MAX).min(versions.volume_blocks());
+        let map = versions.map();
+        let entries = match contents.is_excerpt(version) {
+            true => map.slots_among(version, contents.set(Set::Changed(version))),
+            false => map
+                .differences([version, volume], blocks.clone())
+                .and_then(|differing| map.slots_among(version, &differing)),
+        };
+        let Some(entries) = entries else { return Some(Vec::new()) };
         (self.version, self.next_block) = match blocks.end {
             end if end < versions.volume_blocks() => (version, end),
             _ => (VersionId(version.0 + 1), 0),
         };
-        if contents.is_excerpt(version) {
-            return Some(contents.slots_in(version, blocks));
-        }
-        let differing = contents.differences(version, volume, blocks);
-        Some(differing.ranges().flat_map(|run| contents.slots_in(version, run)).collect())
+        Some(entries)
     }
 }
 
@@ -148,7 +153,7 @@ impl Verifier {
     ) {
         let Some(copies) = self.copies.as_mut().filter(|it| !it.is_reading) else { return };
         match copies.next_entries(versions, if clients_are_writing { 64 } else { 256 }) {
-            Some(entries) if entries.is_empty() => out.goes_on = true,
+            Some(entries) if entries.is_empty() => out.goes_on |= !versions.map().is_loading(),
             Some(entries) => {
                 copies.is_reading = true;
                 reader.start(versions, entries, Job::Session(out.link, SessionJob::VerifyCopy));
@@ -191,7 +196,8 @@ impl Verifier {
         let Some(run) = &mut self.run else { return };
         let (at_once, blocks) = if clients_are_writing { (1, 64) } else { (8, 256) };
         while let Some(start) = run.next_block.filter(|_| run.stretches.len() < at_once) {
-            let (entries, next) = versions.contents().page(versions.volume(), start, blocks);
+            let slice = versions.map().slice(versions.volume(), start, blocks);
+            let Some(Slice { entries, next }) = slice else { return };
             run.next_block = next.filter(|&next| next < versions.volume_blocks());
             run.stretches.insert(start, None);
             feed.send_in_order(Ordered::Check(
@@ -208,14 +214,15 @@ impl Verifier {
         }
     }
 
-    /// The follower has reached the marker.
+    /// The follower has reached the marker, and has loaded its part of the map.
     pub(super) fn check(
         versions: &mut Versions,
         out: &Out,
         reader: &mut Reader,
         blocks: Range<u32>,
     ) {
-        let mut entries = versions.contents().slots_in(versions.volume(), blocks.clone());
+        let view = versions.map().load(blocks.clone()).expect("the caller has loaded it");
+        let mut entries = view.slots(versions.volume());
         entries.truncate(MAX_STRETCH_BLOCKS);
         reader.start(versions, entries, Job::Session(out.link, SessionJob::Verify(blocks.start)));
     }

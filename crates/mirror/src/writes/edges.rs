@@ -17,6 +17,8 @@ pub(super) enum Edges {
     Known(Vec<(u32, Option<Bytes>)>),
     OnDisk(Vec<(u32, Entry)>),
     Damaged,
+    /// The map says "later".
+    Unloaded,
 }
 
 /// The blocks whose present data goes into a write's change.
@@ -27,20 +29,23 @@ pub(super) enum Needs {
     Kept(Vec<u32>),
     /// So much has been written where it trimmed that no message could hold it.
     TooMuch,
+    /// The map says "later".
+    Unloaded,
 }
 
 impl Needs {
     pub(super) fn to_keep(span: &Span, versions: &Versions) -> Needs {
-        let (contents, volume) = (versions.contents(), versions.volume());
+        let Some(view) = versions.map().load(span.blocks()) else { return Needs::Unloaded };
+        let volume = versions.volume();
         if let Body::Zeros(_) = span.body {
-            let data = contents.slots_in(volume, span.blocks());
+            let data = view.slots(volume);
             if data.len() > MAX_REQUEST_BLOCKS {
                 return Needs::TooMuch;
             }
             let blocks = BTreeSet::from_iter(data.iter().map(|it| it.0).chain(span.edges()));
             return Needs::Kept(blocks.into_iter().collect());
         }
-        let is_unchanged = |block| match (contents.place(volume, block), span.data_for(block)) {
+        let is_unchanged = |block| match (view.place(volume, block), span.data_for(block)) {
             (Place::Slot(entry), Some(data)) => entry.checksum == checksum(block, data),
             _ => false,
         };
@@ -50,7 +55,7 @@ impl Needs {
     pub(super) fn slots(&self, span: &Span) -> usize {
         match self {
             Needs::Kept(blocks) => span.slots_needed().max(blocks.len()),
-            Needs::Edges | Needs::TooMuch => span.slots_needed(),
+            Needs::Edges | Needs::TooMuch | Needs::Unloaded => span.slots_needed(),
         }
     }
 }
@@ -64,7 +69,8 @@ impl Edges {
     ) -> Edges {
         let (mut known, mut on_disk) = (Vec::new(), Vec::new());
         for block in blocks {
-            match versions.contents().place(versions.volume(), block) {
+            let Some(view) = versions.map().load(block..block + 1) else { return Edges::Unloaded };
+            match view.place(versions.volume(), block) {
                 Place::Zero => known.push((block, None)),
                 Place::Unknown => return Edges::Damaged,
                 Place::Slot(entry) => {

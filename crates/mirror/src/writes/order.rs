@@ -16,7 +16,7 @@ use crate::change::{Change, Data};
 use crate::feed::Outbound;
 use crate::hold::Hold;
 use crate::out::Out;
-use crate::reader::{Job, Reader};
+use crate::reader::{Job, Lookup, Reader};
 use crate::versions::Versions;
 use crate::wire::{ClientMessage, Forwarded, Label, micros};
 
@@ -189,6 +189,7 @@ impl Writes {
             Needs::Edges => Edges::of(write.span.edges(), &write.edges, versions),
             Needs::Kept(blocks) => Edges::of(blocks.iter().copied(), &write.edges, versions),
             Needs::TooMuch => Edges::Damaged,
+            Needs::Unloaded => Edges::Unloaded,
         };
         match edges {
             Edges::Known(edges) => {
@@ -202,6 +203,16 @@ impl Writes {
             Edges::OnDisk(entries) => {
                 self.tokens += 1;
                 reader.start(versions, entries, Job::Edges(self.tokens));
+                self.parked.insert(self.tokens, write);
+                None
+            }
+            Edges::Unloaded => {
+                let blocks = match needs {
+                    Needs::Edges => write.span.edges().collect(),
+                    _ => write.span.blocks().into(),
+                };
+                self.tokens += 1;
+                reader.look_up(versions, Lookup::Nothing(blocks), Job::Edges(self.tokens));
                 self.parked.insert(self.tokens, write);
                 None
             }

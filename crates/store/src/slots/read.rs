@@ -14,6 +14,7 @@ use crate::{BLOCK_BYTES, Entry, Slot, checksum};
 pub struct ReadId(u64);
 
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub struct Block {
     pub number: u32,
     pub entry: Entry,

@@ -24,6 +24,9 @@ const MOST_OUTSTANDING: usize = 12;
 /// A volume of at least this many blocks gets a few large requests instead of many small ones.
 const LARGE_BLOCKS: u32 = 1000;
 
+/// From this seed on, schedules of every kind have a map that answers "later".
+pub const COLD_MAP_SEEDS: u64 = 1_000_000_000_000;
+
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -276,6 +279,7 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
             vec![(Act::FillDisk, 8)]
         }
     };
+    setup.config.store.map_delay = (seed >= COLD_MAP_SEEDS).then_some(setup.disk_latency[0]);
     setup.trace |= trace;
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))

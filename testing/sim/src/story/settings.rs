@@ -96,6 +96,7 @@ reserve_blocks,
     config.store.ring_blocks,
     config.store.dump_frame_bytes,
     config.store.warm_blocks,
+    config.store.map_delay,
 }
 
 /// Those that are not the defaults.
