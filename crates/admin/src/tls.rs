@@ -17,7 +17,8 @@ use rustls::{
 };
 use twinvol_host::directory::keys::{PublicKey, SecretKey};
 
-/// Covers the frames and the messages in them. Change it whenever either changes.
+/// Covers only the frames and the greeting, in which the nodes agree on the rest. So it stays the same
+/// under later protocols, or two releases could not even say how they differ.
 const PROTOCOL: &str = "twinvol/17";
 
 /// Also answered on the link's port: see the daemon's `link/key_check.rs`.
@@ -39,9 +40,11 @@ pub enum Mismatch {
     #[error("the other node does not trust this one; run `twinvol trust DIR {0}` there")]
     Distrusted(PublicKey),
     #[error(
-        "the other node runs a twinvol version that does not speak {PROTOCOL}, so nothing is \
+        "the other node does not speak {PROTOCOL}, as twinvol 0.1.0 and older do not, and this \
+         one runs {}, so nothing is \
          mirrored; upgrade and restart the older node, and until then keep clients where they \
-         are, because the other side lacks their writes"
+         are, because the other side lacks their writes",
+        env!("CARGO_PKG_VERSION")
     )]
     Version,
 }

@@ -117,7 +117,7 @@ impl Pair {
             Action::Replay { to, age, edits } => {
                 let age = usize::from(age) % self.heard.len().max(1);
                 let mut bytes = self.heard.iter().nth_back(age).map_or(Vec::new(), |m| m.to_vec());
-                edits.iter().for_each(|edit| edit.apply(&mut bytes));
+                edits.iter().for_each(|edit| edit.apply_to_message(&mut bytes));
                 self.receive(to.into(), bytes.into());
             }
             Action::Inject { to, bytes } => self.receive(to.into(), bytes.into()),
@@ -182,8 +182,13 @@ impl Pair {
             }
             Action::ClientComes { on, cleanly, first, is_process } => {
                 let key = if first { "first" } else { "second" };
-                let who =
-                    Client { key: key.into(), is_process, is_local: is_process, name: key.into(), program: None };
+                let who = Client {
+                    key: key.into(),
+                    is_process,
+                    is_local: is_process,
+                    name: key.into(),
+                    program: None,
+                };
                 self.introduce_client(on.into(), cleanly, who);
             }
             Action::Evict { on, own } => {

@@ -1,4 +1,4 @@
-//! Changes to `postcard` bytes that have a fair chance of still decoding.
+//! Changes to `postcard` or CBOR bytes that have a fair chance of still decoding.
 
 use arbitrary::Arbitrary;
 
@@ -8,6 +8,8 @@ pub struct Edit {
     /// Blocks of data sit in the middle of a message, so the fields are near one end or the other.
     origin: Origin,
     change: Change,
+    /// How a number is written.
+    is_cbor: bool,
 }
 
 #[derive(Arbitrary, Clone, Debug)]
@@ -33,6 +35,17 @@ enum Change {
 }
 
 impl Edit {
+    /// A tagged message has its length before its CBOR, which must stay true.
+    pub fn apply_to_message(&self, bytes: &mut Vec<u8>) {
+        let tagged = (1..=2).find_map(|head| {
+            let (body, rest) = postcard::take_from_bytes::<Vec<u8>>(bytes.get(head..)?).ok()?;
+            rest.is_empty().then_some((head, body))
+        });
+        let Some((head, mut body)) = tagged else { return self.apply(bytes) };
+        Edit { is_cbor: true, ..self.clone() }.apply(&mut body);
+        bytes.splice(head.., postcard::to_stdvec(&body).unwrap());
+    }
+
     pub fn apply(&self, bytes: &mut Vec<u8>) {
         let Some(last) = bytes.len().checked_sub(1) else { return };
         let at = usize::from(self.at);
@@ -42,8 +55,17 @@ impl Edit {
             Origin::Page(page) => (usize::from(page) * 256 + at) % bytes.len(),
         };
         let next = |count: u8| at..bytes.len().min(at + usize::from(count));
-        let number = at..=bytes[at..].iter().position(|&byte| byte < 0x80).map_or(last, |n| at + n);
-        let encode = |value: u64| postcard::to_stdvec(&value).unwrap();
+        let first = bytes[at];
+        let number = at..=match (self.is_cbor, first & 0x1f) {
+            (true, width @ 24..28) => last.min(at + (1 << (width - 24))),
+            (true, _) => at,
+            (false, _) => bytes[at..].iter().position(|&byte| byte < 0x80).map_or(last, |n| at + n),
+        };
+        // In CBOR a count or a length is such a number too, and keeps its type.
+        let encode = |value: u64| match self.is_cbor {
+            true => [&[first & 0xe0 | 27], &value.to_be_bytes()[..]].concat(),
+            false => postcard::to_stdvec(&value).unwrap(),
+        };
         match self.change {
             Change::Byte(byte) => bytes[at] = byte,
             Change::Add(more) => bytes[at] = bytes[at].wrapping_add_signed(more),

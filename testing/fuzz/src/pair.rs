@@ -183,7 +183,10 @@ impl Pair {
         if let Some(at) = self.traps.iter_mut().position(|trap| trap.springs(&bytes)) {
             let trap = self.traps.remove(at);
             let mut forged = bytes.to_vec();
-            [trap.edit].iter().chain(&trap.more_edits).for_each(|edit| edit.apply(&mut forged));
+            [trap.edit]
+                .iter()
+                .chain(&trap.more_edits)
+                .for_each(|edit| edit.apply_to_message(&mut forged));
             (bytes, times) = (forged.into(), [1, 1, 1, 1, 1, 1, 0, 2][usize::from(trap.times % 8)]);
         }
         (0..times).for_each(|_| self.receive(side, bytes.clone()));

@@ -142,6 +142,10 @@ pub fn render(report: &Report) -> String {
         (false, None) => row("peer", &format!("{peer}, no link")),
         (false, Some(error)) => row("peer", &wrap(&format!("{peer}, no link ({error})"))),
     }
+    if let Some(version) = status.peer_version.as_ref().filter(|it| **it != report.version) {
+        let verb = if status.linked { "runs" } else { "last ran" };
+        row("version", &format!("{}; the other node {verb} twinvol {version}", report.version));
+    }
     access_rows(status).for_each(|(label, value)| row(label, &value));
     let own = format!("{} at {}", status.clients, report.uri);
     if !report.read_only_uri.is_empty() {

@@ -1,5 +1,7 @@
 //! The fleet, for people: one row to a pair, so that `grep` and `head` work.
 
+use std::collections::BTreeMap;
+
 use twinvol_admin::fleet::steps::{Outcome, Step};
 use twinvol_admin::fleet::survey::{Member, Pair};
 use twinvol_admin::report::Report;
@@ -15,6 +17,15 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     });
     let mut text = format!("{health}: {} pair(s)\n{}", pairs.len(), String::from_iter(headline));
 
+    let mut versions = BTreeMap::<_, usize>::new();
+    for report in pairs.iter().flat_map(|pair| &pair.nodes).flat_map(|node| &node.status) {
+        *versions.entry(&report.version).or_default() += 1;
+    }
+    text.extend(
+        versions.iter().map(|(it, nodes)| format!("{nodes:>6} node(s) run twinvol {it}\n")),
+    );
+    let row = |pair| row(pair, versions.len() > 1);
+
     let heading =
         ["PAIR", "CONDITION", "UNMIRRORED", "COPIES", "HOLDER", "NODES"].map(String::from);
     let rows = align([heading].into_iter().chain(pairs.iter().map(row)).collect());
@@ -26,11 +37,12 @@ pub(super) fn status(pairs: &[Pair]) -> String {
     text
 }
 
-fn row(pair: &Pair) -> [String; 6] {
+fn row(pair: &Pair, with_versions: bool) -> [String; 6] {
     let node = |node: &Member| match &node.status {
-        Some(Report { status, .. }) => {
+        Some(Report { status, version, .. }) => {
+            let version = if with_versions { format!(" on {version}") } else { String::new() };
             let notes = node.notes().map(|notes| format!(" [{notes}]")).unwrap_or_default();
-            format!("{} {}{notes}", node.name(), state_name(status.state))
+            format!("{} {}{version}{notes}", node.name(), state_name(status.state))
         }
         None => format!("{} ?", node.name()),
     };

@@ -33,6 +33,7 @@ mod own_partitions;
 mod passing_errors;
 mod patience;
 mod promote;
+mod releases;
 mod resync;
 mod reused_numbers;
 mod room;

@@ -225,7 +225,12 @@ fn card(seat: usize, side: &Side<'_>, wrote: Option<&SideReport>) -> Markup {
     let footnote = match side {
         Side::Asked(report) => format!("twinvol {}", report.version),
         Side::PeerOf(Report { status, .. }) if status.linked => {
-            format!("As node {} sees it, over the link.", status.node)
+            let version = status.peer_version.as_ref().map(|it| format!("twinvol {it}. "));
+            format!(
+                "{}As node {} sees it, over the link.",
+                version.unwrap_or_default(),
+                status.node
+            )
         }
         Side::PeerOf(Report { status, dial_error, .. }) => {
             let why = dial_error.as_ref().map_or(String::new(), |error| format!(" ({error})"));

@@ -1,0 +1,83 @@
+//! Real daemons of different releases. `make test-rolling` builds the later ones, and runs this.
+
+use std::path::Path;
+
+use twinvol_rig::{Node, PATIENCE, Pair, Settings, within};
+
+const THIS: &str = env!("CARGO_PKG_VERSION");
+
+fn depot() -> Pair {
+    Pair::builder(env!("CARGO_BIN_EXE_twinvol")).config("machine_budget = 'off'").start()
+}
+
+/// See scripts/later-releases.
+fn upgraded(node: &Node, release: &str) -> Node {
+    let folder = std::env::var("LATER_RELEASES").expect("`make test-rolling` says where they are");
+    let binary = Path::new(&folder).join(release);
+    node.stop();
+    let node = Node::new(Settings { binary, ..node.settings.clone() });
+    node.start();
+    node
+}
+
+/// A sale through either node is read through the other.
+#[track_caller]
+fn assert_mirror(a: &Node, b: &Node, sale: u8) {
+    a.wait_for("connected");
+    b.wait_for("connected");
+    for (offset, writer, reader) in [(0, a, b), (4096, b, a)] {
+        writer.client().write(offset, &[sale]).unwrap();
+        assert_eq!(reader.client().read(offset, 1).unwrap(), [sale]);
+    }
+}
+
+#[track_caller]
+fn wait_for_log(node: &Node, line: &str) {
+    assert!(within(PATIENCE, || node.log().contains(line)), "no `{line}` in {}", node.log());
+}
+
+#[test]
+fn a_pair_mirrors_at_each_step_of_an_upgrade_that_adds_a_field_and_a_message() {
+    let pair = depot();
+    let protocol = pair.a.status()["protocol"].as_u64().unwrap();
+
+    let b = upgraded(&pair.b, "next");
+    assert_mirror(&pair.a, &b, 1);
+    wait_for_log(&b, "new part None");
+    wait_for_log(&b, "new field 0");
+    pair.a.run("verify", &[]).ok();
+    for (node, peers) in [(&pair.a, "98.0.0"), (&b, THIS)] {
+        assert_eq!(node.status()["peer_version"], peers);
+        assert_eq!(node.status()["protocol"], protocol);
+        assert!(node.run("status", &[]).ok().contains(&format!("runs twinvol {peers}")));
+        assert!(!node.log().contains("new message"));
+    }
+    assert_eq!(b.status()["separations_total"], 0);
+
+    let a = upgraded(&pair.a, "next");
+    assert_mirror(&a, &b, 2);
+    for node in [&a, &b] {
+        for line in ["new part Some([7])", "new field 7", "new message"] {
+            wait_for_log(node, line);
+        }
+        assert_eq!(node.status()["protocol"], 98);
+    }
+}
+
+#[test]
+fn nodes_that_are_two_releases_apart_name_both_and_level_once_the_older_is_upgraded() {
+    let pair = depot();
+    let b = upgraded(&pair.b, "distant");
+    for (node, advice) in [
+        (&pair.a, format!("twinvol {THIS} and the other 99.0.0; upgrade and restart this node")),
+        (&b, format!("twinvol 99.0.0 and the other {THIS}; upgrade and restart the other node")),
+    ] {
+        let says_it = || node.status()["problems"].to_string().contains(&advice);
+        assert!(within(PATIENCE, says_it), "{}", node.status());
+    }
+    pair.a.client().write(8192, b"between").unwrap();
+
+    let a = upgraded(&pair.a, "next");
+    assert_mirror(&a, &b, 1);
+    assert_eq!(b.client().read(8192, 7).unwrap(), b"between");
+}
