@@ -13,7 +13,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use twinvol_rig::Process;
 
-use crate::ledger::{Sales, Ticket, fare};
+use crate::ledger::{SaleNumber, Sales, fare};
 use crate::shell::{command, require, run_within, succeed, within};
 
 /// PostgreSQL will not run as root.
@@ -175,10 +175,10 @@ impl Databases {
     pub(crate) fn sales(&self, database: Database, limit: Duration) -> Result<Sales> {
         let mut sales = Sales::new();
         for row in self.query_within(limit, database, "SELECT ticket, fare FROM sales")?.lines() {
-            let (ticket, found) = row.split_once('|').context("a row has two columns")?;
-            let ticket: Ticket = ticket.parse()?;
-            ensure!(found == fare(ticket), "{database:?} has a wrong fare for {ticket}");
-            ensure!(sales.insert(ticket), "{database:?} has {ticket} twice");
+            let (serial, found) = row.split_once('|').context("a row has two columns")?;
+            let serial: SaleNumber = serial.parse()?;
+            ensure!(found == fare(serial), "{database:?} has a wrong fare for {serial}");
+            ensure!(sales.insert(serial), "{database:?} has {serial} twice");
         }
         let counted = self.query_within(limit, database, "SELECT sum(sold) FROM tills")?;
         let (counted, listed) = (counted.trim(), sales.len().to_string());
@@ -200,11 +200,11 @@ impl Databases {
     }
 }
 
-/// One transaction, and then its ticket as a line of output.
-pub(crate) fn sale(till: usize, ticket: Ticket) -> String {
+/// One transaction, and then its serial as a line of output.
+pub(crate) fn sale(till: usize, serial: SaleNumber) -> String {
     format!(
-        "BEGIN; INSERT INTO sales VALUES ({ticket}, '{}'); \
-         UPDATE tills SET sold = sold + 1 WHERE till = {till}; COMMIT; SELECT {ticket};\n",
-        fare(ticket)
+        "BEGIN; INSERT INTO sales VALUES ({serial}, '{}'); \
+         UPDATE tills SET sold = sold + 1 WHERE till = {till}; COMMIT; SELECT {serial};\n",
+        fare(serial)
     )
 }

@@ -8,18 +8,18 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use twinvol_rig::Side;
 
-pub(crate) type Ticket = u64;
-pub(crate) type Sales = BTreeSet<Ticket>;
+pub(crate) type SaleNumber = u64;
+pub(crate) type Sales = BTreeSet<SaleNumber>;
 
-/// Noise that only this ticket has.
-pub(crate) fn fare(ticket: Ticket) -> String {
-    let mut rng = fastrand::Rng::with_seed(ticket);
+/// Noise that only this serial has.
+pub(crate) fn fare(serial: SaleNumber) -> String {
+    let mut rng = fastrand::Rng::with_seed(serial);
     (0..rng.usize(20..200)).map(|_| rng.alphanumeric()).collect()
 }
 
 #[derive(Default)]
 pub(crate) struct Ledger {
-    issued: Ticket,
+    issued: SaleNumber,
     /// In this round.
     pub(crate) committed: usize,
     /// Each must be in the volume or in a copy.
@@ -32,15 +32,15 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub(crate) fn issue(&mut self) -> Ticket {
+    pub(crate) fn issue(&mut self) -> SaleNumber {
         self.issued += 1;
         self.issued
     }
 
-    pub(crate) fn commit(&mut self, side: Side, ticket: Ticket) {
+    pub(crate) fn commit(&mut self, side: Side, serial: SaleNumber) {
         self.committed += 1;
-        self.owed.insert(ticket);
-        self.volume(side).insert(ticket);
+        self.owed.insert(serial);
+        self.volume(side).insert(serial);
     }
 
     pub(crate) fn volume(&mut self, side: Side) -> &mut Sales {

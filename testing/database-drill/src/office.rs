@@ -169,12 +169,12 @@ impl Clerk {
                     continue;
                 }
                 till.begun.fetch_add(1, SeqCst);
-                let ticket = ledger.lock().issue();
-                let sent = orders.write_all(databases::sale(number, ticket).as_bytes());
-                if sent.is_err() || replies.next() != Some(ticket.to_string()) {
+                let serial = ledger.lock().issue();
+                let sent = orders.write_all(databases::sale(number, serial).as_bytes());
+                if sent.is_err() || replies.next() != Some(serial.to_string()) {
                     return;
                 }
-                ledger.lock().commit(side, ticket);
+                ledger.lock().commit(side, serial);
                 till.committed.fetch_add(1, SeqCst);
             }
         });

@@ -1,7 +1,7 @@
 //! A backup is taken under load, and put back after the node has been lost.
 //!
 //! The record's rules do not hold on a disk that goes back in time and then serves alone, so most
-//! clients here sell tickets beside the area instead. The rule is that every ticket can be found.
+//! clients here make sales beside the area instead. The rule is that every sale can be found.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -11,11 +11,11 @@ use anyhow::Result;
 
 use super::link::flaps;
 use super::{Cast, SLOWLY, await_meeting, check_answers_nothing, recover};
+use crate::booth::{Booth, Sale};
 use crate::disk::Platter;
 use crate::promise::Promise;
 use crate::record::{NEVER, NODES, Node, State, Time, What, peer};
 use crate::stage::Stage;
-use crate::tickets::{Sale, Tickets};
 
 /// How long before a power loss a node may still take an acknowledged write for one in flight.
 const LAST_MOMENT: Time = 250_000;
@@ -114,61 +114,61 @@ fn put_back(stage: &Stage, node: Node, backup: Platter, by_copying: bool) -> Res
     Ok(())
 }
 
-pub(super) fn find_on_both(tickets: &Tickets, promise: Promise) -> Result<()> {
-    NODES.into_iter().try_for_each(|node| tickets.find_all(node, promise))
+pub(super) fn find_on_both(booth: &Booth, promise: Promise) -> Result<()> {
+    NODES.into_iter().try_for_each(|node| booth.find_all(node, promise))
 }
 
 pub(super) fn copied_backup(stage: &Stage, cast: &Cast) -> Result<()> {
-    let tickets = &Tickets::new(stage);
-    restore(stage, cast, tickets, true)?;
-    find_on_both(tickets, Promise::CopiedBackup)
+    let booth = &Booth::new(stage);
+    restore(stage, cast, booth, true)?;
+    find_on_both(booth, Promise::CopiedBackup)
 }
 
 pub(super) fn rollback(stage: &Stage, cast: &Cast) -> Result<()> {
-    let tickets = &Tickets::new(stage);
-    restore(stage, cast, tickets, false)?;
-    find_on_both(tickets, Promise::RolledBack)
+    let booth = &Booth::new(stage);
+    restore(stage, cast, booth, false)?;
+    find_on_both(booth, Promise::RolledBack)
 }
 
 /// After a restore, the lost disk turns up and is put back, with the sales that only it has.
 pub(super) fn original_disk(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
-    let (original, unmirrored) = restore(stage, cast, tickets, stage.one_in(2))?;
+    let (victim, booth) = (cast.victim, &Booth::new(stage));
+    let (original, unmirrored) = restore(stage, cast, booth, stage.one_in(2))?;
     stage.power_loss(&[victim])?;
     stage.recorder.event(What::SetBack(victim), || stage.depot.disks[victim].restore(original))?;
     stage.depot.expected_logs().disk_replaced(victim);
     if !unmirrored.is_empty() {
         stage.reach("original disks put back, with sales that were nowhere else");
     }
-    tickets.put_back(unmirrored);
-    return_to_peer(stage, victim, tickets, false)?;
-    find_on_both(tickets, Promise::RolledBack)
+    booth.put_back(unmirrored);
+    return_to_peer(stage, victim, booth, false)?;
+    find_on_both(booth, Promise::RolledBack)
 }
 
 /// Leaves the pair level. Returns the lost disk, and the sales that may have gone with it.
 fn restore(
     stage: &Stage,
     cast: &Cast,
-    tickets: &Tickets,
+    booth: &Booth,
     by_copying: bool,
 ) -> Result<(Platter, Vec<Sale>)> {
     let victim = cast.victim;
-    let (backup, unmirrored_from) = tickets.during(|| back_up_and_lose(stage, cast, tickets))?;
+    let (backup, unmirrored_from) = booth.during(|| back_up_and_lose(stage, cast, booth))?;
     if !by_copying {
         let round = stage.recorder.round();
         let loss = round.events.iter().rfind(|event| event.what == What::PowerLoss(victim));
         let struck = loss.map_or(NEVER, |event| event.start);
         drop(round);
-        tickets.rollback_hides(struck.saturating_sub(LAST_MOMENT)..stage.recorder.now());
+        booth.rollback_hides(struck.saturating_sub(LAST_MOMENT)..stage.recorder.now());
     }
-    let lost = (stage.depot.disks[victim].backup(), tickets.take(victim, unmirrored_from..NEVER));
+    let lost = (stage.depot.disks[victim].backup(), booth.take(victim, unmirrored_from..NEVER));
     stage.recorder.event(What::SetBack(victim), || put_back(stage, victim, backup, by_copying))?;
-    return_to_peer(stage, victim, tickets, by_copying)?;
+    return_to_peer(stage, victim, booth, by_copying)?;
     Ok(lost)
 }
 
-fn return_to_peer(stage: &Stage, victim: Node, tickets: &Tickets, copied: bool) -> Result<()> {
-    tickets.during(|| {
+fn return_to_peer(stage: &Stage, victim: Node, booth: &Booth, copied: bool) -> Result<()> {
+    booth.during(|| {
         if !stage.one_in(4) {
             stage.cut();
             recover(stage, &[victim])?;
@@ -178,13 +178,13 @@ fn return_to_peer(stage: &Stage, victim: Node, tickets: &Tickets, copied: bool) 
             // A backup from the middle of a refill knows that it is old, and rightly sells nothing.
             if stage.depot.node(victim).status()["outdated"] != true {
                 stage.reach("old disks that were written to before they met the peer");
-                tickets.sell_on(victim, true);
-                tickets.await_sale(victim)?;
+                booth.sell_on(victim, true);
+                booth.await_sale(victim)?;
             }
         }
         stage.end_faults()?;
         await_meeting(stage, peer(victim))?;
-        tickets.sell_on(peer(victim), stage.one_in(2));
+        booth.sell_on(peer(victim), stage.one_in(2));
         stage.settle_under_load(true)
     })?;
     stage.settle_under_load(true).map(drop)
@@ -198,9 +198,9 @@ fn accept_copied_files(stage: &Stage, node: Node) -> Result<()> {
 }
 
 /// Leaves the victim stopped. Returns its backup, and from when its sales may be on no other disk.
-fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Platter, Time)> {
+fn back_up_and_lose(stage: &Stage, cast: &Cast, booth: &Booth) -> Result<(Platter, Time)> {
     let victim = cast.victim;
-    let sell = |node: Node| tickets.sell_on(node, node == cast.writer || cast.both_write);
+    let sell = |node: Node| booth.sell_on(node, node == cast.writer || cast.both_write);
     NODES.into_iter().for_each(sell);
     stage.linger(50..200);
 
@@ -210,14 +210,14 @@ fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Pl
     let mut last_client = None;
     match moment {
         "idle" => {
-            NODES.into_iter().for_each(|node| tickets.sell_on(node, false));
+            NODES.into_iter().for_each(|node| booth.sell_on(node, false));
             last_client = Some(stage.client(cast.writer)?);
             stage.linger(100..200);
         }
         "connected" => {}
-        "separated" => split(stage, tickets, victim, cast.both_write)?,
+        "separated" => split(stage, booth, victim, cast.both_write)?,
         _ => {
-            split(stage, tickets, cast.writer, moment == "diverged")?;
+            split(stage, booth, cast.writer, moment == "diverged")?;
             stage.pace_resync(cast.writer, SLOWLY)?;
             stage.heal();
             await_meeting(stage, victim)?;
@@ -229,12 +229,12 @@ fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Pl
 
     // The less that the backup lacks, the more it looks like a node that only crashed.
     match &mut last_client {
-        Some(client) => tickets.sell_one(cast.writer, client)?,
+        Some(client) => booth.sell_one(cast.writer, client)?,
         None => stage.linger(if stage.one_in(4) { 30..300 } else { 0..30 }),
     }
     if moment != "idle" && stage.one_in(2) {
         if stage.one_in(2) {
-            NODES.into_iter().for_each(|node| tickets.sell_on(node, false));
+            NODES.into_iter().for_each(|node| booth.sell_on(node, false));
             stage.linger(0..20);
         }
         stage.cut_power(&[victim])?;
@@ -245,9 +245,9 @@ fn back_up_and_lose(stage: &Stage, cast: &Cast, tickets: &Tickets) -> Result<(Pl
     Ok((backup, if moment == "separated" { taken } else { stage.maybe_alone_from(victim, taken) }))
 }
 
-fn split(stage: &Stage, tickets: &Tickets, seller: Node, both_sell: bool) -> Result<()> {
-    tickets.sell_on(seller, true);
-    tickets.sell_on(peer(seller), both_sell);
+fn split(stage: &Stage, booth: &Booth, seller: Node, both_sell: bool) -> Result<()> {
+    booth.sell_on(seller, true);
+    booth.sell_on(peer(seller), both_sell);
     stage.linger(50..100);
     stage.cut();
     NODES
@@ -260,11 +260,11 @@ fn split(stage: &Stage, tickets: &Tickets, seller: Node, both_sell: bool) -> Res
 /// A disk that is known to be old loses its peer, and the operator has it serve all the same.
 pub(super) fn accept(stage: &Stage, cast: &Cast) -> Result<()> {
     let (victim, survivor) = (cast.victim, peer(cast.victim));
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     let backup = stage.depot.disks[victim].backup();
-    tickets.during(|| {
-        tickets.sell_on(cast.writer, true);
-        tickets.await_sale(cast.writer)?;
+    booth.during(|| {
+        booth.sell_on(cast.writer, true);
+        booth.await_sale(cast.writer)?;
         stage.linger(200..400);
         anyhow::Ok(())
     })?;
@@ -280,24 +280,24 @@ pub(super) fn accept(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.await_status(victim, "the link is down", |sample| !sample.linked)?;
     stage.order(victim, "accept", &["--yes"], Promise::StaysWritable)?;
     stage.reach("old disks that were accepted");
-    tickets.during(|| {
-        tickets.sell_on(victim, true);
-        tickets.await_sale(victim)
+    booth.during(|| {
+        booth.sell_on(victim, true);
+        booth.await_sale(victim)
     })?;
     stage.end_faults()?;
     stage.settle_under_load(true)?;
-    find_on_both(tickets, Promise::RolledBack)
+    find_on_both(booth, Promise::RolledBack)
 }
 
 /// Both nodes sell, through faults. On a volume that merges by itself, no operator is needed.
 pub(super) fn both_sell(stage: &Stage, _: &Cast) -> Result<()> {
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     stage.recorder.event(What::Unrecorded, || ());
-    tickets.during(|| {
-        NODES.into_iter().for_each(|node| tickets.sell_on(node, true));
+    booth.during(|| {
+        NODES.into_iter().for_each(|node| booth.sell_on(node, true));
         for _ in 0..=stage.below(3) {
             stage.cut();
-            NODES.into_iter().try_for_each(|node| tickets.await_sale(node))?;
+            NODES.into_iter().try_for_each(|node| booth.await_sale(node))?;
             stage.linger(0..900);
             stage.heal();
             await_meeting(stage, 0)?;
@@ -318,5 +318,5 @@ pub(super) fn both_sell(stage: &Stage, _: &Cast) -> Result<()> {
     } else {
         Promise::CopyKeepsLoser
     };
-    find_on_both(tickets, promise)
+    find_on_both(booth, promise)
 }

@@ -10,23 +10,23 @@ use tempfile::TempDir;
 use super::backups::find_on_both;
 use super::data_disks::exchange_disk;
 use super::{Cast, await_meeting, await_two_disks, diverge, separate};
+use crate::booth::Booth;
 use crate::promise::Promise;
 use crate::record::{NEVER, Node, State, peer};
 use crate::stage::{Stage, Stuck};
-use crate::tickets::Tickets;
 
 /// A nightly `export --overwrite` meets a stopped node that is behind, or has a new disk.
 pub(super) fn export_stopped(stage: &Stage, cast: &Cast) -> Result<()> {
     const LAST_NIGHT: &[u8] = b"last night's backup";
     let (victim, survivor) = (cast.victim, peer(cast.victim));
-    let (tickets, scratch) = (&Tickets::new(stage), TempDir::new()?);
+    let (booth, scratch) = (&Booth::new(stage), TempDir::new()?);
     let image = scratch.path().join("image");
     let export =
         || stage.depot.node(victim).run("export", &[&image.to_string_lossy(), "--overwrite"]);
     stage.move_data(victim, true)?;
     await_two_disks(stage)?;
     stage.kill(victim)?;
-    tickets.sell(survivor, 1000)?;
+    booth.sell(survivor, 1000)?;
     if stage.one_in(2) {
         exchange_disk(stage, victim, None)?;
     }
@@ -48,26 +48,26 @@ pub(super) fn export_stopped(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.recorder.inspect(
         Promise::HonestExport,
         output.code == Some(1) && !image.exists(),
-        || format!("a node that lacks {} sales: {output:?}", tickets.sold()),
+        || format!("a node that lacks {} sales: {output:?}", booth.sold()),
     );
 
     stage.end_faults()?;
     await_two_disks(stage)?;
     stage.kill(victim)?;
     let output = export_over_last_night_and_then_afresh()?;
-    let is_whole = output.succeeded() && tickets.lacking(&tickets.in_image(&image)?) == 0;
+    let is_whole = output.succeeded() && booth.lacking(&booth.in_image(&image)?) == 0;
     stage.recorder.inspect(Promise::HonestExport, is_whole, || format!("when level: {output:?}"));
     Ok(())
 }
 
 /// While `resolve` asks, somebody else decides, and the pair diverges again.
 pub(super) fn late_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
-    let tickets = &Tickets::new(stage);
-    diverge(stage, tickets)?;
+    let booth = &Booth::new(stage);
+    diverge(stage, booth)?;
     let winner = &stage.depot.node(cast.writer).settings.name;
     check_late_yes(stage, cast.victim, "resolve", &["--winner", winner, "--keep-clients"], || {
         stage.choose(stage.below(2))?;
-        diverge(stage, tickets)
+        diverge(stage, booth)
     })?;
     let state = stage.settle()?[0].state;
     stage.recorder.inspect(Promise::ActsAsShown, state == State::Diverged, || {
@@ -75,21 +75,21 @@ pub(super) fn late_resolve(stage: &Stage, cast: &Cast) -> Result<()> {
     });
     stage.settle_under_load(true)?;
     await_two_disks(stage)?;
-    find_on_both(tickets, Promise::CopyKeepsLoser)
+    find_on_both(booth, Promise::CopyKeepsLoser)
 }
 
 /// While `accept` asks about a node that was down, the peer returns without its sales.
 pub(super) fn late_accept(stage: &Stage, cast: &Cast) -> Result<()> {
     let (victim, survivor) = (cast.victim, peer(cast.victim));
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     stage.move_data(victim, true)?;
     await_two_disks(stage)?;
     separate(stage)?;
     stage.kill(survivor)?;
-    tickets.sell(victim, 200)?;
+    booth.sell(victim, 200)?;
     stage.linger(1200..1500);
     stage.kill(victim)?;
-    tickets.take(victim, 0..NEVER);
+    booth.take(victim, 0..NEVER);
     stage.start_and_await(survivor)?;
     // It looks for its peer first.
     stage.linger(2500..3000);

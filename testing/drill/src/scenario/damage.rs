@@ -11,10 +11,10 @@ use tempfile::TempDir;
 use super::backups::find_on_both;
 use super::{Cast, await_two_disks, check_answers_nothing, separate};
 use crate::area::bytes;
+use crate::booth::Booth;
 use crate::promise::Promise;
 use crate::record::{Node, What, peer};
 use crate::stage::Stage;
-use crate::tickets::Tickets;
 
 const BLOCK_BYTES: usize = 4096;
 /// `data/blocks` begins with two superblocks and the commit ring. See `docs/architecture.md`.
@@ -22,16 +22,16 @@ const RING: std::ops::Range<usize> = 2..2050;
 
 /// The only disk with some sales cannot read them while its peer fetches them, and then can again.
 pub(super) fn read_errors(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (source, tickets) = (cast.writer, &Tickets::new(stage));
+    let (source, booth) = (cast.writer, &Booth::new(stage));
     stage.recorder.event(What::Unrecorded, || ());
     separate(stage)?;
-    tickets.sell(source, 1000)?;
+    booth.sell(source, 1000)?;
     if cast.both_write {
-        tickets.sell(peer(source), 4)?;
+        booth.sell(peer(source), 4)?;
     }
     stage.recorder.event(What::DiskFault(source), || ());
     let mut met = Ok(());
-    let failed = stage.depot.disks[source].fail_reads(tickets.mark(), || {
+    let failed = stage.depot.disks[source].fail_reads(booth.mark(), || {
         stage.heal();
         met = super::await_meeting(stage, peer(source));
         stage.linger(2000..4000);
@@ -39,22 +39,22 @@ pub(super) fn read_errors(stage: &Stage, cast: &Cast) -> Result<()> {
     met?;
     stage.reached.borrow_mut().reach("reads that a disk failed for a while", failed);
     stage.recorder.event(What::DiskBack(source), || ());
-    find_without(stage, source, tickets)
+    find_without(stage, source, booth)
 }
 
 /// Takes the pair at its word that the disk of `node` may die.
-fn find_without(stage: &Stage, node: Node, tickets: &Tickets) -> Result<()> {
+fn find_without(stage: &Stage, node: Node, booth: &Booth) -> Result<()> {
     await_two_disks(stage)?;
     stage.kill(node)?;
     stage.read_back(peer(node))?;
-    tickets.find_all(peer(node), Promise::OutlastsDamage)
+    booth.find_all(peer(node), Promise::OutlastsDamage)
 }
 
 /// `data/` is moved with a copy that stops part of the way, and that may have its full length.
 pub(super) fn cut_short(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    let (victim, booth) = (cast.victim, &Booth::new(stage));
     let (data, process) = (stage.depot.data_dir(victim), stage.depot.node(victim));
-    tickets.sell(cast.writer, 2000)?;
+    booth.sell(cast.writer, 2000)?;
     await_two_disks(stage)?;
     // A start checks the data of the last commits anyway, unless the node had come to rest.
     stage.linger(400..600);
@@ -81,18 +81,18 @@ pub(super) fn cut_short(stage: &Stage, cast: &Cast) -> Result<()> {
     } else {
         stage.reach("unfinished copies that a node started on");
     }
-    find_without(stage, peer(victim), tickets)
+    find_without(stage, peer(victim), booth)
 }
 
 /// A node's whole directory is restored over the files that are there, which keep their inodes.
 pub(super) fn copied_over(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    let (victim, booth) = (cast.victim, &Booth::new(stage));
     let (dir, tape) = (&stage.depot.node(victim).settings.dir, TempDir::new()?);
     stage.kill(victim)?;
     copy_over(dir, tape.path())?;
     stage.start_and_await(victim)?;
     await_two_disks(stage)?;
-    tickets.sell(victim, 200)?;
+    booth.sell(victim, 200)?;
     await_two_disks(stage)?;
     stage.kill(victim)?;
     stage.cut();
@@ -102,7 +102,7 @@ pub(super) fn copied_over(stage: &Stage, cast: &Cast) -> Result<()> {
     check_answers_nothing(stage, victim, "files that were copied over the old ones");
     stage.heal();
     await_two_disks(stage)?;
-    find_on_both(tickets, Promise::CopiedBackup)
+    find_on_both(booth, Promise::CopiedBackup)
 }
 
 fn copy_over(from: &Path, to: &Path) -> Result<()> {
@@ -114,10 +114,10 @@ fn copy_over(from: &Path, to: &Path) -> Result<()> {
 
 /// One bit flips in the commit ring or the checkpoints of the only disk that has some sales.
 pub(super) fn damaged_metadata(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    let (victim, booth) = (cast.victim, &Booth::new(stage));
     let data = stage.depot.data_dir(victim);
     separate(stage)?;
-    tickets.sell(victim, 1000)?;
+    booth.sell(victim, 1000)?;
     stage.linger(300..600);
     stage.kill(victim)?;
     stage.recorder.event(What::DiskFault(victim), || {
@@ -132,9 +132,9 @@ pub(super) fn damaged_metadata(stage: &Stage, cast: &Cast) -> Result<()> {
             .try_for_each(|name| flip_bit(stage, &data.join(name), 0..1))
     })?;
     stage.start_and_await(victim)?;
-    tickets.find_all(victim, Promise::OutlastsDamage)?;
+    booth.find_all(victim, Promise::OutlastsDamage)?;
     stage.heal();
-    find_without(stage, victim, tickets)
+    find_without(stage, victim, booth)
 }
 
 /// In one of the last few of those blocks that are in use, if any is.

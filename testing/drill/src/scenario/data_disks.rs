@@ -4,11 +4,11 @@ use anyhow::{Context, Result};
 
 use super::backups::find_on_both;
 use super::{Cast, await_two_disks, check_answers_nothing, diverge, recover, separate};
+use crate::booth::{Booth, Sale};
 use crate::disk::{Disk, Health, Platter};
 use crate::promise::Promise;
 use crate::record::{NEVER, NODES, Node, State, What, peer};
 use crate::stage::{Stage, Stuck, connect};
-use crate::tickets::{Sale, Tickets};
 
 const CRITICAL: Option<i32> = Some(2);
 
@@ -45,13 +45,13 @@ pub(super) fn outdated(stage: &Stage, cast: &Cast) -> Result<()> {
 /// sales are gone, but both nodes must say so until someone accepts it.
 pub(super) fn lost_writes(stage: &Stage, cast: &Cast) -> Result<()> {
     let (victim, survivor) = (cast.victim, peer(cast.victim));
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     stage.move_data(victim, true)?;
     let logged = [losses_logged(stage, 0)?, losses_logged(stage, 1)?];
     let linked = stage.recorder.now();
-    let (backup, partial) = tickets.during(|| sell_alone_and_stop(stage, victim, tickets))?;
+    let (backup, partial) = booth.during(|| sell_alone_and_stop(stage, victim, booth))?;
     let alone = stage.recorder.round().events.iter().find(|e| e.start > linked).map(|e| e.start);
-    let at_risk = tickets.take(victim, alone.context("no fault is on record")?..NEVER);
+    let at_risk = booth.take(victim, alone.context("no fault is on record")?..NEVER);
     exchange_disk(stage, victim, backup)?;
     if stage.one_in(2) {
         stage.cut();
@@ -65,7 +65,7 @@ pub(super) fn lost_writes(stage: &Stage, cast: &Cast) -> Result<()> {
     }
     let counted = check_reported(stage, victim, logged)?;
     if !partial {
-        let missing = tickets.missing(survivor, &at_risk)?;
+        let missing = booth.missing(survivor, &at_risk)?;
         stage.recorder.inspect(Promise::ReportsLoss, counted >= missing, || {
             format!("{missing} sales are gone, but the loss is given as {counted} blocks")
         });
@@ -83,7 +83,7 @@ pub(super) fn lost_writes(stage: &Stage, cast: &Cast) -> Result<()> {
     }
     stage.accept_losses(if partial { victim } else { stage.below(2) })?;
     stage.settle_under_load(true)?;
-    find_on_both(tickets, Promise::NothingLost)?;
+    find_on_both(booth, Promise::NothingLost)?;
     stage.move_data(victim, false)
 }
 
@@ -91,11 +91,11 @@ pub(super) fn lost_writes(stage: &Stage, cast: &Cast) -> Result<()> {
 fn sell_alone_and_stop(
     stage: &Stage,
     node: Node,
-    tickets: &Tickets,
+    booth: &Booth,
 ) -> Result<(Option<Platter>, bool)> {
     let back_up = || stage.depot.data_disk(node).as_ref().map(Disk::backup);
-    tickets.sell_on(node, true);
-    tickets.await_sale(node)?;
+    booth.sell_on(node, true);
+    booth.await_sale(node)?;
     let mut backup = back_up().filter(|_| stage.one_in(2));
     stage.linger(50..200);
     if stage.one_in(3) {
@@ -104,11 +104,11 @@ fn sell_alone_and_stop(
         stage.cut();
     }
     stage.await_state(node, &[State::Separated])?;
-    tickets.await_sale(node)?;
+    booth.await_sale(node)?;
     let partial = backup.is_some() && stage.one_in(2);
     if partial {
         backup = back_up();
-        tickets.await_sale(node)?;
+        booth.await_sale(node)?;
     }
     // The memo names each sale before its reply, so the end may come at once.
     stage.linger(if stage.one_in(2) { 0..1 } else { 0..2200 });
@@ -162,13 +162,13 @@ fn check_reported(stage: &Stage, writer: Node, logged_before: [usize; 2]) -> Res
 
 /// A node sells alone, and its data disk goes back by only the last few sales.
 pub(super) fn short_rollback(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (victim, tickets) = (cast.victim, &Tickets::new(stage));
+    let (victim, booth) = (cast.victim, &Booth::new(stage));
     stage.move_data(victim, true)?;
     let logged = [losses_logged(stage, 0)?, losses_logged(stage, 1)?];
     separate(stage)?;
-    tickets.sell(victim, 200)?;
+    booth.sell(victim, 200)?;
     let mut client = stage.client(victim)?;
-    let mut sell = |count| (0..count).try_for_each(|_| tickets.sell_one(victim, &mut client));
+    let mut sell = |count| (0..count).try_for_each(|_| booth.sell_one(victim, &mut client));
     sell(5)?;
     let backup = stage.depot.data_disk(victim).as_ref().map(Disk::backup);
     let taken = stage.recorder.now();
@@ -178,7 +178,7 @@ pub(super) fn short_rollback(stage: &Stage, cast: &Cast) -> Result<()> {
     } else {
         stage.kill(victim)?;
     }
-    let gone = tickets.take(victim, taken + 1..NEVER);
+    let gone = booth.take(victim, taken + 1..NEVER);
     exchange_disk(stage, victim, backup)?;
     stage.start_and_await(victim)?;
     check_answers_nothing(stage, victim, "a disk that lacks its last sales");
@@ -189,15 +189,15 @@ pub(super) fn short_rollback(stage: &Stage, cast: &Cast) -> Result<()> {
     });
     stage.accept_losses(victim)?;
     await_two_disks(stage)?;
-    find_on_both(tickets, Promise::NothingLost)
+    find_on_both(booth, Promise::NothingLost)
 }
 
 /// Both data disks go, and the day's sales with them. The loss may not be given as a smaller one.
 pub(super) fn both_restored(stage: &Stage, cast: &Cast) -> Result<()> {
-    let tickets = &Tickets::new(stage);
-    let gone = lose_both(stage, cast, tickets, stage.one_in(2))?;
+    let booth = &Booth::new(stage);
+    let gone = lose_both(stage, cast, booth, stage.one_in(2))?;
     accept_as_advised(stage, cast.victim)?;
-    let missing = tickets.missing(cast.victim, &gone)?;
+    let missing = booth.missing(cast.victim, &gone)?;
     for node in NODES {
         let log = stage.audit(node)?;
         // No number means that the node cannot know.
@@ -206,37 +206,37 @@ pub(super) fn both_restored(stage: &Stage, cast: &Cast) -> Result<()> {
             format!("{missing} sales are gone, but node {node} has logged {counted:?} blocks")
         });
     }
-    find_on_both(tickets, Promise::NothingLost)
+    find_on_both(booth, Promise::NothingLost)
 }
 
 /// One data disk is blank and the other restored, and `accept` is first run on the blank one.
 pub(super) fn accept_blank(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (blank, tickets) = (peer(cast.victim), &Tickets::new(stage));
-    lose_both(stage, cast, tickets, false)?;
+    let (blank, booth) = (peer(cast.victim), &Booth::new(stage));
+    lose_both(stage, cast, booth, false)?;
     let output = stage.depot.node(blank).run("accept", &["--yes"]);
     if output.code != Some(1) {
         return Err(Stuck(Promise::NoBlankBesideData, format!("{output:?}")).into());
     }
     stage.recorder.inspect(Promise::NoBlankBesideData, true, String::new);
     accept_as_advised(stage, cast.victim)?;
-    find_on_both(tickets, Promise::NothingLost)
+    find_on_both(booth, Promise::NothingLost)
 }
 
 /// Leaves the nodes linked: the victim on last night's backup, and the other on a blank disk or an
 /// `older` backup. Returns the sales since that night.
-fn lose_both(stage: &Stage, cast: &Cast, tickets: &Tickets, older: bool) -> Result<Vec<Sale>> {
+fn lose_both(stage: &Stage, cast: &Cast, booth: &Booth, older: bool) -> Result<Vec<Sale>> {
     let (victim, other) = (cast.victim, peer(cast.victim));
     NODES.into_iter().try_for_each(|node| stage.move_data(node, true))?;
     await_two_disks(stage)?;
     let back_up = |node| stage.depot.data_disk(node).as_ref().map(Disk::backup);
     let older = back_up(other).filter(|_| older);
-    tickets.sell(cast.writer, 200)?;
+    booth.sell(cast.writer, 200)?;
     stage.linger(300..400);
     let (backup, taken) = (back_up(victim), stage.recorder.now());
-    tickets.sell(cast.writer, 2000)?;
+    booth.sell(cast.writer, 2000)?;
     stage.linger(1200..1500);
     separate(stage)?;
-    tickets.sell_one(cast.writer, &mut stage.client(cast.writer)?)?;
+    booth.sell_one(cast.writer, &mut stage.client(cast.writer)?)?;
     stage.linger(1200..1500);
     NODES.into_iter().try_for_each(|node| stage.kill(node))?;
     exchange_disk(stage, victim, backup)?;
@@ -248,7 +248,7 @@ fn lose_both(stage: &Stage, cast: &Cast, tickets: &Tickets, older: bool) -> Resu
     }
     // Until a node has given up looking for a better peer, it refuses whatever it is asked.
     stage.linger(2500..3000);
-    Ok(tickets.take(cast.writer, taken..NEVER))
+    Ok(booth.take(cast.writer, taken..NEVER))
 }
 
 /// Does as the runbook says: `accept` on the node with the later backup, and then for the loss.
@@ -265,13 +265,13 @@ fn accept_as_advised(stage: &Stage, restored: Node) -> Result<()> {
 
 /// The loser of a `resolve` is restored from before it. The operator knows only what `status` says.
 pub(super) fn restored_loser(stage: &Stage, cast: &Cast) -> Result<()> {
-    let (loser, tickets) = (cast.victim, &Tickets::new(stage));
+    let (loser, booth) = (cast.victim, &Booth::new(stage));
     stage.move_data(loser, true)?;
     await_two_disks(stage)?;
-    diverge(stage, tickets)?;
+    diverge(stage, booth)?;
     let backup = stage.depot.data_disk(loser).as_ref().map(Disk::backup);
     stage.choose(peer(loser))?;
-    tickets.sell(loser, 200)?;
+    booth.sell(loser, 200)?;
     await_two_disks(stage)?;
     stage.linger(1200..1500);
     stage.kill(loser)?;
@@ -290,6 +290,6 @@ pub(super) fn restored_loser(stage: &Stage, cast: &Cast) -> Result<()> {
     }
     stage.recorder.inspect(Promise::AdviceLeadsOut, true, String::new);
     await_two_disks(stage)?;
-    tickets.sell(loser, 4)?;
-    find_on_both(tickets, Promise::RolledBack)
+    booth.sell(loser, 4)?;
+    find_on_both(booth, Promise::RolledBack)
 }

@@ -11,11 +11,11 @@ use anyhow::Result;
 
 use super::link::both_write;
 use super::{Cast, recover};
+use crate::booth::Booth;
 use crate::disk::Health;
 use crate::promise::Promise;
 use crate::record::{NEVER, NODES, Node, Sample, State, What, peer};
 use crate::stage::{Stage, Stuck};
-use crate::tickets::Tickets;
 
 /// Applies `fault` while the victim's disk is held in one of the flushes of a resolution.
 fn interrupt_resolve(stage: &Stage, cast: &Cast, fault: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -135,19 +135,19 @@ pub(super) fn power_release(stage: &Stage, cast: &Cast) -> Result<()> {
 /// A diverged pair loses a node, and the operator makes that node's version the survivor's volume.
 pub(super) fn promote(stage: &Stage, cast: &Cast) -> Result<()> {
     let (victim, survivor) = (cast.victim, peer(cast.victim));
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     stage.recorder.event(What::Unrecorded, || ());
     let copies = stage.copy_ids(survivor)?;
     let whole = !stage.one_in(3);
     let both = [victim, survivor];
     let nodes = &both[..=stage.below(2)];
-    let linked = tickets.during(|| {
-        NODES.into_iter().for_each(|node| tickets.sell_on(node, true));
+    let linked = booth.during(|| {
+        NODES.into_iter().for_each(|node| booth.sell_on(node, true));
         stage.cut();
         NODES
             .into_iter()
             .try_for_each(|node| stage.await_state(node, &[State::Separated]).map(drop))?;
-        NODES.into_iter().try_for_each(|node| tickets.await_sale(node))?;
+        NODES.into_iter().try_for_each(|node| booth.await_sale(node))?;
         stage.linger(0..300);
         if !whole {
             stage.pace_resync(victim, "--pause")?;
@@ -157,7 +157,7 @@ pub(super) fn promote(stage: &Stage, cast: &Cast) -> Result<()> {
         if whole {
             status = stage.await_mirrored(victim)?;
         }
-        tickets.await_sale(victim)?;
+        booth.await_sale(victim)?;
         stage.linger(0..200);
         stage.power_loss(nodes)?;
         anyhow::Ok(status.end)
@@ -165,26 +165,26 @@ pub(super) fn promote(stage: &Stage, cast: &Cast) -> Result<()> {
     recover(stage, &nodes[1..])?;
     stage.await_state(survivor, &[State::Separated])?;
     let returns = stage.one_in(3);
-    let mut unmirrored = tickets.take(victim, stage.maybe_alone_from(victim, linked)..NEVER);
+    let mut unmirrored = booth.take(victim, stage.maybe_alone_from(victim, linked)..NEVER);
     if !whole {
-        unmirrored.extend(tickets.take(victim, 0..linked));
+        unmirrored.extend(booth.take(victim, 0..linked));
     }
-    tickets.find_all(survivor, Promise::ReplicaHasWrites)?;
+    booth.find_all(survivor, Promise::ReplicaHasWrites)?;
 
     let absent = || Stuck(Promise::ReplicaHasWrites, format!("node {survivor} lists no replica"));
     let id = stage.replica_id(survivor, &copies)?.ok_or_else(absent)?;
-    promote_copy(stage, tickets, survivor, &id, whole)?;
-    tickets.find_all(survivor, Promise::Promotes)?;
+    promote_copy(stage, booth, survivor, &id, whole)?;
+    booth.find_all(survivor, Promise::Promotes)?;
 
     if returns {
         stage.reach("promotions, after which the lost node came back");
-        tickets.put_back(unmirrored);
+        booth.put_back(unmirrored);
     } else {
         stage.depot.replace_with_empty_disk(victim);
     }
     stage.end_faults()?;
     stage.settle_under_load(true)?;
-    NODES.into_iter().try_for_each(|node| tickets.find_all(node, Promise::Promotes))
+    NODES.into_iter().try_for_each(|node| booth.find_all(node, Promise::Promotes))
 }
 
 /// A `promote` in a second cut sets aside sales that the peer has never seen, and the pair stays
@@ -193,17 +193,17 @@ pub(super) fn lone_copy(stage: &Stage, cast: &Cast) -> Result<()> {
     /// Longer than a diverged pair takes to mirror these few sales.
     const A_WHILE: Duration = Duration::from_secs(3);
     let (node, other) = (cast.victim, peer(cast.victim));
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     stage.recorder.event(What::Unrecorded, || ());
     let copies = stage.copy_ids(node)?;
     let sell_apart = || {
-        tickets.during(|| {
+        booth.during(|| {
             stage.cut();
             for node in NODES {
                 stage.await_state(node, &[State::Separated])?;
-                tickets.sell_on(node, true);
+                booth.sell_on(node, true);
             }
-            NODES.into_iter().try_for_each(|node| tickets.await_sale(node))?;
+            NODES.into_iter().try_for_each(|node| booth.await_sale(node))?;
             stage.linger(50..200);
             anyhow::Ok(())
         })
@@ -231,14 +231,14 @@ pub(super) fn lone_copy(stage: &Stage, cast: &Cast) -> Result<()> {
     }
     stage.power_loss(&[node])?;
     stage.await_state(other, &[State::Separated])?;
-    tickets.find_all(other, Promise::CountsCopies)?;
+    booth.find_all(other, Promise::CountsCopies)?;
     stage.end_faults()?;
     stage.settle_under_load(true).map(drop)
 }
 
 /// Half of the time, with a power loss in the middle. The volume must be the old one or the copy.
-fn promote_copy(stage: &Stage, tickets: &Tickets, node: Node, id: &str, whole: bool) -> Result<()> {
-    let (old, copy) = (tickets.in_volume(node)?, tickets.in_copy(node, id)?);
+fn promote_copy(stage: &Stage, booth: &Booth, node: Node, id: &str, whole: bool) -> Result<()> {
+    let (old, copy) = (booth.in_volume(node)?, booth.in_copy(node, id)?);
     // A volume has no holes, so where a partial copy has one, the old volume's block may stay.
     let is_the_copy = |volume: &[bool]| {
         (0..volume.len()).all(|n| volume[n] == copy[n] || (!whole && volume[n] && old[n]))
@@ -256,7 +256,7 @@ fn promote_copy(stage: &Stage, tickets: &Tickets, node: Node, id: &str, whole: b
         let succeeded = interrupt(stage, command, &[node])?;
         let log = stage.audit(node)?;
         recover(stage, &[node])?;
-        let volume = tickets.in_volume(node)?;
+        let volume = booth.in_volume(node)?;
         let promoted = is_the_copy(&volume);
         stage.recorder.inspect(Promise::Promotes, promoted || volume == old, || {
             "after a power loss, the volume is neither the old one nor the copy".into()
@@ -269,7 +269,7 @@ fn promote_copy(stage: &Stage, tickets: &Tickets, node: Node, id: &str, whole: b
         }
     }
     stage.order(node, "promote", arguments, Promise::Promotes)?;
-    let promoted = is_the_copy(&tickets.in_volume(node)?);
+    let promoted = is_the_copy(&booth.in_volume(node)?);
     stage.recorder.inspect(Promise::Promotes, promoted, || format!("the volume is not copy {id}"));
     Ok(())
 }

@@ -5,11 +5,11 @@ use twinvol_rig::nbd;
 
 use super::backups::find_on_both;
 use super::{Cast, await_meeting, await_two_disks, calm, diverge, recover, separate};
+use crate::booth::Booth;
 use crate::disk::Health;
 use crate::promise::Promise;
 use crate::record::{NODES, Node, State, What, peer};
 use crate::stage::Stage;
-use crate::tickets::Tickets;
 
 const CHUNK_BYTES: u32 = 1 << 20;
 
@@ -208,7 +208,7 @@ pub(super) fn fetch_fills(stage: &Stage, cast: &Cast) -> Result<()> {
     const CHUNKS: u64 = 384;
     const SALES: usize = 4096;
     let (source, target) = (cast.writer, peer(cast.writer));
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     stage.release_all()?;
     stage.recorder.event(What::Unrecorded, || ());
     let end = stage.depot.area.spare().end;
@@ -230,15 +230,15 @@ pub(super) fn fetch_fills(stage: &Stage, cast: &Cast) -> Result<()> {
         stage.reach("fetches without room, on a node that was behind");
     } else {
         stage.reach("fetches without room, on a node that was diverged");
-        tickets.during(|| {
-            tickets.sell_on(target, true);
-            tickets.await_sale(target)
+        booth.during(|| {
+            booth.sell_on(target, true);
+            booth.await_sale(target)
         })?;
     }
-    tickets.during(|| {
+    booth.during(|| {
         stage.heal();
         stage.await_status(target, "it is linked", |sample| sample.linked)?;
-        tickets.sell_on(target, stage.one_in(2));
+        booth.sell_on(target, stage.one_in(2));
         write(late);
         // The store may have had room in its own files.
         stage.insist(Promise::Settles, "the fetch to stop or end", || {
@@ -247,14 +247,14 @@ pub(super) fn fetch_fills(stage: &Stage, cast: &Cast) -> Result<()> {
             (full || (status.linked && status.unmirrored_blocks == Some(0))).then_some(())
         })
     })?;
-    tickets.during(|| {
-        let goal = tickets.sold() + SALES;
-        tickets.sell_on(target, true);
-        let done = || (tickets.sold() >= goal || tickets.failures() > 0).then_some(());
+    booth.during(|| {
+        let goal = booth.sold() + SALES;
+        booth.sell_on(target, true);
+        let done = || (booth.sold() >= goal || booth.failures() > 0).then_some(());
         stage.insist(Promise::SalesBeforeFetch, "the sales", done)
     })?;
-    stage.recorder.inspect(Promise::SalesBeforeFetch, tickets.failures() == 0, || {
-        format!("{} sales failed on node {target}", tickets.failures())
+    stage.recorder.inspect(Promise::SalesBeforeFetch, booth.failures() == 0, || {
+        format!("{} sales failed on node {target}", booth.failures())
     });
     make_room(stage, target, offsets)?;
     // Until then, `resolve` rightly refuses.
@@ -264,7 +264,7 @@ pub(super) fn fetch_fills(stage: &Stage, cast: &Cast) -> Result<()> {
         (!NODES.into_iter().any(full)).then_some(())
     })?;
     stage.settle_under_load(true)?;
-    find_on_both(tickets, Promise::SalesBeforeFetch)
+    find_on_both(booth, Promise::SalesBeforeFetch)
 }
 
 fn make_room(stage: &Stage, node: Node, chunks: Vec<u64>) -> Result<()> {
@@ -322,10 +322,10 @@ pub(super) fn flipped_bits(stage: &Stage, cast: &Cast) -> Result<()> {
 /// A pair's disks are of one size, so they fill together. They may not both give up a copy's blocks.
 pub(super) fn both_full(stage: &Stage, cast: &Cast) -> Result<()> {
     let (winner, spare) = (cast.writer, stage.depot.area.spare());
-    let tickets = &Tickets::new(stage);
-    tickets.sell(winner, 4000)?;
-    diverge(stage, tickets)?;
-    let losers = tickets.in_volume(peer(winner))?;
+    let booth = &Booth::new(stage);
+    booth.sell(winner, 4000)?;
+    diverge(stage, booth)?;
+    let losers = booth.in_volume(peer(winner))?;
     let copy = stage.choose(winner)?;
     await_two_disks(stage)?;
 
@@ -348,12 +348,12 @@ pub(super) fn both_full(stage: &Stage, cast: &Cast) -> Result<()> {
     }
     await_two_disks(stage)?;
     let lacks = |node| {
-        let found = tickets.in_copy(node, &copy)?;
+        let found = booth.in_copy(node, &copy)?;
         anyhow::Ok(losers.iter().zip(found).filter(|&(&had, has)| had && !has).count())
     };
     let lacking = [lacks(0)?, lacks(1)?];
     stage.recorder.inspect(Promise::OneWholeCopy, lacking.contains(&0), || {
-        format!("copy {copy} lacks {lacking:?} of the loser's tickets on the two nodes")
+        format!("copy {copy} lacks {lacking:?} of the loser's sales on the two nodes")
     });
     // The end of a round expects each copy to be whole on both.
     stage.release_all()
@@ -365,13 +365,13 @@ pub(super) fn large_trim(stage: &Stage, cast: &Cast) -> Result<()> {
     const CHUNKS: u64 = 512;
     const TRIM_BYTES: u32 = 1 << 30;
     let (source, target) = (cast.writer, peer(cast.writer));
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     let start = stage.depot.area.spare().end - u64::from(TRIM_BYTES);
     // The volume holds more than the room that is left.
     let (mut client, chunk) = (stage.client(source)?, vec![1; CHUNK_BYTES as usize]);
     (1..=CHUNKS).try_for_each(|n| client.write(start - (n << 20), &chunk))?;
     client.disconnect()?;
-    diverge(stage, tickets)?;
+    diverge(stage, booth)?;
     stage.choose(stage.below(2))?;
     await_two_disks(stage)?;
     let disk = &stage.depot.disks[target];
@@ -379,9 +379,9 @@ pub(super) fn large_trim(stage: &Stage, cast: &Cast) -> Result<()> {
     separate(stage)?;
     let trimmed = stage.client(source)?.trim(start, TRIM_BYTES);
     stage.recorder.inspect(Promise::StaysWritable, trimmed.is_ok(), || format!("{trimmed:?}"));
-    tickets.sell(source, 40)?;
+    booth.sell(source, 40)?;
     stage.heal();
     await_two_disks(stage)?;
     stage.recorder.event(What::DiskBack(target), || disk.make_room())?;
-    find_on_both(tickets, Promise::NothingLost)
+    find_on_both(booth, Promise::NothingLost)
 }

@@ -9,10 +9,10 @@ use twinvol_rig::nbd::Request;
 use super::backups::find_on_both;
 use super::{Cast, SLOWLY, await_meeting, await_two_disks, into_resync, recover, rewrite};
 use crate::area::bytes;
+use crate::booth::Booth;
 use crate::promise::Promise;
 use crate::record::{Freshness, NODES, Node, Sample, State, What, peer};
 use crate::stage::{Stage, Stuck};
-use crate::tickets::Tickets;
 
 const TRICKLE_SALES: usize = 4096;
 
@@ -124,38 +124,38 @@ pub(super) fn flap_resync(stage: &Stage, cast: &Cast) -> Result<()> {
 
 /// The link is never silent, but would need minutes for these sales. That is worse than a cut.
 pub(super) fn trickle(stage: &Stage, cast: &Cast) -> Result<()> {
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     stage.narrow_link([100, 150][stage.below(2)]);
     let (mut client, began) = (stage.client(cast.writer)?, Instant::now());
     let mut sale = Ok(());
-    while sale.is_ok() && tickets.sold() < TRICKLE_SALES && began.elapsed() < PATIENCE {
-        sale = tickets.sell_one(cast.writer, &mut client);
+    while sale.is_ok() && booth.sold() < TRICKLE_SALES && began.elapsed() < PATIENCE {
+        sale = booth.sell_one(cast.writer, &mut client);
     }
-    stage.recorder.inspect(Promise::StaysWritable, tickets.sold() == TRICKLE_SALES, || {
-        format!("{} sales in {:?}, and the last gave {sale:?}", tickets.sold(), began.elapsed())
+    stage.recorder.inspect(Promise::StaysWritable, booth.sold() == TRICKLE_SALES, || {
+        format!("{} sales in {:?}, and the last gave {sale:?}", booth.sold(), began.elapsed())
     });
-    heal_and_find(stage, cast.writer, tickets)
+    heal_and_find(stage, cast.writer, booth)
 }
 
 /// The same with three sellers, who have four sales each under way.
 pub(super) fn trickle_queue(stage: &Stage, cast: &Cast) -> Result<()> {
-    let tickets = &Tickets::new(stage);
+    let booth = &Booth::new(stage);
     stage.narrow_link([100, 150][stage.below(2)]);
-    tickets.sell(cast.writer, TRICKLE_SALES)?;
-    heal_and_find(stage, cast.writer, tickets)
+    booth.sell(cast.writer, TRICKLE_SALES)?;
+    heal_and_find(stage, cast.writer, booth)
 }
 
-fn heal_and_find(stage: &Stage, seller: Node, tickets: &Tickets) -> Result<()> {
+fn heal_and_find(stage: &Stage, seller: Node, booth: &Booth) -> Result<()> {
     stage.heal();
     await_two_disks(stage)?;
     stage.kill(seller)?;
-    tickets.find_all(peer(seller), Promise::NothingLost)
+    booth.find_all(peer(seller), Promise::NothingLost)
 }
 
 /// The first cut catches a deep queue, and both nodes sell in every cut. They must still meet.
 pub(super) fn diverged_flaps(stage: &Stage, cast: &Cast) -> Result<()> {
     const DEPTH: u64 = 1000;
-    let (tickets, end) = (&Tickets::new(stage), stage.depot.area.spare().end);
+    let (booth, end) = (&Booth::new(stage), stage.depot.area.spare().end);
     stage.recorder.event(What::Unrecorded, || ());
     let mut sellers = [stage.client(0)?, stage.client(1)?];
     let mut queues = [stage.client(cast.writer)?, stage.client(cast.writer)?];
@@ -172,7 +172,7 @@ pub(super) fn diverged_flaps(stage: &Stage, cast: &Cast) -> Result<()> {
             stage.cut_both_ways();
         }
         for node in NODES {
-            let sale = tickets.sell_one(node, &mut sellers[node]);
+            let sale = booth.sell_one(node, &mut sellers[node]);
             sale.map_err(|error| Stuck(Promise::StaysWritable, format!("flap {flap}: {error}")))?;
         }
         stage.heal();
@@ -184,5 +184,5 @@ pub(super) fn diverged_flaps(stage: &Stage, cast: &Cast) -> Result<()> {
     }
     stage.settle_under_load(true)?;
     await_two_disks(stage)?;
-    find_on_both(tickets, Promise::CopyKeepsLoser)
+    find_on_both(booth, Promise::CopyKeepsLoser)
 }

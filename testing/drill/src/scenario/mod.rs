@@ -20,11 +20,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use crate::booth::Booth;
 use crate::promise::Promise;
 use crate::record::{NODES, Node, State, What, peer};
 use crate::recorder::Kind;
 use crate::stage::{Condition, Stage};
-use crate::tickets::Tickets;
 
 /// For `twinvol resync`: the area then takes a few seconds.
 const SLOWLY: &str = "--limit=8MiB";
@@ -205,10 +205,10 @@ fn await_two_disks(stage: &Stage) -> Result<()> {
 }
 
 /// Both nodes sell in a cut, and then fetch each other's version.
-fn diverge(stage: &Stage, tickets: &Tickets) -> Result<()> {
+fn diverge(stage: &Stage, booth: &Booth) -> Result<()> {
     stage.recorder.event(What::Unrecorded, || ());
     separate(stage)?;
-    NODES.into_iter().try_for_each(|node| tickets.sell(node, 40))?;
+    NODES.into_iter().try_for_each(|node| booth.sell(node, 40))?;
     stage.heal();
     await_two_disks(stage)
 }

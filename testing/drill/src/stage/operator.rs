@@ -241,7 +241,7 @@ impl Stage<'_> {
         Ok(())
     }
 
-    /// Resolves a divergence that only tickets have made. Returns the loser's copy.
+    /// Resolves a divergence that only sales have made. Returns the loser's copy.
     pub(crate) fn choose(&self, winner: Node) -> Result<String> {
         let event = What::Resolve { loser: Some(peer(winner)), disconnects: false };
         self.recorder.event(event, || self.resolve(winner, false, "--keep-clients", false))?;

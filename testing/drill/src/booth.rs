@@ -1,4 +1,4 @@
-//! A second kind of load, beside the area. Each ticket is one block that is written once, so it
+//! A second kind of load, beside the area. Each sale is one block that is written once, so it
 //! needs no order: whoever was told that it is sold must find it again.
 
 use std::cell::Cell;
@@ -23,7 +23,7 @@ use crate::recorder::Recorder;
 use crate::stage::{Stage, Stuck};
 
 const BLOCK_BYTES: u32 = 4096;
-/// In one call of [`Tickets::during`], sales slow to a trickle after this many, so that a fast
+/// In one call of [`Booth::during`], sales slow to a trickle after this many, so that a fast
 /// machine does not fill the disk.
 const STOCK: u32 = 16_384;
 const SELLERS_PER_NODE: usize = 3;
@@ -31,13 +31,13 @@ const BURST: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sale {
-    ticket: u32,
+    serial: u32,
     node: Node,
     sent: Time,
     acknowledged: Time,
 }
 
-pub(crate) struct Tickets<'a> {
+pub(crate) struct Booth<'a> {
     stage: &'a Stage<'a>,
     counter: Counter<'a>,
     /// See [`Self::rollback_hides`].
@@ -61,12 +61,12 @@ impl Counter<'_> {
         self.sales.lock().expect("selling does not panic")
     }
 
-    fn offset(&self, ticket: u32) -> u64 {
-        self.depot.area.spare().start + u64::from(ticket) * u64::from(BLOCK_BYTES)
+    fn offset(&self, serial: u32) -> u64 {
+        self.depot.area.spare().start + u64::from(serial) * u64::from(BLOCK_BYTES)
     }
 
-    fn data(&self, ticket: u32) -> Vec<u8> {
-        self.depot.area.content.make(self.tag, ticket * SECTORS_PER_BLOCK, SECTORS_PER_BLOCK)
+    fn data(&self, serial: u32) -> Vec<u8> {
+        self.depot.area.content.make(self.tag, serial * SECTORS_PER_BLOCK, SECTORS_PER_BLOCK)
     }
 
     /// Until it is `closed`, or the connection ends.
@@ -79,14 +79,14 @@ impl Counter<'_> {
             let halves_sold = (first - opened_at) / (STOCK / 2);
             sleep(Duration::from_millis([0, 10, 200][halves_sold.min(2) as usize]));
             let sent = self.recorder.now();
-            for ticket in first..first + BURST {
-                let (offset, data) = (self.offset(ticket), &self.data(ticket));
-                sender.send(ticket.into(), nbd::Request::Write { offset, data, fua: false })?;
+            for serial in first..first + BURST {
+                let (offset, data) = (self.offset(serial), &self.data(serial));
+                sender.send(serial.into(), nbd::Request::Write { offset, data, fua: false })?;
             }
             for _ in 0..BURST {
                 let reply = receiver.receive()?;
-                let ticket = u32::try_from(reply.cookie).expect("the client checks cookies");
-                let sale = Sale { ticket, node, sent, acknowledged: self.recorder.now() };
+                let serial = u32::try_from(reply.cookie).expect("the client checks cookies");
+                let sale = Sale { serial, node, sent, acknowledged: self.recorder.now() };
                 self.failures.fetch_add(reply.result.is_err().into(), Relaxed);
                 self.sales().extend(reply.result.is_ok().then_some(sale));
             }
@@ -95,13 +95,13 @@ impl Counter<'_> {
     }
 }
 
-impl<'a> Tickets<'a> {
+impl<'a> Booth<'a> {
     pub(crate) fn new(stage: &'a Stage<'a>) -> Self {
         let &Stage { depot, recorder, .. } = stage;
         let tag = Value(stage.rng.borrow_mut().u32(1..1 << 31));
         let (next, selling, sales, failures) = Default::default();
         let counter = Counter { depot, recorder, tag, next, selling, sales, failures };
-        Tickets { stage, counter, hidden: Cell::new(None) }
+        Booth { stage, counter, hidden: Cell::new(None) }
     }
 
     pub(crate) fn sold(&self) -> usize {
@@ -146,14 +146,14 @@ impl<'a> Tickets<'a> {
         })
     }
 
-    /// The first bytes of every sector of every ticket.
+    /// The first bytes of every sector of every sale.
     pub(crate) fn mark(&self) -> [u8; 4] {
         self.counter.tag.0.to_le_bytes()
     }
 
     /// Sells at least `count`, and waits for the last replies.
     pub(crate) fn sell(&self, node: Node, count: usize) -> Result<()> {
-        let (goal, what) = (self.sold() + count, format!("node {node} to sell {count} tickets"));
+        let (goal, what) = (self.sold() + count, format!("node {node} to make {count} sales"));
         self.during(|| {
             self.sell_on(node, true);
             self.stage.insist(Promise::StaysWritable, &what, || (self.sold() >= goal).then_some(()))
@@ -162,10 +162,10 @@ impl<'a> Tickets<'a> {
 
     pub(crate) fn sell_one(&self, node: Node, client: &mut Client) -> nbd::Result<()> {
         let counter = &self.counter;
-        let ticket = counter.next.fetch_add(1, Relaxed);
+        let serial = counter.next.fetch_add(1, Relaxed);
         let sent = counter.recorder.now();
-        client.write(counter.offset(ticket), &counter.data(ticket))?;
-        counter.sales().push(Sale { ticket, node, sent, acknowledged: counter.recorder.now() });
+        client.write(counter.offset(serial), &counter.data(serial))?;
+        counter.sales().push(Sale { serial, node, sent, acknowledged: counter.recorder.now() });
         Ok(())
     }
 
@@ -189,7 +189,7 @@ impl<'a> Tickets<'a> {
     /// How many of these sales the volume lacks.
     pub(crate) fn missing(&self, node: Node, sales: &[Sale]) -> Result<u64> {
         let found = self.in_volume(node)?;
-        Ok(sales.iter().filter(|sale| !found[sale.ticket as usize]).count() as u64)
+        Ok(sales.iter().filter(|sale| !found[sale.serial as usize]).count() as u64)
     }
 
     pub(crate) fn put_back(&self, sales: Vec<Sale>) {
@@ -225,25 +225,25 @@ impl<'a> Tickets<'a> {
     }
 
     fn strike_off(&self, lost: &mut Vec<Sale>, found: &[bool], place: &str) {
-        let found = lost.extract_if(.., |sale| found[sale.ticket as usize]).count();
-        self.stage.reached.borrow_mut().reach(format!("tickets found in {place}"), found as u64);
+        let found = lost.extract_if(.., |sale| found[sale.serial as usize]).count();
+        self.stage.reached.borrow_mut().reach(format!("sales found in {place}"), found as u64);
     }
 
-    /// For each ticket that was ever offered, whether it is there.
+    /// For each sale that was ever offered, whether it is there.
     pub(crate) fn in_volume(&self, node: Node) -> Result<Vec<bool>> {
         const CHUNK: u32 = 256;
         let (counter, mut client) = (&self.counter, self.stage.client(node)?);
-        let (tickets, mut found) = (counter.next.load(Relaxed), Vec::new());
-        for first in (0..tickets).step_by(CHUNK as usize) {
+        let (booth, mut found) = (counter.next.load(Relaxed), Vec::new());
+        for first in (0..booth).step_by(CHUNK as usize) {
             let data =
                 client.read(counter.offset(first), CHUNK * BLOCK_BYTES).map_err(|error| {
                     Stuck(
                         Promise::NoUnexplainedErrors,
-                        format!("node {node}, ticket {first}: {error}"),
+                        format!("node {node}, sale {first}: {error}"),
                     )
                 })?;
-            let blocks = (first..tickets).zip(data.chunks(BLOCK_BYTES as usize));
-            found.extend(blocks.map(|(ticket, block)| block == counter.data(ticket)));
+            let blocks = (first..booth).zip(data.chunks(BLOCK_BYTES as usize));
+            found.extend(blocks.map(|(serial, block)| block == counter.data(serial)));
         }
         Ok(found)
     }
@@ -261,15 +261,15 @@ impl<'a> Tickets<'a> {
 
     /// How many sales are not among those `found`.
     pub(crate) fn lacking(&self, found: &[bool]) -> usize {
-        self.counter.sales().iter().filter(|sale| !found[sale.ticket as usize]).count()
+        self.counter.sales().iter().filter(|sale| !found[sale.serial as usize]).count()
     }
 
     pub(crate) fn in_image(&self, path: &Path) -> Result<Vec<bool>> {
         let counter = &self.counter;
         let (image, mut block) = (File::open(path)?, [0; BLOCK_BYTES as usize]);
-        let found = (0..counter.next.load(Relaxed)).map(|ticket| {
-            image.read_exact_at(&mut block, counter.offset(ticket))?;
-            Ok(block[..] == counter.data(ticket))
+        let found = (0..counter.next.load(Relaxed)).map(|serial| {
+            image.read_exact_at(&mut block, counter.offset(serial))?;
+            Ok(block[..] == counter.data(serial))
         });
         found.collect()
     }
