@@ -11,24 +11,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mio::Waker;
-use twinvol_host::directory::memo::{MemoFile, Slot, Written};
+use twinvol_host::directory::memo::{MemoFile, Written};
+use twinvol_memo_file::Saver;
 use twinvol_mirror::Event;
 
 const RETRY: Duration = Duration::from_millis(200);
 /// An idle writer looks this often whether something else has touched the file.
 const GLANCE: Duration = Duration::from_secs(1);
 
-/// Each memo comes with its number, and a later one takes its place.
 struct Queue {
-    unwritten: Option<(u64, Bytes)>,
-    /// With the count of errors from before it was written.
-    unsynced: Option<(u64, Written, u64)>,
-    durable: Slot,
-    syncing: Slot,
-    /// The latest that met an error, until it or a later one is durable.
-    failed: Option<u64>,
-    /// How many errors there have been.
-    errors: u64,
+    saver: Saver,
+    /// The last that was.
+    written: Option<Written>,
 }
 
 #[derive(Clone)]
@@ -44,14 +38,13 @@ pub(super) struct MemoWriter {
     news: Receiver<Event>,
     /// The last that was asked for, until it has been saved.
     awaited: Option<u64>,
-    last: Option<(u64, Bytes)>,
+    last: Option<u64>,
 }
 
 impl MemoWriter {
     pub(super) fn start(file: MemoFile, waker: Arc<Waker>) -> io::Result<MemoWriter> {
-        let (durable, syncing, (sender, news)) = (file.found(), file.found(), mpsc::channel());
-        let queue =
-            Queue { unwritten: None, unsynced: None, durable, syncing, failed: None, errors: 0 };
+        let (sender, news) = mpsc::channel();
+        let queue = Queue { saver: Saver::new(file.found()), written: None };
         let shared = Shared { queue: Arc::new(queue.into()), news: sender, waker };
         let (for_writer, for_syncer) = (shared.clone(), shared.clone());
         let named = |name: &str| thread::Builder::new().name(name.into());
@@ -61,14 +54,15 @@ impl MemoWriter {
     }
 
     pub(super) fn save(&mut self, number: u64, bytes: Bytes) {
-        self.last = Some((number, bytes));
-        self.save_again();
+        self.shared.queue().saver.save(number, bytes);
+        (self.last, self.awaited) = (Some(number), Some(number));
+        self.thread.unpark();
     }
 
     /// The same memo, under a later time.
     pub(super) fn save_again(&mut self) {
-        self.shared.queue().unwritten.clone_from(&self.last);
-        self.awaited = self.last.as_ref().map(|(number, _)| *number);
+        self.shared.queue().saver.save_again();
+        self.awaited = self.last;
         self.thread.unpark();
     }
 
@@ -94,47 +88,41 @@ impl Shared {
         let _ = self.waker.wake();
     }
 
-    fn fail(&self, number: u64, error: &anyhow::Error) {
-        let is_first = {
-            let mut queue = self.queue();
-            let before = queue.failed;
-            (queue.failed, queue.errors) = (before.max(Some(number)), queue.errors + 1);
-            before.is_none()
+    fn fail(&self, error: &anyhow::Error, tell: impl FnOnce(&mut Saver) -> Event) {
+        let (was_failing, event) = {
+            let saver = &mut self.queue().saver;
+            (saver.is_failing(), tell(saver))
         };
-        if is_first {
+        if !was_failing {
             log!("WARNING: {error:#}; trying again until you have put that right");
         }
-        self.report(Event::MemoFailed(number));
+        self.report(event);
     }
 
     fn write(&self, mut file: MemoFile, syncer: &Thread) -> ! {
-        let (mut last, mut seen_errors) = (None, 0);
         loop {
-            let (newer, keep, errors) = {
-                let mut queue = self.queue();
-                (queue.unwritten.take(), [queue.durable, queue.syncing], queue.errors)
+            let due = self.queue().saver.begin_write();
+            let again = || {
+                let saver = &mut self.queue().saver;
+                saver.save_again();
+                saver.begin_write()
             };
-            let has_failed = std::mem::replace(&mut seen_errors, errors) != errors;
-            let is_due = newer.is_some() || has_failed || file.is_touched();
-            last = newer.or(last);
-            if let Some((number, bytes)) = last.as_ref().filter(|_| is_due) {
-                if has_failed {
-                    file.distrust();
-                }
-                match file.write(bytes, keep) {
+            if let Some(mut writing) = due.or_else(|| file.is_touched().then(again)?) {
+                match file.write(&mut writing) {
                     Ok(written) => {
-                        self.queue().unsynced = Some((*number, written, errors));
+                        let event = {
+                            let mut queue = self.queue();
+                            queue.written = Some(written);
+                            queue.saver.written(writing)
+                        };
                         syncer.unpark();
-                        self.report(Event::MemoWritten(*number));
+                        self.report(event);
                     }
-                    Err(error) => self.fail(*number, &error),
+                    Err(error) => self.fail(&error, |saver| saver.write_failed(writing)),
                 }
             }
             // Nothing wakes it when a sync fails.
-            let is_settled = {
-                let queue = self.queue();
-                queue.failed.is_none() && queue.unsynced.is_none() && queue.syncing == queue.durable
-            };
+            let is_settled = self.queue().saver.is_settled();
             thread::park_timeout(if is_settled { GLANCE } else { RETRY });
         }
     }
@@ -143,25 +131,22 @@ impl Shared {
         loop {
             let next = {
                 let mut queue = self.queue();
-                // A failed sync may have dropped this one's pages too, and no later one would say so.
-                let next = queue.unsynced.take().filter(|&(.., errors)| errors == queue.errors);
-                next.inspect(|(_, written, _)| queue.syncing = written.slot)
+                queue.saver.begin_sync().zip(queue.written.take())
             };
-            let Some((number, written, _)) = next else {
+            let Some((syncing, written)) = next else {
                 thread::park();
                 continue;
             };
             if let Err(error) = written.sync() {
-                self.fail(number, &error);
+                self.fail(&error, |saver| saver.sync_failed(syncing));
                 continue;
             }
-            let was_failing = {
-                let mut queue = self.queue();
-                queue.durable = written.slot;
-                queue.failed.take_if(|failed| *failed <= number).is_some()
+            let (was_failing, event, is_failing) = {
+                let saver = &mut self.queue().saver;
+                (saver.is_failing(), saver.synced(syncing), saver.is_failing())
             };
-            self.report(Event::MemoSaved(number));
-            if was_failing {
+            self.report(event);
+            if was_failing && !is_failing {
                 log!("the memo is saved again");
             }
         }

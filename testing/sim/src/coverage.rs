@@ -39,12 +39,13 @@ const EXPECTED: [(&str, &str); 8] = [
 const IN_EVERY_KIND: &[(&str, &str)] = &[
     ("attach", "empty same"),
     ("damaged", "repaired unrepaired"),
-    ("fault", "PassingReadError Restore"),
+    ("fault", "PassingReadError PowerLossInSave Restore"),
     ("link lost", "Closed DiskFailed DiskFull DiskHung Paused Silent"),
     ("notice", "CopyMade DiskBlocked Outdated ServingThroughPeer WritesLost"),
     ("obeyed", "Accept Empty Freeze LimitResync Promote Release Resolve Stop Thaw Verify"),
     ("recovery", "interrupted torn"),
     ("step", "close_connection damage_block empty_disk kill lose_power make_unreadable"),
+    ("tried", "Rollback"),
 ];
 
 fn only_in(kind: Kind) -> &'static [(&'static str, &'static str)] {

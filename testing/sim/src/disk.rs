@@ -242,6 +242,10 @@ impl SimDisk {
 
     /// Keeps, drops or tears each unsynced page.
     pub(crate) fn lose_power(&mut self, rng: &mut Rng) {
+        self.lose_power_with_sectors_of(SECTOR_BYTES, rng);
+    }
+
+    pub(crate) fn lose_power_with_sectors_of(&mut self, bytes: usize, rng: &mut Rng) {
         // Percentages. Losing very little is what finds a missing check.
         let (kept, torn) = [(0, 0), (100, 0), (50, 0), (85, 0), (40, 40), (85, 15)][rng.usize(..6)];
         for file in &mut self.files {
@@ -251,7 +255,7 @@ impl SimDisk {
                     (roll, Change::Page(index, new)) if roll < kept + torn => {
                         let old = file.durable.get(index).and_then(Option::as_deref);
                         let mut page = old.unwrap_or(&ZEROS).to_vec();
-                        let sectors = page.chunks_mut(SECTOR_BYTES).zip(new.chunks(SECTOR_BYTES));
+                        let sectors = page.chunks_mut(bytes).zip(new.chunks(bytes));
                         sectors.filter(|_| rng.bool()).for_each(|(to, s)| to.copy_from_slice(s));
                         Change::Page(index, page.into()).apply(&mut file.durable);
                     }

@@ -17,6 +17,7 @@ pub mod failure;
 mod content;
 mod coverage;
 mod disk;
+mod memo_disk;
 mod oracle;
 mod pair;
 pub mod runner;

@@ -1,15 +1,9 @@
-//! The file that keeps the node's memo. What the memo says is the node's business.
+//! The file that keeps the node's memo. [`twinvol_memo_file`] has its format.
 //!
-//! Each memo goes into another slot, so that a torn write leaves the ones before. One can be written
-//! while an earlier one is being synced, so a slow disk does not keep the file's cache behind.
 //! The file is written out in full when it is made. A save then changes no metadata, costs one
 //! `fdatasync` of it, and fits on a full disk.
 //!
-//! ```text
-//! slot: SHA-256 of the rest (32 bytes) | sequence (8) | length (4) | the memo     big-endian
-//! ```
-//!
-//! The sequence is the time of the save. A file whose own times are later has been changed by
+//! A slot's sequence is the time of the save. A file whose own times are later has been changed by
 //! something else, such as a backup that was copied over it, or by a write of ours that
 //! failed, was torn or landed late. The stamp tells which: it is a file beside the memo that names
 //! the last save that became durable, and is dated as that. A restore skips it, which leaves it later
@@ -27,23 +21,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
-use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
-use bytes::{Buf, BufMut};
+use anyhow::{Context, Result, bail};
 use rustix::fs::OFlags;
+use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Slot, Writing};
 use twinvol_mirror::Node;
 
 use super::{MEMO_STAMP, sync_directory};
 use crate::disk::changed_at;
 use crate::units::unix_time;
 
-/// Room for the largest memo, even with the fences of two. No page, on any machine, has part of two slots.
-const SLOT_BYTES: usize = 64 << 10;
-/// The last that is durable, the one that is being synced, the last that was written, and the next.
-const SLOTS: usize = 4;
-const FILE_BYTES: usize = SLOTS * SLOT_BYTES;
-const PAGE_BYTES: usize = 4096;
-const FIELD_BYTES: usize = size_of::<u64>() + size_of::<u32>();
 /// A sequence is so many for each microsecond. Others are only counted on, and give no time.
 const TICKS: u64 = 1 << 10;
 /// Earlier versions counted from 0, and none came this far.
@@ -61,11 +47,8 @@ pub struct MemoFile {
     is_clock_ahead: Option<bool>,
     /// When something else last changed the file, if it had at the start.
     touched_at: Option<Duration>,
-    /// The slots of the memo that was found at the start, and of the last one since.
+    /// The slot of the memo that was found at the start.
     found: Slot,
-    last: Slot,
-    /// What each slot is known to hold. Most memos differ from it only at their two ends.
-    contents: [Vec<u8>; SLOTS],
     turn: Arc<Turn>,
 }
 
@@ -73,11 +56,8 @@ pub struct MemoFile {
 /// stalls lands even after a kill, and if one landed late in each file, that would pass for a restore.
 type Turn = Mutex<()>;
 
-pub type Slot = usize;
-
 /// A memo that is in the file, and not yet durable.
 pub struct Written {
-    pub slot: Slot,
     sequence: u64,
     file: Arc<File>,
     path: Arc<Path>,
@@ -91,13 +71,12 @@ impl MemoFile {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let newest = newest(&contents);
-        let is_damaged = newest.is_none() && contents.iter().any(|&byte| byte != 0);
-        if is_damaged {
+        let found = Found::in_file(&contents);
+        if found == Found::Damaged {
             log!("WARNING: {} is damaged; going by what the store knows", path.display());
         }
-        let (sequence, found) = newest.map_or((0, 0), |(sequence, slot, _)| (sequence + 1, slot));
-        let touched_at = newest.and_then(|(sequence, ..)| unexplained_change(&path, sequence));
+        let newest = found.newest().map(|newest| newest.sequence);
+        let touched_at = newest.and_then(|sequence| unexplained_change(&path, sequence));
         if touched_at.is_some() {
             log!("{} was changed after its last save, and may be a backup", path.display());
             if let Err(error) = renew(&path, &contents) {
@@ -107,29 +86,27 @@ impl MemoFile {
         let mut memo = MemoFile {
             path: path.into(),
             file: None,
-            sequence,
+            sequence: newest.map_or(0, |sequence| sequence + 1),
             is_clock_ahead: None,
             touched_at,
-            found,
-            last: found,
-            contents: Default::default(),
+            found: found.slot(),
             turn: Arc::default(),
         };
         // Sales go on without this disk. The first write tries again, and reports the error.
         memo.file = memo.prepare().ok();
         // The first save may be torn too, and the stamp may be missing or have been touched.
-        if let Some((sequence, ..)) = newest.filter(|_| memo.file.is_some() && touched_at.is_none())
+        if let Some(sequence) = newest.filter(|_| memo.file.is_some() && touched_at.is_none())
             && !Stamp::beside(&memo.path).is_some_and(|it| it.is_untouched && it.is_by(sequence))
         {
             let _the_next_save_tries_again = set_stamp(&memo.path, sequence, &memo.turn);
         }
         remove_stamp_left_behind(&memo.path)?;
-        Ok((memo, newest.map(|(.., bytes)| bytes.to_vec()).or(is_damaged.then(Vec::new))))
+        Ok((memo, found.memo().map(<[u8]>::to_vec)))
     }
 
     /// The memo that was last saved, if there is one that can be read. It writes nothing.
     pub fn peek(path: PathBuf) -> Option<Vec<u8>> {
-        newest(&fs::read(path).ok()?).map(|(.., bytes)| bytes.to_vec())
+        Some(Found::in_file(&fs::read(path).ok()?).newest()?.memo.to_vec())
     }
 
     /// When something else wrote to the file, if that was after its last save. The whole directory
@@ -189,7 +166,6 @@ impl MemoFile {
         let is_touched = found.zip(self.sequence.checked_sub(1));
         let is_touched = is_touched.is_some_and(|(found, last)| touched(&found, last).is_some());
         if is_touched {
-            self.contents = Default::default();
             self.is_clock_ahead.take_if(|is_ahead| !*is_ahead);
         }
         is_touched
@@ -208,19 +184,13 @@ impl MemoFile {
         self.found
     }
 
-    /// After an error, the cache may show pages that the disk never got.
-    pub fn distrust(&mut self) {
-        (self.file, self.contents) = Default::default();
-    }
-
-    /// It leaves the slots to `keep` as they are, and the last that it wrote.
-    pub fn write(&mut self, memo: &[u8], keep: [Slot; 2]) -> Result<Written> {
+    pub fn write(&mut self, writing: &mut Writing) -> Result<Written> {
         if self.is_replaced() {
             log!("WARNING: {} was deleted or replaced; writing it anew", self.path.display());
-            self.distrust();
+            self.file = None;
+            writing.goes_to_new_file();
         }
-        let slot = (0..SLOTS).find(|slot| !keep.contains(slot) && *slot != self.last);
-        let slot = slot.expect("there is one more than are kept");
+        self.file.take_if(|_| writing.follows_error);
         // Before the clock is read, so that the wait does not make this write late.
         let turn = self.turn.clone();
         let _held = turn.lock();
@@ -229,31 +199,22 @@ impl MemoFile {
             Some(now) if now >= self.sequence && self.is_clock_ahead != Some(true) => now,
             _ => self.sequence | 1,
         };
-        let file = self.write_slot(memo, slot).inspect_err(|_| self.distrust());
+        let file = self.write_slot(writing);
         let file = file.with_context(|| format!("cannot write {}", self.path.display()))?;
         self.is_clock_ahead.get_or_insert_with(|| {
             file.metadata().is_ok_and(|found| changed_at(&found) > unix_time() + SLACK / 2)
         });
         let sequence = self.sequence;
-        (self.file, self.sequence, self.last) = (Some(file.clone()), sequence + 1, slot);
-        Ok(Written { slot, sequence, file, path: self.path.clone(), turn: turn.clone() })
+        (self.file, self.sequence) = (Some(file.clone()), sequence + 1);
+        Ok(Written { sequence, file, path: self.path.clone(), turn: turn.clone() })
     }
 
-    fn write_slot(&mut self, memo: &[u8], slot: Slot) -> Result<Arc<File>> {
-        let mut body = Vec::with_capacity(FIELD_BYTES + memo.len());
-        body.put_u64(self.sequence);
-        body.put_u32(memo.len().try_into()?);
-        body.put_slice(memo);
-        let new = [digest(&SHA256, &body).as_ref(), &body].concat();
-        ensure!(new.len() <= SLOT_BYTES, "a memo of {} bytes is too long", memo.len());
-
+    fn write_slot(&mut self, writing: &mut Writing) -> Result<Arc<File>> {
+        let pages = writing.pages(self.sequence)?;
         let file = self.file.take().map_or_else(|| self.prepare(), Ok)?;
-        for (at, page) in (0..).step_by(PAGE_BYTES).zip(new.chunks(PAGE_BYTES)) {
-            if self.contents[slot].get(at..at + page.len()) != Some(page) {
-                file.write_all_at(page, (slot * SLOT_BYTES + at) as u64)?;
-            }
+        for (offset, page) in pages {
+            file.write_all_at(&page, offset)?;
         }
-        self.contents[slot] = new;
         Ok(file)
     }
 
@@ -373,10 +334,6 @@ fn is_vouched_for(path: &Path, file: &fs::Metadata, sequence: u64) -> bool {
     })
 }
 
-fn last_sequence(path: &Path) -> Option<u64> {
-    newest(&fs::read(path).ok()?).map(|(sequence, ..)| sequence)
-}
-
 fn written_at(file: &fs::Metadata) -> Option<Duration> {
     file.modified().ok()?.duration_since(UNIX_EPOCH).ok()
 }
@@ -421,19 +378,8 @@ fn renew(path: &Path, contents: &[u8]) -> Result<()> {
     sync_directory(&path.with_file_name("."))
 }
 
-/// With its sequence number and its slot.
-fn newest(contents: &[u8]) -> Option<(u64, Slot, &[u8])> {
-    let slots = contents.chunks(SLOT_BYTES).enumerate();
-    slots.filter_map(|(slot, bytes)| parse(bytes).map(|(number, memo)| (number, slot, memo))).max()
-}
-
-/// The sequence number and the memo, unless the slot is unused or torn.
-fn parse(slot: &[u8]) -> Option<(u64, &[u8])> {
-    let (hash, body) = slot.split_at_checked(SHA256_OUTPUT_LEN)?;
-    let mut fields = body;
-    let (sequence, length) = (fields.try_get_u64().ok()?, fields.try_get_u32().ok()?);
-    let body = body.get(..FIELD_BYTES + length as usize)?;
-    (digest(&SHA256, body).as_ref() == hash).then_some((sequence, &body[FIELD_BYTES..]))
+fn last_sequence(path: &Path) -> Option<u64> {
+    Some(Found::in_file(&fs::read(path).ok()?).newest()?.sequence)
 }
 
 #[cfg(test)]
@@ -441,27 +387,15 @@ mod tests {
     use super::*;
 
     impl MemoFile {
-        fn save(&mut self, memo: &[u8]) -> Result<()> {
-            self.write(memo, [self.last; 2])?.sync()
+        fn put(&mut self, memo: &[u8]) -> Result<Written> {
+            let last = Found::in_file(&fs::read(&self.path).unwrap_or_default()).slot();
+            let mut saver = twinvol_memo_file::Saver::new(last);
+            saver.save(1, memo.to_vec().into());
+            self.write(&mut saver.begin_write().unwrap())
         }
-    }
 
-    #[test]
-    fn memos_that_are_written_during_a_sync_spare_that_one_and_the_last_that_is_durable() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("memo");
-        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        let memo = |round| [vec![7; 20_000], vec![round]].concat();
-        let durable = file.write(&memo(0), [file.found(); 2]).unwrap().slot;
-        let syncing = file.write(&memo(1), [durable; 2]).unwrap().slot;
-        for round in 2..10 {
-            file.write(&memo(round), [durable, syncing]).unwrap();
-            assert_eq!(MemoFile::peek(path.clone()), Some(memo(round)));
-            let contents = fs::read(&path).unwrap();
-            let held = Vec::from_iter(contents.chunks(SLOT_BYTES).filter_map(parse));
-            for kept in [0, 1, round - 1] {
-                assert!(held.iter().any(|(_, bytes)| *bytes == memo(kept)), "{kept} in {round}");
-            }
+        fn save(&mut self, memo: &[u8]) -> Result<()> {
+            self.put(memo)?.sync()
         }
     }
 
@@ -578,7 +512,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("memo");
         let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        let _never_stamped = file.write(b"first", [0; 2]).unwrap();
+        let _never_stamped = file.put(b"first").unwrap();
         MemoFile::open(path.clone()).unwrap();
         std::thread::sleep(SLACK + SLACK / 10);
         fs::write(&path, fs::read(&path).unwrap()).unwrap();
@@ -606,13 +540,13 @@ mod tests {
         let path = directory.path().join("memo");
         let (mut file, _) = MemoFile::open(path.clone()).unwrap();
         file.save(b"first").unwrap();
-        let (unsynced, turn) = (file.write(b"second", [file.last; 2]).unwrap(), file.turn.clone());
+        let (unsynced, turn) = (file.put(b"second").unwrap(), file.turn.clone());
         let both = || [&path, &stamp_of(&path)].map(|it| fs::read(it).unwrap());
         let before = both();
         let (is_unchanged, thawed, next) = std::thread::scope(|scope| {
             let stalled = turn.lock();
             scope.spawn(|| unsynced.sync().unwrap());
-            let next = scope.spawn(|| file.write(b"third", [unsynced.slot; 2]).unwrap());
+            let next = scope.spawn(|| file.put(b"third").unwrap());
             std::thread::sleep(SLACK);
             let (is_unchanged, thawed) = (both() == before, unix_time());
             drop(stalled);
@@ -621,6 +555,25 @@ mod tests {
         assert!(is_unchanged);
         assert!(time_of(next.sequence).as_micros() >= thawed.as_micros());
         assert_eq!(Stamp::beside(&path).unwrap().sequence, unsynced.sequence);
+    }
+
+    #[test]
+    fn every_page_of_a_long_memo_is_written_again_once_its_file_has_been_deleted() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("memo");
+        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+        let mut saver = twinvol_memo_file::Saver::new(file.found());
+        for round in 0..6 {
+            let memo = [vec![7; 20_000], vec![round]].concat();
+            if round == 3 {
+                fs::remove_file(&path).unwrap();
+            }
+            saver.save(1, memo.clone().into());
+            let mut writing = saver.begin_write().unwrap();
+            file.write(&mut writing).unwrap();
+            saver.written(writing);
+            assert_eq!(MemoFile::peek(path.clone()), Some(memo));
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::{Command, CommandId, Freshness, State, Status};
+use twinvol_mirror::{Command, CommandId, Freshness, RequestId, State, Status};
 
 use super::copies::{Fed, Image, Listed};
 use super::holds::NEWS_TIME;
@@ -56,6 +56,13 @@ impl Oracle {
         let known = &mut self.nodes[side].disk.known;
         known.seen.extend(pieces.clone());
         known.relied_on.extend(pieces);
+    }
+
+    /// `replier` is about to acknowledge that request. Whether `side`'s memo had to be saved for it.
+    pub(crate) fn memo_must_name(&self, side: Side, replier: Side, write: RequestId) -> bool {
+        let began = self.nodes[replier].requests[&write].began;
+        let is_mirrored = self.nodes.iter().all(|it| !it.not_connected.since(began));
+        (side == replier || is_mirrored) && !self.nodes[side].memo_hung.since(began)
     }
 
     /// `side` is given a disk while it runs, so it knows all that it did, whatever its memo's file has.

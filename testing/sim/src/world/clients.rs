@@ -144,6 +144,9 @@ impl World {
                     "{side} request {id} of client {client}: {ask:?}{write} {place}"
                 ));
             }
+            if writing {
+                self.prepare_rollback(id);
+            }
             self.oracle.request(side, client, id, ask, cells, self.now);
             let event = Event::Request { id, client, sent_after, request };
             match self.machines[side].connections.opening.get_mut(&client) {

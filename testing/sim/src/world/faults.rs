@@ -9,6 +9,7 @@ use twinvol_store::{BLOCK_BYTES, checksum};
 use super::{Due, World};
 use crate::Side;
 use crate::disk::{Doomed, SimDisk};
+use crate::memo_disk::MemoDisk;
 use crate::oracle::Owed;
 
 /// A disk as it was at one moment, as a snapshot of its file system would have it.
@@ -16,7 +17,7 @@ use crate::oracle::Owed;
 pub struct Backup {
     side: Side,
     disk: SimDisk,
-    memo: Option<bytes::Bytes>,
+    memo: MemoDisk,
     home: u64,
     taken: Duration,
     owed: Owed,
@@ -67,7 +68,9 @@ impl World {
         }
         (machine.powered, machine.started, machine.last_ran) = (true, self.now, self.now);
         let config = machine.config(side, &self.setup);
-        match Node::open(&mut machine.disk, config, machine.directory.memo.as_deref(), entropy) {
+        let memo = self.open_memo(side);
+        let machine = &mut self.machines[side];
+        match Node::open(&mut machine.disk, config, memo.as_deref(), entropy) {
             Ok(node) => {
                 machine.wake = Some(self.now);
                 (machine.unwritten, machine.dropped) = Default::default();
@@ -79,6 +82,7 @@ impl World {
             }
             Err(error) => {
                 self.trace(format_args!("{side} refuses to start: {error}"));
+                self.close_memo(side);
                 self.coverage.count("recovery", "refused");
                 assert!(self.oracle.may_refuse_to_open(side), "{side} cannot start: {error}");
             }
@@ -167,6 +171,7 @@ impl World {
                 self.coverage.count("recovery", "interrupted");
             }
             self.machines[side].disk.lose_power(&mut self.rng);
+            self.memo_loses_power(side);
             self.note_unwritten_as_damaged(side);
         }
     }
@@ -193,7 +198,7 @@ impl World {
         self.machines[side].dropped.append(&mut dropped);
         (self.machines[side].powered, self.machines[side].torn) = (false, true);
         self.machines[side].disk.lose_power(&mut self.rng);
-        self.machines[side].directory.lose_power();
+        self.memo_loses_power(side);
         self.note_unwritten_as_damaged(side);
         self.reboot(side);
     }
@@ -215,7 +220,9 @@ impl World {
         (machine.paused, machine.wanted_link, machine.wake) = (false, false, None);
         (machine.stopping, machine.unread_since) = (false, None);
         (machine.connections, machine.programs.told) = Default::default();
-        self.close_directory(side);
+        machine.before_write = None;
+        self.close_memo(side);
+        self.measure_soon(side);
         self.oracle.stopped(side);
         self.disturb();
     }
@@ -458,7 +465,7 @@ impl World {
             side,
             disk,
             taken: self.now,
-            memo: self.machines[side].directory.memo.clone(),
+            memo: self.machines[side].memo.disk.clone(),
             home: self.machines[side].home,
             owed: self.oracle.back_up(side),
         }
@@ -494,8 +501,8 @@ impl World {
         if machine.unwritten.is_empty() {
             return;
         }
-        let memo = machine.directory.memo.as_deref();
-        let Ok(store) = Offline::with_memo(&mut machine.disk.clone(), memo) else {
+        let memo = machine.memo.disk.clone().memo();
+        let Ok(store) = Offline::with_memo(&mut machine.disk.clone(), memo.as_deref()) else {
             return;
         };
         for block in store.damaged_in_last_commits() {
@@ -507,11 +514,11 @@ impl World {
     }
 
     /// If it does not, the node has `other` from now on.
-    fn keeps_memo(&mut self, side: Side, occasion: usize, other: Option<bytes::Bytes>) -> bool {
+    fn keeps_memo(&mut self, side: Side, occasion: usize, other: MemoDisk) -> bool {
         let goes_too = self.rng.u32(..100) < self.setup.memo_goes_too[occasion];
         if goes_too {
             self.trace(format_args!("{side}'s memo goes with its disk"));
-            self.machines[side].directory.replace_memo(other);
+            self.machines[side].memo.disk = other;
         }
         !goes_too
     }
@@ -520,7 +527,8 @@ impl World {
     pub fn lose_memo(&mut self, side: Side, is_damaged: bool) {
         self.kill(side);
         self.trace(format_args!("{side}'s memo is lost"));
-        self.machines[side].directory.replace_memo(is_damaged.then(bytes::Bytes::new));
+        self.machines[side].memo.disk =
+            if is_damaged { MemoDisk::damaged() } else { MemoDisk::default() };
         self.oracle.memo_lost(side);
     }
 
@@ -561,9 +569,10 @@ impl World {
         self.audit(side.peer(), false);
         self.trace(format_args!("{side} gets an empty disk"));
         self.format(side, identity);
-        let keeps_memo = *identity == self.identity(side) && self.keeps_memo(side, 1, None);
+        let keeps_memo =
+            *identity == self.identity(side) && self.keeps_memo(side, 1, MemoDisk::default());
         if !keeps_memo {
-            self.machines[side].directory.replace_memo(None);
+            self.machines[side].memo.disk = MemoDisk::default();
         }
         self.oracle.replaced(side, None, keeps_memo);
     }

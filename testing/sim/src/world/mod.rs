@@ -2,10 +2,12 @@
 
 mod clients;
 mod connections;
-mod directory;
 mod faults;
 mod link;
+mod memo;
 mod promotion;
+mod rollbacks;
+mod space;
 mod trace;
 
 use std::collections::BTreeMap;
@@ -130,7 +132,10 @@ struct Machine {
     dropped: Vec<bytes::Bytes>,
     /// Changes when the disk's files are replaced by copies.
     home: u64,
-    directory: directory::Directory,
+    memo: memo::Memo,
+    /// Its disk from just before that write was sent.
+    before_write: Option<(RequestId, SimDisk)>,
+    space: space::Space,
     outstanding: BTreeMap<u64, (OpId, Op, Moment)>,
     /// While the disk hangs, the operations that would have completed.
     hung: Option<Vec<u64>>,
@@ -180,7 +185,7 @@ enum Due {
     Arrival(Side),
     Progress(Side),
     Sockets(Side),
-    Memo(Side),
+    Memo(Side, u64),
     Dial { repeat: bool },
 }
 
@@ -189,6 +194,8 @@ pub struct World {
     pub(crate) rng: Rng,
     /// Apart from `rng`, so that looking more closely does not change what happens.
     audits: Rng,
+    /// What becomes of the memos' unsynced pages.
+    memo_faults: Rng,
     pub(crate) oracle: Oracle,
     pub(crate) coverage: Coverage,
     /// How often either node has run.
@@ -219,6 +226,7 @@ impl World {
         let mut world = World {
             rng: Rng::with_seed(setup.seed.wrapping_add(u64::from(shift) << 32)),
             audits: Rng::with_seed(!setup.seed),
+            memo_faults: Rng::with_seed(setup.seed.rotate_left(32) ^ 0x6d65_6d6f),
             oracle: Oracle::new(&setup),
             coverage: Coverage::default(),
             polls: 0,
@@ -306,7 +314,7 @@ impl World {
                     Due::Arrival(side) => self.arrive(side),
                     Due::Progress(side) => self.progress(side),
                     Due::Sockets(side) => self.read_sockets(side),
-                    Due::Memo(side) => self.memo_saved(side),
+                    Due::Memo(side, key) => _ = self.complete_memo(side, Some(key)),
                     Due::Dial { repeat } => self.dial(repeat),
                 }
             }
@@ -362,6 +370,10 @@ impl World {
 
     fn deliver(&mut self, side: Side, event: Event) {
         let at = self.now + self.delay(self.setup.burst);
+        self.deliver_by(side, event, at);
+    }
+
+    fn deliver_by(&mut self, side: Side, event: Event, at: Duration) {
         let machine = &mut self.machines[side];
         if machine.node.is_some() {
             machine.inbox.push(event);
@@ -538,6 +550,9 @@ impl World {
                 if let Err(error) = result {
                     self.coverage.error(error);
                 }
+                if matches!(result, Ok(Reply::Done)) {
+                    self.try_rollback(side, id);
+                }
                 let outcome = self.oracle.reply(side, id, result, self.now);
                 self.outcomes.insert(id, outcome);
             }
@@ -575,7 +590,7 @@ impl World {
                     }
                     _ => {}
                 }
-                if notice == Notice::DiskFull && self.machines[side].directory.showed_limit {
+                if notice == Notice::DiskFull && self.machines[side].space.showed_limit {
                     self.machines[side].full_at = Some(self.now);
                     self.oracle.disk_filled(side);
                 }

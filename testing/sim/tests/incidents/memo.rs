@@ -504,3 +504,41 @@ fn no_image_is_given_while_a_loss_has_been_found_and_is_not_yet_shown() {
         assert!(pair.command(A, Command::Freeze).is_ok() && !pair.status(A).losses.is_empty());
     }
 }
+
+#[test]
+fn a_disk_that_goes_back_by_one_sale_is_found_out_though_the_power_failed_at_the_reply() {
+    for (seed, is_cut) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
+        for (seller, struck) in [(A, A), (B, B), (A, B), (B, A)] {
+            let mut pair = Pair::level(seed);
+            pair.set_memo_goes_too(false);
+            if is_cut && seller == struck {
+                pair.separate();
+            }
+            pair.write(seller, 1);
+            pair.run_for(millis(1500));
+            let backup = pair.back_up(struck);
+            pair.write(seller, 1);
+            pair.lose_power(struck);
+            pair.cut_link();
+            pair.restore(&backup);
+            pair.start(struck);
+            assert!(pair.status(struck).outdated, "seed {seed}: {seller} sold, {struck} went back");
+        }
+    }
+}
+
+#[test]
+fn a_power_loss_between_the_write_of_the_memo_and_its_sync_raises_no_alarm() {
+    for (seed, side) in (0..40).flat_map(|seed| Side::BOTH.map(|side| (seed, side))) {
+        let mut pair = Pair::level(seed);
+        let sale = pair.write(side, 1);
+        pair.begin_write(side, 2);
+        pair.until(|world| world.memo_is_syncing(side));
+        pair.cut_link();
+        pair.power_cycle(side);
+        assert_eq!(pair.read(side, 1), sale);
+        assert!(!has_problem(&pair, side, Problem::MemoLost), "seed {seed}");
+        pair.heal_and_settle();
+        assert_eq!(pair.status(side).losses, []);
+    }
+}

@@ -1,0 +1,180 @@
+//! The driver's part in a save of the memo: a write, and then a sync, each of which takes its time.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use twinvol_memo_file::{Found, Pages, Saver, Syncing, Writing};
+use twinvol_mirror::Event;
+
+use super::{Due, World};
+use crate::Side;
+use crate::disk::Moment;
+use crate::memo_disk::MemoDisk;
+
+/// Of a whole save. The write takes an eighth of it.
+const LATENCY: Duration = Duration::from_micros(400);
+
+#[derive(Default)]
+pub(super) struct Memo {
+    pub(super) disk: MemoDisk,
+    /// While the process runs.
+    open: Option<Open>,
+    is_hung: bool,
+    is_failing: bool,
+    syncs_hang: bool,
+}
+
+struct Open {
+    saver: Saver,
+    sequence: u64,
+    /// The file has been synced since it was last opened.
+    is_prepared: bool,
+    /// Each with the key of its [`Due::Memo`].
+    writing: Option<(u64, Writing, Pages)>,
+    syncing: Option<(u64, Syncing, Moment)>,
+    /// For the last that was written.
+    sync_time: Duration,
+}
+
+impl World {
+    /// A process starts. Returns the memo that it finds.
+    pub(super) fn open_memo(&mut self, side: Side) -> Option<Vec<u8>> {
+        let memo = &mut self.machines[side].memo;
+        let contents = memo.disk.contents();
+        let found = Found::in_file(&contents);
+        if !memo.is_failing {
+            memo.disk.sync(memo.disk.moment());
+        }
+        memo.open = Some(Open {
+            saver: Saver::new(found.slot()),
+            sequence: found.newest().map_or(0, |it| it.sequence),
+            is_prepared: !memo.is_failing,
+            writing: None,
+            syncing: None,
+            sync_time: Duration::ZERO,
+        });
+        found.memo().map(<[u8]>::to_vec)
+    }
+
+    /// The process has ended, and what was under way may or may not have.
+    pub(super) fn close_memo(&mut self, side: Side) {
+        let Memo { disk, open, .. } = &mut self.machines[side].memo;
+        let Some(Open { writing, syncing, is_prepared, .. }) = open.take() else { return };
+        if let Some((.., pages)) = writing.filter(|_| is_prepared) {
+            disk.abandon_write(pages, &mut self.memo_faults);
+        }
+        syncing.filter(|_| self.memo_faults.bool()).inspect(|&(.., issued)| disk.sync(issued));
+    }
+
+    pub(super) fn memo_loses_power(&mut self, side: Side) {
+        if self.machines[side].memo.disk.lose_power(&mut self.memo_faults) {
+            self.coverage.count("fault", "PowerLossInSave");
+        }
+    }
+
+    /// Its memo has been written, and waits for a sync.
+    pub fn memo_is_syncing(&self, side: Side) -> bool {
+        self.machines[side].memo.open.as_ref().is_some_and(|it| it.syncing.is_some())
+    }
+
+    pub(super) fn save_memo(&mut self, side: Side, number: u64, bytes: Bytes) {
+        let open = self.machines[side].memo.open.as_mut().expect("the process runs");
+        open.saver.save(number, bytes);
+        self.begin_memo_write(side);
+    }
+
+    fn begin_memo_write(&mut self, side: Side) {
+        let open = self.machines[side].memo.open.as_mut().filter(|it| it.writing.is_none());
+        let Some(mut writing) = open.and_then(|it| it.saver.begin_write()) else { return };
+        let (key, latency) = (self.new_id(), self.delay(LATENCY));
+        self.schedule(latency / 8, Due::Memo(side, key));
+        let open = self.machines[side].memo.open.as_mut().expect("it was just seen");
+        (open.sequence, open.sync_time) = (open.sequence + 1, latency - latency / 8);
+        open.is_prepared &= !writing.follows_error;
+        let pages = writing.pages(open.sequence).expect("every memo fits");
+        open.writing = Some((key, writing, pages));
+    }
+
+    fn begin_memo_sync(&mut self, side: Side) {
+        let (key, memo) = (self.new_id(), &mut self.machines[side].memo);
+        let Some(open) = memo.open.as_mut().filter(|it| it.syncing.is_none()) else { return };
+        if let Some(syncing) = open.saver.begin_sync() {
+            open.syncing = Some((key, syncing, memo.disk.moment()));
+            let time = open.sync_time;
+            self.schedule(time, Due::Memo(side, key));
+        }
+    }
+
+    /// Completes the write or the sync with that key, or either if there is none. False if it cannot.
+    pub(super) fn complete_memo(&mut self, side: Side, key: Option<u64>) -> bool {
+        let Memo { disk, open, is_hung, is_failing, syncs_hang } = &mut self.machines[side].memo;
+        let Some(open) = open.as_mut().filter(|_| !*is_hung) else { return false };
+        let (rng, is_meant) = (&mut self.memo_faults, |its| key.is_none_or(|key| key == its));
+        let event = if let Some((_, writing, pages)) = open.writing.take_if(|it| is_meant(it.0)) {
+            if *is_failing && rng.bool() {
+                open.is_prepared.then(|| disk.abandon_write(pages, rng));
+                open.saver.write_failed(writing)
+            } else {
+                if !std::mem::replace(&mut open.is_prepared, true) {
+                    disk.sync(disk.moment());
+                }
+                disk.write(pages);
+                open.saver.written(writing)
+            }
+        } else {
+            match open.syncing.take_if(|it| is_meant(it.0) && (*is_failing || !*syncs_hang)) {
+                Some((_, syncing, issued)) if *is_failing => {
+                    disk.fail_sync(issued, rng);
+                    open.saver.sync_failed(syncing)
+                }
+                Some((_, syncing, issued)) => {
+                    disk.sync(issued);
+                    self.oracle.memo_saved(side);
+                    open.saver.synced(syncing)
+                }
+                None => return false,
+            }
+        };
+        // A save that has failed is tried again with the next, or once the disk has been mended.
+        let goes_on = !matches!(event, Event::MemoFailed(_));
+        match event {
+            Event::MemoWritten(_) => self.deliver_by(side, event, self.now + self.setup.burst),
+            _ => self.deliver(side, event),
+        }
+        self.begin_memo_sync(side);
+        goes_on.then(|| self.begin_memo_write(side));
+        true
+    }
+
+    /// The disk of the node's directory stops answering, or is back.
+    pub fn hang_memo(&mut self, side: Side, hung: bool) {
+        if std::mem::replace(&mut self.machines[side].memo.is_hung, hung) != hung {
+            self.trace(format_args!("{side}'s memo hangs: {hung}"));
+            self.memo_disk_changed(side);
+        }
+    }
+
+    /// It gives errors, or works again.
+    pub fn fail_memo(&mut self, side: Side, fails: bool) {
+        if std::mem::replace(&mut self.machines[side].memo.is_failing, fails) != fails {
+            self.trace(format_args!("{side}'s memo fails: {fails}"));
+            self.memo_disk_changed(side);
+        }
+    }
+
+    /// It finishes no sync, though the machine's cache still takes writes.
+    pub fn hang_memos_syncs(&mut self, side: Side, hung: bool) {
+        if std::mem::replace(&mut self.machines[side].memo.syncs_hang, hung) != hung {
+            self.trace(format_args!("{side}'s memo's syncs hang: {hung}"));
+            self.memo_disk_changed(side);
+        }
+    }
+
+    /// A disk that is mended catches up at once, so the oracle excuses nothing after that.
+    fn memo_disk_changed(&mut self, side: Side) {
+        self.begin_memo_write(side);
+        while self.complete_memo(side, None) {}
+        let Memo { is_hung, is_failing, syncs_hang, .. } = self.machines[side].memo;
+        self.oracle.memo_hung(side, is_hung || is_failing || syncs_hang, is_failing, self.now);
+    }
+}

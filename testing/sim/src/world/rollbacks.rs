@@ -1,0 +1,45 @@
+//! A data disk that goes back by one acknowledged write is found out, even after a power loss.
+//!
+//! Few schedules have both faults just after a reply. So for some writes they are tried on the side: a
+//! node is opened on the disk from before the write, beside what was durable of the memo at the reply.
+
+use twinvol_mirror::{Node, RequestId};
+
+use super::World;
+use crate::Side;
+
+impl World {
+    /// That write is about to be sent, to either node.
+    pub(super) fn prepare_rollback(&mut self, write: RequestId) {
+        let one_in = 32 + self.machines[Side::A].disk.pages() / 8;
+        if self.audits.usize(..one_in) == 0 || self.setup.audit_everything {
+            for machine in &mut self.machines {
+                machine.before_write = Some((write, machine.disk.clone()));
+            }
+        }
+    }
+
+    /// `side` is about to acknowledge that write.
+    pub(super) fn try_rollback(&mut self, side: Side, write: RequestId) {
+        for tried in Side::BOTH {
+            let machine = &mut self.machines[tried];
+            let before = machine.before_write.take_if(|(its, _)| *its == write);
+            let Some((_, mut disk)) = before else { continue };
+            if !self.oracle.memo_must_name(tried, side, write) {
+                continue;
+            }
+            disk.limit(None);
+            disk.forget_dropped();
+            let (config, memo) =
+                (machine.config(tried, &self.setup), machine.memo.disk.durable_memo());
+            // A node that cannot start serves nothing either.
+            if let Ok(node) = Node::open(&mut disk, config, memo.as_deref(), Box::new(|| 1)) {
+                self.coverage.count("tried", "Rollback");
+                assert!(
+                    node.status().outdated || node.state() == twinvol_mirror::State::Joining,
+                    "after a power loss, {tried} would serve a disk from before request {write}"
+                );
+            }
+        }
+    }
+}
