@@ -201,18 +201,24 @@ impl World {
             && !direction.arrival_due
         {
             direction.arrival_due = true;
-            let blocks = match packet {
-                Packet::Message(_, bytes) => bytes.len() / twinvol_store::BLOCK_BYTES,
+            let bytes = match packet {
+                Packet::Message(_, bytes) => bytes.len(),
                 Packet::Open | Packet::Reset => 0,
             };
             // A long message is heard of all the while; `arrive` says so for each block of it.
             let pace = direction.time_per_block.unwrap_or(self.setup.link_time_per_block);
-            let blocks = u32::try_from(blocks).expect("messages are small");
+            let blocks =
+                u32::try_from(bytes / twinvol_store::BLOCK_BYTES).expect("messages are small");
             let start = self.now.max(*due);
-            if pace >= Duration::from_millis(5) || direction.buffer_bytes.is_some() {
+            let is_narrow = pace >= Duration::from_millis(5);
+            if is_narrow || direction.buffer_bytes.is_some() {
                 (1..blocks).for_each(|n| self.schedule_at(start + pace * n, Due::Progress(to)));
             }
-            self.schedule_at(start + pace * blocks, Due::Arrival(to));
+            let time = match is_narrow && blocks > 0 {
+                true => pace.mul_f64(bytes as f64 / twinvol_store::BLOCK_BYTES as f64),
+                false => pace * blocks,
+            };
+            self.schedule_at(start + time, Due::Arrival(to));
         }
     }
 
