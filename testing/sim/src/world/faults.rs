@@ -317,6 +317,16 @@ impl World {
         self.machines[side].dead = self.node(side).is_some();
     }
 
+    /// The same, just as a write to `block` arrives. A failed write may land all the same, and this does not.
+    pub fn break_disk_under_lost_write(&mut self, side: Side, block: u32) {
+        let before = self.machines[side].disk.clone();
+        self.break_disk(side);
+        let write = self.start_write(side, self.layout().block(block));
+        assert!(self.wait_for(write).is_err());
+        self.run_until(Duration::from_secs(1), |it| it.machines[side].outstanding.is_empty());
+        self.machines[side].disk = before;
+    }
+
     /// Mends the link and the processes, but leaves each disk as full, broken or hung as it is. The
     /// nodes must then stop meeting, and answer every request unless they have no volume.
     pub(crate) fn check_rest_with_bad_disks(&mut self) {

@@ -404,8 +404,7 @@ fn sales_that_the_peer_had_only_heard_of_are_missed_although_their_numbers_come_
     for linked in [false, true] {
         let mut pair = filled_pair(5);
         pair.separate();
-        pair.break_disk(A);
-        assert!(pair.try_write(A, 20).is_err());
+        pair.break_disk_under_lost_write(A, 20);
         pair.kill(B);
         let snapshot = pair.back_up(B);
         pair.start_in_generation(B, 7);
@@ -483,8 +482,7 @@ fn nor_does_one_whose_digests_have_been_crowded_out() {
 fn heard_of_and_left_far_behind(is_restored: bool, go_on: fn(&mut Pair)) -> Pair {
     let mut pair = filled_pair(5);
     pair.separate();
-    pair.break_disk(A);
-    assert!(pair.try_write(A, 20).is_err());
+    pair.break_disk_under_lost_write(A, 20);
     pair.kill(B);
     let snapshot = pair.back_up(B);
     pair.start_in_generation(B, 7);
@@ -762,8 +760,7 @@ fn only_fetched(how: Fetched) -> Pair {
         backup
     };
     if how.was_heard {
-        pair.break_disk(A);
-        assert!(pair.try_write(A, 20).is_err());
+        pair.break_disk_under_lost_write(A, 20);
     }
     let mut backup = sell(&mut pair, [2, 3]);
     pair.heal_link();
