@@ -13,7 +13,7 @@ use bytes::Bytes;
 use mio::Waker;
 use twinvol_host::directory::memo::{MemoFile, Written};
 use twinvol_memo_file::Saver;
-use twinvol_mirror::Event;
+use twinvol_mirror::{Event, SaveId};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// An idle writer looks this often whether something else has touched the file.
@@ -37,8 +37,8 @@ pub(super) struct MemoWriter {
     thread: Thread,
     news: Receiver<Event>,
     /// The last that was asked for, until it has been saved.
-    awaited: Option<u64>,
-    last: Option<u64>,
+    awaited: Option<SaveId>,
+    last: Option<SaveId>,
 }
 
 impl MemoWriter {
@@ -53,9 +53,9 @@ impl MemoWriter {
         Ok(MemoWriter { shared, thread, news, awaited: None, last: None })
     }
 
-    pub(super) fn save(&mut self, number: u64, bytes: Bytes) {
-        self.shared.queue().saver.save(number, bytes);
-        (self.last, self.awaited) = (Some(number), Some(number));
+    pub(super) fn save(&mut self, id: SaveId, bytes: Bytes) {
+        self.shared.queue().saver.save(id, bytes);
+        (self.last, self.awaited) = (Some(id), Some(id));
         self.thread.unpark();
     }
 

@@ -8,7 +8,7 @@
 //!   A failed sync may drop any page in the cache, and no later one would say so.
 
 use bytes::Bytes;
-use twinvol_mirror::Event;
+use twinvol_mirror::{Event, SaveId};
 
 use crate::slots::{PAGE_BYTES, SLOTS, Slot, TooLong, encode};
 
@@ -16,8 +16,8 @@ use crate::slots::{PAGE_BYTES, SLOTS, Slot, TooLong, encode};
 pub type Pages = Vec<(u64, Bytes)>;
 
 pub struct Saver {
-    /// The last that the node has asked for, with its number.
-    latest: Option<(u64, Bytes)>,
+    /// The last that the node has asked for.
+    latest: Option<(SaveId, Bytes)>,
     is_due: bool,
     unsynced: Option<Syncing>,
     durable: Slot,
@@ -26,7 +26,7 @@ pub struct Saver {
     /// What each slot is known to hold. Most memos differ from it only at their two ends.
     contents: [Bytes; SLOTS],
     /// The latest that met an error, until it or a later one is durable.
-    failed: Option<u64>,
+    failed: Option<SaveId>,
     /// How many there have been, and how many of them before the last write began.
     errors: u64,
     errors_before_write: u64,
@@ -44,7 +44,7 @@ pub struct Writing {
 
 /// A memo that is in the file. Its sync ends in [`Saver::synced`] or [`Saver::sync_failed`].
 pub struct Syncing {
-    number: u64,
+    id: SaveId,
     slot: Slot,
     /// The count from before it was written.
     errors: u64,
@@ -88,8 +88,8 @@ impl Saver {
     }
 
     /// See [`Effect::SaveMemo`](twinvol_mirror::Effect::SaveMemo).
-    pub fn save(&mut self, number: u64, memo: Bytes) {
-        (self.latest, self.is_due) = (Some((number, memo)), true);
+    pub fn save(&mut self, id: SaveId, memo: Bytes) {
+        (self.latest, self.is_due) = (Some((id, memo)), true);
     }
 
     /// All of the same memo, since something else may have changed the file.
@@ -109,12 +109,12 @@ impl Saver {
 
     /// After an error there is one at once. The driver chooses how soon to ask.
     pub fn begin_write(&mut self) -> Option<Writing> {
-        let (number, memo) = self.latest.clone().filter(|_| std::mem::take(&mut self.is_due))?;
+        let (id, memo) = self.latest.clone().filter(|_| std::mem::take(&mut self.is_due))?;
         let kept = [self.durable, self.syncing, self.written];
         let slot = (0..SLOTS).map(Slot).find(|slot| !kept.contains(slot));
         let (slot, errors) = (slot.expect("there is one more than are kept"), self.errors);
         Some(Writing {
-            save: Syncing { number, slot, errors },
+            save: Syncing { id, slot, errors },
             memo,
             contents: std::mem::take(&mut self.contents[slot.0]),
             is_in_new_file: false,
@@ -126,13 +126,13 @@ impl Saver {
         if is_in_new_file {
             self.contents = Default::default();
         }
-        let number = save.number;
+        let id = save.id;
         self.written = save.slot;
         if save.errors == self.errors {
             self.contents[save.slot.0] = contents;
             self.unsynced = Some(save);
         }
-        Event::MemoWritten(number)
+        Event::MemoWritten(id)
     }
 
     pub fn begin_sync(&mut self) -> Option<Syncing> {
@@ -141,8 +141,8 @@ impl Saver {
 
     pub fn synced(&mut self, save: Syncing) -> Event {
         self.durable = save.slot;
-        self.failed.take_if(|failed| *failed <= save.number);
-        Event::MemoSaved(save.number)
+        self.failed.take_if(|failed| *failed <= save.id);
+        Event::MemoSaved(save.id)
     }
 
     pub fn write_failed(&mut self, writing: Writing) -> Event {
@@ -150,10 +150,10 @@ impl Saver {
     }
 
     pub fn sync_failed(&mut self, save: Syncing) -> Event {
-        (self.failed, self.errors) = (self.failed.max(Some(save.number)), self.errors + 1);
+        (self.failed, self.errors) = (self.failed.max(Some(save.id)), self.errors + 1);
         self.unsynced = None;
         self.save_again();
-        Event::MemoFailed(save.number)
+        Event::MemoFailed(save.id)
     }
 }
 
@@ -179,7 +179,7 @@ mod tests {
     }
 
     fn write(saver: &mut Saver, file: &mut [u8], memo: &[u8]) -> usize {
-        saver.save(1, memo.to_vec().into());
+        saver.save(SaveId(1), memo.to_vec().into());
         write_due(saver, file)
     }
 

@@ -221,9 +221,9 @@ impl Pair {
                     self.tell(side, Event::Disk { id, outcome });
                     has_news = true;
                 }
-                Effect::SaveMemo { number, bytes } => {
+                Effect::SaveMemo { id, bytes } => {
                     self.disks[side].memo = Some(bytes);
-                    self.tell(side, Event::MemoSaved(number));
+                    self.tell(side, Event::MemoSaved(id));
                     has_news = true;
                 }
                 Effect::Send { link, parts, .. } if Some(link) == self.link => {

@@ -390,7 +390,7 @@ mod tests {
         fn put(&mut self, memo: &[u8]) -> Result<Written> {
             let last = Found::in_file(&fs::read(&self.path).unwrap_or_default()).slot();
             let mut saver = twinvol_memo_file::Saver::new(last);
-            saver.save(1, memo.to_vec().into());
+            saver.save(twinvol_mirror::SaveId(1), memo.to_vec().into());
             self.write(&mut saver.begin_write().unwrap())
         }
 
@@ -568,7 +568,7 @@ mod tests {
             if round == 3 {
                 fs::remove_file(&path).unwrap();
             }
-            saver.save(1, memo.clone().into());
+            saver.save(twinvol_mirror::SaveId(1), memo.clone().into());
             let mut writing = saver.begin_write().unwrap();
             file.write(&mut writing).unwrap();
             saver.written(writing);

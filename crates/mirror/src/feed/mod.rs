@@ -24,4 +24,3 @@ mod syncing;
 
 pub(crate) use self::inbound::Inbound;
 pub(crate) use self::outbound::Outbound;
-pub(crate) use self::syncing::OnPeer;

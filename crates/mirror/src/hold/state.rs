@@ -728,7 +728,7 @@ impl Hold {
     /// Lets in the holders that are noted, and starts and ends grace periods.
     pub(crate) fn poll(&mut self, versions: &mut Versions, out: &mut Out) {
         out.effects.extend(self.ousted.drain(..).map(Effect::Disconnect));
-        let connections = self.connections.iter_mut().filter(|_| versions.is_noted());
+        let connections = self.connections.iter_mut().filter(|_| versions.durability().is_noted());
         for (&client, it) in connections.filter(|(_, it)| it.stage != Stage::Undecided) {
             if std::mem::replace(&mut it.stage, Stage::Open) == Stage::Noting {
                 out.effects.push(Effect::Opened { client, result: Ok(()) });
@@ -848,7 +848,7 @@ impl Hold {
             versions.await_memo();
             self.is_noting_fences = true;
         }
-        self.is_noting_fences &= !versions.is_noted();
+        self.is_noting_fences &= !versions.durability().is_noted();
         !self.is_noting_fences
     }
 

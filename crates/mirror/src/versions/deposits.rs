@@ -24,7 +24,7 @@ impl Versions {
 
     /// The hold as the peer is to keep it, with the run and the number of the memo that has it.
     pub(crate) fn deposit(&self, hold: &[u8]) -> Option<Vec<u8>> {
-        let run = (self.memo.runs.last()?.0, self.committed_note()?);
+        let run = (self.memo.runs.last()?.0, self.saving.committed_note()?);
         Some(if hold.is_empty() { Vec::new() } else { notes::encode(&(run, hold)).into() })
     }
 

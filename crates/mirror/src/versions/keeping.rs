@@ -134,7 +134,7 @@ impl Versions {
 
     pub(crate) fn set_disk_out(&mut self, is_out: bool) {
         if std::mem::replace(&mut self.keeping.disk_is_out, is_out) != is_out {
-            self.forget_pending_notes();
+            self.saving.forget_pending_notes();
             self.await_memo();
         }
     }

@@ -431,8 +431,8 @@ impl Versions {
     /// The driver's copy is about to name these. If its disk is stuck, that is likeliest to keep one of
     /// the first, so later ones must not push those out.
     pub(super) fn pin_for_memo(&mut self, named: &[Unsent]) {
-        self.trails.are_memos_pins_due |= self.memo_is_late();
-        if self.outstanding_saves() >= self.config.pins_in_list as u64 / 4 {
+        self.trails.are_memos_pins_due |= self.durability().memo_is_late();
+        if self.durability().outstanding_saves() >= self.config.pins_in_list as u64 / 4 {
             return;
         }
         for &Unsent { write, .. } in named {

@@ -45,7 +45,7 @@ impl Versions {
     /// The same, and the driver's next copy names it, whichever note that has.
     pub(crate) fn acknowledge(&mut self, write: WriteNumber) {
         self.raise_watermark(write);
-        self.add_to_notes(write);
+        self.saving.name(write);
     }
 
     /// The store's note may be the newer, and yet be from before the last replies.

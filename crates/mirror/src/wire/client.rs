@@ -7,6 +7,7 @@ use twinvol_history::Tip;
 
 use super::twins::{Export, Extent, RequestError, Trail};
 use crate::change::Span;
+use crate::durability::FeedPlace;
 
 /// Names one try of a client's write, for the receipt that the other node keeps of it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -25,7 +26,7 @@ pub(crate) struct Forwarded {
     /// It was sent before the follower stood still.
     pub(crate) is_late: bool,
     /// Its client was still there after the follower had so many writes of the feed, if there is one.
-    pub(crate) seen: Option<u64>,
+    pub(crate) seen: Option<FeedPlace>,
     /// It comes from a guest that could still write alone, and that will send it again before it replies.
     pub(crate) is_trial: bool,
 }

@@ -15,6 +15,7 @@ use super::forms::tagged;
 use super::twins::{Doubt, Generation, Trail};
 use crate::api::CopyId;
 use crate::change::Change;
+use crate::durability::FeedPlace;
 
 /// What travels among the writes, and takes effect at just that place.
 #[derive(Debug, Serialize, Deserialize, EnumCount, EnumDiscriminants)]
@@ -81,14 +82,14 @@ pub(crate) enum FeedMessage {
     /// From the follower.
     MarksReceived,
     /// From the follower: its disk has the start, and so many writes.
-    Durable(u64),
+    Durable(FeedPlace),
     /// From the leader: its disk has so many writes.
-    Committed(u64),
+    Committed(FeedPlace),
     /// From the leader: its disk no longer has the marks that it handed over.
     HandedOver,
     /// From the follower: its switch is durable, and in its memo.
     Switched,
     /// The sender confirms so many writes: both disks have them, and its memo has been saved since.
-    FollowerNoted(u64),
-    LeaderNoted(u64),
+    FollowerNoted(FeedPlace),
+    LeaderNoted(FeedPlace),
 }

@@ -7,7 +7,7 @@ use twinvol_history::Tip;
 
 use super::state::{Applied, Writes};
 use crate::api::Lane;
-use crate::feed::OnPeer;
+use crate::durability::OnPeer;
 use crate::out::Out;
 use crate::versions::Versions;
 use crate::wire::ClientMessage;
@@ -25,10 +25,8 @@ impl Writes {
         mut took: impl FnMut(Duration),
     ) {
         self.complete_guests(versions, out);
-        let is_done = |write: &&Applied| {
-            versions.is_durable(write.ticket) && write.number.is_none_or(|n| n <= on_peer.durable)
-        };
-        let first = self.applied.partition_point(|it| it.save.is_some());
+        let is_done = |it: &&Applied| versions.durability().is_on_disks(&it.wait, on_peer);
+        let first = self.applied.partition_point(|it| it.wait.has_save());
         let end = first + self.applied.range(first..).take_while(is_done).count();
         let done = self.applied.range(first..end);
         // This goes ahead of every reply that could show one of them to the peer's clients.
@@ -43,7 +41,6 @@ impl Writes {
                 ClientMessage::Saved { writes, digests, changed_blocks, by_own_clients },
             );
         }
-        // Only now may the memo name them. If it were ahead, a power loss would look like a rollback.
         for done in self.applied.range_mut(first..end) {
             if let Some(latency) = done.mirrored_at.map(|at| out.now.saturating_sub(at)) {
                 out.share.writes += 1;
@@ -51,24 +48,18 @@ impl Writes {
                 took(latency);
             }
             done.write_number.inspect(|&write_number| versions.acknowledge(write_number));
-            done.save = Some(if done.write.is_some() { versions.save_watermark() } else { 0 });
+            let save = done.write.is_some().then(|| versions.save_watermark());
+            done.wait.await_save(save.unwrap_or_default());
         }
-        let first = self.applied.partition_point(|it| it.is_confirmed);
-        (self.applied.range_mut(first..end))
-            .take_while(|it| it.number.is_none_or(|n| n <= on_peer.confirmed))
-            .for_each(|it| it.is_confirmed = true);
-        let is_noted = |it: &mut Applied| {
-            it.is_confirmed
-                && it
-                    .save
-                    .is_some_and(|save| it.write.is_none() || versions.need_not_wait_for(save))
-        };
+        let first = self.applied.partition_point(|it| it.wait.is_confirmed());
+        self.applied.range_mut(first..end).all(|it| it.wait.confirm(on_peer));
+        let may_answer = |it: &mut Applied| versions.durability().may_answer(&it.wait);
         let was_held = self.has_most_in_flight() && !self.queue.is_empty();
-        while let Some(done) = self.applied.pop_front_if(is_noted) {
+        while let Some(done) = self.applied.pop_front_if(may_answer) {
             out.goes_on |= was_held;
             self.completed += 1;
             if let Some(write) = done.write {
-                let was_cut = done.mirrored_at.is_some() && done.number.is_none();
+                let was_cut = done.mirrored_at.is_some() && !done.wait.is_in_feed();
                 assert!(!was_cut, "an interrupted write is acknowledged as it stands");
                 let is_counted_trial = write.in_doubt_as.is_some() && done.write_number.is_some();
                 assert!(!is_counted_trial, "the memo takes a trial for acknowledged");

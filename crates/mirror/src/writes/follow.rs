@@ -9,6 +9,7 @@ use twinvol_history::WriteNumber;
 use super::state::{Applied, Writes};
 use crate::api::ClientId;
 use crate::change::Change;
+use crate::durability::{FeedPlace, Wait};
 use crate::versions::{MAX_DOUBT, Versions};
 
 impl Writes {
@@ -55,28 +56,25 @@ impl Writes {
         )
     }
 
-    /// On a follower: the feed's next write has been applied. `in_volume` has its number, write number and blocks,
+    /// On a follower: the feed's next write has been applied. `in_volume` has its place, write number and blocks,
     /// unless it went only into the replica.
     pub(crate) fn followed(
         &mut self,
         versions: &Versions,
         now: Duration,
         token: Option<u64>,
-        in_volume: Option<(u64, WriteNumber, Range<u32>)>,
+        in_volume: Option<(FeedPlace, WriteNumber, Range<u32>)>,
     ) {
         let write = token.and_then(|token| self.forwarded.remove(&token));
-        let (number, write_number, blocks) = in_volume
-            .map_or((None, None, 0..0), |(number, write_number, blocks)| {
-                (Some(number), Some(write_number), blocks)
+        let (place, write_number, blocks) = in_volume
+            .map_or((None, None, 0..0), |(place, write_number, blocks)| {
+                (Some(place), Some(write_number), blocks)
             });
         self.await_disks(Applied {
             blocks,
-            ticket: versions.ticket(),
+            wait: Wait::new(versions.ticket(), place),
             write_number,
-            number,
             mirrored_at: Some(now),
-            save: None,
-            is_confirmed: false,
             write,
         });
     }

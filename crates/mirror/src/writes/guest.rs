@@ -37,10 +37,10 @@ impl Writes {
         Ok(())
     }
 
-    /// This node's volume lacks these writes, and after a restart nothing but the memo would say so.
-    /// So they are never acknowledged without it.
     pub(super) fn complete_guests(&mut self, versions: &Versions, out: &mut Out) {
-        let saved = self.noting.partition_point(|&(save, _)| versions.is_saved(save));
+        let saved = self
+            .noting
+            .partition_point(|&(save, _)| versions.durability().may_answer_as_guest(save));
         for (_, write) in Vec::from_iter(self.noting.drain(..saved)) {
             out.goes_on |= write.is_trial;
             let write_number = write.tries.write_numbers().clone();
@@ -50,7 +50,7 @@ impl Writes {
                 (true, true) => self.finish(out, write, Err(RequestError::Abandoned)),
             }
         }
-        if versions.memo_is_out() {
+        if versions.durability().memo_is_out() {
             self.fail_noting(out, RequestError::DiskFailed);
         }
     }

@@ -14,6 +14,7 @@ use super::unseen::Rivals;
 use super::write::Write;
 use crate::api::{ClientId, Lane, LinkLoss, RequestError};
 use crate::change::overlap;
+use crate::durability::FeedPlace;
 use crate::origin::Origin;
 use crate::out::Out;
 use crate::versions::Versions;
@@ -146,7 +147,7 @@ impl Writes {
 
     /// On a follower that has `seen` so many writes of the feed. The driver looks at the clients
     /// before it reads the link, so only the next turn knows who was still there after this one's news.
-    pub(crate) fn end_turn(&mut self, out: &mut Out, seen: Option<u64>) {
+    pub(crate) fn end_turn(&mut self, out: &mut Out, seen: Option<FeedPlace>) {
         // The leader has written alone until the feed began, and no longer asks because of that.
         if self.seen.is_none() && seen.is_some() {
             self.unseen.lost_track(out.now);

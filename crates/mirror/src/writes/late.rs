@@ -16,6 +16,7 @@ use std::time::Duration;
 use twinvol_store::BlockSet;
 
 use crate::change::overlap;
+use crate::durability::FeedPlace;
 use crate::versions::Versions;
 use crate::wire::Forwarded;
 
@@ -44,10 +45,10 @@ pub(super) struct Late {
     contested: Option<(BlockSet, Duration)>,
     /// The marks could not say what this node wrote alone, as after a promotion. It may be any block.
     contests_all: bool,
-    /// On the leader: its own clients' latest writes, each with its number in the feed, or 0.
-    recent: VecDeque<(u64, Range<u32>)>,
-    /// The number of the last that has left `recent`.
-    forgotten: u64,
+    /// On the leader: its own clients' latest writes, each with its place in the feed, or its start.
+    recent: VecDeque<(FeedPlace, Range<u32>)>,
+    /// The place of the last that has left `recent`.
+    forgotten: FeedPlace,
 }
 
 impl Late {
@@ -59,7 +60,7 @@ impl Late {
         self.contests_all = changed.is_none();
         self.contested =
             changed.map(|it| (it.clone().without(&self.for_peer), now + CONTESTED_FOR));
-        (self.before, self.recent, self.forgotten) = (woke_at, VecDeque::new(), 0);
+        (self.before, self.recent, self.forgotten) = (woke_at, VecDeque::new(), FeedPlace::START);
     }
 
     pub(super) fn end(&mut self) {
@@ -106,9 +107,9 @@ impl Late {
         }
     }
 
-    /// One of this node's own clients has written. Without a `number`, it was alone.
-    pub(super) fn wrote(&mut self, number: Option<u64>, blocks: Range<u32>) {
-        if let Some((contested, _)) = self.contested.as_mut().filter(|_| number.is_none()) {
+    /// One of this node's own clients has written. Without a `place`, it was alone.
+    pub(super) fn wrote(&mut self, place: Option<FeedPlace>, blocks: Range<u32>) {
+        if let Some((contested, _)) = self.contested.as_mut().filter(|_| place.is_none()) {
             contested.insert_range(blocks.clone());
         }
         if !self.for_peer.is_empty() {
@@ -117,7 +118,7 @@ impl Late {
         if self.recent.len() == RECENT_WRITES {
             self.forgotten = self.recent.pop_front().expect("it is full").0;
         }
-        self.recent.push_back((number.unwrap_or(0), blocks));
+        self.recent.push_back((place.unwrap_or(FeedPlace::START), blocks));
     }
 
     pub(super) fn judge_forwarded(&self, write: Forwarded, blocks: Range<u32>) -> Judgement {
@@ -130,7 +131,7 @@ impl Late {
                     || self.contested.as_ref().is_some_and(is_contested)
             }
             Some(seen) => {
-                let mut unseen = self.recent.iter().rev().take_while(|(number, _)| *number > seen);
+                let mut unseen = self.recent.iter().rev().take_while(|(place, _)| *place > seen);
                 self.forgotten > seen || unseen.any(|(_, other)| overlap(other, &blocks))
             }
         };

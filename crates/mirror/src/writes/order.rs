@@ -13,6 +13,7 @@ use super::state::{Applied, Writes};
 use super::write::{Write, longest_trim};
 use crate::api::{Lane, RequestError};
 use crate::change::{Change, Data};
+use crate::durability::Wait;
 use crate::feed::Outbound;
 use crate::hold::Hold;
 use crate::out::Out;
@@ -121,7 +122,8 @@ impl Writes {
                     hold.sent_write(versions);
                     write.is_trial = matches!(route, Route::Forward { is_guest: true })
                         && !versions.ledger().empty
-                        && !(versions.is_outdated() && versions.is_saved(0));
+                        && !(versions.is_outdated()
+                            && versions.durability().awaited_notes_are_durable());
                     self.forward(versions, out, write);
                 }
                 Judgement::Apply => match self.expand(versions, reader, write, needs) {
@@ -244,7 +246,7 @@ impl Writes {
             write.in_doubt_as = versions.write_in_doubt(change, &mut self.trials);
         }
         let in_doubt_as = write.in_doubt_as;
-        let (number, write_number, write) = match (route, expanded) {
+        let (place, write_number, write) = match (route, expanded) {
             _ if let Some(write_number) = in_doubt_as => (None, write_number, Some(write)),
             (Route::Alone(feed), expanded) => {
                 if token.is_some() {
@@ -259,24 +261,21 @@ impl Writes {
             }
             (Route::Lead { feed, .. }, Expanded::Change(change, data)) => {
                 let label = token.is_none().then(|| self.label(versions, &mut write));
-                let (number, write_number) = feed.mirror(versions, change, token, label, data);
-                (Some(number), write_number, token.is_none().then_some(write))
+                let (place, write_number) = feed.mirror(versions, change, token, label, data);
+                (Some(place), write_number, token.is_none().then_some(write))
             }
             _ => unreachable!("it has been forwarded, or has failed"),
         };
         peers_label.inspect(|&label| versions.keep_receipt(label, write_number));
         if token.is_none() {
-            self.late.wrote(number, blocks.clone());
+            self.late.wrote(place, blocks.clone());
         }
-        let (ticket, mirrored_at) = (versions.ticket(), number.map(|_| now));
+
         self.await_disks(Applied {
             blocks,
-            ticket,
+            wait: Wait::new(versions.ticket(), place),
             write_number: Some(write_number).filter(|_| in_doubt_as.is_none()),
-            number,
-            mirrored_at,
-            save: None,
-            is_confirmed: false,
+            mirrored_at: place.map(|_| now),
             write,
         });
     }

@@ -35,7 +35,7 @@ impl Writes {
     pub(crate) fn progress(&mut self, versions: &Versions, is_held: bool) -> Progress {
         let is_own = |write: &&Write| write.origin.client().is_some();
         let waiting = |write: &Write, since| Waiting { since, bytes: write.span.body.data_bytes() };
-        let oldest = (self.applied.iter().filter(|it| !it.is_confirmed))
+        let oldest = (self.applied.iter().filter(|it| !it.wait.is_confirmed()))
             .find_map(|it| Some((it.write.as_ref().filter(is_own)?, it.mirrored_at?)));
         // Its time in this node's own queue does not count, but an earlier trip to the peer does.
         let mirrored = oldest

@@ -26,7 +26,7 @@ impl Writes {
         let mut again = Vec::new();
         for applied in &mut self.applied {
             applied.write.take_if(|write| write.origin.client().is_none());
-            if applied.number.take().is_some() {
+            if applied.wait.leave_feed() {
                 let write_number = applied.write_number.take();
                 applied.write.iter_mut().for_each(|write| write.tries.applied(write_number));
                 again.extend(applied.write.take());
@@ -90,8 +90,9 @@ impl Writes {
 
     /// The volume's writes have one new number, which the commit `ticket` puts in the memo.
     pub(crate) fn renumbered(&mut self, ticket: Ticket) {
-        for applied in self.applied.iter_mut().filter(|it| it.save.is_none()) {
-            (applied.write_number, applied.ticket) = (None, ticket);
+        for applied in self.applied.iter_mut().filter(|it| !it.wait.has_save()) {
+            applied.write_number = None;
+            applied.wait.move_to(ticket);
         }
     }
 }

@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use twinvol_history::{Generation, Tip, WriteNumber};
-use twinvol_store::Ticket;
 
 use super::late::Late;
 use super::unseen::Unseen;
 use super::write::Write;
-use crate::api::{ClientId, Notice, RequestError, RequestId};
+use crate::api::{ClientId, Notice, RequestError, RequestId, SaveId};
 use crate::change::overlap;
+use crate::durability::{FeedPlace, Wait};
 use crate::origin::Origin;
 use crate::out::Out;
 use crate::versions::Versions;
@@ -21,17 +21,11 @@ use crate::wire::Label;
 pub(super) struct Applied {
     /// Those that it changed in the volume.
     pub(super) blocks: Range<u32>,
-    pub(super) ticket: Ticket,
+    pub(super) wait: Wait,
     /// If it went into the volume.
     pub(super) write_number: Option<WriteNumber>,
-    /// Its place in the feed, while the peer's disk is awaited.
-    pub(super) number: Option<u64>,
     /// When it was logged, if it is mirrored.
     pub(super) mirrored_at: Option<Duration>,
-    /// Once it is durable wherever it was to go: the save of the memo that its reply waits for.
-    pub(super) save: Option<u64>,
-    /// It has its `save`, and waits for the peer no more.
-    pub(super) is_confirmed: bool,
     /// `None` if it needs no reply from here.
     pub(super) write: Option<Write>,
 }
@@ -62,7 +56,7 @@ pub(crate) struct Writes {
     /// otherwise see such a write, then an older one applied again, and then the first once more.
     pub(super) interrupted: Vec<(RequestId, Range<u32>)>,
     /// The peer has made them alone. Each waits for the save of the memo that says so.
-    pub(super) noting: Vec<(u64, Write)>,
+    pub(super) noting: Vec<(SaveId, Write)>,
     /// Of the trials in this session.
     pub(super) trials: Option<Generation>,
     /// The token of the last trial that this node has forwarded.
@@ -72,7 +66,7 @@ pub(crate) struct Writes {
     pub(super) late: Late,
     pub(super) unseen: Unseen,
     /// See [`Self::end_turn`].
-    pub(super) seen: Option<u64>,
+    pub(super) seen: Option<FeedPlace>,
     /// Each token with the age that came with it.
     pub(super) asked: Vec<(u64, Duration)>,
     pub(super) to_answer: Vec<Question>,
@@ -125,13 +119,13 @@ impl Writes {
     }
 
     pub(crate) fn waits_for_peer(&self) -> bool {
-        self.applied.iter().any(|applied| applied.number.is_some())
+        self.applied.iter().any(|applied| applied.wait.is_in_feed())
     }
 
     /// The next write to complete is durable here, and the peer has yet to confirm it.
     pub(crate) fn first_waits_for_peer(&self, versions: &Versions) -> bool {
-        let first = self.applied.get(self.applied.partition_point(|it| it.is_confirmed));
-        first.is_some_and(|it| it.number.is_some() && versions.is_durable(it.ticket))
+        let first = self.applied.get(self.applied.partition_point(|it| it.wait.is_confirmed()));
+        first.is_some_and(|it| versions.durability().waits_for_peer(&it.wait))
     }
 
     pub(crate) fn oldest_queued(&self) -> Option<Duration> {
@@ -158,9 +152,7 @@ impl Writes {
     }
 
     pub(super) fn await_disks(&mut self, next: Applied) {
-        let is_in_order = self.applied.back().is_none_or(|last| {
-            last.ticket <= next.ticket && last.number.zip(next.number).is_none_or(|(a, b)| a < b)
-        });
+        let is_in_order = self.applied.back().is_none_or(|last| last.wait.comes_before(&next.wait));
         assert!(is_in_order, "a write would complete before one that was logged earlier");
         self.applied.push_back(next);
     }

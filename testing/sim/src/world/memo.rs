@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use twinvol_memo_file::{Found, Pages, Saver, Syncing, Writing};
-use twinvol_mirror::Event;
+use twinvol_mirror::{Event, SaveId};
 
 use super::{Due, World};
 use crate::Side;
@@ -77,9 +77,9 @@ impl World {
         self.machines[side].memo.open.as_ref().is_some_and(|it| it.syncing.is_some())
     }
 
-    pub(super) fn save_memo(&mut self, side: Side, number: u64, bytes: Bytes) {
+    pub(super) fn save_memo(&mut self, side: Side, id: SaveId, bytes: Bytes) {
         let open = self.machines[side].memo.open.as_mut().expect("the process runs");
-        open.saver.save(number, bytes);
+        open.saver.save(id, bytes);
         self.begin_memo_write(side);
     }
 

@@ -122,7 +122,7 @@ impl Depot {
                     Some(bytes) => (side.peer(), Event::Message { link: id, bytes }),
                     None => continue,
                 },
-                Effect::SaveMemo { number, .. } => (side, Event::MemoSaved(number)),
+                Effect::SaveMemo { id, .. } => (side, Event::MemoSaved(id)),
                 Effect::Reply { result, .. } => {
                     self.reply = Some(result.unwrap());
                     continue;

@@ -11,7 +11,7 @@ impl Node {
     }
 
     fn refuses_guest_writes(&self) -> bool {
-        self.parts.versions.memo_is_out()
+        self.parts.versions.durability().memo_is_out()
             && self.phase.session().is_some_and(|it| it.is_guest() && !it.is_fed())
     }
 
@@ -48,7 +48,7 @@ impl Node {
         let versions = &self.parts.versions;
         problems.report(
             Problem::MemoLate,
-            versions.memo_is_late(),
+            versions.durability().memo_is_late(),
             if self.refuses_guest_writes() {
                 "this node can save neither its data nor its memo, so it refuses writes; move its clients \
                  to the other node, and check the disk of its directory"
