@@ -98,7 +98,7 @@ groups:
           description: "Recover what is needed from it, then `twinvol release`."
 
       - alert: TwinvolNeedsAttention
-        expr: twinvol_problem{id=~"SPACE_LOW|NO_RESERVE|NOT_LISTENING|CERTIFICATE_DUE|DAMAGE_SEEN|COPIES_PILE_UP|COPY_UNREADABLE|SERVING_OLD_IMAGE|CLIENT_FENCED|PEER_SLOW|PEER_LAGS|PEER_BLOCKS_LOST|MEMO_LATE|AUDIT_LOG_.+"} == 1
+        expr: twinvol_problem{id=~"SPACE_LOW|NO_RESERVE|SERVICE_STOPPED|SERVICE_DIFFERS|NO_STANDBY|NOT_LISTENING|CERTIFICATE_DUE|DAMAGE_SEEN|COPIES_PILE_UP|COPY_UNREADABLE|SERVING_OLD_IMAGE|CLIENT_FENCED|PEER_SLOW|PEER_LAGS|PEER_BLOCKS_LOST|MEMO_LATE|AUDIT_LOG_.+"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

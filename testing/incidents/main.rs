@@ -64,6 +64,7 @@ mod starting;
 mod store;
 mod strangers;
 mod suspend;
+mod takeover;
 mod ticket_office;
 mod two_lives;
 mod two_offices;

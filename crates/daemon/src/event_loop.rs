@@ -51,6 +51,7 @@ use super::ports::Ports;
 use super::resync_rate::ResyncRate;
 use super::waiter::Waiter;
 use super::{notices, token};
+use crate::service::ServiceDriver;
 
 /// The most that a turn reads of the link, and of one client. Short turns keep both nodes and both
 /// disks at work together; long ones send the clients' whole queues round in one convoy.
@@ -119,6 +120,7 @@ pub(super) struct EventLoop {
     supervisor: Supervisor,
     lifeline: Option<Lifeline>,
     observers: Observers,
+    service: ServiceDriver,
     settings: Settings,
 
     poll: Poll,
@@ -182,6 +184,12 @@ impl EventLoop {
         let audit_log = Log::new(parts.directory.audit_log(), identity, anchor);
         let event_loop = EventLoop {
             observers: Observers::new(&parts.node, audit_log, &parts.apart, waker.clone())?,
+            service: ServiceDriver::new(
+                parts.origin.elapsed(),
+                &parts.node,
+                &parts.directory,
+                &parts.apart,
+            ),
             node: parts.node,
             link: Link::new(&settings.peer, parts.credentials, config.periods(), waker.clone())?,
             clients: Clients::new(
@@ -321,7 +329,10 @@ impl EventLoop {
         // Clients come first. Anything else may make the node disconnect them, and no request may
         // slip in between that decision and its effect.
         self.clients.submit(now, &mut self.node, self.poll.registry(), &mut self.scratch);
-        if self.is_signalled && self.has_had_last_look(now) {
+        if self.is_signalled
+            && self.service.take_leave(now, &mut self.node)
+            && self.has_had_last_look(now)
+        {
             self.keep_touched_files();
             self.stop(now);
         }
@@ -389,6 +400,7 @@ impl EventLoop {
     /// What no client is waiting for: observers, tidying, the machine's budget and finding a link.
     /// Returns when the next turn is due.
     fn do_chores(&mut self, now: Duration) -> Duration {
+        let service_due = self.service.follow(now, &mut self.node, || self.link.hears_peer(now));
         let is_news = self.observers.follow(now, &mut self.node);
         let is_sure = !self.node.is_unsure();
         if is_news || (is_sure && now >= self.next_tidy && self.observers.has_readers()) {
@@ -416,6 +428,7 @@ impl EventLoop {
         }
         [
             self.node.next_deadline(),
+            service_due,
             self.link.deadline(wish),
             self.clients.deadline(now, &self.node),
         ]
@@ -497,6 +510,7 @@ impl EventLoop {
             Call::Report(answer) => self.askers.push((self.now(), Asker::Once(answer))),
             Call::Subscribe(reader) => self.askers.push((self.now(), Asker::Reader(reader))),
             Call::Witness(answer) => drop(answer.send(self.node.witness())),
+            Call::Service(call) => self.service.take_call(now, call),
             Call::AwaitLog(answer) => self.observers.await_log(answer),
             Call::Command(command, asker, answer) => {
                 self.commands.insert(id, answer);
@@ -687,8 +701,13 @@ impl EventLoop {
     /// All that is quick to find. [`Handle::complete`] adds the rest, on the asker's thread.
     fn report(&self, now: Duration) -> Report {
         let mut status = self.node.status();
-        let mut findings: Vec<_> =
-            self.node.problems().into_iter().map(health::of_problem).collect();
+        let mut findings: Vec<_> = self
+            .node
+            .problems()
+            .into_iter()
+            .map(health::of_problem)
+            .chain(self.service.findings())
+            .collect();
         findings.extend(self.link.problem(now).map(|it| health::LINK_REFUSED.finding(it)));
         findings.extend(self.observers.findings(now));
         if self.is_displaced && !self.disk.is_given_up() {
@@ -719,6 +738,7 @@ impl EventLoop {
             space: None,
             overhead_bytes: self.node.overhead_bytes(),
             had_volume: self.node.had_volume(),
+            service: self.service.status(),
             memo_shares_disk: self.memo_shares_disk,
             audit: self.observers.audit_report(&self.node),
             requests: self.clients.requests.clone(),

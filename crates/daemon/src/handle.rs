@@ -22,6 +22,7 @@ use super::notices;
 use super::observers::{MAX_UNREAD, News};
 use super::opener::{NewDisk, Opener};
 use super::ports::Ports;
+use crate::service::ServiceCall;
 
 /// How often a waiting resolve looks whether its caller is still there.
 const CALLER_INTERVAL: Duration = Duration::from_millis(20);
@@ -47,6 +48,7 @@ pub(super) enum Call {
     /// The answer waits until the disk has shown whether it works.
     MayAttach(Sender<bool>),
     Attach(Box<NewDisk>, Sender<Result<()>>),
+    Service(ServiceCall),
 }
 
 /// Each caller waits for its answers, and callers are few, so the queue needs no bound.

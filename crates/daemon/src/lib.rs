@@ -34,6 +34,7 @@ mod opener;
 mod place;
 mod ports;
 mod resync_rate;
+mod service;
 mod token;
 mod unsharing;
 mod waiter;

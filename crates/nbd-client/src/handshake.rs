@@ -19,6 +19,7 @@ const MAX_OPTION_REPLY_BYTES: u32 = 64 << 10;
 
 pub(crate) struct Export {
     pub(crate) size_bytes: u64,
+    pub(crate) flags: u16,
     pub(crate) read_only: bool,
 }
 
@@ -52,7 +53,7 @@ pub(crate) fn negotiate(stream: &mut Stream, name: &str) -> Result<Export> {
         } else if code == REP_INFO && u16::from_be_bytes(read_array(&mut payload)?) == INFO_EXPORT {
             let size_bytes = u64::from_be_bytes(read_array(&mut payload)?);
             let flags = u16::from_be_bytes(read_array(&mut payload)?);
-            export = Some(Export { size_bytes, read_only: flags & FLAG_READ_ONLY != 0 });
+            export = Some(Export { size_bytes, flags, read_only: flags & FLAG_READ_ONLY != 0 });
         }
     }
 }

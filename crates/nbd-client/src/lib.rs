@@ -87,6 +87,11 @@ impl Client {
         self.export.size_bytes
     }
 
+    /// The transmission flags, as the server sent them.
+    pub fn flags(&self) -> u16 {
+        self.export.flags
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.export.read_only
     }

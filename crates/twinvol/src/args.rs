@@ -10,6 +10,7 @@ use twinvol_mirror::{Access, CopyId, LosersClients, Resolution};
 
 use super::fleet::FleetCommand;
 use super::operators::OperatorCommand;
+use super::service::ServiceCommand;
 
 /// Two-node mirrored block storage, served over NBD. Both nodes stay writable when the link is
 /// cut, and what either wrote is never silently discarded.
@@ -41,6 +42,9 @@ pub(super) enum Command {
     },
     /// Run the node, in the foreground
     Serve(Node),
+    /// Mount the volume and run its units on one node, and on the other if that fails
+    #[command(subcommand)]
+    Service(ServiceCommand),
     /// Show the node's state, what it means and what to do next
     Status {
         #[command(flatten)]

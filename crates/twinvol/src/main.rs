@@ -20,6 +20,7 @@ mod inspect;
 mod manual;
 mod operators;
 mod recovery;
+mod service;
 mod setup;
 mod version;
 
@@ -31,7 +32,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use twinvol_host::directory::Directory;
 use twinvol_host::system::memory::Allocator;
-use twinvol_host::system::service;
+use twinvol_host::system::service::{advice, locate, owner};
 use twinvol_mirror::Refusal;
 
 use self::args::{Cli, Command};
@@ -52,7 +53,7 @@ fn main() -> ExitCode {
     let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
     if outermost.is_none_or(|error| error.kind() != ErrorKind::BrokenPipe) {
         eprintln!("twinvol: {}", format!("{error:#}").trim_end());
-        service::advice(&error).inspect(|advice| eprintln!("{advice}"));
+        advice(&error).inspect(|advice| eprintln!("{advice}"));
     }
     exit(1)
 }
@@ -97,6 +98,7 @@ fn run(command: Command) -> Result<()> {
         Command::Attach { node, json } => recovery::attach(&node.directory(), json),
         Command::Export(args) => export::export(&args),
         Command::Manuals { share } => manual::write_all(&share),
+        Command::Service(command) => service::run(command),
         Command::Operator(command) => operators::run(command),
         Command::Fleet(command) => fleet::run(command),
         Command::Demo { keep } => demo::run(keep),
@@ -105,13 +107,13 @@ fn run(command: Command) -> Result<()> {
 
 impl args::Node {
     fn directory(&self) -> Directory {
-        Directory::new(service::locate(&self.dir))
+        Directory::new(locate(&self.dir))
     }
 
     /// For a command that rewrites the node's files. Root must not follow that user's links.
     fn edit(&self, change: impl FnOnce(&Directory) -> Result<()>) -> Result<()> {
         let directory = self.directory();
-        service::owner::take(directory.path())?;
+        owner::take(directory.path())?;
         let _one_at_a_time = directory.lock_settings()?;
         change(&directory)
     }

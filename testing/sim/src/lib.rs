@@ -1,12 +1,13 @@
 //! Runs two real [`Node`](twinvol_mirror::Node)s on a seeded disk, link and clock.
 //!
 //! A [`World`] plays the driver's part and can inflict any fault. An oracle watches everything that
-//! clients send and get back, and reports each [`failure`]. Four things drive a world:
+//! clients send and get back, and reports each [`failure`]. Five things drive a world:
 //!
 //! - a scripted [`Pair`], for tests that read as incidents;
 //! - a random [`schedule`], in which each seed picks its own workload and faults;
 //! - a [`story`], which is a failing schedule that has been shrunk to a few lines of text;
-//! - a bounded [`search`], which tries each fault at every step of a meeting.
+//! - a bounded [`search`], which tries each fault at every step of a meeting;
+//! - a depot, in which the [`service`] decides which node has a client.
 //!
 //! The same seed always gives the same run. Set `TWINVOL_SIM_TRACE` to see it, or set it to `io` to
 //! see messages and disk operations too. With `TWINVOL_SIM_AUDIT`, a loss is noticed at once.
@@ -23,6 +24,7 @@ mod pair;
 pub mod runner;
 pub mod schedule;
 pub mod search;
+pub mod service;
 mod settle;
 pub mod story;
 mod world;

@@ -33,6 +33,9 @@ struct Arguments {
     /// Leaves the disks full, broken or hung at the end, and demands that the pair comes to rest.
     #[arg(long, global = true, conflicts_with_all = ["restores", "switches", "holds", "swarm"])]
     lasting: bool,
+    /// For `run` and `replay`: other schedules, in which the service decides which node sells.
+    #[arg(long, global = true, conflicts_with_all = ["restores", "switches", "holds", "swarm", "lasting"])]
+    service: bool,
 }
 
 #[derive(Subcommand)]
@@ -89,7 +92,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, threads, restores, switches, holds, swarm, lasting } =
+    let Arguments { command, threads, restores, switches, holds, swarm, lasting, service } =
         Arguments::parse();
     let flags = [
         (restores, Kind::Restores),
@@ -99,6 +102,11 @@ fn main() -> ExitCode {
         (lasting, Kind::Lasting),
     ];
     let kind = flags.into_iter().find(|(is_set, _)| *is_set).map_or(Kind::Ordinary, |it| it.1);
+    let flag = if service { " --service".into() } else { kind.flag() };
+    let run = |seed, trace| match service {
+        true => twinvol_sim::service::run(seed, trace),
+        false => kind.run(seed, trace),
+    };
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (threads, began) = (threads.unwrap_or_else(cores), Instant::now());
     let conclude = |report: Report, cases: u64, replay: &dyn Fn(u64) -> String| {
@@ -112,12 +120,13 @@ fn main() -> ExitCode {
     };
     match command {
         Command::Run { seeds, first } => {
-            let report = runner::run(first..first + seeds, threads, |seed| kind.run(seed, false));
+            let report = runner::run(first..first + seeds, threads, |seed| run(seed, false));
             print!("{}", report.coverage);
             // A shorter run may miss something by chance.
-            let gaps = if seeds >= 4000 { report.coverage.gaps(kind) } else { Vec::new() };
+            let gaps =
+                if seeds >= 4000 && !service { report.coverage.gaps(kind) } else { Vec::new() };
             gaps.iter().for_each(|gap| println!("these schedules never exercise {gap}"));
-            let code = conclude(report, seeds, &|seed| format!("{seed} --trace{}", kind.flag()));
+            let code = conclude(report, seeds, &|seed| format!("{seed} --trace{flag}"));
             if gaps.is_empty() { code } else { ExitCode::FAILURE }
         }
         Command::Search { faults } => {
@@ -156,7 +165,7 @@ fn main() -> ExitCode {
             if let Ok(number) = file.parse() {
                 return replay(|| match faults {
                     Some(faults) => Search::new(faults).run(number, trace),
-                    None => kind.run(number, trace),
+                    None => run(number, trace),
                 });
             }
             let text = std::fs::read_to_string(&file).map_err(|error| error.to_string());

@@ -1,7 +1,7 @@
 //! The log's events as sentences.
 
 use twinvol_host::units::blocks;
-use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome};
+use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome, ServiceStep};
 
 use super::Event;
 use crate::report::access::lost_writes;
@@ -142,6 +142,18 @@ fn describe(act: &Act) -> String {
             "for lack of space, gave up the replica, with {} that the other node's disk has",
             blocks(*held)
         ),
+        Act::Service { asker, step, reason } => {
+            let step = match step {
+                ServiceStep::Start => "started the service",
+                ServiceStep::Stop => "stopped the service",
+                ServiceStep::Move => "stopped the service for a move",
+                ServiceStep::Fail => "the service failed",
+                ServiceStep::Fence => "fenced the other node",
+                ServiceStep::Accept => "accepted an unplanned takeover",
+            };
+            let by = asker.as_ref().map(|it| format!("; asked by {}", who(Some(it))));
+            format!("{step}: {reason}{}", by.unwrap_or_default())
+        }
         Act::Lost { blocks: lost } => format!("neither disk could read {}", blocks(*lost)),
         Act::Missed { entries } => {
             format!("{entries} entries were dropped while the log could not be written")

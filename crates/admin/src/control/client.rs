@@ -48,7 +48,11 @@ impl Connection {
     pub fn ask(&mut self, query: &Query) -> Result<Response> {
         let prompt = matches!(
             query,
-            Query::Status | Query::ReloadKeys | Query::Witness | Query::Events { only_now: true }
+            Query::Status
+                | Query::ReloadKeys
+                | Query::Runner(_)
+                | Query::Witness
+                | Query::Events { only_now: true }
         );
         self.0.get_ref().set_read_timeout(prompt.then_some(PROMPT_ANSWER))?;
         let decides = matches!(
@@ -62,6 +66,7 @@ impl Connection {
                 | Query::ReleaseHold(_)
                 | Query::Unfence(_)
                 | Query::Empty
+                | Query::Service(_)
                 | Query::Attach
         );
         let query = match std::env::var("SUDO_USER") {

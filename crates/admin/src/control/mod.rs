@@ -69,6 +69,9 @@ pub enum Query {
     },
     /// What the store knows of the audit log.
     Witness,
+    Service(twinvol_service::Ask),
+    /// Answered by a `Brief`. Any number of these may follow on the same connection.
+    Runner(Box<twinvol_service::runner::Report>),
     /// A query, and who the caller says is behind it.
     Sudo {
         user: String,
@@ -97,6 +100,7 @@ pub enum Response {
     Verified(Verification),
     Event(Event),
     Witness(Witness),
+    Brief(twinvol_service::runner::Brief),
     Flawed(BackupFlaw),
     /// The bytes themselves follow the line.
     Data(Range),

@@ -5,12 +5,13 @@ use twinvol_host::units::block_bytes;
 use twinvol_mirror::State;
 
 use crate::report::Report;
-use crate::report::health::{Health, WRITES_LOST, serves_old_data};
+use crate::report::health::{Health, NOT_SERVING, WRITES_LOST, serves_old_data};
 
 /// A pair as a whole, the most endangered first. Scripts rely on these names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&str")]
 pub enum Condition {
+    NotServing,
     Failed,
     Loss,
     Diverged,
@@ -28,7 +29,12 @@ pub enum Condition {
 impl Condition {
     /// From the nodes that answered. If they disagree, the worse one counts.
     pub(super) fn of(nodes: &[&Report], has_problems: bool) -> Condition {
+        let is_served = nodes
+            .iter()
+            .flat_map(|node| &node.service)
+            .any(|it| it.state == twinvol_service::State::Serving);
         let each = nodes.iter().map(|node| match node.status.state {
+            _ if node.has(NOT_SERVING) && !is_served => Condition::NotServing,
             State::Failed => Condition::Failed,
             _ if node.has(WRITES_LOST) => Condition::Loss,
             State::Diverged => Condition::Diverged,
@@ -64,6 +70,9 @@ impl Condition {
 
     fn described(self) -> (&'static str, &'static str) {
         match self {
+            Condition::NotServing => {
+                ("not_serving", "Nothing sells. `twinvol service status` on the node says why.")
+            }
             Condition::Failed => {
                 ("failed", "A disk is out of service. See to it, then run `twinvol attach`.")
             }

@@ -81,6 +81,8 @@ checks! {
     WAS_DOWN: Err,
     MEMO_LOST: Err,
     SWITCH_WAITS: Err,
+    NOT_SERVING: Err,
+    UNPLANNED_TAKEOVER: Err,
     NO_NBD_SOCKET: Err,
     CERTIFICATE_INVALID: Err,
     PEER_SLOW: Warn,
@@ -102,6 +104,9 @@ checks! {
     MEMO_LATE: Warn,
     AUDIT_LOG_BEHIND: Warn,
     AUDIT_LOG_BROKEN: Warn,
+    SERVICE_STOPPED: Warn,
+    SERVICE_DIFFERS: Warn,
+    NO_STANDBY: Warn,
 }
 
 /// Findings that say no more than the state does.
@@ -131,6 +136,21 @@ pub fn of_problem((problem, sentence): (Problem, String)) -> Finding {
         Problem::MemoLate => MEMO_LATE,
         Problem::MemoLost => MEMO_LOST,
         Problem::CopiesPileUp => COPIES_PILE_UP,
+    };
+    check.finding(sentence)
+}
+
+pub(crate) const OF_SERVICE: [Check; 5] =
+    [NOT_SERVING, UNPLANNED_TAKEOVER, SERVICE_STOPPED, SERVICE_DIFFERS, NO_STANDBY];
+
+pub fn of_service((problem, sentence): (twinvol_service::Problem, String)) -> Finding {
+    use twinvol_service::Problem;
+    let check = match problem {
+        Problem::NotServing => NOT_SERVING,
+        Problem::UnplannedTakeover => UNPLANNED_TAKEOVER,
+        Problem::Stopped => SERVICE_STOPPED,
+        Problem::SettingsDiffer => SERVICE_DIFFERS,
+        Problem::NoStandby => NO_STANDBY,
     };
     check.finding(sentence)
 }

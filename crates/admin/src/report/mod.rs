@@ -9,6 +9,7 @@ pub mod diff;
 pub mod health;
 pub mod latency;
 pub mod partitions;
+pub mod service;
 pub mod summary;
 
 use std::collections::BTreeMap;
@@ -60,6 +61,9 @@ pub struct Report {
     #[serde(default)]
     pub damage: Damage,
     pub audit: AuditReport,
+    /// `None` unless either node is known to have one.
+    #[serde(default)]
+    pub service: Option<twinvol_service::Status>,
     /// What of the length of the file `blocks` is neither data nor room.
     #[serde(skip)]
     pub overhead_bytes: u64,

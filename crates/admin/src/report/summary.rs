@@ -3,7 +3,9 @@
 use twinvol_host::units::{self, blocks, size};
 use twinvol_mirror::{ClientInfo, Freshness, State, Status};
 
-use super::health::{Finding, Health, OF_STATES, WAS_DOWN, are_both_emptied, serves_old_data};
+use super::health::{
+    Finding, Health, OF_SERVICE, OF_STATES, WAS_DOWN, are_both_emptied, serves_old_data,
+};
 use super::{Progress, Report, access};
 
 const MANUALS: &str = "/usr/share/doc/twinvol";
@@ -48,7 +50,7 @@ pub(crate) fn describe_freshness(status: &Status) -> String {
     }
 }
 
-fn labelled(label: &str, value: &str) -> String {
+pub(super) fn labelled(label: &str, value: &str) -> String {
     let indent = format!("\n{:1$}", "", LABEL_WIDTH + 2);
     format!("{label:>LABEL_WIDTH$}: {}\n", value.replace('\n', &indent))
 }
@@ -95,6 +97,7 @@ pub fn render(report: &Report) -> String {
     if let Some(time) = status.last_current_unix_seconds.filter(|_| !status.linked) {
         row("current", &format!("last at {}", ago(time)));
     }
+    report.service.iter().for_each(|service| row("service", &wrap(&service.to_string())));
     let (meaning, action) = explain(report);
     row("status", &wrap(meaning));
     if let Some(action) = action {
@@ -189,6 +192,7 @@ fn runbook_section(report: &Report) -> &'static str {
         status if !status.losses.is_empty() => "a-loss",
         status if status.switch_waits => "the-switch-waits",
         status if are_both_emptied(status) => "both-data-directories-are-empty",
+        _ if OF_SERVICE.into_iter().any(|check| report.has(check)) => "the-service",
         _ if report.has(WAS_DOWN) => "a-node-that-was-down",
         status => state_name(status.state),
     }
@@ -361,7 +365,7 @@ pub fn progress(report: &Report) -> String {
     }
 }
 
-fn wrap(sentence: &str) -> String {
+pub(super) fn wrap(sentence: &str) -> String {
     let mut lines: Vec<String> = Vec::new();
     for word in sentence.split_whitespace() {
         match lines.last_mut() {

@@ -6,3 +6,4 @@ mod caller;
 mod events;
 mod export;
 pub(crate) mod server;
+mod service;

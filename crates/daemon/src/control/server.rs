@@ -13,7 +13,7 @@ use twinvol_host::directory::Directory;
 use twinvol_host::system::net;
 use twinvol_mirror::{Answer, Asker, Command, Comparison, Whose};
 
-use super::{caller, events, export};
+use super::{caller, events, export, service};
 use crate::Handle;
 
 const MAX_CONNECTIONS: usize = 64;
@@ -65,6 +65,10 @@ fn respond(
         Query::Export { copy } => export::send(handle, copy, socket).map(|()| Response::Done),
         Query::Events { only_now } => {
             events::send(handle, only_now, socket).map(|()| Response::Done)
+        }
+        Query::Service(ask) => service::ask(handle, ask, asker()).map(|()| Response::Done),
+        Query::Runner(report) => {
+            service::follow_runner(handle, report, socket).map(|()| Response::Done)
         }
         Query::ReloadKeys => reload_keys(handle, directory, roster).map(|()| Response::Done),
         query => answer(query, &asker(), handle),

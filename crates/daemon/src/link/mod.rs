@@ -125,6 +125,11 @@ impl Link {
         }
     }
 
+    /// The other daemon is there, though it rests or is refused.
+    pub(crate) fn hears_peer(&self, now: Duration) -> bool {
+        self.rendezvous.hears_peer(now)
+    }
+
     pub(crate) fn is_called(&self) -> bool {
         self.rendezvous.is_called()
     }

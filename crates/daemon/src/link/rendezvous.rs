@@ -143,6 +143,14 @@ impl Rendezvous {
         self.dialler.hurry();
     }
 
+    pub(super) fn hears_peer(&self, now: Duration) -> bool {
+        let is_peers = |it: &Candidate| {
+            it.stream.tls().is_some_and(|it| matches!(tls::peer_key(it), Ok(Some(_))))
+        };
+        self.candidates.iter().any(is_peers)
+            || self.mismatch.as_ref().is_some_and(|(seen, _)| now < *seen + MISMATCH_MEMORY)
+    }
+
     pub(super) fn is_called(&self) -> bool {
         self.candidates.iter().any(|candidate| candidate.is_called)
     }

@@ -45,6 +45,7 @@ use crate::system::process;
 use crate::{text, units};
 
 const SETTINGS: &str = "twinvol.toml";
+const SERVICE: &str = "service";
 const KEY: &str = "key";
 const NEXT_KEY: &str = "key.next";
 const DATA: &str = "data";
@@ -257,6 +258,18 @@ impl Directory {
         list.set_trailing("\n");
         document["operators"] = toml_edit::value(list);
         self.replace(SETTINGS, &document.to_string(), 0o644)
+    }
+
+    /// What the node remembers of its service. `None` if it has never had one.
+    pub fn service_record(&self) -> io::Result<Option<String>> {
+        match fs::read_to_string(self.path.join(SERVICE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            text => text.map(Some),
+        }
+    }
+
+    pub fn set_service_record(&self, text: &str) -> Result<()> {
+        self.replace(SERVICE, text, 0o600)
     }
 
     pub fn key(&self) -> Result<SecretKey> {

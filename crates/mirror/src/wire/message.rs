@@ -98,6 +98,7 @@ families! {
     #[serde(with = "tagged")] Disowned(super::standing::Disowned): one,
     #[serde(with = "tagged")] Leaving(super::verify::LeavingMessage): several,
     #[serde(with = "tagged")] Recording(super::decision::RecordingMessage): several,
+    #[serde(with = "tagged")] Service(super::service::ServiceNote): one,
 }
 
 impl Program {

@@ -269,6 +269,18 @@ impl World {
         self.machines[side].node.as_mut().expect("it is running").ask_to_give_up_disk()
     }
 
+    /// As a driver does between two polls.
+    pub(crate) fn with_node(&mut self, side: Side, act: impl FnOnce(&mut Node)) {
+        act(self.machines[side].node.as_mut().expect("it is running"));
+        self.machines[side].wake = Some(self.now);
+    }
+
+    /// A driver keeps in touch with a peer that wants no link for now.
+    pub(crate) fn hears_resting_peer(&self, side: Side) -> bool {
+        let is_there = !self.link.is_blocked() && !self.machines[side.peer()].paused;
+        is_there && self.node(side.peer()).is_some_and(Node::is_resting)
+    }
+
     pub fn state(&self, side: Side) -> Option<State> {
         self.node(side).map(|node| node.state())
     }
@@ -399,7 +411,7 @@ impl World {
     }
 
     /// What `side`'s clock says at `time`. Each process has its own origin, and no two are alike.
-    fn clock(&self, side: Side, time: Duration) -> Duration {
+    pub(crate) fn clock(&self, side: Side, time: Duration) -> Duration {
         time - self.machines[side].started + Duration::from_secs(CLOCK_LEADS[side])
     }
 

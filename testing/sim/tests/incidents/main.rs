@@ -37,6 +37,7 @@ mod releases;
 mod resync;
 mod reused_numbers;
 mod room;
+mod service;
 mod short_turns;
 mod sound_memos;
 mod stale_caches;

@@ -1,0 +1,32 @@
+//! The service's part of the control socket.
+
+use std::io::BufReader;
+
+use anyhow::Result;
+use socket2::Socket;
+use twinvol_admin::control::{Query, Response, read_query, write_line};
+use twinvol_mirror::Asker;
+use twinvol_service::Ask;
+use twinvol_service::runner::Report;
+
+use crate::handle::{Call, Handle};
+use crate::service::ServiceCall;
+
+pub(super) fn ask(handle: &Handle, ask: Ask, asker: Asker) -> Result<()> {
+    log!("{asker} asks to {ask}");
+    handle.call(|answer| Call::Service(ServiceCall::Ask(ask, asker.into(), answer))).wait()??;
+    handle.call(Call::AwaitLog).wait()
+}
+
+/// Answers one report after another. A runner that falls silent counts as gone.
+pub(super) fn follow_runner(handle: &Handle, first: Box<Report>, socket: &Socket) -> Result<()> {
+    let tell =
+        |report| handle.call(|brief| Call::Service(ServiceCall::Runner(report, brief))).wait();
+    let (mut input, mut report) = (BufReader::new(socket), first);
+    while write_line(&mut &*socket, &Response::Brief(tell(Some(report))?)).is_ok()
+        && let Ok(Query::Runner(next)) = read_query(&mut input)
+    {
+        report = next;
+    }
+    tell(None).map(drop)
+}

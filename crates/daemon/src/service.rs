@@ -1,0 +1,141 @@
+//! Drives the [`Service`] beside the node, and saves its record on a thread of its own.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use twinvol_admin::report::health::{self, Finding};
+use twinvol_host::directory::Directory;
+use twinvol_host::system::apart::Apart;
+use twinvol_mirror::{Asker, Node};
+use twinvol_service::runner::{Brief, Report};
+use twinvol_service::{Ask, Record, Service, Status};
+
+const SAVE_RETRY: Duration = Duration::from_secs(1);
+
+pub(crate) enum ServiceCall {
+    /// `None` if its connection has ended.
+    Runner(Option<Box<Report>>, Sender<Brief>),
+    Ask(Ask, Box<Asker>, Sender<Result<()>>),
+}
+
+enum Save {
+    Record(Record),
+    /// An operator hears of success only once the record has it.
+    Confirm(Sender<Result<()>>),
+}
+
+pub(crate) struct ServiceDriver {
+    service: Service,
+    due: Duration,
+    news: Option<u64>,
+    operator: Option<Sender<Result<()>>>,
+    runners: Vec<Sender<Brief>>,
+    saves: Sender<Save>,
+}
+
+impl ServiceDriver {
+    pub(crate) fn new(now: Duration, node: &Node, directory: &Directory, apart: &Apart) -> Self {
+        let (ours, (saves, asked)) = (directory.clone(), mpsc::channel());
+        let saved = apart.spawn("service", move || ours.service_record()).wait().flatten();
+        let record = match saved.map(|text| text.map(|it| serde_json::from_str(&it))) {
+            Ok(None) => Record::default(),
+            Ok(Some(Ok(record))) => record,
+            Ok(Some(Err(_))) | Err(_) => {
+                log!(
+                    "WARNING: cannot read the service's record, so this node does not start that \
+                     unasked until it has met the other"
+                );
+                Record::damaged()
+            }
+        };
+        let directory = directory.clone();
+        let _runs_to_the_end = apart.spawn("service", move || save(&directory, &asked));
+        let service = Service::new(now, node, record, fastrand::u64(..));
+        ServiceDriver { service, due: now, news: None, operator: None, runners: Vec::new(), saves }
+    }
+
+    pub(crate) fn take_call(&mut self, now: Duration, call: ServiceCall) {
+        self.due = now;
+        match call {
+            ServiceCall::Runner(report, answer) => {
+                self.service.hear_runner(now, report.map(|it| *it));
+                self.runners.push(answer);
+            }
+            ServiceCall::Ask(ask, asker, answer) => match self.service.ask(ask, *asker) {
+                Ok(()) => self.operator = Some(answer),
+                Err(refusal) => drop(answer.send(Err(refusal.into()))),
+            },
+        }
+    }
+
+    /// Called in every turn, after the node's poll. Returns when it must next be called.
+    pub(crate) fn follow(
+        &mut self,
+        now: Duration,
+        node: &mut Node,
+        hears_peer: impl FnOnce() -> bool,
+    ) -> Duration {
+        if now >= self.due || self.news != node.service_news() {
+            if hears_peer() {
+                self.service.hear_of_peer(now);
+            }
+            self.poll(now, node);
+        }
+        self.due
+    }
+
+    /// Called in every turn from the signal on. Returns whether the node may stop.
+    pub(crate) fn take_leave(&mut self, now: Duration, node: &mut Node) -> bool {
+        self.service.daemon_stops(now);
+        self.poll(now, node);
+        self.service.has_taken_leave()
+    }
+
+    fn poll(&mut self, now: Duration, node: &mut Node) {
+        self.service.poll(now, node);
+        self.news = node.service_news();
+        self.due = if self.service.is_set() { now + Service::INTERVAL } else { Duration::MAX };
+        self.runners.drain(..).for_each(|runner| _ = runner.send(self.service.brief()));
+        if let Some(record) = self.service.take_record() {
+            _ = self.saves.send(Save::Record(record));
+        }
+        if let Some(answer) = self.service.take_answer()
+            && let Some(operator) = self.operator.take()
+        {
+            match answer {
+                Ok(()) => _ = self.saves.send(Save::Confirm(operator)),
+                Err(refusal) => _ = operator.send(Err(refusal.into())),
+            }
+        }
+    }
+
+    pub(crate) fn status(&self) -> Option<Status> {
+        self.service.status()
+    }
+
+    pub(crate) fn findings(&self) -> impl Iterator<Item = Finding> {
+        self.service.problems().into_iter().map(health::of_service)
+    }
+}
+
+fn save(directory: &Directory, asked: &Receiver<Save>) {
+    let (mut unsaved, mut has_failed) = (None, false);
+    loop {
+        let mut operator = None;
+        match asked.recv_timeout(if has_failed { SAVE_RETRY } else { Duration::MAX }) {
+            Ok(Save::Record(record)) => unsaved = serde_json::to_string(&record).ok(),
+            Ok(Save::Confirm(answer)) => operator = Some(answer),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        let outcome = unsaved.as_deref().map_or(Ok(()), |it| directory.set_service_record(it));
+        match (&outcome, std::mem::replace(&mut has_failed, outcome.is_err())) {
+            (Ok(()), _) => unsaved = None,
+            (Err(error), false) => log!("WARNING: cannot save the service's record yet: {error:#}"),
+            (Err(_), true) => {}
+        }
+        let outcome = outcome.context("it is done, but a restart may undo it; see to this disk");
+        operator.map(|operator| operator.send(outcome));
+    }
+}

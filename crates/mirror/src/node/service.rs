@@ -1,0 +1,69 @@
+//! What a node does for the service: it carries a note each way, which it does not read, and keeps
+//! its entries for the audit log. The crate `service` decides.
+
+use super::state::Node;
+use crate::api::{Act, Data, Freshness, Lane, Outlook, State};
+use crate::session::Session;
+use crate::wire::ServiceNote;
+
+impl Node {
+    pub fn outlook(&self) -> Outlook {
+        let holder = self.parts.hold.describe("").into_iter().find(|client| client.holds);
+        Outlook {
+            peer: self.parts.versions.ledger().peer.clone(),
+            link: self.parts.out.link,
+            heard_at: self.timers.last_heard,
+            data: self.data(),
+            is_level: self.state() == State::Connected,
+            holder: holder.map(|client| client.name),
+        }
+    }
+
+    fn data(&self) -> Data {
+        let (versions, session) = (&self.parts.versions, self.phase.session());
+        let knows_of_peers_writes =
+            || versions.expected().is_some() || self.copies().iter().any(|copy| copy.replica);
+        match self.freshness().0 {
+            _ if matches!(self.state(), State::Failed | State::Joining) => Data::Unusable,
+            _ if versions.is_suspect() => Data::Unusable,
+            Freshness::Current => Data::Current,
+            Freshness::Behind => Data::Behind,
+            _ if session.map_or_else(knows_of_peers_writes, Session::is_diverged) => Data::Diverged,
+            Freshness::PossiblyBehind => Data::Unknown,
+        }
+    }
+
+    /// The peer gets it now, and again at the start of each session.
+    pub fn set_service_note(&mut self, note: Vec<u8>) {
+        self.memory.service.ours = Some(note);
+        self.send_service_note();
+    }
+
+    pub fn peers_service_note(&self) -> Option<&[u8]> {
+        let (link, note) = self.memory.service.theirs.as_ref()?;
+        (self.phase.session().is_some() && *link == self.parts.out.link).then_some(note)
+    }
+
+    /// Cheap. It changes whenever [`Self::peers_service_note`] does.
+    pub fn service_news(&self) -> Option<u64> {
+        self.peers_service_note().map(|_| self.memory.service.received)
+    }
+
+    pub fn audit_service(&mut self, act: Act) {
+        assert!(matches!(act, Act::Service { .. }), "all other acts are the node's own");
+        self.parts.versions.audit(act);
+        self.parts.out.goes_on = true;
+    }
+
+    pub(super) fn send_service_note(&mut self) {
+        if let (Some(note), Some(_)) = (self.memory.service.ours.clone(), self.phase.session()) {
+            self.parts.out.send(Lane::Control, ServiceNote { note });
+            self.parts.out.goes_on = true;
+        }
+    }
+
+    pub(super) fn receive_service_note(&mut self, ServiceNote { note }: ServiceNote) {
+        let notes = &mut self.memory.service;
+        (notes.theirs, notes.received) = (Some((self.parts.out.link, note)), notes.received + 1);
+    }
+}

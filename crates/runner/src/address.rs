@@ -1,0 +1,153 @@
+//! The address at which clients find the service.
+//!
+//! Whether another machine has it is asked by ARP, which no firewall drops. `arping` takes a whole second
+//! for that, which a move cannot spare.
+
+use std::fmt;
+use std::io::Read;
+use std::net::Ipv4Addr;
+use std::os::fd::AsRawFd;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use nix::ifaddrs::{InterfaceAddress, getifaddrs};
+use nix::net::if_::InterfaceFlags;
+use socket2::{Domain, Socket, Type};
+use twinvol_service::runner::Probe;
+
+use crate::tool;
+
+/// A probe asks this many times, and waits this long for each answer.
+const QUESTIONS: u32 = 3;
+const ANSWER_TIME: Duration = Duration::from_millis(60);
+
+/// The type of frame, and then that it maps IPv4 addresses to Ethernet's.
+const ARP: [u8; 8] = [8, 6, 0, 1, 8, 0, 6, 4];
+const REQUEST: [u8; 2] = [0, 1];
+const FRAME_BYTES: usize = 42;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Address {
+    ip: Ipv4Addr,
+    prefix: u32,
+}
+
+impl FromStr for Address {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Address, Self::Err> {
+        let parse = || {
+            let (ip, prefix) = text.split_once('/')?;
+            let prefix = prefix.parse().ok().filter(|it| (1..=30).contains(it))?;
+            Some(Address { ip: ip.parse().ok()?, prefix })
+        };
+        let address =
+            parse().ok_or("write an IPv4 address with its network's prefix, like 192.0.2.10/24")?;
+        let (ip, hosts) = (address.ip, u32::MAX >> address.prefix);
+        if [0, hosts].contains(&(ip.to_bits() & hosts)) || ip.is_loopback() || ip.is_multicast() {
+            return Err("no machine on a network can have that address");
+        }
+        Ok(address)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.ip, self.prefix)
+    }
+}
+
+fn own_addresses() -> impl Iterator<Item = (String, Ipv4Addr)> {
+    let ip = |it: InterfaceAddress| Some((it.interface_name, it.address?.as_sockaddr_in()?.ip()));
+    getifaddrs().into_iter().flatten().filter_map(ip)
+}
+
+impl Address {
+    pub(crate) fn is_ours(self) -> bool {
+        own_addresses().any(|(_, ip)| ip == self.ip)
+    }
+
+    /// The one that has an address in the same network.
+    pub(crate) fn interface(self) -> Result<String> {
+        let is_near =
+            |ip: Ipv4Addr| (ip.to_bits() ^ self.ip.to_bits()).leading_zeros() >= self.prefix;
+        own_addresses().find(|(_, ip)| is_near(*ip)).map(|(name, _)| name).with_context(|| {
+            format!("this machine has no address of its own in the network of {self}; give it one")
+        })
+    }
+
+    pub(crate) fn probe(self) -> Probe {
+        let ask = || {
+            let (mut socket, question) = self.request_from(Ipv4Addr::UNSPECIFIED)?;
+            socket.set_read_timeout(Some(ANSWER_TIME))?;
+            for _ in 0..QUESTIONS {
+                socket.send(&question)?;
+                let (asked, mut frame) = (Instant::now(), [0; FRAME_BYTES]);
+                while asked.elapsed() < ANSWER_TIME {
+                    let is_whole = socket.read(&mut frame).is_ok_and(|bytes| bytes == FRAME_BYTES);
+                    if is_whole && frame[12..20] == ARP && frame[28..32] == self.ip.octets() {
+                        return Ok(Probe::Answers);
+                    }
+                }
+            }
+            anyhow::Ok(Probe::Silent)
+        };
+        ask().unwrap_or(Probe::NoNetwork)
+    }
+
+    /// Takes it, unless this machine has it, and tells the network where it is. A network manager may
+    /// remove it at any time, and so this is done again and again.
+    pub(crate) fn hold(self) -> Result<()> {
+        if !self.is_ours() {
+            let interface = self.interface()?;
+            ensure!(self.probe() != Probe::Answers, "another machine has the address {}", self.ip);
+            tool::run("ip", ["address", "add", &self.to_string(), "dev", &interface])?;
+        }
+        if let Ok((socket, announcement)) = self.request_from(self.ip) {
+            let _the_cable_may_be_out = socket.send(&announcement);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn let_go(self) -> Result<()> {
+        own_addresses().filter(|(_, ip)| *ip == self.ip).try_for_each(|(interface, _)| {
+            tool::run("ip", ["address", "del", &self.to_string(), "dev", &interface]).map(drop)
+        })
+    }
+
+    /// A socket on its network, and a frame that asks everybody there for it.
+    fn request_from(self, sender: Ipv4Addr) -> Result<(Socket, Vec<u8>)> {
+        let name = self.interface()?;
+        let link = getifaddrs()?
+            .filter(|it| {
+                it.interface_name == name && it.flags.contains(InterfaceFlags::IFF_RUNNING)
+            })
+            .find_map(|it| it.address?.as_link_addr().copied())
+            .context("the interface is down")?;
+        let own = link.addr().context("the interface has no hardware address")?;
+        let protocol = i32::from(u16::from_ne_bytes([ARP[0], ARP[1]]));
+        let socket = Socket::new(Domain::PACKET, Type::RAW, Some(protocol.into()))?;
+        nix::sys::socket::bind(socket.as_raw_fd(), &link)?;
+        let (everybody, unknown, sender, target) =
+            ([255; 6], [0; 6], sender.octets(), self.ip.octets());
+        let parts: [&[u8]; 8] =
+            [&everybody, &own, &ARP, &REQUEST, &own, &sender, &unknown, &target];
+        Ok((socket, parts.concat()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_hosts_address_with_its_prefix_is_taken() {
+        assert_eq!("192.0.2.10/24".parse::<Address>().unwrap().to_string(), "192.0.2.10/24");
+        for bad in
+            ["192.0.2.10", "192.0.2.10/32", "192.0.2.0/24", "192.0.2.255/24", "2001:db8::1/64"]
+        {
+            assert!(bad.parse::<Address>().is_err(), "{bad}");
+        }
+    }
+}

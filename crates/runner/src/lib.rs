@@ -1,0 +1,28 @@
+//! The *runner*: all of twinvol that runs as root. The daemon tells it when to start and stop the service.
+//! What that consists of comes only from a file of root's.
+//!
+//! | Module | What it is for |
+//! |---|---|
+//! | `install` | `service set` and `service unset`: the checks, and the files that they write |
+//! | `contact` | The runner's main thread, which reports to the daemon and never waits for the mount |
+//! | `worker` | The thread that carries out orders, and watches a service that runs |
+//! | `attachment`, `kernel` | The kernel's NBD device, and a process that keeps it connected |
+//! | `mount`, `address`, `units` | The other three parts of a service |
+//! | `settings`, `tool` | Root's file, and running the system's programs |
+
+mod address;
+mod attachment;
+mod contact;
+mod install;
+mod kernel;
+mod mount;
+mod settings;
+mod tool;
+mod units;
+mod worker;
+
+pub use address::Address;
+pub use attachment::keep_attached;
+pub use contact::run;
+pub use install::{Circumstances, set, unset};
+pub use settings::{Settings, Source};

@@ -1,0 +1,96 @@
+//! What root has set. It is kept where only root can write, and never in the node's directory.
+
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use twinvol_service::Plan;
+
+use crate::address::Address;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// That of the node's directory, and of the instance of `twinvol-service@`.
+    pub name: String,
+    pub directory: PathBuf,
+    pub source: Source,
+    /// Fixed here, so that whoever can write the volume cannot choose the kernel's driver.
+    pub file_system: String,
+    pub plan: Plan,
+    pub fence: Option<String>,
+}
+
+/// An export of the node's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub socket: PathBuf,
+    pub export: String,
+}
+
+impl Settings {
+    pub(crate) fn path(name: &str) -> PathBuf {
+        format!("/etc/twinvol/{name}.json").into()
+    }
+
+    /// A copy is here from before a start until after the stop, for a runner that finds them left over.
+    pub(crate) fn path_in_use(name: &str) -> PathBuf {
+        format!("/run/twinvol-service/{name}.json").into()
+    }
+
+    pub fn load(name: &str) -> Result<Settings> {
+        Settings::read(&Settings::path(name))?
+            .with_context(|| format!("{name} has no service; run `twinvol service set`"))
+    }
+
+    pub(crate) fn read(path: &Path) -> Result<Option<Settings>> {
+        let settings = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+        };
+        settings.with_context(|| {
+            format!("cannot read {}; run `twinvol service set` again", path.display())
+        })
+    }
+
+    pub(crate) fn write(&self, path: &Path) -> Result<()> {
+        write_file(path, &serde_json::to_string_pretty(self)?, 0o600)
+    }
+
+    pub(crate) fn address(&self) -> Option<Address> {
+        self.plan.address.as_ref()?.parse().ok()
+    }
+
+    /// Whether a service that runs by one need not be restarted to run by the other.
+    pub(crate) fn runs_like(&self, other: &Settings) -> bool {
+        let (ours, theirs) = (&self.plan, &other.plan);
+        (&self.source, &ours.mount, &ours.units, &ours.address)
+            == (&other.source, &theirs.mount, &theirs.units, &theirs.address)
+    }
+}
+
+/// Durably, and whole or not at all.
+pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let directory = path.parent().expect("it is an absolute path");
+    let write = || -> std::io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o755).create(directory)?;
+        let mut draft = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(draft, "{text}")?;
+        draft.as_file().set_permissions(Permissions::from_mode(mode))?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub(crate) fn remove_file(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(())
+        }
+        outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}

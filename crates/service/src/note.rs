@@ -1,0 +1,124 @@
+//! What each node tells the other: all of its state, at each meeting and whenever that changes. Fields
+//! are known by name, so a later release may add some.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use twinvol_mirror::Asker;
+
+use crate::plan::Plan;
+use crate::record::Wish;
+use crate::runner::Stage;
+
+/// Enough for a unit's complaint, or a few processes' names.
+const MAX_TEXT_CHARS: usize = 600;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Note {
+    pub(crate) plan: Option<Plan>,
+    pub(crate) stage: Stage,
+    /// Why it could not start the service.
+    pub(crate) unfit: Option<Unfit>,
+    /// The service keeps failing there.
+    pub(crate) is_failing: bool,
+    /// A client that holds the volume, while its runner does not.
+    pub(crate) other_holder: Option<String>,
+    pub(crate) tenure: u64,
+    pub(crate) peers_tenure: u64,
+    pub(crate) wish: Wish,
+    /// It asks to start. No number is used twice.
+    pub(crate) claim: Option<u64>,
+    /// The claim of its peer's to which it agrees.
+    pub(crate) consent: Option<u64>,
+    /// Set once it has seen that both serve, and then left as it is, so that both compare the same two.
+    pub(crate) bid: Option<Bid>,
+    pub(crate) request: Option<Request>,
+    /// Why it could not do what the request of that number asked.
+    pub(crate) failure: Option<(u64, String)>,
+    /// Its daemon is stopping under the mount, and should be back soon.
+    pub(crate) is_restarting: bool,
+    /// It has heard that of its peer.
+    pub(crate) awaits_restart: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Unfit {
+    #[error("has no service; run `twinvol service set` there")]
+    Unset,
+    #[error("is shutting down, or its unit twinvol-service@ is not running; start that")]
+    NoRunner,
+    #[error("has no disk that it can serve from; see `twinvol status` there")]
+    NoData,
+    #[error(
+        "lacks sales that the other node has; let it catch up, or if that node is gone for good, \
+         run `twinvol service start --force`"
+    )]
+    Behind,
+    #[error("cannot serve; see `twinvol service status` there")]
+    #[serde(other)]
+    Other,
+}
+
+/// Of two sellers, the greater goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Bid {
+    pub(crate) is_attached: bool,
+    pub(crate) served: Duration,
+}
+
+/// An operator waits for this on the node whose note has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub(crate) number: u64,
+    pub(crate) goal: Goal,
+    pub(crate) asker: Asker,
+}
+
+/// Where the service is to run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Goal {
+    Anywhere,
+    Nowhere,
+    On(String),
+}
+
+impl Note {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("memory takes it")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Note> {
+        let mut note: Note = serde_json::from_slice(bytes).ok()?;
+        let texts = note.other_holder.iter_mut().chain(note.failure.iter_mut().map(|it| &mut it.1));
+        texts.for_each(|text| *text = one_line(text));
+        if let Some(Request { asker, .. }) = &mut note.request {
+            *asker = Asker::new(&asker.name, &asker.proof, asker.claim.as_deref());
+        }
+        Some(note)
+    }
+}
+
+/// Text from the peer or from a unit, fit for a log and a terminal.
+pub(crate) fn one_line(text: &str) -> String {
+    text.chars().take(MAX_TEXT_CHARS).map(|c| if c.is_control() { ' ' } else { c }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_releases_note_is_read_as_far_as_it_is_known() {
+        let note = Note::decode(br#"{"stage":"running","unfit":"too_hot","colour":7}"#).unwrap();
+        assert_eq!((note.stage, note.unfit), (Stage::Running, Some(Unfit::Other)));
+    }
+
+    #[test]
+    fn the_peers_text_cannot_forge_a_line() {
+        let note = Note::decode(br#"{"failure":[1,"busy\nOK\u001b[2J"]}"#).unwrap();
+        assert_eq!(note.failure.unwrap().1, "busy OK [2J");
+    }
+}

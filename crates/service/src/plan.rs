@@ -1,0 +1,50 @@
+//! What root has set on one machine, as far as the daemon and the peer may know it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A former standby that starts alone waits this many times as long as the node that served last.
+const STANDBY_FACTOR: u32 = 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Plan {
+    pub mount: String,
+    pub units: Vec<String>,
+    pub address: Option<String>,
+    /// The silence after which a standby starts. `None` is never.
+    pub takeover_seconds: Option<u32>,
+    /// How long the node that served last waits for its peer after a boot. `None` is for ever.
+    pub alone_after_seconds: Option<u32>,
+    /// The command itself may hold a password, and names another machine on each node.
+    pub has_fence: bool,
+}
+
+impl Plan {
+    pub fn takeover(&self) -> Option<Duration> {
+        self.takeover_seconds.map(|it| Duration::from_secs(it.into()))
+    }
+
+    pub fn alone_after(&self) -> Option<Duration> {
+        self.alone_after_seconds.map(|it| Duration::from_secs(it.into()))
+    }
+
+    /// The wait of a former standby that has not met its peer since it started.
+    pub(crate) fn standby_alone_after(&self) -> Option<Duration> {
+        Some((self.alone_after()? * STANDBY_FACTOR).max(self.takeover()?))
+    }
+
+    /// The options of `service set` that were not the same.
+    pub(crate) fn differences(&self, other: &Plan) -> Vec<&'static str> {
+        let options = [
+            ("--mount", self.mount == other.mount),
+            ("--start", self.units == other.units),
+            ("--address", self.address == other.address),
+            ("--takeover", self.takeover_seconds == other.takeover_seconds),
+            ("--alone-after", self.alone_after_seconds == other.alone_after_seconds),
+            ("--fence", self.has_fence == other.has_fence),
+        ];
+        options.into_iter().filter(|(_, is_same)| !is_same).map(|(option, _)| option).collect()
+    }
+}

@@ -1,0 +1,81 @@
+//! What passes between a [`Service`](crate::Service) and its runner. The runner sends a [`Report`] ten
+//! times a second, and each is answered by a [`Brief`]. Both say everything, so either end may restart.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Plan;
+
+/// A runner whose mount has waited this long for the daemon lets go of the address, so that the standby
+/// can take over. The mount goes on waiting.
+pub const DAEMON_PATIENCE: Duration = Duration::from_secs(90);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    #[default]
+    Idle,
+    Fencing,
+    Starting,
+    Running,
+    Stopping,
+}
+
+/// Whether another machine has the service's address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Probe {
+    #[default]
+    Unasked,
+    Answers,
+    Silent,
+    /// This machine is cut off from that network, so it could not serve anybody either.
+    NoNetwork,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Report {
+    pub plan: Plan,
+    pub stage: Stage,
+    /// The device has lost its connection, and its requests wait for a new one.
+    pub is_detached: bool,
+    /// The runner is about to end, as at a shutdown.
+    pub is_leaving: bool,
+    /// Since the service was started here.
+    pub served: Duration,
+    pub probe: Probe,
+    /// The number of the last order that it took.
+    pub taken: u64,
+    /// Why that order failed, or why the service has ended by itself since.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Brief {
+    pub order: Option<Order>,
+    /// Keep asking whether the address answers.
+    pub watches: bool,
+    /// A runner that leaves should stay a moment, and keep its daemon up, until the peer has started.
+    pub is_handing_over: bool,
+}
+
+/// It is given until it has been taken, and is taken once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub number: u64,
+    pub task: Task,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Task {
+    Fence,
+    Start,
+    /// Stop, but go on serving if something else uses the mount.
+    Yield,
+    /// Stop, whatever is in the way.
+    Halt,
+}

@@ -1,0 +1,114 @@
+//! When a node starts without its peer's consent.
+//!
+//! | It | Waits for |
+//! |---|---|
+//! | Served last, and has only just stopped or lost its peer | Nothing |
+//! | Served last, some time ago or before a boot | `--alone-after` |
+//! | Is the standby, and saw its peer go | `--takeover`, or longer for a daemon that restarts |
+//! | Was the standby before a boot | Ten times `--alone-after` |
+
+use std::time::Duration;
+
+use twinvol_mirror::Data;
+
+use super::state::{Absence, Service};
+use crate::note::{Goal, Unfit};
+use crate::plan::Plan;
+use crate::runner::{DAEMON_PATIENCE, Probe, Stage, Task};
+
+/// Longer than the longest wait between two tries.
+const RESUME_WITHIN: Duration = Duration::from_secs(45);
+
+impl Service {
+    pub(super) fn decide_apart(&mut self) {
+        self.yield_if_asked();
+        self.note_what_is_heard();
+        let has_asked =
+            self.probe() != Probe::Unasked || self.plan().is_some_and(|it| it.address.is_none());
+        if self.stage() != Stage::Idle || !self.is_wanted() {
+            return;
+        }
+        // `requests` has let it through.
+        if self.goal() == Some(&Goal::Anywhere) && self.ours.failure.is_none() {
+            if matches!(self.unfit(), None | Some(Unfit::Behind)) {
+                self.record.is_behind = self.outlook.data == Data::Behind;
+                self.start("an operator asked for it, with the other node out of reach");
+            }
+            return;
+        }
+        let is_due = self.starts_at().is_some_and(|at| self.now >= at.max(self.failures.retry_at));
+        if !is_due || !has_asked {
+            return;
+        }
+        if self.resumes() {
+            self.start("this node served last");
+        } else if self.plan().is_some_and(|it| it.has_fence) && !self.absence.is_peer_fenced {
+            self.give(Task::Fence);
+        } else {
+            let seconds = (self.now - self.silent_since()).as_secs();
+            self.record.has_taken_over = true;
+            self.start(&format!("unplanned: nothing was heard of {} for {seconds} s", self.peer()));
+        }
+    }
+
+    fn note_what_is_heard(&mut self) {
+        let (now, probe) = (self.now, self.probe());
+        if self.stage().may_have_mount() {
+            if self.stage().is_up() {
+                self.record.note_own_tenure();
+            }
+            return self.absence = Absence { since: now, is_witnessed: true, ..Absence::default() };
+        }
+        let absence = &mut self.absence;
+        if matches!(probe, Probe::Answers | Probe::NoNetwork) {
+            absence.address_heard_at = now;
+        }
+        absence.has_address_answered |= probe == Probe::Answers;
+        // A fence that was followed by a sign of life has not held.
+        absence.is_peer_fenced &=
+            probe != Probe::Answers && self.outlook.heard_at <= absence.peer_heard_at;
+        absence.peer_heard_at = absence.peer_heard_at.max(self.outlook.heard_at);
+    }
+
+    fn plan(&self) -> Option<&Plan> {
+        self.record.plan.as_ref()
+    }
+
+    pub(super) fn probe(&self) -> Probe {
+        self.runner.as_ref().map_or(Probe::Unasked, |it| it.probe)
+    }
+
+    fn resumes(&self) -> bool {
+        let Absence { since, is_witnessed, has_address_answered, .. } = self.absence;
+        self.record.served_last()
+            && is_witnessed
+            && !has_address_answered
+            && self.now < since + RESUME_WITHIN
+    }
+
+    /// A peer that is heard, but will not mirror, holds back only the standby. Else nobody would sell.
+    pub(super) fn silent_since(&self) -> Duration {
+        let Absence { since, peer_heard_at, address_heard_at, .. } = self.absence;
+        let since = since.max(address_heard_at);
+        if self.record.served_last() { since } else { since.max(peer_heard_at) }
+    }
+
+    /// When it starts or fences unasked, if it hears nothing until then.
+    pub(super) fn starts_at(&self) -> Option<Duration> {
+        let (plan, absence) = (self.plan().filter(|_| self.unfit().is_none())?, &self.absence);
+        let wait = if self.resumes() {
+            Duration::ZERO
+        } else if self.record.served_last() {
+            plan.alone_after()?
+        } else if !absence.is_witnessed {
+            plan.standby_alone_after()?
+        } else if absence.was_handing_over {
+            // If the consent was lost, the peer counts as a standby too, and goes first.
+            plan.takeover()? * 2
+        } else {
+            plan.takeover()?
+        };
+        let restarted = absence.is_peer_restarting.then_some(absence.since + DAEMON_PATIENCE);
+        Some(self.silent_since().max(restarted.unwrap_or_default()) + wait)
+    }
+}

@@ -1,0 +1,119 @@
+//! Who serves while each node has the other's note.
+//!
+//! The better placed node *claims* the service, and starts once its peer has consented to that very
+//! claim. A node consents only while it neither serves nor claims. Notes arrive in order, so two linked
+//! nodes never both start, however stale the notes are by which they judge who is better placed.
+
+use std::time::Duration;
+
+use twinvol_mirror::{Act, Data, ServiceStep};
+
+use super::state::{Absence, Service};
+use crate::note::{Bid, Goal, Note, Unfit};
+use crate::runner::{Stage, Task};
+
+/// After a meeting, the node that served last has this long to get ready, before the other starts.
+const HEAD_START: Duration = Duration::from_secs(3);
+
+impl Service {
+    pub(super) fn learn_from_peer(&mut self) {
+        let (stage, is_first) = (self.stage(), self.is_first());
+        let (Some(theirs), record) = (&self.theirs, &mut self.record) else { return };
+        record.wish = record.wish.max(theirs.wish);
+        if record.is_stopped_apart {
+            record.set_stopped(!theirs.stage.is_up() && theirs.other_holder.is_none());
+        }
+        record.tenure = record.tenure.max(theirs.peers_tenure);
+        record.peers_tenure = record.peers_tenure.max(theirs.tenure);
+        let is_tied = record.tenure == record.peers_tenure && record.tenure > 0;
+        match (stage.is_up(), theirs.stage.is_up()) {
+            (true, false) => record.note_own_tenure(),
+            (false, true) => record.note_peers_tenure(),
+            (false, false) if is_tied && is_first => record.note_own_tenure(),
+            _ => {}
+        }
+        // The mirror now says what is missing, if anything is.
+        record.has_taken_over &= matches!(self.outlook.data, Data::Unknown | Data::Unusable);
+    }
+
+    pub(super) fn decide_linked(&mut self, theirs: &Note) {
+        self.settle_two_sellers(theirs);
+        self.yield_if_asked();
+
+        let is_free = self.stage() == Stage::Idle
+            && self.ours.other_holder.is_none()
+            && (self.runner.is_some() || self.now >= self.runner_is_due);
+        if !(is_free && self.should_claim(theirs)) {
+            self.ours.claim = None;
+        } else if self.ours.claim.is_none() {
+            self.ours.claim = Some(self.next_number());
+        } else if self.ours.claim == theirs.consent {
+            self.ours.claim = None;
+            self.start(&self.reason_to_start(theirs));
+        }
+        let agrees = is_free && self.stage() == Stage::Idle && self.ours.claim.is_none();
+        self.ours.consent = theirs.claim.filter(|_| agrees && self.is_wanted());
+        if self.ours.consent.is_some() {
+            self.record.note_peers_tenure();
+        }
+
+        self.absence = Absence {
+            since: self.now,
+            is_witnessed: true,
+            was_peer_serving: theirs.stage == Stage::Running,
+            is_peer_restarting: theirs.is_restarting,
+            was_handing_over: self.ours.consent.is_some(),
+            ..Absence::default()
+        };
+    }
+
+    fn should_claim(&self, theirs: &Note) -> bool {
+        let may_get_ready = theirs.tenure > self.ours.tenure
+            && theirs.unfit.is_some_and(|it| it != Unfit::Unset)
+            && self.now < self.linked_at + HEAD_START;
+        self.is_wanted()
+            && self.ours.unfit.is_none()
+            && self.now >= self.failures.retry_at
+            && theirs.stage == Stage::Idle
+            && !may_get_ready
+            && (self.rank(&self.name, &self.ours), self.is_first())
+                > (self.rank(self.peer(), theirs), !self.is_first())
+    }
+
+    /// The greater is the better placed.
+    fn rank(&self, name: &str, note: &Note) -> impl Ord + use<> {
+        let is_asked_for = matches!(self.goal(), Some(Goal::On(node)) if node == name);
+        (note.unfit.is_none(), is_asked_for, !note.is_failing, note.tenure)
+    }
+
+    fn reason_to_start(&self, theirs: &Note) -> String {
+        let peer = self.peer();
+        match theirs.unfit {
+            _ if self.request().is_some() => "an operator asked for it".into(),
+            Some(Unfit::Behind | Unfit::NoData) => "this node has the newest data".into(),
+            Some(_) => format!("{peer} is shutting down, or is not set up to serve"),
+            None if theirs.is_failing && !self.ours.is_failing => {
+                format!("it kept failing on {peer}")
+            }
+            None if theirs.tenure == 0 => format!("it has never run on {peer}"),
+            None => "this node served last".into(),
+        }
+    }
+
+    fn settle_two_sellers(&mut self, theirs: &Note) {
+        let Some(report) = self.runner.as_ref().filter(|_| theirs.stage.is_up()) else {
+            return self.ours.bid = None;
+        };
+        if !self.stage().is_up() {
+            return self.ours.bid = None;
+        }
+        let bid = Bid { is_attached: !report.is_detached, served: report.served };
+        let ours = (*self.ours.bid.get_or_insert(bid), self.is_first());
+        if theirs.bid.is_some_and(|theirs| ours < (theirs, !self.is_first())) {
+            let reason = format!("both nodes served, and {} goes on", self.peer());
+            self.stop = Some(Act::Service { asker: None, step: ServiceStep::Stop, reason });
+            self.record.note_peers_tenure();
+            self.give(Task::Halt);
+        }
+    }
+}

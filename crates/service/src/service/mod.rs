@@ -1,0 +1,16 @@
+//! One node's decisions.
+//!
+//! 1. While the two are linked, a node starts only with its peer's consent (`linked`).
+//! 2. While they are apart, a node that serves never stops unasked, and another starts only after its
+//!    set time of unbroken silence, and after its fence if it has one (`apart`).
+//! 3. A node that knows that it is behind starts only if an operator forces it.
+
+mod apart;
+mod describe;
+mod linked;
+mod requests;
+mod state;
+mod turn;
+
+pub use self::requests::Ask;
+pub use self::state::{Refusal, Service};

@@ -1,0 +1,189 @@
+//! What a [`Service`] consists of, and the questions that all its rules ask.
+
+use std::time::Duration;
+
+use twinvol_mirror::{Act, Asker, Data, Outlook, ServiceStep};
+
+use crate::note::{Goal, Note, Request, Unfit};
+use crate::record::Record;
+use crate::runner::{Order, Report, Stage, Task};
+
+/// After this many failures the other node gets its turn, and each further try waits longer.
+const TRIES: u32 = 3;
+
+pub struct Service {
+    pub(super) name: String,
+    pub(super) now: Duration,
+    pub(super) outlook: Outlook,
+    /// The daemon has been told to stop.
+    pub(super) stops_by: Option<Duration>,
+    pub(super) record: Record,
+    pub(super) saved: Record,
+    /// The last one that was used for a claim, an order or a request.
+    pub(super) number: u64,
+    pub(super) acts: Vec<Act>,
+
+    /// Its last report, while it is connected.
+    pub(super) runner: Option<Report>,
+    /// Until then, a runner that is not connected may yet turn out to serve.
+    pub(super) runner_is_due: Duration,
+    /// Until it has been carried out.
+    pub(super) order: Option<Order>,
+    /// What to audit once that has stopped the service.
+    pub(super) stop: Option<Act>,
+    pub(super) failures: Failures,
+
+    pub(super) ours: Note,
+    /// The peer's, on the present link. The two count as linked while there is one.
+    pub(super) theirs: Option<Note>,
+    pub(super) told: Option<Note>,
+    pub(super) linked_at: Duration,
+    pub(super) absence: Absence,
+
+    /// When the operator's request last made headway.
+    pub(super) request_moved_at: Duration,
+    pub(super) answer: Option<Result<(), Refusal>>,
+}
+
+#[derive(Default)]
+pub(super) struct Failures {
+    pub(super) count: u32,
+    pub(super) last: Option<String>,
+    pub(super) retry_at: Duration,
+    /// When neither node was last seen to serve.
+    pub(super) down_at: Duration,
+}
+
+/// What a node has learned since it last had its peer's note.
+#[derive(Default)]
+pub(super) struct Absence {
+    /// When it last had that, or served itself, or else when it started.
+    pub(super) since: Duration,
+    /// One of the first two, so it has missed nothing before then.
+    pub(super) is_witnessed: bool,
+    pub(super) peer_heard_at: Duration,
+    /// Or when this node last could not have heard it.
+    pub(super) address_heard_at: Duration,
+    pub(super) has_address_answered: bool,
+    pub(super) was_peer_serving: bool,
+    pub(super) is_peer_restarting: bool,
+    /// The link ended between this node's consent and the peer's start.
+    pub(super) was_handing_over: bool,
+    pub(super) is_peer_fenced: bool,
+    pub(super) fence_failure: Option<String>,
+}
+
+/// Why an operator's request has failed. Each message ends with the next step.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("this node has no service; run `twinvol service set`")]
+    Unset,
+    #[error("another start, stop or move is under way; wait for that, and try again")]
+    Busy,
+    #[error("this pair has no node {0:?}; see `twinvol status` for their names")]
+    NoSuchNode(String),
+    #[error(
+        "the service moves only between level nodes; wait until `twinvol status` says connected"
+    )]
+    NotLevel,
+    #[error(
+        "the other node is out of reach and served last, so it may still sell, or have sales that this \
+         node lacks; restore the link, or pass --force to start here all the same"
+    )]
+    NeedsForce,
+    #[error("the link was lost before the other node had answered; see `twinvol service status`")]
+    LinkLost,
+    #[error("there is no unplanned takeover to accept")]
+    NothingToAccept,
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl Failures {
+    pub(super) fn are_many(&self) -> bool {
+        self.count >= TRIES
+    }
+}
+
+impl Stage {
+    /// It sells, or is about to.
+    pub(super) fn is_up(self) -> bool {
+        matches!(self, Stage::Starting | Stage::Running)
+    }
+
+    pub(super) fn may_have_mount(self) -> bool {
+        self.is_up() || self == Stage::Stopping
+    }
+}
+
+impl Service {
+    /// An order counts from when it is given.
+    pub(super) fn stage(&self) -> Stage {
+        match self.order.map(|order| order.task) {
+            Some(Task::Fence) => Stage::Fencing,
+            Some(Task::Start) => Stage::Starting,
+            Some(Task::Yield | Task::Halt) => Stage::Stopping,
+            None => self.runner.as_ref().map_or(Stage::Idle, |it| it.stage),
+        }
+    }
+
+    pub(super) fn peers_stage(&self) -> Stage {
+        self.theirs.as_ref().map_or(Stage::Idle, |it| it.stage)
+    }
+
+    pub(super) fn peer(&self) -> &str {
+        self.outlook.peer.as_deref().unwrap_or("the other node")
+    }
+
+    /// It breaks every tie.
+    pub(super) fn is_first(&self) -> bool {
+        self.name.as_str() < self.peer()
+    }
+
+    pub(super) fn unfit(&self) -> Option<Unfit> {
+        if self.record.plan.is_none() {
+            Some(Unfit::Unset)
+        } else if self.runner.as_ref().is_none_or(|it| it.is_leaving) || self.stops_by.is_some() {
+            Some(Unfit::NoRunner)
+        } else if self.outlook.data == Data::Unusable {
+            Some(Unfit::NoData)
+        } else {
+            self.record.is_behind.then_some(Unfit::Behind)
+        }
+    }
+
+    /// The one that counts, of either node's operator.
+    pub(super) fn request(&self) -> Option<&Request> {
+        let (ours, theirs) =
+            (self.ours.request.as_ref(), self.theirs.as_ref().and_then(|it| it.request.as_ref()));
+        if self.is_first() { ours.or(theirs) } else { theirs.or(ours) }
+    }
+
+    pub(super) fn goal(&self) -> Option<&Goal> {
+        self.request().map(|request| &request.goal)
+    }
+
+    pub(super) fn is_wanted(&self) -> bool {
+        !self.record.is_stopped() && self.goal() != Some(&Goal::Nowhere)
+    }
+
+    pub(super) fn next_number(&mut self) -> u64 {
+        self.number = self.number.wrapping_add(1);
+        self.number
+    }
+
+    pub(super) fn give(&mut self, task: Task) {
+        self.order = Some(Order { number: self.next_number(), task });
+    }
+
+    pub(super) fn audit(&mut self, step: ServiceStep, asker: Option<Asker>, reason: &str) {
+        self.acts.push(Act::Service { asker, step, reason: reason.to_owned() });
+    }
+
+    pub(super) fn start(&mut self, reason: &str) {
+        assert!(self.stage() == Stage::Idle, "the service starts only where it does not run");
+        self.record.note_own_tenure();
+        self.audit(ServiceStep::Start, self.request().map(|it| it.asker.clone()), reason);
+        self.give(Task::Start);
+    }
+}

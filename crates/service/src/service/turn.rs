@@ -1,0 +1,199 @@
+//! What the driver calls, and what a node learns from its runner and its volume.
+
+use std::time::Duration;
+
+use twinvol_mirror::{Data, Node, ServiceStep};
+
+use super::state::{Absence, Failures, Service};
+use crate::note::{Note, one_line};
+use crate::record::Record;
+use crate::runner::{Brief, Report, Stage, Task};
+
+/// A runner reconnects ten times a second.
+const RUNNER_GRACE: Duration = Duration::from_secs(2);
+/// A longer gap between turns is a pause of this process, in which it could not have heard anything.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// The longest that a daemon which stops waits for the standby to hear of that.
+const FAREWELL: Duration = Duration::from_secs(1);
+const FIRST_RETRIES: Duration = Duration::from_secs(1);
+const LATER_RETRIES: Duration = Duration::from_secs(30);
+const FENCE_RETRY: Duration = Duration::from_secs(10);
+/// Once the service has run for this long on either node, earlier failures are forgotten.
+const STEADY: Duration = Duration::from_secs(600);
+
+impl Service {
+    /// How often [`Self::poll`] must be called, and besides whenever [`Node::service_news`] has changed.
+    pub const INTERVAL: Duration = Duration::from_millis(100);
+
+    /// `record` is the last that was saved, and `seed` is drawn afresh at each start.
+    pub fn new(now: Duration, node: &Node, record: Record, seed: u64) -> Service {
+        Service {
+            name: node.identity().node.clone(),
+            now,
+            outlook: node.outlook(),
+            stops_by: None,
+            saved: record.clone(),
+            record,
+            number: seed,
+            acts: Vec::new(),
+            runner: None,
+            runner_is_due: now + RUNNER_GRACE,
+            order: None,
+            stop: None,
+            failures: Failures::default(),
+            ours: Note::default(),
+            theirs: None,
+            told: None,
+            linked_at: now,
+            absence: Absence { since: now, ..Absence::default() },
+            request_moved_at: now,
+            answer: None,
+        }
+    }
+
+    /// The runner's latest report, or `None` if its connection has ended.
+    pub fn hear_runner(&mut self, now: Duration, report: Option<Report>) {
+        let before = self.stage();
+        let Some(mut report) = report else {
+            (self.runner, self.order, self.runner_is_due) = (None, None, now + RUNNER_GRACE);
+            return;
+        };
+        report.trouble = report.trouble.as_deref().map(one_line);
+        self.record.plan = Some(report.plan.clone());
+        let is_settled = matches!(report.stage, Stage::Idle | Stage::Running);
+        // A runner that leaves takes no more orders.
+        let is_void = report.is_leaving && report.stage == Stage::Idle;
+        let done = self.order.take_if(|it| is_settled && (it.number == report.taken || is_void));
+        let done = done.filter(|it| it.number == report.taken).map(|it| it.task);
+        let (trouble, is_leaving) = (report.trouble.clone(), report.is_leaving);
+        self.runner = Some(report);
+
+        let has_ended = before.may_have_mount() && self.stage() == Stage::Idle;
+        match (done, trouble) {
+            (Some(Task::Fence), trouble) => self.fenced(now, trouble),
+            (Some(Task::Yield), Some(trouble)) if !has_ended => {
+                self.stop = None;
+                self.fail_request(&trouble);
+            }
+            _ if !has_ended => {}
+            _ if self.stop.is_some() => self.acts.extend(self.stop.take()),
+            (_, Some(trouble)) => self.failed(now, trouble),
+            _ if is_leaving => self.audit(ServiceStep::Stop, None, "its runner was shut down"),
+            _ => self.audit(ServiceStep::Stop, None, "its settings were changed"),
+        }
+    }
+
+    /// The peer's daemon is there, though the two have no link: it rests, or is refused.
+    pub fn hear_of_peer(&mut self, now: Duration) {
+        self.absence.peer_heard_at = now;
+    }
+
+    /// The next poll tells a standby to wait.
+    pub fn daemon_stops(&mut self, now: Duration) {
+        self.stops_by.get_or_insert(now + FAREWELL);
+    }
+
+    /// The node may give up its link, which could lose whatever is still on its way.
+    pub fn has_taken_leave(&self) -> bool {
+        let is_heard = self.theirs.as_ref().is_none_or(|it| it.awaits_restart);
+        self.stops_by.is_some_and(|limit| !self.stage().is_up() || is_heard || self.now >= limit)
+    }
+
+    pub fn poll(&mut self, now: Duration, node: &mut Node) {
+        if now > std::mem::replace(&mut self.now, now) + LONGEST_GAP {
+            self.absence.address_heard_at = now;
+        }
+        self.look(node);
+        self.update_note();
+        match self.theirs.clone() {
+            Some(theirs) => self.decide_linked(&theirs),
+            None => self.decide_apart(),
+        }
+        self.follow_request();
+        self.update_note();
+        if self.told.as_ref() != Some(&self.ours) {
+            node.set_service_note(self.told.insert(self.ours.clone()).encode());
+        }
+        self.acts.drain(..).for_each(|act| node.audit_service(act));
+    }
+
+    /// The answer to the runner's report, after a [`Self::poll`].
+    pub fn brief(&self) -> Brief {
+        let can_follow = |it: &Note| it.unfit.is_none() && !it.stage.is_up();
+        Brief {
+            order: self.order,
+            watches: self.theirs.is_none() && !self.stage().may_have_mount(),
+            is_handing_over: self.is_wanted() && self.theirs.as_ref().is_some_and(can_follow),
+        }
+    }
+
+    /// What the driver must save, if that has changed.
+    pub fn take_record(&mut self) -> Option<Record> {
+        (self.saved != self.record).then(|| {
+            self.saved = self.record.clone();
+            self.record.clone()
+        })
+    }
+
+    fn look(&mut self, node: &Node) {
+        let last_link = std::mem::replace(&mut self.outlook, node.outlook()).link;
+        let mut theirs = node.peers_service_note().and_then(Note::decode);
+        if let Some(request) = theirs.as_mut().and_then(|it| it.request.as_mut()) {
+            request.asker.node = self.peer().to_owned();
+        }
+        if self.theirs.take_if(|_| theirs.is_none() || self.outlook.link != last_link).is_some() {
+            self.part();
+        }
+        if std::mem::replace(&mut self.theirs, theirs).is_none() {
+            self.linked_at = self.now;
+        }
+        self.learn_from_peer();
+
+        self.record.is_behind = match self.outlook.data {
+            Data::Current => false,
+            Data::Behind => true,
+            // Each lacks the other's sales. The tills know those of the node that has gone on.
+            Data::Diverged => !self.record.served_last() && !self.stage().is_up(),
+            Data::Unknown | Data::Unusable => self.record.is_behind,
+        };
+        if ![self.stage(), self.peers_stage()].contains(&Stage::Running) {
+            self.failures.down_at = self.now;
+        } else if self.now >= self.failures.down_at + STEADY {
+            (self.failures.count, self.failures.last) = (0, None);
+        }
+    }
+
+    fn update_note(&mut self) {
+        let (stage, unfit) = (self.stage(), self.unfit());
+        let (ours, record) = (&mut self.ours, &self.record);
+        (ours.stage, ours.unfit, ours.is_failing) = (stage, unfit, self.failures.are_many());
+        ours.plan.clone_from(&record.plan);
+        ours.other_holder = self.outlook.holder.clone().filter(|_| !stage.may_have_mount());
+        (ours.tenure, ours.peers_tenure) = (record.tenure, record.peers_tenure);
+        ours.wish = record.wish;
+        ours.is_restarting = self.stops_by.is_some() && stage.is_up();
+        ours.awaits_restart = self.theirs.as_ref().is_some_and(|it| it.is_restarting);
+    }
+
+    fn failed(&mut self, now: Duration, trouble: String) {
+        self.audit(ServiceStep::Fail, None, &trouble);
+        self.fail_request(&trouble);
+        let failures = &mut self.failures;
+        (failures.count, failures.last) = (failures.count.saturating_add(1), Some(trouble));
+        failures.retry_at = now + if failures.are_many() { LATER_RETRIES } else { FIRST_RETRIES };
+    }
+
+    fn fenced(&mut self, now: Duration, trouble: Option<String>) {
+        match &trouble {
+            None => self.audit(ServiceStep::Fence, None, "the fence command succeeded"),
+            Some(trouble) if self.absence.fence_failure.is_none() => {
+                self.audit(ServiceStep::Fail, None, trouble)
+            }
+            Some(_) => {}
+        }
+        if trouble.is_some() {
+            self.failures.retry_at = now + FENCE_RETRY;
+        }
+        (self.absence.is_peer_fenced, self.absence.fence_failure) = (trouble.is_none(), trouble);
+    }
+}

@@ -1,0 +1,181 @@
+//! `twinvol service`: the mount, the units and the address that run on one node of the pair.
+
+mod args;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use twinvol_admin::control::client::{self, Connection};
+use twinvol_admin::control::{Query, Response};
+use twinvol_admin::report::service;
+use twinvol_host::directory::Directory;
+use twinvol_host::directory::settings::{NbdAddress, check_name};
+use twinvol_host::system::service::locate;
+use twinvol_mirror::{Access, State};
+use twinvol_runner::{Circumstances, Settings, Source};
+use twinvol_service::{Ask, Plan, Refusal, Service};
+
+pub(crate) use self::args::ServiceCommand;
+use self::args::{Place, Set, Wait};
+
+const TAKEOVER_SECONDS: u32 = 30;
+const FENCED_TAKEOVER_SECONDS: u32 = 5;
+const RUNNER_PATIENCE: Duration = Duration::from_secs(30);
+
+pub(crate) fn run(command: ServiceCommand) -> Result<()> {
+    match command {
+        ServiceCommand::Set(args) => set(*args),
+        ServiceCommand::Status { node, json } => status(&node.directory(), json),
+        ServiceCommand::Move { node, to } => ask(&node.directory(), Ask::Move(to)),
+        ServiceCommand::Stop(node) => ask(&node.directory(), Ask::Stop),
+        ServiceCommand::Start { node, force } => ask(&node.directory(), Ask::Start { force }),
+        ServiceCommand::Accept(node) => ask(&node.directory(), Ask::Accept),
+        ServiceCommand::Unset(node) => unset(&node.directory()),
+        ServiceCommand::Run { name } => run_runner(Settings::load(&name)?),
+        ServiceCommand::Attach { label, export, socket } => {
+            twinvol_runner::keep_attached(&Source { socket, export }, &label)
+        }
+    }
+}
+
+impl Place {
+    fn directory(&self) -> Directory {
+        Directory::new(locate(&self.dir))
+    }
+}
+
+fn ask(directory: &Directory, ask: Ask) -> Result<()> {
+    client::ask(directory, &Query::Service(ask))?;
+    status(directory, false)
+}
+
+fn status(directory: &Directory, json: bool) -> Result<()> {
+    let report = Connection::require(directory)?.report()?;
+    let status = report.service.as_ref().ok_or(Refusal::Unset)?;
+    let text = match json {
+        true => serde_json::to_string_pretty(status)?,
+        false => service::render(&report, status),
+    };
+    say!("{}", text.trim_end());
+    Ok(())
+}
+
+fn set(args: Set) -> Result<()> {
+    let Wait(takeover_seconds) = match args.takeover {
+        Some(wait) => wait,
+        None if args.fence.is_some() => Wait(Some(FENCED_TAKEOVER_SECONDS)),
+        None if args.address.is_some() => Wait(Some(TAKEOVER_SECONDS)),
+        None => bail!(
+            "with no --address and no --fence, the standby cannot tell a long cut from a dead node, \
+             and a takeover in a cut makes both nodes sell; give one of those, or choose with \
+             `--takeover 30s` or `--takeover never`"
+        ),
+    };
+    let (directory, name) = name_for_root(&args.node.directory())?;
+    let node = directory.settings()?;
+    let (NbdAddress::Unix(socket), None) = (node.nbd, node.nbd_tls) else {
+        bail!(
+            "a service needs the volume on a Unix socket; set `nbd = \"unix:PATH\"`, without TLS"
+        );
+    };
+    let report = Connection::require(&directory)?.report()?;
+    ensure!(
+        report.status.access_setting != Access::Shared,
+        "a shared volume cannot keep a stale mount from writing; set `access = \"exclusive\"`"
+    );
+    ensure!(
+        report.status.state != State::Joining && !report.status.outdated,
+        "this node has no volume to look at yet; wait until `twinvol status` says connected"
+    );
+    let is_blank = report.status.state == State::Connected && report.status.used_bytes == 0;
+    // A blank volume has no holder yet. The runner's own processes are named after this program.
+    let mut others = report.status.client_list.iter().filter(|it| !it.name.starts_with("twinvol"));
+    if let Some(user) = others.find(|it| is_blank || (it.holds && it.node == node.node)) {
+        bail!("{} uses the volume on {}; unmount and detach it first", user.name, user.node);
+    }
+    let plan = Plan {
+        mount: args.mount,
+        units: args.start,
+        address: args.address.map(|it| it.to_string()),
+        takeover_seconds,
+        alone_after_seconds: args.alone_after.0,
+        has_fence: args.fence.is_some(),
+    };
+    let circumstances =
+        Circumstances { is_blank, peers_plan: report.service.and_then(|it| it.peer_settings) };
+    let settings = Settings {
+        name,
+        directory: directory.path().to_owned(),
+        source: Source { socket: directory.path().join(socket), export: node.volume },
+        file_system: String::new(),
+        plan,
+        fence: args.fence,
+    };
+    let set = twinvol_runner::set(settings, args.format.as_deref(), &circumstances)?;
+    await_runner(&directory, &set)?;
+    match circumstances.peers_plan {
+        Some(peers) if peers == set.plan => eprintln!("The service is set on both nodes."),
+        _ => eprintln!("The service is set on this node. Set the same on the other."),
+    }
+    Ok(())
+}
+
+fn await_runner(directory: &Directory, set: &Settings) -> Result<()> {
+    let began = Instant::now();
+    while known_plan(directory)?.as_ref() != Some(&set.plan) {
+        ensure!(
+            began.elapsed() < RUNNER_PATIENCE,
+            "the service is set, but its runner does not report; see `journalctl -u twinvol-service@{}`",
+            set.name
+        );
+        std::thread::sleep(Service::INTERVAL);
+    }
+    Ok(())
+}
+
+fn known_plan(directory: &Directory) -> Result<Option<Plan>> {
+    Ok(Connection::require(directory)?.report()?.service.and_then(|it| it.settings))
+}
+
+fn unset(directory: &Directory) -> Result<()> {
+    let (directory, name) = name_for_root(directory)?;
+    ensure!(known_plan(&directory)?.is_some() || Settings::load(&name).is_ok(), Refusal::Unset);
+    let units = twinvol_runner::unset(&name)?;
+    client::ask(&directory, &Query::Service(Ask::Unset))?;
+    eprintln!("This node has no service any more.");
+    if !units.is_empty() {
+        eprintln!("These can now start without the volume, so disable them: {}", units.join(" "));
+    }
+    Ok(())
+}
+
+/// The directory without links, and the name that its service has on this machine.
+fn name_for_root(directory: &Directory) -> Result<(Directory, String)> {
+    ensure!(
+        rustix::process::geteuid().is_root(),
+        "only root may say what a machine mounts and starts; run this with sudo"
+    );
+    directory.settings()?;
+    let path = directory.path().canonicalize()?;
+    let name = check_name(&path.file_name().unwrap_or_default().to_string_lossy())
+        .map_err(|advice| anyhow!("a service is named after the node's directory: {advice}"))?;
+    if let Some(other) = Settings::load(&name).ok().filter(|it| it.directory != path) {
+        bail!("{} has a service named {name} already; rename one", other.directory.display());
+    }
+    Ok((Directory::new(path), name))
+}
+
+fn run_runner(settings: Settings) -> Result<()> {
+    let (directory, mut kept) = (Directory::new(settings.directory.clone()), None);
+    twinvol_runner::run(settings, |report| {
+        let mut connection = match kept.take() {
+            Some(connection) => connection,
+            None => Connection::open(&directory)?.context("it is not running")?,
+        };
+        let Response::Brief(brief) = connection.ask(&Query::Runner(report.clone().into()))? else {
+            return Err(client::unexpected());
+        };
+        kept = Some(connection);
+        Ok(brief)
+    })
+}

@@ -1,0 +1,120 @@
+//! The service's commands, health and audit entries, with real daemons. The runner needs systemd and the
+//! kernel's NBD client, so a thread stands in for it here, and `make test-installed` has the real one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use serde_json::json;
+use twinvol_admin::control::client::Connection;
+use twinvol_admin::control::{Query, Response};
+use twinvol_host::directory::Directory;
+use twinvol_rig::{Node, PATIENCE};
+use twinvol_service::Plan;
+use twinvol_service::runner::{Report, Stage, Task};
+
+use crate::support::*;
+
+struct StandIn(Arc<AtomicBool>, Option<JoinHandle<()>>);
+
+impl StandIn {
+    fn on(node: &Node, takeover_seconds: u32) -> StandIn {
+        let (directory, must_end) =
+            (Directory::new(&node.settings.dir), Arc::<AtomicBool>::default());
+        let plan = Plan { takeover_seconds: Some(takeover_seconds), ..Plan::default() };
+        let (mut report, ours) = (Report { plan, ..Report::default() }, must_end.clone());
+        let thread = thread::spawn(move || {
+            let mut connection = None;
+            while !must_end.load(Ordering::Relaxed) {
+                match connection
+                    .as_mut()
+                    .map(|it| Connection::ask(it, &Query::Runner(report.clone().into())))
+                {
+                    Some(Ok(Response::Brief(brief))) => brief.order.iter().for_each(|order| {
+                        report.taken = order.number;
+                        report.stage =
+                            if order.task == Task::Start { Stage::Running } else { Stage::Idle };
+                    }),
+                    _ => connection = Connection::open(&directory).ok().flatten(),
+                }
+                thread::sleep(Duration::from_millis(20));
+            }
+        });
+        StandIn(ours, Some(thread))
+    }
+}
+
+impl Drop for StandIn {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+        self.1.take().map(JoinHandle::join);
+    }
+}
+
+fn await_state(node: &Node, state: &str) {
+    node.wait_until(state, PATIENCE, |status| status["service"]["state"] == state);
+}
+
+fn await_finding(node: &Node, words: &str) {
+    node.wait_until(words, PATIENCE, |status| status["findings"].to_string().contains(words));
+}
+
+#[test]
+fn the_service_moves_on_request_and_a_stop_outlasts_both_daemons() {
+    let pair = depot().start();
+    let _on_a = StandIn::on(&pair.a, 600);
+    await_state(&pair.a, "serving");
+    let _on_b = StandIn::on(&pair.b, 600);
+    pair.a.wait_until("b stands by", PATIENCE, |status| {
+        status["service"]["peer_settings"].is_object()
+    });
+    let ask = |node: &Node, words: &[&str]| {
+        twinvol_rig::run(
+            node.command(BINARY)
+                .args(["service", words[0], text(&node.settings.dir)])
+                .args(&words[1..]),
+        )
+    };
+    assert_mentions(&ask(&pair.a, &["move", "c"]).refused(), "no node \"c\"");
+    assert_mentions(&ask(&pair.a, &["move", "b"]).ok(), "it runs on b");
+    assert_eq!(pair.b.status()["service"]["serving_on"], json!(["b"]));
+    assert_mentions(&pair.a.run("audit", &[]).ok(), "stopped the service for a move");
+
+    ask(&pair.b, &["stop"]).ok();
+    pair.nodes().iter().for_each(|node| node.kill());
+    pair.start();
+    pair.nodes().iter().for_each(|node| await_finding(node, "SERVICE_STOPPED"));
+    pair.wait_for("connected");
+    ask(&pair.b, &["start"]).ok();
+}
+
+#[test]
+fn a_level_pair_that_should_serve_and_does_not_is_critical() {
+    let pair = depot().start();
+    let on_a = StandIn::on(&pair.a, 600);
+    await_finding(&pair.b, "b has no service");
+    let on_b = StandIn::on(&pair.b, 601);
+    await_finding(&pair.a, "differ in --takeover");
+    drop((on_a, on_b));
+    pair.nodes().iter().for_each(|node| await_finding(node, "NOT_SERVING"));
+    pair.nodes().iter().for_each(|node| assert_critical(node, "NOT_SERVING"));
+}
+
+#[test]
+fn the_standby_waits_for_a_daemon_that_was_stopped_and_not_for_one_that_has_died() {
+    let pair = depot().start();
+    let _on_a = StandIn::on(&pair.a, 600);
+    await_state(&pair.a, "serving");
+    let _on_b = StandIn::on(&pair.b, 2);
+    await_finding(&pair.a, "differ in");
+    pair.a.stop();
+    pair.b.wait_until("it waits", PATIENCE, |it| {
+        it["service"]["starts_in_seconds"].as_u64() > Some(60)
+    });
+    pair.a.start();
+    await_finding(&pair.b, "differ in");
+    pair.a.kill();
+    await_state(&pair.b, "serving");
+    assert_critical(&pair.b, "UNPLANNED_TAKEOVER");
+}

@@ -1,0 +1,258 @@
+"""What befalls the depot. Each scenario begins with all well, and every confirmed sale is looked for after it."""
+
+import re
+import time
+
+from depot import DATABASE, SET
+from guests import cut, until
+from till import Till
+
+SCENARIOS = {}
+RUNNER = "twinvol-service@depot"
+
+
+def scenario(function):
+    SCENARIOS[function.__name__] = function
+
+
+def refused(guest, script, words):
+    done = guest.attempt(script)
+    assert done.returncode in (1, 2) and words in done.stderr, f"`{script}` gave {done}"
+
+
+def cut_both(is_cut=True):
+    cut("fibre", is_cut)
+    cut("tills", is_cut)
+
+
+def bad_input(depot):
+    """On a pair that has no service yet."""
+    a, plain = depot.a, "twinvol service set depot --takeover 30s --mount"
+    for script, words in [
+        ("twinvol service set depot --mount /srv/depot", "cannot tell a long cut from a dead node"),
+        (f"{plain} /srv/absent", "there is no directory /srv/absent"),
+        (f"{plain} /run", "something is mounted on /run"),
+        (f"{plain} /etc", "/etc is not empty"),
+        (f"{plain} /srv/depot --format ext4 --start absent", 'no unit "absent"'),
+        (f"{plain} /srv/depot --format ext4 --start ssh", "ssh.service is running"),
+        (f"{plain} /srv/depot --format ext4 --address 192.0.2.254/24", "another machine has the address"),
+        (f"{plain} /srv/depot --format ext4 --address 192.0.2.1/24", "is this machine's own"),
+        (f"{plain} /srv/depot", "the volume has no file system"),
+        (
+            f"""udevadm settle; rmmod nbd; echo 'install nbd /bin/false' >/etc/modprobe.d/no.conf
+            trap 'rm /etc/modprobe.d/no.conf' EXIT; {plain} /srv/depot --format ext4""",
+            "this kernel has no nbd module",
+        ),
+        (
+            f"""modprobe nbd; nbd-client -unix /run/twinvol/depot.sock -N depot /dev/nbd0
+            trap 'nbd-client -d /dev/nbd0' EXIT; {plain} /srv/depot --format ext4""",
+            "uses the volume on a",
+        ),
+        ("twinvol service move depot b", "this node has no service"),
+    ]:
+        refused(a, script, words)
+    a.run("test ! -e /etc/twinvol; ! ls /etc/systemd/system/*/twinvol-service*")
+    assert depot.status(a)["used_bytes"] == 0
+
+
+@scenario
+def move(depot, seller, standby):
+    """It must leave alone a device that is in use."""
+    standby.run("modprobe nbd; nbd-client -unix /run/twinvol/depot.sock -N depot.ro /dev/nbd0")
+    for asked in [seller, seller, standby, standby]:
+        began, moves = time.monotonic(), len(depot.audited(seller, "move"))
+        took = asked.run(f"TIMEFORMAT=%R; {{ time twinvol service move depot {standby.name} >/dev/null; }} 2>&1")
+        assert depot.settle() == (standby, seller)
+        assert len(depot.audited(seller, "move")) == moves + 1
+        logs = [it.run(f"journalctl -u {RUNNER} -n 5") for it in (seller, standby)]
+        units = sum(float(re.findall(r"units took (\S+) s", log)[-1]) for log in logs)
+        gap = depot.till.longest_gap(began)
+        print(f"  {float(took) - units:.2f} s beyond the units' {units:.2f} s; no sale for {gap:.2f} s")
+        seller, standby = standby, seller
+    standby.run("dd if=/dev/nbd0 of=/dev/null iflag=direct count=1; nbd-client -d /dev/nbd0")
+
+
+@scenario
+def busy_mount(depot, seller, standby):
+    connections = depot.till.connections
+    seller.run("systemd-run -q -u idle -p Type=exec -p WorkingDirectory=/srv/depot sleep 999")
+    refused(standby, f"twinvol service move depot {standby.name}", "/srv/depot is in use by sleep (pid")
+    refused(seller, "twinvol service stop depot", "/srv/depot is in use by sleep (pid")
+    seller.run("systemctl stop idle")
+    assert depot.settle()[0] is seller and depot.till.connections == connections
+
+
+@scenario
+def no_other_way_to_start(depot, seller, standby):
+    refused(standby, f"systemctl start {DATABASE}", "Assertion failed")
+    standby.run(f"{SET} --takeover 31s")
+    until("the seller warns", lambda: "SERVICE_DIFFERS" in depot.alarms(seller))
+    standby.run("twinvol service unset depot; ! ls /etc/systemd/system/*/twinvol-service*")
+    standby.run(f"{SET}; sync")
+    until("both are well", lambda: depot.on_both(depot.alarms) == [set(), set()])
+
+
+@scenario
+def killed_daemon(depot, seller, standby):
+    connections, starts = depot.till.connections, depot.on_both(lambda it: depot.audited(it, "start"))
+    seller.run("""dmesg -C; systemd-run -q -u load fio --name=load --directory=/srv/depot --size=16m --rw=randrw \
+        --direct=1 --ioengine=libaio --iodepth=16 --verify=crc32c --verify_backlog=64 --verify_fatal=1 \
+        --rate_iops=150 --time_based --runtime=1h""")
+    time.sleep(15)
+    signal = "systemctl kill -s {} twinvol@depot".format
+    faults = {"a crash": signal("KILL"), "a restart": "systemctl restart twinvol@depot"}
+    # Longer than any default timeout of the kernel's, and than the takeover.
+    stalls = {
+        "a pause of 40 s": f"{signal('STOP')}; sleep 40; {signal('CONT')}",
+        "a stop of 40 s": "systemctl stop twinvol@depot; sleep 40; systemctl start twinvol@depot",
+    }
+    for name, script in [*faults.items()] * 3 + [*stalls.items()]:
+        began = time.monotonic()
+        seller.run(script)
+        depot.await_sales()
+        depot.await_state("connected")
+        print(f"  {name}: no sale for {depot.till.longest_gap(began):.2f} s")
+    seller.run("systemctl is-active load; systemctl stop load; ! dmesg | grep -E 'I/O error|EXT4-fs error'")
+    assert depot.till.connections == connections, "the till lost its connection"
+    assert depot.on_both(lambda it: depot.audited(it, "start")) == starts
+
+
+@scenario
+def fenced_device(depot, seller, standby):
+    failures = len(depot.audited(seller, "fail"))
+    seller.run("systemd-run -q -u idle -p WorkingDirectory=/srv/depot sleep 999; twinvol hold depot --release --yes")
+    failure = until("it has failed", lambda: depot.audited(seller, "fail")[failures:])
+    assert "fenced" in failure[0]["reason"], failure
+    depot.await_sales()
+    seller.run("systemctl stop idle")
+
+
+@scenario
+def killed_runner(depot, seller, standby):
+    starts = len(depot.audited(seller, "start"))
+    seller.run(f"systemctl kill -s KILL {RUNNER}")
+    until("it has started again", lambda: depot.audited(seller, "start")[starts:] or depot.service(standby) == "serving")
+
+
+@scenario
+def failing_unit(depot, seller, standby):
+    seller.run(f"chmod -x /usr/lib/postgresql/15/bin/postgres; systemctl kill -s KILL {DATABASE}")
+    until("it has moved", lambda: depot.service(standby) == "serving")
+    seller.run(f"chmod +x /usr/lib/postgresql/15/bin/postgres; sync; twinvol service move depot {seller.name}")
+
+
+@scenario
+def cut_fibre(depot, seller, standby):
+    """The standby even reboots meanwhile."""
+    connections, starts = depot.till.connections, depot.audited(standby, "start")
+    cut("fibre")
+    time.sleep(40)
+    standby.pull_plug()
+    standby.power_on()
+    standby.await_boot()
+    until("it hears the address", lambda: depot.service(standby) == "standby")
+    standby.run("! mountpoint -q /srv/depot && ! pgrep -x postgres")
+    cut("fibre", False)
+    assert depot.audited(standby, "start") == starts and depot.till.connections == connections
+
+
+@scenario
+def flaps(depot, seller, standby):
+    connections, starts = depot.till.connections, depot.audited(standby, "start")
+    for flap in range(40):
+        cut_both()
+        time.sleep(8 if flap % 10 == 0 else 1.2)
+        cut_both(False)
+        time.sleep(1.2)
+    assert depot.audited(standby, "start") == starts and depot.till.connections == connections
+
+
+@scenario
+def dead_seller(depot, seller, standby):
+    began = time.monotonic()
+    seller.pull_plug()
+    until("health is critical", lambda: "NOT_SERVING" in depot.alarms(standby), 25)
+    depot.await_sales()
+    reason = depot.audited(standby, "start")[-1]["reason"]
+    print(f"  {reason}; no sale for {depot.till.longest_gap(began):.2f} s")
+    assert reason.endswith("for 30 s") and "UNPLANNED_TAKEOVER" in depot.alarms(standby)
+    depot.check_sales(depot.till.confirmed())
+    seller.power_on()
+    seller.await_boot()
+    assert depot.settle()[0] is standby and "UNPLANNED_TAKEOVER" not in depot.alarms(standby)
+
+
+@scenario
+def fence(depot, seller, standby):
+    standby.run(f"{SET} --fence 'test -e /run/switched-off'")
+    failures = len(depot.audited(standby, "fail"))
+    seller.pull_plug()
+    until("the fence has failed", lambda: depot.audited(standby, "fail")[failures:], 25)
+    standby.run("! mountpoint -q /srv/depot && touch /run/switched-off")
+    depot.await_sales()
+    assert depot.audited(standby, "fence")
+    standby.run(SET)
+    seller.power_on()
+    seller.await_boot()
+
+
+@scenario
+def shutdown(depot, seller, standby):
+    began = time.monotonic()
+    seller.attempt("systemctl poweroff")
+    seller.process.wait(180)
+    depot.await_sales()
+    print(f"  no sale for {depot.till.longest_gap(began):.2f} s")
+    assert "shutting down" in depot.audited(standby, "start")[-1]["reason"]
+    seller.power_on()
+    seller.await_boot()
+
+
+@scenario
+def blackout(depot, seller, standby):
+    """The standby boots first. Then there is another, after which the seller is alone for long."""
+    for first in (standby, seller):
+        depot.on_both(lambda it: it.pull_plug())
+        first.power_on()
+        first.await_boot()
+        until("health is critical", lambda: "NOT_SERVING" in depot.alarms(first))
+        if first is seller:
+            depot.await_sales()
+        depot.other(first).power_on()
+        depot.other(first).await_boot()
+        seller, standby = depot.settle()
+
+
+@scenario
+def stop_and_start(depot, seller, standby):
+    standby.run("twinvol service stop depot")
+    depot.on_both(lambda it: it.run(f"systemctl restart twinvol@depot {RUNNER}"))
+    time.sleep(8)
+    assert depot.on_both(depot.service) == ["stopped", "stopped"]
+    standby.run("twinvol service start depot")
+
+
+@scenario
+def two_sellers(depot, seller, standby):
+    """Each room has a till. Both rooms' sales must be found afterwards."""
+    depot.till.close()
+    tills = [Till(it.address) for it in (seller, standby)]
+    cut_both()
+    depot.await_sales(tills[1])
+    cut_both(False)
+    depot.await_state("diverged")
+    until("the later seller has stopped", lambda: depot.service(standby) == "standby")
+    assert tills[0].connections == 1, "the earlier seller was disturbed"
+    for till in tills:
+        till.close()
+    seller.run(f"twinvol resolve depot --winner {seller.name} --yes")
+    depot.await_state("connected")
+    copy = next(it for it in depot.status(standby)["copies"] if not it["in_flight"])
+    kept = standby.run(f"""
+        cd /var/lib/twinvol; twinvol export depot --copy {copy["id"]} case.img >&2; mount --mkdir case.img /mnt/case
+        echo 'table sales' | sudo -u postgres /usr/lib/postgresql/15/bin/postgres --single \
+            -D /etc/postgresql/15/main -c data_directory=/mnt/case/pg postgres
+        umount /mnt/case; rm case.img; twinvol release depot {copy["id"]} --yes""")
+    assert tills[1].confirmed() <= set(map(int, re.findall(r'number = "(\d+)"', kept)))
+    earlier, depot.till = depot.till, Till()
+    depot.till.sales[:0] = earlier.sales + tills[0].sales

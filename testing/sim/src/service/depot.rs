@@ -1,0 +1,249 @@
+//! Two machines, each with a node, its service's decisions and a runner, and the tills' network.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use twinvol_mirror::{Access, Asker, Command, CommandId};
+use twinvol_service::runner::{Probe, Stage, Task};
+use twinvol_service::{Ask, Plan, Problem, Record, Refusal, Service};
+
+use super::judge::{Judge, Scene};
+use super::runner::{Ailments, Runner};
+use crate::{Layout, Pair, Setup, Side};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Depot {
+    pub pair: Pair,
+    pub plan: Plan,
+    pub ailments: [Ailments; 2],
+    /// The rooms cannot hear each other there either.
+    pub tills_are_cut: bool,
+    /// Each start so far.
+    pub starts: Vec<(Side, Duration)>,
+    pub(super) rng: Rng,
+    rooms: [Room; 2],
+    runners: [Runner; 2],
+    judge: Judge,
+}
+
+#[derive(Default)]
+struct Room {
+    service: Option<Service>,
+    saved: Record,
+    is_paused: bool,
+    /// The daemon has been told to stop.
+    stop: Option<CommandId>,
+    answer: Option<Result<(), Refusal>>,
+    is_asked: bool,
+    is_handing_over: bool,
+}
+
+impl Depot {
+    /// With an address, and every default.
+    pub fn usual_plan() -> Plan {
+        Plan {
+            address: Some("192.0.2.10/24".into()),
+            takeover_seconds: Some(30),
+            alone_after_seconds: Some(60),
+            ..Plan::default()
+        }
+    }
+
+    /// A level pair, on which A serves.
+    pub fn serving(seed: u64, plan: Plan) -> Depot {
+        let mut setup = Setup::new(seed, Layout::dense(32));
+        setup.config.access = Access::Exclusive;
+        let mut depot = Depot {
+            pair: Pair::level_with(setup),
+            judge: Judge::default(),
+            plan,
+            ailments: Default::default(),
+            tills_are_cut: false,
+            starts: Vec::new(),
+            rng: Rng::with_seed(seed),
+            rooms: Default::default(),
+            runners: Default::default(),
+        };
+        Side::BOTH.into_iter().for_each(|side| depot.start(side));
+        depot.until(|depot| depot.sellers() == [Side::A]);
+        depot.run_for(2);
+        depot
+    }
+
+    pub fn sellers(&self) -> Vec<Side> {
+        let sells = |&side: &Side| {
+            self.runners[side].report.stage == Stage::Running
+                && !self.runners[side].report.is_detached
+        };
+        Side::BOTH.into_iter().filter(sells).collect()
+    }
+
+    pub fn sales(&self) -> u64 {
+        self.runners.iter().map(|runner| runner.sales).sum()
+    }
+
+    pub fn problems(&self, side: Side) -> Vec<Problem> {
+        let problems = self.rooms[side].service.iter().flat_map(Service::problems);
+        problems.map(|(problem, _)| problem).collect()
+    }
+
+    /// Boots the machine or starts its daemon, whichever is down.
+    pub fn start(&mut self, side: Side) {
+        self.pair.start(side);
+        let (now, room) = (self.pair.clock(side, self.pair.now()), &mut self.rooms[side]);
+        let node = self.pair.node(side).expect("nothing here damages its records");
+        let seed = self.rng.u64(..);
+        room.service.get_or_insert_with(|| Service::new(now, node, room.saved.clone(), seed));
+    }
+
+    pub fn kill_daemon(&mut self, side: Side) {
+        self.pair.kill(side);
+        self.forget_daemon(side);
+    }
+
+    /// Runs until it has stopped.
+    pub fn stop_daemon(&mut self, side: Side) {
+        self.pause_daemon(side, false);
+        let now = self.pair.clock(side, self.pair.now());
+        self.rooms[side].service.iter_mut().for_each(|service| service.daemon_stops(now));
+        self.until(|depot| depot.rooms[side].service.iter().all(Service::has_taken_leave));
+        if self.rooms[side].service.is_some() {
+            self.rooms[side].stop = Some(self.pair.start_command(side, Command::Stop));
+            self.until(|depot| depot.rooms[side].service.is_none());
+        }
+    }
+
+    pub fn pause_daemon(&mut self, side: Side, is_paused: bool) {
+        self.pair.pause(side, is_paused);
+        self.rooms[side].is_paused = is_paused && self.rooms[side].service.is_some();
+    }
+
+    pub fn lose_power(&mut self, side: Side) {
+        self.pair.lose_power(side);
+        self.forget_daemon(side);
+        self.runners[side] = Runner::default();
+    }
+
+    /// As systemd does it: the runner, and then the daemon.
+    pub fn shut_down(&mut self, side: Side) {
+        let runner = &mut self.runners[side];
+        runner.report.is_leaving = true;
+        if runner.has_mount() {
+            runner.begin(self.pair.now(), &mut self.rng, Task::Halt);
+        }
+        self.until(|depot| !depot.runners[side].has_mount());
+        self.tick();
+        self.run_until(Duration::from_secs(5), |depot| !depot.rooms[side].is_handing_over);
+        self.stop_daemon(side);
+        self.lose_power(side);
+    }
+
+    fn forget_daemon(&mut self, side: Side) {
+        let Room { saved, .. } = std::mem::take(&mut self.rooms[side]);
+        self.rooms[side] = Room { saved, ..Room::default() };
+        self.judge.daemon_ended(side);
+    }
+
+    /// Does not wait for the answer.
+    pub fn begin_asking(&mut self, side: Side, ask: Ask) {
+        self.pair.trace(format_args!("{side}'s operator asks to {ask}"));
+        let room = &mut self.rooms[side];
+        let Some(service) = room.service.as_mut().filter(|_| !room.is_asked && !room.is_paused)
+        else {
+            return;
+        };
+        room.answer = service.ask(ask.clone(), Asker::new("root", "a test", None)).err().map(Err);
+        room.is_asked = room.answer.is_none();
+        if room.is_asked {
+            self.judge.asked(side, ask);
+        }
+    }
+
+    pub fn ask(&mut self, side: Side, ask: Ask) -> Result<(), Refusal> {
+        self.begin_asking(side, ask);
+        self.until(|depot| !depot.rooms[side].is_asked);
+        self.rooms[side].answer.take().expect("its daemon runs")
+    }
+
+    pub fn run_for(&mut self, seconds: u64) {
+        self.run_until(Duration::from_secs(seconds), |_| false);
+    }
+
+    #[track_caller]
+    pub fn until(&mut self, done: impl FnMut(&Depot) -> bool) {
+        let came = self.run_until(PATIENCE, done);
+        let status = self.rooms.each_ref().map(|it| Some(it.service.as_ref()?.status()?.reason));
+        assert!(came, "the depot is still waiting: {status:?}");
+    }
+
+    pub fn run_until(&mut self, time: Duration, mut done: impl FnMut(&Depot) -> bool) -> bool {
+        let limit = self.pair.now() + time;
+        while self.pair.now() < limit && !done(self) {
+            self.tick();
+        }
+        done(self)
+    }
+
+    fn tick(&mut self) {
+        let time = Duration::from_millis(self.rng.u64(1..150));
+        self.pair.run_for(time);
+        let first = Side::any(&mut self.rng);
+        for side in [first, first.peer()] {
+            if self.rooms[side].stop.is_some_and(|stop| self.pair.take_answer(stop).is_some()) {
+                self.kill_daemon(side);
+            }
+            let (ailments, answers) = (self.ailments[side], self.scene().hears_address(side));
+            if self.runners[side].step(&mut self.pair, side, ailments, answers) {
+                self.judge.fenced_peer(side);
+                self.lose_power(side.peer());
+            }
+            if self.rooms[side].service.is_some() && !self.rooms[side].is_paused {
+                self.decide(side);
+            } else {
+                self.runners[side].report.probe = Probe::Unasked;
+            }
+        }
+    }
+
+    fn scene(&self) -> Scene<'_> {
+        let Depot { pair: world, plan, runners, tills_are_cut, .. } = self;
+        Scene { world, plan, runners, tills_are_cut: *tills_are_cut }
+    }
+
+    /// One exchange between a runner and its daemon.
+    fn decide(&mut self, side: Side) {
+        let (now, room) = (self.pair.clock(side, self.pair.now()), &mut self.rooms[side]);
+        let service = room.service.as_mut().expect("its daemon runs");
+        self.runners[side].report.plan.clone_from(&self.plan);
+        service.hear_runner(now, Some(self.runners[side].report.clone()));
+        if self.pair.hears_resting_peer(side) {
+            service.hear_of_peer(now);
+        }
+        self.pair.with_node(side, |node| service.poll(now, node));
+        service.take_record().into_iter().for_each(|record| room.saved = record);
+        let (brief, answer) = (service.brief(), service.take_answer());
+        room.is_handing_over = brief.is_handing_over;
+
+        let (mut judge, report) = (std::mem::take(&mut self.judge), &self.runners[side].report);
+        let order = brief.order.filter(|it| it.number != report.taken && !report.is_leaving);
+        judge.watch(&self.scene(), side, &self.problems(side), order.map(|it| it.task));
+        if let Some(answer) = answer {
+            self.pair.trace(format_args!("{side}'s operator is told: {answer:?}"));
+            judge.answered(&self.scene(), side, answer.is_ok());
+            (self.rooms[side].answer, self.rooms[side].is_asked) = (Some(answer), false);
+        }
+        self.judge = judge;
+
+        let probe = if self.scene().hears_address(side) { Probe::Answers } else { Probe::Silent };
+        let (runner, is_probing) = (&mut self.runners[side], self.plan.address.is_some());
+        runner.report.probe = if brief.watches && is_probing { probe } else { Probe::Unasked };
+        if let Some(order) = order {
+            self.pair.trace(format_args!("{side}'s runner is told to {:?}", order.task));
+            self.pair.coverage.count("order", &format!("{:?}", order.task));
+            self.starts.extend((order.task == Task::Start).then_some((side, self.pair.now())));
+            runner.report.taken = order.number;
+            runner.begin(self.pair.now(), &mut self.rng, order.task);
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Checks the service's promises from outside: from what the runners do, what each node says of its
+//! data, and what could be heard. It reads no note and no record.
+
+use std::time::Duration;
+
+use twinvol_mirror::{Freshness, State};
+use twinvol_service::runner::Task;
+use twinvol_service::{Ask, Plan, Problem};
+
+use super::runner::Runner;
+use crate::{Side, World};
+
+/// In this time news crosses the link, and each part has had its turn.
+const NEWS: Duration = Duration::from_secs(2);
+/// A turn of the depot, and some.
+const TURN: Duration = Duration::from_millis(400);
+/// Two sellers that meet must be one by then. A stop takes up to 3 s.
+const SETTLING: Duration = Duration::from_secs(8);
+/// A node that cannot hear the address may hope for 30 s that its peer sells.
+const ALARM: Duration = Duration::from_secs(35);
+
+pub(super) struct Scene<'a> {
+    pub(super) world: &'a World,
+    pub(super) plan: &'a Plan,
+    pub(super) runners: &'a [Runner; 2],
+    pub(super) tills_are_cut: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Judge {
+    sides: [Knowledge; 2],
+    /// When either runner last had a mount.
+    served_at: Duration,
+    /// When an operator last waited for an answer.
+    asked_at: Duration,
+    /// Both nodes have confirmed a stop, and nobody has asked for anything since.
+    is_stopped: bool,
+}
+
+/// What one node has been in a position to know.
+#[derive(Default)]
+struct Knowledge {
+    started_at: Option<Duration>,
+    linked_at: Option<Duration>,
+    unlinked_at: Duration,
+    address_heard_at: Duration,
+    mounted_at: Duration,
+    unmounted_at: Duration,
+    detached_at: Duration,
+    /// Its peer served when the two were last linked.
+    is_standby: bool,
+    is_behind: bool,
+    has_fenced: bool,
+    ask: Option<Ask>,
+}
+
+impl Scene<'_> {
+    pub(super) fn hears_address(&self, side: Side) -> bool {
+        self.plan.address.is_some() && !self.tills_are_cut && self.runners[side.peer()].has_address
+    }
+
+    fn is_linked(&self, side: Side) -> bool {
+        self.world.node(side).is_some_and(|node| node.peers_service_note().is_some())
+    }
+}
+
+impl Judge {
+    pub(super) fn daemon_ended(&mut self, side: Side) {
+        let known = &mut self.sides[side];
+        (known.started_at, known.linked_at, known.ask) = (None, None, None);
+    }
+
+    pub(super) fn fenced_peer(&mut self, side: Side) {
+        self.sides[side].has_fenced = true;
+    }
+
+    pub(super) fn asked(&mut self, side: Side, ask: Ask) {
+        (self.sides[side].ask, self.is_stopped) = (Some(ask), false);
+    }
+
+    pub(super) fn answered(&mut self, scene: &Scene, side: Side, is_done: bool) {
+        let (ask, now) = (self.sides[side].ask.take(), scene.world.now());
+        match ask.filter(|_| is_done) {
+            Some(Ask::Stop) => {
+                assert!(!scene.runners[side].has_mount(), "{side} confirms a stop, and serves");
+                self.is_stopped = scene.is_linked(side) && self.sides[side.peer()].ask.is_none();
+            }
+            Some(Ask::Move(node)) => assert!(
+                now < self.sides[Side::named(&node)].mounted_at + NEWS,
+                "{side} confirms a move to a node that does not serve"
+            ),
+            Some(Ask::Start { .. }) => {
+                assert!(now < self.served_at + NEWS, "{side} confirms a start, and nobody serves")
+            }
+            _ => {}
+        }
+    }
+
+    /// After each turn of `side`'s decisions, with the order that they have just given.
+    pub(super) fn watch(
+        &mut self,
+        scene: &Scene,
+        side: Side,
+        shown: &[Problem],
+        task: Option<Task>,
+    ) {
+        self.take_note(scene, side);
+        let (now, known, peers) = (scene.world.now(), &self.sides[side], &self.sides[side.peer()]);
+        let both_since =
+            [known.unlinked_at, peers.unlinked_at, known.unmounted_at, peers.unmounted_at];
+        assert!(
+            both_since.into_iter().any(|since| now < since + SETTLING),
+            "both nodes go on serving while they are linked"
+        );
+        let is_told = shown.iter().any(|it| matches!(it, Problem::NotServing | Problem::Stopped));
+        assert!(
+            is_told || now < self.served_at.max(self.asked_at) + ALARM,
+            "nobody serves, and {side}'s health does not say so"
+        );
+        match task {
+            Some(Task::Start) => self.check_start(scene, side, shown),
+            Some(Task::Fence) => self.check_silence(scene, side),
+            Some(Task::Yield) => assert!(now < self.asked_at + NEWS, "{side} stops unasked"),
+            Some(Task::Halt) => {
+                assert!(now < peers.mounted_at + NEWS, "{side} stops, though it alone serves");
+                let [ours, theirs] = [side, side.peer()].map(|it| scene.runners[it].started_at);
+                assert!(
+                    ours + NEWS > theirs || now < known.detached_at + NEWS,
+                    "{side} stops, though it has served for longer than its peer"
+                );
+            }
+            None => {}
+        }
+    }
+
+    fn take_note(&mut self, scene: &Scene, side: Side) {
+        let now = scene.world.now();
+        for (known, runner) in self.sides.iter_mut().zip(scene.runners) {
+            if runner.has_mount() {
+                (known.mounted_at, known.is_standby, self.served_at) = (now, false, now);
+            } else {
+                known.unmounted_at = now;
+            }
+            if runner.report.is_detached {
+                known.detached_at = now;
+            }
+            if known.ask.is_some() {
+                self.asked_at = now;
+            }
+        }
+        let peer_has_served = now > self.sides[side.peer()].unmounted_at + NEWS;
+        let known = &mut self.sides[side];
+        known.started_at.get_or_insert(now);
+        if !scene.is_linked(side) {
+            known.unlinked_at = now;
+        } else {
+            known.linked_at = Some(now);
+            // A peer that has died is still taken for linked, for a moment.
+            if scene.world.node(side.peer()).is_some() {
+                known.is_standby = peer_has_served
+                    && now > known.mounted_at + NEWS
+                    && (known.is_standby || now > known.unlinked_at + NEWS);
+            }
+        }
+        if scene.hears_address(side) {
+            known.address_heard_at = now;
+        }
+        let status = scene.world.node(side).expect("it has just decided").status();
+        known.is_behind = match status.freshness {
+            Freshness::Behind => true,
+            Freshness::Current => false,
+            Freshness::PossiblyBehind => {
+                known.is_behind && status.state != State::Diverged && status.changed_blocks == 0
+            }
+        };
+    }
+
+    fn check_start(&mut self, scene: &Scene, side: Side, shown: &[Problem]) {
+        let has_fenced = std::mem::take(&mut self.sides[side].has_fenced);
+        let known = &self.sides[side];
+        assert!(!self.is_stopped, "{side} starts a service that an operator has stopped");
+        if scene.is_linked(side) {
+            assert!(
+                !scene.runners[side.peer()].has_mount() || !scene.is_linked(side.peer()),
+                "{side} starts while its linked peer serves"
+            );
+        } else if known.ask == Some(Ask::Start { force: true }) {
+            return;
+        } else if known.is_standby {
+            self.check_silence(scene, side);
+            assert!(has_fenced || !scene.plan.has_fence, "{side} takes over without its fence");
+            assert!(shown.contains(&Problem::UnplannedTakeover), "{side} hides its takeover");
+        }
+        assert!(!known.is_behind, "{side} starts unasked, though it knows that it is behind");
+    }
+
+    fn check_silence(&self, scene: &Scene, side: Side) {
+        let (known, plan) = (&self.sides[side], scene.plan);
+        let wait = match known.linked_at {
+            _ if !known.is_standby => Some(Duration::ZERO),
+            Some(_) => plan.takeover(),
+            None => plan.takeover().and(plan.alone_after()).map(|it| it * 10),
+        };
+        let since = known.linked_at.or(known.started_at).unwrap_or_default();
+        let silence = scene.world.now() - since.max(known.address_heard_at);
+        assert!(
+            wait.is_some_and(|wait| silence + TURN >= wait),
+            "{side} takes over before its time: after {silence:?}, and not {wait:?}"
+        );
+        assert!(!known.is_behind, "{side} takes over, though it knows that it is behind");
+    }
+}

@@ -1,0 +1,134 @@
+//! A model of the runner, with the mount and the database that it starts.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use twinvol_mirror::{RequestError, RequestId};
+use twinvol_service::runner::{DAEMON_PATIENCE, Report, Stage, Task};
+
+use crate::{Side, World};
+
+/// What is wrong with a machine. It outlasts a boot.
+#[derive(Clone, Copy, Default)]
+pub struct Ailments {
+    pub unit_fails: bool,
+    pub mount_is_busy: bool,
+    pub fence_fails: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Runner {
+    pub(super) report: Report,
+    pub(super) has_address: bool,
+    pub(super) started_at: Duration,
+    /// When the present stage is over.
+    done_at: Duration,
+    may_refuse: bool,
+    is_mounted: bool,
+    sale: Option<RequestId>,
+    next_sale: Duration,
+    pub(super) attached_at: Duration,
+    pub(super) sales: u64,
+}
+
+impl Runner {
+    pub(super) fn has_mount(&self) -> bool {
+        !matches!(self.report.stage, Stage::Idle | Stage::Fencing)
+    }
+
+    pub(super) fn begin(&mut self, now: Duration, rng: &mut Rng, task: Task) {
+        self.report.stage = match task {
+            Task::Fence => Stage::Fencing,
+            Task::Start => Stage::Starting,
+            Task::Yield | Task::Halt => Stage::Stopping,
+        };
+        if task == Task::Start {
+            (self.started_at, self.attached_at, self.next_sale) = (now, now, now);
+        }
+        let longest = if rng.bool() { 200 } else { 3000 };
+        self.done_at = now + Duration::from_millis(rng.u64(..longest));
+        (self.may_refuse, self.report.trouble) = (task == Task::Yield, None);
+    }
+
+    /// Returns whether it has just switched its peer off.
+    pub(super) fn step(
+        &mut self,
+        world: &mut World,
+        side: Side,
+        ailments: Ailments,
+        address_answers: bool,
+    ) -> bool {
+        if matches!(self.report.stage, Stage::Starting | Stage::Running) {
+            self.sell(world, side);
+        }
+        let now = world.now();
+        self.report.served = if self.has_mount() { now - self.started_at } else { Duration::ZERO };
+        self.has_address &= now < self.attached_at + DAEMON_PATIENCE;
+        match self.report.stage {
+            _ if now < self.done_at => {}
+            Stage::Fencing => {
+                self.report.stage = Stage::Idle;
+                self.report.trouble = ailments.fence_fails.then(|| "the fence failed".into());
+                return !ailments.fence_fails;
+            }
+            Stage::Starting if !self.is_mounted => {}
+            Stage::Starting | Stage::Running if address_answers && !self.has_address => {
+                self.fail("the address is taken")
+            }
+            Stage::Starting | Stage::Running if self.report.is_detached => {}
+            Stage::Starting | Stage::Running if ailments.unit_fails => self.fail("the unit failed"),
+            Stage::Starting | Stage::Running => {
+                (self.report.stage, self.has_address) = (Stage::Running, true)
+            }
+            Stage::Stopping if self.may_refuse && ailments.mount_is_busy => {
+                self.report.stage = Stage::Running;
+                self.report.trouble = Some("the mount is busy".into());
+            }
+            Stage::Stopping => {
+                if world.node(side).is_some() {
+                    world.leave(side);
+                }
+                world.end_process(side);
+                let report =
+                    Report { stage: Stage::Idle, is_detached: false, ..self.report.clone() };
+                *self = Runner { report, sales: self.sales, ..Runner::default() };
+            }
+            Stage::Idle => {}
+        }
+        false
+    }
+
+    fn fail(&mut self, trouble: &str) {
+        (self.report.stage, self.may_refuse) = (Stage::Stopping, false);
+        self.report.trouble = Some(trouble.into());
+    }
+
+    /// A write connects again by itself, as the same process.
+    fn sell(&mut self, world: &mut World, side: Side) {
+        let (now, is_connected) = (world.now(), world.connection(side).is_some());
+        let outcome = self.sale.and_then(|sale| world.take_outcome(sale));
+        if outcome.is_some() || !is_connected {
+            self.sale = None;
+        }
+        match outcome {
+            Some(Ok(_)) => (self.is_mounted, self.sales) = (true, self.sales + 1),
+            Some(Err(RequestError::Fenced)) => return self.fail("the device was fenced"),
+            Some(Err(_)) if is_connected && !world.is_stopping(side) => {
+                return self.fail("the file system has failed");
+            }
+            Some(Err(_)) if !self.is_mounted => return self.fail("cannot open the volume"),
+            Some(Err(_)) | None => {}
+        }
+        self.report.is_detached =
+            self.is_mounted && (!is_connected || (self.report.is_detached && outcome.is_none()));
+        if !self.report.is_detached {
+            self.attached_at = now;
+        }
+        if self.sale.is_none() && (now >= self.next_sale || !is_connected) {
+            let block =
+                world.layout().block(1 + u32::try_from(self.sales % 20).expect("it is small"));
+            self.sale = Some(world.start_write(side, block));
+            self.next_sale = now + Duration::from_secs(1 + self.sales % 4);
+        }
+    }
+}

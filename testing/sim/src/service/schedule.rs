@@ -1,0 +1,136 @@
+//! A random run: each seed picks a plan and some kinds of fault. Once they end, one node must sell.
+
+use std::time::Duration;
+
+use twinvol_mirror::{LosersClients, Resolution, State};
+use twinvol_service::{Ask, Plan, Problem};
+
+use super::Depot;
+use crate::{Coverage, Side};
+
+type Step = fn(&mut Depot, Side);
+
+const FAULTS: &[(&str, Step)] = &[
+    ("cut", |depot, _| depot.pair.cut_link()),
+    ("cut one way", |depot, side| depot.pair.block_towards(side, true)),
+    ("cut both networks", |depot, _| {
+        depot.pair.cut_link();
+        depot.tills_are_cut = true;
+    }),
+    ("flap", |depot, _| {
+        for _ in 0..depot.rng.u8(1..6) {
+            depot.pair.heal_link();
+            linger(depot, 1500);
+            depot.pair.cut_link();
+            linger(depot, 3000);
+        }
+    }),
+    ("reset", |depot, _| depot.pair.reset_link()),
+    ("crash", Depot::kill_daemon),
+    ("restart", |depot, side| {
+        depot.stop_daemon(side);
+        linger(depot, 40_000);
+        depot.start(side);
+    }),
+    ("pause", |depot, side| {
+        depot.pause_daemon(side, true);
+        linger(depot, 40_000);
+        depot.pause_daemon(side, false);
+    }),
+    ("power cut", Depot::lose_power),
+    ("blackout", |depot, side| {
+        Side::BOTH.into_iter().for_each(|side| depot.lose_power(side));
+        depot.start(side);
+    }),
+    ("shutdown", Depot::shut_down),
+    ("unit fails", |depot, side| depot.ailments[side].unit_fails = true),
+    ("busy mount", |depot, side| depot.ailments[side].mount_is_busy = true),
+    ("fence fails", |depot, side| depot.ailments[side].fence_fails = true),
+    ("move here", |depot, side| depot.begin_asking(side, Ask::Move(side.name().into()))),
+    ("move away", |depot, side| depot.begin_asking(side, Ask::Move(side.peer().name().into()))),
+    ("stop", |depot, side| depot.begin_asking(side, Ask::Stop)),
+    ("start", |depot, side| depot.begin_asking(side, Ask::Start { force: false })),
+    ("force", |depot, side| depot.begin_asking(side, Ask::Start { force: true })),
+];
+
+const REPAIRS: &[(&str, Step)] = &[
+    ("heal", |depot, _| {
+        depot.pair.heal_link();
+        depot.tills_are_cut = false;
+    }),
+    ("boot", Depot::start),
+    ("boot the other", |depot, side| depot.start(side.peer())),
+    ("mend", |depot, _| depot.ailments = Default::default()),
+];
+
+pub fn run(seed: u64, trace: bool) -> Coverage {
+    let mut rng = fastrand::Rng::with_seed(!seed);
+    let plan = Plan {
+        address: Depot::usual_plan().address.filter(|_| rng.u8(..3) > 0),
+        takeover_seconds: rng.choice([None, Some(5), Some(5), Some(30)]).flatten(),
+        alone_after_seconds: rng.choice([None, Some(4), Some(4), Some(60)]).flatten(),
+        has_fence: rng.u8(..4) == 0,
+        ..Plan::default()
+    };
+    let mut depot = Depot::serving(seed, plan);
+    depot.pair.setup.trace |= trace;
+    depot.pair.trace(format_args!("{:?}", depot.plan));
+    // On a long link the two nodes' notes cross.
+    depot.pair.set_link_latency(Duration::from_micros(if rng.bool() { 300 } else { 8000 }));
+    let faults = Vec::from_iter(FAULTS.iter().filter(|_| rng.u8(..5) < 2));
+    for _ in 0..rng.u8(10..40) {
+        let fault = rng.choice(&faults).copied().filter(|_| rng.bool());
+        let (name, step) = fault.or(rng.choice(REPAIRS)).expect("there are repairs");
+        let side = Side::any(&mut rng);
+        depot.pair.trace(format_args!("step on {side}: {name}"));
+        depot.pair.coverage.count("step", name);
+        step(&mut depot, side);
+        linger(&mut depot, rng.choice([0, 400, 4000, 12_000, 70_000]).unwrap_or_default());
+    }
+    // Twice, since a fence that is under way still switches its victim off.
+    for _ in 0..2 {
+        REPAIRS.iter().for_each(|(_, repair)| repair(&mut depot, Side::A));
+        depot.run_for(10);
+    }
+    check_rest(&mut depot);
+    std::mem::take(&mut depot.pair.coverage)
+}
+
+fn linger(depot: &mut Depot, most_millis: u64) {
+    let time = Duration::from_millis(depot.rng.u64(..=most_millis));
+    depot.run_until(time, |_| false);
+}
+
+/// One node sells without an operator, diverged or not. A resolve for either then ends in one seller too.
+fn check_rest(depot: &mut Depot) {
+    if depot.problems(Side::A).contains(&Problem::Stopped) {
+        depot.ask(Side::A, Ask::Start { force: false }).expect("nothing is in its way");
+    }
+    await_sales(depot);
+    if depot.pair.both_are(State::Diverged) {
+        depot.pair.coverage.count("step", "resolve");
+        let winner = Side::any(&mut depot.rng).name().into();
+        let resolution =
+            Resolution { winner, merge: false, force: false, clients: LosersClients::Disconnect };
+        depot.pair.resolve_with(resolution).expect("the pair is diverged");
+    }
+    depot.until(|depot| depot.pair.both_are(State::Connected));
+    await_sales(depot);
+    let starts = depot.starts.len();
+    depot.run_for(10);
+    assert_eq!(depot.starts.len(), starts, "the service does not come to rest");
+    for side in Side::BOTH {
+        let problems = depot.problems(side);
+        assert!(problems.iter().all(|it| *it == Problem::NoStandby), "{side} says {problems:?}");
+    }
+}
+
+fn await_sales(depot: &mut Depot) {
+    let mut earlier = depot.sales();
+    depot.until(|depot| {
+        if depot.sellers().len() != 1 {
+            earlier = depot.sales();
+        }
+        depot.sales() > earlier + 2
+    });
+}

@@ -1,0 +1,295 @@
+//! Which node sells, and when it starts.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use twinvol_mirror::{Act, ServiceStep, State};
+use twinvol_service::{Ask, Plan, Problem, Refusal};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::runner;
+use twinvol_sim::service::{self, Depot};
+
+fn depot() -> Depot {
+    Depot::serving(1, Depot::usual_plan())
+}
+
+fn without_address() -> Depot {
+    Depot::serving(1, Plan { address: None, ..Depot::usual_plan() })
+}
+
+#[track_caller]
+fn assert_starts(depot: &mut Depot, side: Side, after_seconds: Range<u64>) {
+    let (began, earlier) = (depot.pair.now(), depot.starts.len());
+    depot.run_until(Duration::from_secs(after_seconds.end), |it| it.starts.len() > earlier);
+    let start = depot.starts.get(earlier).map(|&(side, at)| (side, (at - began).as_secs()));
+    assert!(start.is_some_and(|it| it.0 == side && after_seconds.contains(&it.1)), "{start:?}");
+    depot.until(|depot| depot.sellers().contains(&side));
+}
+
+#[track_caller]
+fn assert_nothing_starts(depot: &mut Depot, seconds: u64) {
+    let earlier = depot.starts.len();
+    depot.run_for(seconds);
+    assert_eq!(depot.starts[earlier..], []);
+}
+
+fn audited(depot: &Depot, side: Side) -> Vec<(ServiceStep, Option<&str>)> {
+    let entries = depot.pair.audit_log(side).iter().filter_map(|deed| match &deed.act {
+        Act::Service { step, asker, .. } => Some((*step, asker.as_ref().map(|it| &*it.node))),
+        _ => None,
+    });
+    entries.collect()
+}
+
+fn black_out(depot: &mut Depot) {
+    Side::BOTH.into_iter().for_each(|side| depot.lose_power(side));
+}
+
+fn move_to_b(depot: &mut Depot) -> Result<(), Refusal> {
+    depot.ask(B, Ask::Move("b".into()))
+}
+
+#[test]
+fn random_faults_break_no_promise_of_the_service() {
+    let report = runner::run(0..60, 4, |seed| service::run(seed, false));
+    let failures = report.describe_failures(|seed| format!("replay {seed} --trace --service"));
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
+fn a_move_is_in_both_audit_logs_with_its_operator() {
+    let mut depot = depot();
+    move_to_b(&mut depot).unwrap();
+    assert_eq!(depot.sellers(), [B]);
+    assert_eq!(audited(&depot, A), [(ServiceStep::Start, None), (ServiceStep::Move, Some("b"))]);
+    assert_eq!(audited(&depot, B), [(ServiceStep::Start, Some("b"))]);
+}
+
+#[test]
+fn a_busy_mount_refuses_a_move_or_a_stop_and_leaves_nothing_behind() {
+    let mut depot = depot();
+    depot.ailments[A].mount_is_busy = true;
+    let refusal = Err(Refusal::Failed("on a, the mount is busy".into()));
+    assert_eq!(move_to_b(&mut depot), refusal);
+    assert_eq!(depot.ask(B, Ask::Stop), refusal);
+    depot.ailments[A].mount_is_busy = false;
+    assert_nothing_starts(&mut depot, 60);
+    assert_eq!((depot.sellers(), depot.problems(B)), (vec![A], vec![]));
+}
+
+#[test]
+fn the_standby_takes_over_at_its_time_and_is_critical_until_the_two_meet() {
+    let mut depot = depot();
+    depot.lose_power(A);
+    assert_nothing_starts(&mut depot, 5);
+    assert_eq!(depot.problems(B), [Problem::NotServing]);
+    assert_starts(&mut depot, B, 24..27);
+    depot.kill_daemon(B);
+    depot.start(B);
+    depot.run_for(10);
+    assert_eq!(depot.problems(B), [Problem::UnplannedTakeover]);
+    depot.start(A);
+    assert_nothing_starts(&mut depot, 60);
+    assert_eq!((depot.sellers(), depot.problems(B)), (vec![B], vec![]));
+}
+
+#[test]
+fn an_operator_can_accept_a_takeover() {
+    let mut depot = depot();
+    assert_eq!(depot.ask(B, Ask::Accept), Err(Refusal::NothingToAccept));
+    depot.lose_power(A);
+    assert_starts(&mut depot, B, 30..32);
+    depot.ask(B, Ask::Accept).unwrap();
+    depot.run_for(1);
+    assert_eq!(depot.problems(B), []);
+    assert_eq!(audited(&depot, B).last(), Some(&(ServiceStep::Accept, Some("b"))));
+}
+
+#[test]
+fn forty_flaps_in_ten_minutes_start_nothing_and_raise_no_alarm() {
+    let mut depot = without_address();
+    for _ in 0..40 {
+        depot.pair.cut_link();
+        assert_nothing_starts(&mut depot, 13);
+        assert_eq!(depot.problems(B), []);
+        depot.pair.heal_link();
+        assert_nothing_starts(&mut depot, 2);
+    }
+    assert_eq!(depot.sellers(), [A]);
+}
+
+#[test]
+fn a_cut_does_not_end_the_alarm_of_a_pair_that_was_not_serving() {
+    let mut depot = without_address();
+    depot.ailments.iter_mut().for_each(|ailments| ailments.unit_fails = true);
+    depot.run_for(100);
+    depot.pair.cut_link();
+    depot.run_for(3);
+    assert_eq!(depot.problems(A), [Problem::NotServing]);
+}
+
+#[test]
+fn the_standby_waits_for_as_long_as_the_address_answers() {
+    let mut depot = depot();
+    depot.pair.cut_link();
+    assert_nothing_starts(&mut depot, 1200);
+    depot.lose_power(A);
+    assert_starts(&mut depot, B, 29..32);
+}
+
+#[test]
+fn of_two_sellers_the_later_stops_even_if_it_was_the_first_seller() {
+    let mut depot = without_address();
+    depot.pair.cut_link();
+    depot.lose_power(A);
+    assert_starts(&mut depot, B, 30..32);
+    depot.start(A);
+    assert_starts(&mut depot, A, 60..62);
+    depot.pair.heal_link();
+    assert_nothing_starts(&mut depot, 10);
+    assert!(depot.sellers() == [B] && depot.pair.both_are(State::Diverged));
+    assert_eq!(depot.ask(A, Ask::Move("a".into())), Err(Refusal::NotLevel));
+    depot.lose_power(B);
+    assert_nothing_starts(&mut depot, 700);
+}
+
+#[test]
+fn a_standby_that_knows_it_is_behind_starts_only_by_force() {
+    let mut depot = depot();
+    depot.pair.limit_resync(Some(0));
+    depot.pair.cut_link();
+    depot.run_for(10);
+    depot.pair.heal_link();
+    depot.run_for(5);
+    depot.lose_power(A);
+    assert_nothing_starts(&mut depot, 60);
+    depot.lose_power(B);
+    depot.start(B);
+    assert_nothing_starts(&mut depot, 700);
+    assert_eq!(depot.problems(B), [Problem::NotServing]);
+    assert!(matches!(depot.ask(B, Ask::Start { force: false }), Err(Refusal::Failed(_))));
+    depot.ask(B, Ask::Start { force: true }).unwrap();
+    // It is now the node that served last.
+    depot.run_for(5);
+    depot.lose_power(B);
+    depot.start(B);
+    assert_starts(&mut depot, B, 60..62);
+}
+
+#[test]
+fn after_a_blackout_the_last_seller_starts_whichever_boots_first() {
+    for first in Side::BOTH {
+        let mut depot = depot();
+        move_to_b(&mut depot).unwrap();
+        black_out(&mut depot);
+        depot.start(first);
+        assert_nothing_starts(&mut depot, 40);
+        depot.start(first.peer());
+        assert_starts(&mut depot, B, 0..3);
+    }
+}
+
+#[test]
+fn alone_after_a_blackout_the_last_seller_waits_a_minute_and_a_standby_ten() {
+    for (side, seconds) in [(A, 60), (B, 600)] {
+        let mut depot = depot();
+        black_out(&mut depot);
+        depot.start(side);
+        assert_starts(&mut depot, side, seconds..seconds + 2);
+        assert_eq!(depot.problems(side), [Problem::UnplannedTakeover]);
+    }
+}
+
+#[test]
+fn a_standby_that_is_never_to_take_over_does_not_after_a_boot_either() {
+    let mut depot = Depot::serving(1, Plan { takeover_seconds: None, ..Depot::usual_plan() });
+    black_out(&mut depot);
+    depot.start(B);
+    assert_nothing_starts(&mut depot, 700);
+    assert_eq!(depot.ask(B, Ask::Start { force: false }), Err(Refusal::NeedsForce));
+}
+
+#[test]
+fn a_clean_shutdown_hands_over_at_once() {
+    let mut depot = depot();
+    depot.shut_down(A);
+    depot.run_for(8);
+    assert_eq!((depot.sellers(), depot.problems(B)), (vec![B], vec![]));
+}
+
+#[test]
+fn a_daemon_that_restarts_makes_the_standby_wait_but_not_for_ever() {
+    for mut depot in [depot(), without_address()] {
+        depot.stop_daemon(A);
+        assert_nothing_starts(&mut depot, 80);
+        depot.start(A);
+        assert_nothing_starts(&mut depot, 10);
+        assert_eq!(depot.sellers(), [A]);
+        depot.stop_daemon(A);
+        assert_starts(&mut depot, B, 118..123);
+        // The old mount has waited for longer than the new one has served, but is stale.
+        depot.start(A);
+        assert_nothing_starts(&mut depot, 20);
+        assert!(depot.sellers() == [B] && depot.pair.both_are(State::Connected));
+    }
+}
+
+#[test]
+fn a_takeover_waits_until_its_fence_has_succeeded() {
+    let plan = Plan { takeover_seconds: Some(5), has_fence: true, ..Plan::default() };
+    let mut depot = Depot::serving(1, plan);
+    depot.ailments[B].fence_fails = true;
+    depot.pair.cut_link();
+    assert_nothing_starts(&mut depot, 100);
+    depot.ailments[B].fence_fails = false;
+    assert_starts(&mut depot, B, 0..15);
+    assert_eq!(depot.sellers(), [B]);
+    let steps = [ServiceStep::Fail, ServiceStep::Fence, ServiceStep::Start];
+    assert_eq!(audited(&depot, B), steps.map(|step| (step, None)));
+}
+
+#[test]
+fn a_unit_that_fails_three_times_moves_once() {
+    let mut depot = depot();
+    depot.ailments.iter_mut().for_each(|ailments| ailments.unit_fails = true);
+    depot.run_for(900);
+    let sides = Vec::from_iter(depot.starts.iter().map(|(side, _)| *side));
+    assert!(sides.starts_with(&[A, A, A, B, B, B, B]) && !sides[3..].contains(&A), "{sides:?}");
+}
+
+#[test]
+fn a_seller_whose_disk_fails_in_a_cut_makes_way_for_the_standby() {
+    let mut depot = depot();
+    depot.pair.break_disk(A);
+    assert_nothing_starts(&mut depot, 60);
+    assert_eq!(depot.sellers(), [A]);
+    depot.pair.cut_link();
+    assert_starts(&mut depot, B, 30..180);
+    assert_eq!(depot.sellers(), [B]);
+}
+
+#[test]
+fn a_stop_outlasts_a_blackout() {
+    let mut depot = depot();
+    depot.ask(B, Ask::Stop).unwrap();
+    black_out(&mut depot);
+    depot.start(A);
+    assert_nothing_starts(&mut depot, 100);
+    depot.start(B);
+    assert_nothing_starts(&mut depot, 100);
+    assert_eq!(depot.problems(A), [Problem::Stopped]);
+    depot.ask(B, Ask::Start { force: false }).unwrap();
+    assert_eq!(depot.sellers(), [A]);
+}
+
+#[test]
+fn a_stop_on_a_standby_that_is_cut_off_never_reaches_the_seller() {
+    let mut depot = without_address();
+    depot.pair.cut_link();
+    depot.run_for(5);
+    depot.ask(B, Ask::Stop).unwrap();
+    assert_nothing_starts(&mut depot, 100);
+    depot.pair.heal_link();
+    assert_nothing_starts(&mut depot, 20);
+    assert_eq!((depot.sellers(), depot.problems(B)), (vec![A], vec![]));
+}
