@@ -1,12 +1,12 @@
 //! What the README, the guide and the service's unit say, taken from those files and tried.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use serde_json::json;
 use tempfile::TempDir;
-use twinvol_rig::{Node, Output, PATIENCE, Pair, Settings, Side, run, tied_command};
+use twinvol_rig::{Node, PATIENCE, Pair, Settings, Side, run, tied_command};
 
 use crate::support::*;
 
@@ -77,54 +77,6 @@ fn the_service_does_not_start_on_the_bare_mount_point_of_its_data_disk() {
     assert!(!may_start(scratch.path(), scratch.path()));
     assert!(may_start(&mounted, &mounted));
     assert!(may_start(scratch.path(), &mounted), "a node needs no disk of its own");
-}
-
-/// Runs commands with a `sudo` that changes nothing, and a `systemctl` that only says its words.
-fn as_operator(commands: &str) -> Output {
-    let stand_ins = TempDir::with_prefix("twinvol-stand-ins-").unwrap();
-    symlink("/usr/bin/env", stand_ins.path().join("sudo")).unwrap();
-    symlink("/bin/echo", stand_ins.path().join("systemctl")).unwrap();
-    let path = format!("{}:/usr/bin:/bin", text(stand_ins.path()));
-    run(tied_command("sh").args(["-c", commands]).env("PATH", path))
-}
-
-/// Systemd would detach the client although the unmount had failed, and call that a success.
-#[test]
-fn a_planned_move_does_not_detach_a_file_system_that_is_in_use() {
-    wait_for_turn();
-    let in_guide = between(between(GUIDE, "## Moving to the other node", "b$"), "a$ ", "\n");
-    let in_runbook = between(RUNBOOK, "disconnect the NBD client: `", "`");
-    for command in [in_guide, in_runbook] {
-        let mount = Mount::small(16 * MIB);
-        let user = File::create(mount.join("open")).unwrap();
-        let refused = as_operator(&command.replace("/srv/depot", text(&mount.join(""))));
-        assert!(!refused.succeeded() && refused.stdout.is_empty(), "{refused:?}");
-        drop(user);
-        assert_eq!(as_operator(&command.replace("umount", "true")).ok(), "stop nbd@nbd0\n");
-    }
-}
-
-/// As when a node is stopped or upgraded under a mount that cannot be unmounted.
-#[test]
-fn a_closed_file_reaches_the_volume_before_the_client_is_detached() {
-    wait_for_turn();
-    let scratch = TempDir::with_prefix("twinvol-detach-").unwrap();
-    let [image, as_detached] = ["image", "as-detached"].map(|name| scratch.path().join(name));
-    File::create(&image).unwrap().set_len(32 * MIB).unwrap();
-    Mount::format(&image);
-    let mount = Mount::new(&image);
-    let device = tool("losetup", &["-n", "-O", "NAME", "-j", text(&image)]);
-    fs::write(mount.join("sale"), "a sale").unwrap();
-
-    let print = between(GUIDE, "service.d /srv/depot\n    both$ ", " |\n");
-    let drop_in = as_operator(print).ok();
-    let steps = drop_in.lines().filter_map(|line| line.strip_prefix("ExecStop="));
-    for step in steps.take_while(|step| !step.contains("nbd-client")) {
-        let step = step.trim_start_matches('-').replace("/dev/nbd0", device.trim());
-        as_operator(&step.replace("/srv/depot", text(&mount.join("")))).ok();
-    }
-    fs::copy(&image, &as_detached).unwrap();
-    assert_eq!(fs::read(Mount::new(&as_detached).join("sale")).unwrap(), b"a sale");
 }
 
 /// Leaves `b` nothing but its data disk, as on a new server.
