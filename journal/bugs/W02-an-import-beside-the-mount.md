@@ -21,4 +21,4 @@ Those in `second_writer.rs`, with real clients. The simulator's oracle checks ea
 
 ## Changed tests
 
-`a_fence_outlasts_any_number_of_other_clients` and `a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write` had two programs hold at once. The first now forks its crowd, and the second evicts its two clients in turn, as do seven tests in `memo.rs`.
+`a_fence_outlasts_any_number_of_other_clients` and `a_hung_qemu_that_lost_the_hold_reconnects_by_itself_and_can_never_write` had two programs hold at once. The first now forks its crowd, and the second evicts its two clients in turn, as do seven tests in `memo.rs`. The seller in `power.rs` has its two connections from one process.

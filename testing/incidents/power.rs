@@ -52,7 +52,7 @@ struct Seller {
     load: Load,
     /// The load may be reading when the power goes, so this makes sure of writes in flight.
     last_gasp: Client,
-    _processes: [LocalProcess; 2],
+    _process: LocalProcess,
 }
 
 impl Seller {
@@ -62,9 +62,9 @@ impl Seller {
         if !pair.node(side.other()).is_running() {
             node.wait_until("it misses its peer", PATIENCE, |status| status["linked"] == false);
         }
-        let [(first, client), (second, last_gasp)] = [node; 2].map(LocalProcess::open);
+        let (_process, [client, last_gasp]) = LocalProcess::open_twice(node);
         let load = Load::over(client, node, record, first_block..first_block + 500);
-        Seller { side, load, last_gasp, _processes: [first, second] }
+        Seller { side, load, last_gasp, _process }
     }
 }
 

@@ -35,20 +35,34 @@ impl LocalProcess {
     }
 
     pub(crate) fn try_open(node: &Node) -> nbd::Result<(LocalProcess, Client)> {
+        let (process, [stream, _]) = LocalProcess::connect(node, &["0"]);
+        Ok((process, Client::over(stream, "")?))
+    }
+
+    #[track_caller]
+    pub(crate) fn open_twice(node: &Node) -> (LocalProcess, [Client; 2]) {
+        let (process, streams) = LocalProcess::connect(node, &["0", "2"]);
+        (process, streams.map(|stream| Client::over(stream, "").expect("the volume opens")))
+    }
+
+    /// The process gets two sockets, as its descriptors 0 and 2, and connects those that are named.
+    fn connect(node: &Node, descriptors: &[&str]) -> (LocalProcess, [Stream; 2]) {
         let Address::Unix(path) = &node.settings.nbd else { panic!("it needs a Unix socket") };
-        let socket = Socket::new(Domain::UNIX, Type::STREAM, None).unwrap();
+        let sockets = [(); 2].map(|()| Socket::new(Domain::UNIX, Type::STREAM, None).unwrap());
         let script = "import signal, socket, sys\n\
-                      s = socket.socket(fileno=0); s.connect(sys.argv[1]); s.close()\n\
+                      for fd in sys.argv[2:]: s = socket.socket(fileno=int(fd)); s.connect(sys.argv[1]); s.close()\n\
                       print(flush=True); signal.pause()";
         let (mut connected, output) = std::io::pipe().unwrap();
         let mut command = tied_command("/usr/bin/python3");
-        command.args(["-S", "-c", script]).arg(path).stdout(output);
-        command.stdin(Stdio::from(OwnedFd::from(socket.try_clone().unwrap())));
+        command.args(["-S", "-c", script]).arg(path).args(descriptors).stdout(output);
+        let [first, second] =
+            sockets.each_ref().map(|it| Stdio::from(OwnedFd::from(it.try_clone().unwrap())));
+        command.stdin(first).stderr(second);
         let process = LocalProcess { _process: Process::spawn(command) };
         std::io::Read::read_exact(&mut connected, &mut [0]).expect("it has connected");
 
-        let stream = Stream::Unix(socket.into());
-        stream.set_timeout(PATIENCE).unwrap();
-        Ok((process, Client::over(stream, "")?))
+        let streams = sockets.map(|socket| Stream::Unix(socket.into()));
+        streams.iter().for_each(|stream| stream.set_timeout(PATIENCE).unwrap());
+        (process, streams)
     }
 }
