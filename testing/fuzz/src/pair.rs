@@ -263,6 +263,7 @@ impl Pair {
                 trusted_keys: Default::default(),
                 uri: String::new(),
                 read_only_uri: String::new(),
+                backup_uri: String::new(),
                 dial_error: None,
                 resync_bytes_per_second: Some(1),
                 copies: Vec::new(),
