@@ -278,6 +278,7 @@ impl Pair {
                 audit: Default::default(),
                 requests: Default::default(),
                 syncs: Default::default(),
+                service: Default::default(),
             });
             node.copies()
                 .iter()
