@@ -56,7 +56,8 @@ fn assert_makes_no_backup(pair: &Pair, node: &Node, reason: &str) {
     assert_eq!(fs::read(pair.scratch().join("piped.img")).unwrap(), b"");
     if node.is_running() {
         assert_mentions(&open_now(node).map(drop).unwrap_err(), reason);
-        assert_mentions(&node.run("status", &[]).ok(), reason);
+        let status = node.run("status", &[]).ok();
+        assert_mentions(&Vec::from_iter(status.split_whitespace()).join(" "), reason);
     }
 }
 

@@ -155,7 +155,7 @@ pub fn render(report: &Report) -> String {
         row("readers", &report.read_only_uri);
     }
     match status.backup_flaw {
-        Some(flaw) => row("backups", &format!("refused, since {flaw}")),
+        Some(flaw) => row("backups", &wrap(&format!("refused, since {flaw}"))),
         None if report.backup_uri.is_empty() => {}
         None => row("backups", &report.backup_uri),
     }
