@@ -262,3 +262,28 @@ fn hosts_that_have_left_a_raw_volume_keep_no_new_one_out() {
     let is_recorded = || pair.a.run("audit", &[]).stdout.contains("10.0.1.1");
     assert!(twinvol_rig::within(twinvol_rig::PATIENCE, is_recorded));
 }
+
+#[test]
+fn a_holder_is_fenced_if_a_restart_on_the_old_disk_takes_back_a_write_that_it_has_read() {
+    let pair = Servers::start(depot().config("access = 'exclusive'\ndisk_timeout = '2s'"));
+    // So b leads, and has a write of a's client before a's disk does.
+    pair.separate();
+    Qemu::holding(&pair.b).quit();
+    pair.rejoin("connected");
+    let mut writer = Qemu::holding(&pair.a);
+    wait_for_rest(&pair.a);
+    pair.data_disk(A).set_health(twinvol_drill::disk::Health::Hung);
+    writer.begin_write(200, 7);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    drop(writer);
+    pair.a.wait_for("failed");
+    let mut holder = try_open(&pair.a).unwrap();
+    assert_eq!(holder.read(200 * BLOCK, 4).unwrap(), [7; 4], "b has the unanswered write");
+
+    pair.link().cut();
+    pair.lose_power(&[A], || ());
+    pair.a.start();
+    pair.a.wait_for("separated");
+    assert_mentions(&try_open(&pair.a).err().expect("it was let in"), "has lost the hold");
+    Qemu::attach(&pair.a).assert_reads(200, 0);
+}
