@@ -43,6 +43,8 @@ struct Cache {
     is_passed: bool,
     /// When an operator was told that it is evicted.
     evicted_at: Option<Tick>,
+    /// A write of its has been mirrored, so the peer's disk knows of it.
+    is_deposited: bool,
 }
 
 struct Connection {
@@ -60,6 +62,8 @@ struct Connection {
 pub(super) struct Holds {
     connections: BTreeMap<ClientId, Connection>,
     caches: BTreeMap<String, Cache>,
+    /// Only the peer's disk knows of these. They count again once the pair is connected.
+    only_deposited: BTreeMap<String, Cache>,
     /// They have read or written since they opened, while the volume was not exclusive yet.
     early: BTreeSet<String>,
     /// They were away when a client opened that did not hold together with them.
@@ -137,6 +141,7 @@ impl Oracle {
                 .caches
                 .entry(who.key.clone())
                 .and_modify(|it| (it.made_way_at, it.is_replaced) = (None, false));
+            holds.only_deposited.remove(&who.key);
             holds.returning.extend(holds.leaving.take(&who.key));
             holds.askers.entry(who.key.clone()).or_default();
             holds.claiming.set(true, self.tick);
@@ -211,10 +216,9 @@ impl Oracle {
             "{side} lets {key} in beside another program that holds the volume"
         );
         for key in &holds.connections[&client].replaces {
-            holds
-                .caches
-                .entry(key.clone())
-                .and_modify(|it| (it.made_way_at, it.is_replaced) = (Some(self.tick), true));
+            holds.caches.entry(key.clone()).and_modify(|it| {
+                (it.made_way_at, it.is_replaced) = (it.made_way_at.or(Some(self.tick)), true)
+            });
         }
         if writable {
             holds.may_be_replaced.remove(&key);
@@ -257,6 +261,7 @@ impl Oracle {
             is_replaced: false,
             is_passed: false,
             evicted_at: None,
+            is_deposited: false,
         };
         holds.caches.entry(key).or_insert(new).holds = true;
     }
@@ -281,6 +286,7 @@ impl Oracle {
                 is_replaced: false,
                 is_passed: false,
                 evicted_at: None,
+                is_deposited: false,
             });
         }
     }
@@ -330,6 +336,7 @@ impl Oracle {
 
     pub(crate) fn client_ended(&mut self, side: Side, key: &str) {
         self.holds[side].caches.remove(key);
+        self.holds[side].only_deposited.remove(key);
         self.holds[side].early.remove(key);
         self.holds[side].dead.insert(key.to_owned());
     }
@@ -371,8 +378,22 @@ impl Oracle {
 
     /// `side`'s memo has gone with its machine, or could not be saved.
     pub(super) fn hold_forgotten(&mut self, side: Side) {
-        (self.holds[side].is_formatted, self.holds[side].caches) = Default::default();
-        (self.holds[side].first_format, self.holds[side].early) = Default::default();
+        let holds = &mut self.holds[side];
+        (holds.is_formatted, holds.first_format, holds.early) = Default::default();
+        let caches = std::mem::take(&mut holds.caches).into_iter();
+        for (key, mut cache) in caches.filter(|(_, cache)| cache.is_deposited) {
+            // The peer may not have heard what became of it.
+            (cache.holds, cache.made_way_at, cache.is_replaced) = Default::default();
+            (cache.is_passed, cache.evicted_at) = Default::default();
+            holds.only_deposited.insert(key, cache);
+        }
+    }
+
+    /// `side`'s disk is replaced, with what it knew of the peer's clients.
+    pub(super) fn deposit_forgotten(&mut self, side: Side) {
+        let holds = &mut self.holds[side.peer()];
+        holds.only_deposited.clear();
+        holds.caches.values_mut().for_each(|cache| cache.is_deposited = false);
     }
 
     /// `side`'s disk is replaced. A mirrored write does not wait for the memo, though it made a file system.
@@ -402,6 +423,7 @@ impl Oracle {
                 // The node may evict a client and unfence it, all in one turn.
                 let (is_evicting, holds) = (self.may_evict(side), &mut self.holds[side]);
                 holds.early.clear();
+                holds.only_deposited.clear();
                 let holders = &holds.holders;
                 holds
                     .caches
@@ -485,7 +507,12 @@ impl Oracle {
             "{key} writes with a stale cache: its volume has since taken {}",
             self.writes.describe(&unknown)
         );
-        self.holds[side].caches.entry(key).and_modify(|it| it.is_noted |= it.since < request.began);
+        let is_mirrored =
+            self.nodes.iter().all(|it| it.claims.connected) && self.link.began < request.began;
+        self.holds[side].caches.entry(key).and_modify(|it| {
+            it.is_noted |= it.since < request.began;
+            it.is_deposited |= it.is_noted && is_mirrored;
+        });
     }
 
     pub(super) fn was_pinned_since(&self, side: Side, tick: Tick) -> bool {
@@ -569,6 +596,9 @@ impl Oracle {
         }
 
         let (watched, holds) = (&mut self.nodes[side], &mut self.holds[side]);
+        if watched.claims.connected {
+            holds.caches.append(&mut holds.only_deposited);
+        }
         let has_writes = watched.requests.values().any(|pending| pending.write.is_some());
         let may_hold =
             has_writes || !holders.is_empty() || holds.connections.values().any(|it| it.writable);

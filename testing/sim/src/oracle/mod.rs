@@ -450,6 +450,7 @@ impl Oracle {
             self.memo_was_late(side);
         }
         self.format_may_be_forgotten(side);
+        self.deposit_forgotten(side);
         let is_second = std::mem::replace(&mut self.since_level.replacement, true);
         self.replaced_at = self.tick();
         let Watched { disk, put_back, .. } = &mut self.nodes[side];
