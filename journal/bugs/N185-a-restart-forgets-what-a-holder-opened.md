@@ -16,6 +16,9 @@ The history names only the node whose clients made a write, so the earlier clien
 
 The memo keeps that version with the hold, until the node's own disk serves it. That costs one more save of the memo when the disk is back, and nothing for a write.
 
+At first the new field was written only when it was set, and any error in reading it gave the default. That hid damage, and no field could have followed it.
+Now it is always written, and an older note is read as if it had a zero byte for each field that it lacks (`Grown`). The same goes for a copy's note.
+
 ## Test
 
-`a_restart_does_not_hide_that_an_earlier_clients_write_is_taken_back` was expected to fail.
+`a_restart_does_not_hide_that_an_earlier_clients_write_is_taken_back` was expected to fail. `a_holder_is_fenced_if_a_restart_on_the_old_disk_takes_back_a_write_that_it_has_read` has real processes, and fails with 0.1.0.

@@ -70,11 +70,11 @@ pub(crate) struct Saved {
     pub(crate) evicts_peer: bool,
     cache: Cache,
     /// The peer's version on which a lone holder opened, until this node's own disk serves it.
-    #[serde(
-        skip_serializing_if = "Tip::is_empty",
-        deserialize_with = "crate::versions::or_default"
-    )]
     opened_on_peer: Tip,
+}
+
+impl crate::versions::Grown for Saved {
+    const ADDED: usize = 1;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -966,6 +966,6 @@ mod golden {
             },
             opened_on_peer: Tip::default(),
         };
-        crate::golden::assert_unchanged("hold-4.hex", [postcard::to_stdvec(&saved).unwrap()]);
+        crate::golden::assert_unchanged("hold-4.hex", [crate::versions::as_oldest(&saved)]);
     }
 }

@@ -1,25 +1,25 @@
 //! Where the hold keeps its clients: in the memo, and as a *deposit* on the peer's disk.
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use twinvol_store::{OpenError, Record};
 
+use super::grown::Grown;
 use super::memo::Memo;
 use super::notes::{self, PEERS_HOLD};
 use super::state::Versions;
 
 impl Versions {
-    pub(crate) fn load_hold<T: DeserializeOwned + Default>(&self) -> Result<T, OpenError> {
-        if self.memo.hold.is_empty() { Ok(T::default()) } else { notes::load(&self.memo.hold) }
+    pub(crate) fn load_hold<T: Grown + Default>(&self) -> Result<T, OpenError> {
+        if self.memo.hold.is_empty() { Ok(T::default()) } else { T::load(&self.memo.hold) }
     }
 
     /// Once for a store that has run elsewhere, as soon as that counts.
-    pub(crate) fn take_other_hold<T: DeserializeOwned>(&mut self) -> Result<Option<T>, OpenError> {
+    pub(crate) fn take_other_hold<T: Grown>(&mut self) -> Result<Option<T>, OpenError> {
         if !self.lacks_watermark {
             self.adopt_foreign_note();
         }
         let bytes = self.memo.other_hold.take().filter(|it| !it.is_empty());
-        bytes.map(|it| notes::load(&it)).transpose()
+        bytes.map(|it| T::load(&it)).transpose()
     }
 
     /// The hold as the peer is to keep it, with the run and the number of the memo that has it.
@@ -40,11 +40,11 @@ impl Versions {
 
     /// The hold that the peer has kept, if this memo does not come from it. It then counts like that of
     /// an old disk.
-    pub(crate) fn unknown_deposit<T: DeserializeOwned>(&self, deposit: &[u8]) -> Option<T> {
+    pub(crate) fn unknown_deposit<T: Grown>(&self, deposit: &[u8]) -> Option<T> {
         let (run, hold): (_, Vec<u8>) = notes::load(deposit).ok()?;
         let note = Memo { runs: vec![run], ..Memo::default() };
         let is_known = !self.memo.runs.is_empty() && self.memo.comes_from(&note);
-        notes::load(&hold).ok().filter(|_| !is_known)
+        T::load(&hold).ok().filter(|_| !is_known)
     }
 
     pub(crate) fn save_hold(&mut self, hold: &impl Serialize) {
