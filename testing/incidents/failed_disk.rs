@@ -198,3 +198,36 @@ fn a_node_whose_disk_fails_with_sales_that_the_peer_lacks_does_not_serve_the_pee
     pair.a.start();
     pair.assert_level(&record);
 }
+
+/// strace cannot change what io_uring reports, so these use the other engine.
+fn alone_with_threads() -> (twinvol_rig::Pair, Record) {
+    let pair = depot().config("disk_engine = 'threads'").start();
+    let record = Record::written(&pair.a, 0..10);
+    pair.b.stop();
+    (pair, record)
+}
+
+#[test]
+fn a_read_or_write_that_the_kernel_asks_for_again_does_not_fail_the_disk() {
+    for error in ["EAGAIN", "ENOMEM", "ECANCELED"] {
+        let (pair, mut record) = alone_with_threads();
+        let fault = format!("inject=pread64,pwrite64:error={error}:when=1..3");
+        let tracer = Tracer::attach(&pair.a, &data_dir(&pair.a).join("blocks"), &fault);
+        record.write(&pair.a, 5..15);
+        record.assert_on(&pair.a);
+        assert!(tracer.count("INJECTED") >= 6);
+        pair.b.start();
+        pair.assert_level(&record);
+        assert_eq!(pair.a.count("damaged_blocks_total"), 0);
+    }
+}
+
+#[test]
+fn a_sync_that_the_kernel_asks_for_again_fails_the_disk() {
+    let (pair, mut record) = alone_with_threads();
+    let mut client = pair.a.client();
+    let fault = "inject=fdatasync:error=EAGAIN:when=1";
+    let _tracer = Tracer::attach(&pair.a, &data_dir(&pair.a).join("blocks"), fault);
+    assert!(record.try_write(&mut client, [1]).is_err());
+    pair.a.wait_for("failed");
+}

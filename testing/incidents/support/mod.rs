@@ -13,6 +13,7 @@ mod rot;
 mod servers;
 mod steps;
 mod terminal;
+mod tracer;
 mod turns;
 
 use std::io::{Read, Write};
@@ -41,6 +42,7 @@ pub(crate) use steps::{
     snapshot, wait_for_rest,
 };
 pub(crate) use terminal::{on_a_terminal, on_a_terminal_after};
+pub(crate) use tracer::Tracer;
 pub(crate) use turns::wait_for_turn;
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_twinvol");

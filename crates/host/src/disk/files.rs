@@ -204,6 +204,10 @@ impl Files {
             };
             match job.advance(result) {
                 Progress::Unfinished(rest) => job = rest,
+                Progress::Postponed(again, pause) => {
+                    std::thread::sleep(pause);
+                    job = again;
+                }
                 Progress::Finished(outcome) => return outcome,
             }
         }

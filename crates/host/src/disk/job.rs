@@ -1,6 +1,7 @@
 //! An operation in progress. Short transfers and errors are judged here, whoever makes the call.
 
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::fs::FallocateFlags;
@@ -10,6 +11,12 @@ use twinvol_store::{BLOCK_BYTES, zeros};
 
 use super::buffer::{Buffer, Pool};
 
+/// The kernel could not start the call, or has taken it back. That says nothing about the disk.
+const PASSING_ERRORS: [Errno; 3] = [Errno::AGAIN, Errno::NOMEM, Errno::CANCELED];
+/// Each is twice the last, so together they take a second.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const LAST_PAUSE: Duration = Duration::from_millis(512);
+
 pub(super) struct Job {
     pub(super) file: File,
     /// See [`Syncs`](super::syncs::Syncs).
@@ -17,6 +24,7 @@ pub(super) struct Job {
     action: Action,
     /// Bytes transferred so far.
     done: usize,
+    next_pause: Duration,
 }
 
 enum Action {
@@ -36,6 +44,8 @@ pub(super) enum Call<'a> {
 
 pub(super) enum Progress {
     Unfinished(Job),
+    /// Its call is to be made again after that pause.
+    Postponed(Job, Duration),
     Finished(Outcome),
 }
 
@@ -66,7 +76,7 @@ impl Job {
                 (File::Blocks, Action::Allocate { mode, offset, bytes })
             }
         };
-        Job { file, uses_spare: false, action, done: 0 }
+        Job { file, uses_spare: false, action, done: 0, next_pause: FIRST_PAUSE }
     }
 
     pub(super) fn next_call(&mut self) -> Call<'_> {
@@ -89,6 +99,10 @@ impl Job {
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::Interrupted => {
                 return Progress::Unfinished(self);
+            }
+            Err(error) if self.may_try_again_after(&error) => {
+                let pause = self.next_pause;
+                return Progress::Postponed(Job { next_pause: 2 * pause, ..self }, pause);
             }
             Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
                 return self.without_fallocate(&error);
@@ -115,6 +129,13 @@ impl Job {
             }
             _ => Progress::Finished(Ok(Bytes::new())),
         }
+    }
+
+    /// A sync that has failed may have dropped pages, and the next would not say so.
+    fn may_try_again_after(&self, error: &io::Error) -> bool {
+        Errno::from_io_error(error).is_some_and(|errno| PASSING_ERRORS.contains(&errno))
+            && !matches!(self.action, Action::Sync)
+            && self.next_pause <= LAST_PAUSE
     }
 
     /// Nothing is reserved then, as on a file system that copies on write. Only `blocks` needs its
@@ -149,6 +170,20 @@ pub(super) fn disk_error(file: File, error: &io::Error) -> DiskError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_call_that_the_kernel_keeps_asking_for_again_fails_after_a_second() {
+        let read = Op::Read { file: File::Blocks, offset: 0, bytes: 4096 };
+        let (mut job, mut paused) = (Job::new(read, &Pool::default()), Duration::ZERO);
+        let end = loop {
+            match job.advance(Err(Errno::AGAIN.into())) {
+                Progress::Postponed(again, pause) => (job, paused) = (again, paused + pause),
+                end => break end,
+            }
+        };
+        assert!(matches!(end, Progress::Finished(Err(DiskError::Io(_)))));
+        assert_eq!(paused.as_secs(), 1);
+    }
 
     #[test]
     fn without_fallocate_nothing_is_written_over_a_range_that_may_hold_data() {

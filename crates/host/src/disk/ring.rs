@@ -11,9 +11,9 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use io_uring::{EnterFlags, IoUring, Probe, opcode, squeue, types};
+use io_uring::{EnterFlags, IoUring, Probe, cqueue, opcode, squeue, types};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use twinvol_store::disk::{Op, OpId, Outcome};
@@ -63,6 +63,8 @@ pub(super) struct Ring {
     shared: Option<Arc<Shared>>,
     submitter: Sender<Order>,
     queued: VecDeque<(OpId, Job)>,
+    /// Each until that time.
+    postponed: Vec<(Instant, OpId, Job)>,
     /// Indexed by an entry's user data. The kernel owns a job's buffer while the job is here.
     in_flight: InFlight,
     free_slots: Vec<usize>,
@@ -86,6 +88,7 @@ impl Ring {
             shared: Some(opened.recv().map_err(io::Error::other)??),
             submitter,
             queued: VecDeque::new(),
+            postponed: Vec::new(),
             in_flight: (0..DEPTH).map(|_| None).collect(),
             free_slots: (0..DEPTH as usize).collect(),
             syncs: Syncs::default(),
@@ -115,6 +118,30 @@ impl Ring {
             added += 1;
         }
         added
+    }
+
+    fn next_completion(&mut self) -> Option<cqueue::Entry> {
+        // SAFETY: nothing else borrows this queue while the engine lives, and `self` is borrowed mutably.
+        unsafe { held(&self.shared).ring.completion_shared() }.next()
+    }
+
+    fn advance(
+        &mut self,
+        id: OpId,
+        job: Job,
+        result: io::Result<usize>,
+        finished: &mut dyn FnMut(OpId, Outcome),
+    ) {
+        match job.advance(result) {
+            Progress::Unfinished(job) => self.queued.push_front((id, job)),
+            Progress::Postponed(job, pause) => {
+                self.postponed.push((Instant::now() + pause, id, job))
+            }
+            Progress::Finished(outcome) => {
+                self.syncs.finished(id, &outcome);
+                finished(id, outcome);
+            }
+        }
     }
 }
 
@@ -168,27 +195,22 @@ impl Engine for Ring {
     }
 
     fn submit(&mut self) -> bool {
+        let due = self.postponed.extract_if(.., |(until, ..)| *until <= Instant::now());
+        self.queued.extend(due.map(|(_, id, job)| (id, job)));
         if let count @ 1.. = self.prepare() {
             self.submitter.send(Order::Submit(count)).expect("it outlives the engine");
         }
-        !self.queued.is_empty() && !self.free_slots.is_empty()
+        !self.postponed.is_empty() || (!self.queued.is_empty() && !self.free_slots.is_empty())
     }
 
     fn reap(&mut self, finished: &mut dyn FnMut(OpId, Outcome)) {
-        // SAFETY: nothing else borrows this queue while the engine lives, and `self` is borrowed mutably.
-        for completion in unsafe { held(&self.shared).ring.completion_shared() } {
+        while let Some(completion) = self.next_completion() {
             let slot = usize::try_from(completion.user_data()).expect("it was a slot number");
             let (id, job) = self.in_flight[slot].take().expect("each entry completes once");
             self.free_slots.push(slot);
             let code = completion.result();
             let result = usize::try_from(code).map_err(|_| io::Error::from_raw_os_error(-code));
-            match job.advance(result) {
-                Progress::Unfinished(job) => self.queued.push_front((id, job)),
-                Progress::Finished(outcome) => {
-                    self.syncs.finished(id, &outcome);
-                    finished(id, outcome);
-                }
-            }
+            self.advance(id, job, result, finished);
         }
     }
 
@@ -221,5 +243,30 @@ fn entry(files: &Files, job: &mut Job) -> squeue::Entry {
         Call::Allocate { mode, offset, bytes } => {
             opcode::Fallocate::new(fd, bytes).offset(offset).mode(mode.bits().cast_signed()).build()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use twinvol_store::disk::File;
+
+    use super::*;
+
+    #[test]
+    fn the_ring_sends_a_write_again_when_the_kernel_asks_for_that() {
+        let (directory, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+        let files = Arc::new(Files::create(directory.path()).unwrap());
+        let mut ring = Ring::open(files.clone(), poll.registry(), Token(0)).unwrap();
+        let write = Op::Write { file: File::Blocks, offset: 0, parts: vec![vec![7; 4096].into()] };
+        let (job, again) =
+            (Job::new(write, &files.pool), io::Error::from(rustix::io::Errno::AGAIN));
+        let mut outcomes = Vec::new();
+        ring.advance(OpId(1), job, Err(again), &mut |_, outcome| outcomes.push(outcome));
+        while ring.submit() {}
+        while outcomes.is_empty() {
+            ring.reap(&mut |_, outcome| outcomes.push(outcome));
+        }
+        assert_eq!(outcomes, [Ok(bytes::Bytes::new())]);
+        assert_eq!(std::fs::read(directory.path().join("blocks")).unwrap(), [7; 4096]);
     }
 }
