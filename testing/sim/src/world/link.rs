@@ -212,7 +212,8 @@ impl World {
             let start = self.now.max(*due);
             let is_narrow = pace >= Duration::from_millis(5);
             if is_narrow || direction.buffer_bytes.is_some() {
-                (1..blocks).for_each(|n| self.schedule_at(start + pace * n, Due::Progress(to)));
+                (1..blocks + u32::from(is_narrow && blocks > 0))
+                    .for_each(|n| self.schedule_at(start + pace * n, Due::Progress(to)));
             }
             let time = match is_narrow && blocks > 0 {
                 true => pace.mul_f64(bytes as f64 / twinvol_store::BLOCK_BYTES as f64),
