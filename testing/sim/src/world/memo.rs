@@ -36,6 +36,12 @@ struct Open {
     sync_time: Duration,
 }
 
+impl Memo {
+    pub(super) fn is_write(&self, key: u64) -> bool {
+        self.open.iter().flat_map(|open| &open.writing).any(|writing| writing.0 == key)
+    }
+}
+
 impl World {
     /// A process starts. Returns the memo that it finds.
     pub(super) fn open_memo(&mut self, side: Side) -> Option<Vec<u8>> {

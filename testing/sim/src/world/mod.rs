@@ -309,7 +309,16 @@ impl World {
     }
 
     /// Runs whatever is due next, unless that is after `limit`.
+    ///
+    /// Tests and stories count these steps. A save of the memo is one, so its write and the node's look
+    /// at that news go with whatever follows them.
     pub fn step(&mut self, limit: Duration) -> bool {
+        std::iter::from_fn(|| self.run_next(limit)).any(|counts| counts)
+    }
+
+    /// Returns whether that counts as a step.
+    fn run_next(&mut self, limit: Duration) -> Option<bool> {
+        let mut counts = true;
         let wakes =
             Side::BOTH.into_iter().filter_map(|side| Some((self.machines[side].wake?, side)));
         let next = self.agenda.first_key_value().map(|((at, _), _)| *at);
@@ -317,6 +326,7 @@ impl World {
             (Some((at, side)), next) if at <= limit && next.is_none_or(|next| at <= next) => {
                 self.now = self.now.max(at);
                 self.machines[side].wake = None;
+                counts = !matches!(self.machines[side].inbox[..], [Event::MemoWritten(_)]);
                 self.poll(side);
             }
             (_, Some(at)) if at <= limit => {
@@ -326,16 +336,19 @@ impl World {
                     Due::Arrival(side) => self.arrive(side),
                     Due::Progress(side) => self.progress(side),
                     Due::Sockets(side) => self.read_sockets(side),
-                    Due::Memo(side, key) => _ = self.complete_memo(side, Some(key)),
+                    Due::Memo(side, key) => {
+                        counts = !self.machines[side].memo.is_write(key);
+                        self.complete_memo(side, Some(key));
+                    }
                     Due::Dial { repeat } => self.dial(repeat),
                 }
             }
             _ => {
                 self.now = self.now.max(limit);
-                return false;
+                return None;
             }
         }
-        true
+        Some(counts)
     }
 
     pub fn run_for(&mut self, time: Duration) {
@@ -346,7 +359,7 @@ impl World {
     pub fn run_until(&mut self, time: Duration, mut done: impl FnMut(&mut World) -> bool) -> bool {
         let limit = self.now + time;
         while !done(self) {
-            if !self.step(limit) {
+            if self.run_next(limit).is_none() {
                 return false;
             }
         }
