@@ -32,6 +32,7 @@ mod gone_for_good;
 mod guide;
 mod hangs;
 mod hold;
+mod holes;
 mod import;
 mod interrupted_resync;
 mod late_writes;

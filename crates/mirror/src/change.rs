@@ -4,14 +4,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use twinvol_store::{BLOCK_BYTES, Mark, Record, Store, VersionId, checksum, offset_of};
+use twinvol_store::{BLOCK_BYTES, BlockSet, Mark, Record, Store, VersionId, checksum, offset_of};
 
 use crate::api::MAX_REQUEST_BYTES;
 
 /// A write that is applied again may keep every other block.
-const MAX_PIECES: usize = 2 * (MAX_REQUEST_BYTES / BLOCK_BYTES) + 5;
+pub(crate) const MAX_PIECES: usize = 2 * (MAX_REQUEST_BYTES / BLOCK_BYTES) + 5;
 #[expect(clippy::cast_possible_truncation, reason = "a block is small")]
 const ZERO_BLOCK: u32 = BLOCK_BYTES as u32;
+static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
 
 /// The blocks that a range of bytes touches. The range is inside the volume.
 pub(crate) fn blocks_of(offset: u64, length: u64) -> Range<u32> {
@@ -39,6 +40,10 @@ pub(crate) struct Span {
 pub(crate) enum Body {
     Data(Bytes),
     Zeros(u32),
+    /// In a span, a discard. In a change, blocks that were holes already, and get no mark.
+    Holes(u32),
+    /// Zeros that take their space.
+    Allocated(u32),
 }
 
 /// The same write in whole blocks, which is how it is applied, and so how both nodes end the same.
@@ -61,7 +66,7 @@ impl Body {
     fn length(&self) -> usize {
         match self {
             Body::Data(data) => data.len(),
-            Body::Zeros(length) => *length as usize,
+            Body::Zeros(length) | Body::Holes(length) | Body::Allocated(length) => *length as usize,
         }
     }
 
@@ -69,14 +74,22 @@ impl Body {
         if let Body::Data(data) = self { data.len() } else { 0 }
     }
 
+    /// What it takes on a disk.
+    fn stored_bytes(&self) -> usize {
+        if let Body::Data(_) | Body::Allocated(_) = self { self.length() } else { 0 }
+    }
+
     pub(crate) fn data_mut(&mut self) -> Option<&mut Bytes> {
         if let Body::Data(data) = self { Some(data) } else { None }
     }
 
+    /// For a change, which marks all of it.
     fn slice(&self, range: Range<usize>) -> Body {
+        let length = u32::try_from(range.len()).expect("a part of a u32");
         match self {
             Body::Data(data) => Body::Data(data.slice(range)),
-            Body::Zeros(_) => Body::Zeros(u32::try_from(range.len()).expect("a part of a u32")),
+            Body::Zeros(_) | Body::Holes(_) => Body::Zeros(length),
+            Body::Allocated(_) => Body::Allocated(length),
         }
     }
 }
@@ -88,7 +101,7 @@ impl Span {
 
     pub(crate) fn fits(&self, volume_blocks: u32) -> bool {
         let end = self.offset.checked_add(self.body.length() as u64);
-        self.body.data_bytes() <= MAX_REQUEST_BYTES
+        self.body.stored_bytes() <= MAX_REQUEST_BYTES
             && end.is_some_and(|end| end <= offset_of(volume_blocks))
     }
 
@@ -98,11 +111,15 @@ impl Span {
 
     /// Keeps at most so many blocks of a trim, and returns the rest.
     pub(crate) fn split_trim(&mut self, blocks: u32) -> Option<Span> {
-        let Body::Zeros(length) = self.body else { return None };
+        let (kind, length): (fn(u32) -> Body, _) = match self.body {
+            Body::Zeros(length) => (Body::Zeros, length),
+            Body::Holes(length) => (Body::Holes, length),
+            Body::Data(_) | Body::Allocated(_) => return None,
+        };
         let offset = offset_of(self.blocks().start) + offset_of(blocks);
         let kept = u32::try_from(offset - self.offset).ok().filter(|&kept| kept < length)?;
-        self.body = Body::Zeros(kept);
-        Some(Span { offset, body: Body::Zeros(length - kept) })
+        self.body = kind(kept);
+        Some(Span { offset, body: kind(length - kept) })
     }
 
     /// The part of the body that falls into `block`, and where in the block it starts.
@@ -125,8 +142,8 @@ impl Span {
 
     pub(crate) fn slots_needed(&self) -> usize {
         match self.body {
-            Body::Data(_) => self.blocks().len(),
-            Body::Zeros(_) => self.edges().count(),
+            Body::Data(_) | Body::Allocated(_) => self.blocks().len(),
+            Body::Zeros(_) | Body::Holes(_) => self.edges().count(),
         }
     }
 
@@ -142,9 +159,13 @@ impl Span {
             let mut data = old.as_ref().map_or_else(|| vec![0; BLOCK_BYTES], |old| old.to_vec());
             match &self.body {
                 Body::Data(new) => data[at..at + part.len()].copy_from_slice(&new[part.clone()]),
-                Body::Zeros(_) => data[at..at + part.len()].fill(0),
+                _ => data[at..at + part.len()].fill(0),
             }
-            pieces.push(Body::Data(data.into()));
+            pieces.push(match self.body {
+                Body::Holes(_) if old.is_none() => Body::Zeros(ZERO_BLOCK),
+                Body::Allocated(_) if data == ZEROS => Body::Allocated(ZERO_BLOCK),
+                _ => Body::Data(data.into()),
+            });
             done = part.end;
         }
         if done < self.body.length() {
@@ -172,8 +193,12 @@ impl Span {
 
     /// Its data for a block that it covers whole.
     pub(crate) fn data_for(&self, block: u32) -> Option<&[u8]> {
-        let Body::Data(data) = &self.body else { return None };
-        Some(&data[self.part_in(block).0]).filter(|part| part.len() == BLOCK_BYTES)
+        let part = Some(self.part_in(block).0).filter(|part| part.len() == BLOCK_BYTES)?;
+        match &self.body {
+            Body::Data(data) => Some(&data[part]),
+            Body::Allocated(_) => Some(&ZEROS),
+            Body::Zeros(_) | Body::Holes(_) => None,
+        }
     }
 }
 
@@ -202,7 +227,7 @@ impl Change {
             match (at.checked_sub(piece.length()), piece) {
                 (Some(beyond), _) => at = beyond,
                 (None, Body::Data(data)) => return data[at..].first_chunk(),
-                (None, Body::Zeros(_)) => break,
+                (None, _) => break,
             }
         }
         None
@@ -213,34 +238,80 @@ impl Change {
     }
 
     pub(crate) fn data_blocks(&self) -> usize {
-        self.pieces.iter().map(|piece| piece.data_bytes() / BLOCK_BYTES).sum()
+        self.pieces.iter().map(|piece| piece.stored_bytes() / BLOCK_BYTES).sum()
     }
 
     /// Of where it goes, and of its data.
     pub(crate) fn hash(&self) -> u32 {
         let hash = |piece: &Body| match piece {
             Body::Data(data) => checksum(self.first_block, data),
-            Body::Zeros(length) => checksum(self.first_block, &length.to_le_bytes()),
+            Body::Zeros(length) | Body::Holes(length) | Body::Allocated(length) => {
+                checksum(self.first_block, &length.to_le_bytes())
+            }
         };
         self.pieces.iter().map(hash).fold(0, chained)
     }
 
+    /// Each piece with its blocks.
+    fn placed(&self) -> impl Iterator<Item = (Range<u32>, &Body)> {
+        self.pieces.iter().scan(self.first_block, |next, piece| {
+            let end = *next + u32::try_from(piece.length() / BLOCK_BYTES).expect("it is valid");
+            Some((std::mem::replace(next, end)..end, piece))
+        })
+    }
+
+    /// The blocks that count as written.
+    pub(crate) fn marked(&self) -> impl Iterator<Item = Range<u32>> {
+        self.placed().filter(|(_, piece)| !matches!(piece, Body::Holes(_))).map(|it| it.0)
+    }
+
+    /// Its other zeros become [`Body::Holes`], as far as so many pieces allow.
+    pub(crate) fn mark_zeros_only_in(&mut self, marked: &BlockSet, most_pieces: usize) {
+        let (mut pieces, most_new) = (Vec::new(), most_pieces.saturating_sub(self.pieces.len()));
+        for (blocks, piece) in self.placed() {
+            if !matches!(piece, Body::Zeros(_)) {
+                pieces.push(piece.clone());
+                continue;
+            }
+            let mut done = blocks.start;
+            let end = std::iter::once(blocks.end..blocks.end);
+            for run in marked.within(blocks.clone()).ranges().chain(end) {
+                if pieces.len() + 2 > most_new {
+                    break;
+                }
+                pieces.push(Body::Holes((run.start - done) * ZERO_BLOCK));
+                pieces.push(Body::Zeros((run.end - run.start) * ZERO_BLOCK));
+                done = run.end;
+            }
+            pieces.push(Body::Zeros((blocks.end - done) * ZERO_BLOCK));
+        }
+        pieces.retain(|piece| piece.length() > 0);
+        self.pieces = pieces;
+    }
+
     /// The caller has found room for [`Self::data_blocks`].
     pub(crate) fn apply(&self, version: VersionId, mark: Mark, store: &mut Store) {
-        let mut block = self.first_block;
-        for piece in &self.pieces {
-            let end = block + u32::try_from(piece.length() / BLOCK_BYTES).expect("it is valid");
+        // A record for each piece might not fit into a commit.
+        let (mut zeros, mut holes) = (BlockSet::new(), BlockSet::new());
+        for (blocks, piece) in self.placed() {
             match piece {
-                Body::Zeros(_) => {
-                    store.log(Record::Zero { version, blocks: (block..end).into(), mark })
-                }
+                Body::Zeros(_) => zeros.insert_range(blocks),
+                Body::Holes(_) => holes.insert_range(blocks),
+                Body::Allocated(_) => blocks.for_each(|block| {
+                    store.write_to_slot(version, block, Bytes::from_static(&ZEROS), mark)
+                }),
                 Body::Data(data) => {
-                    for (block, at) in (block..end).zip((0..).step_by(BLOCK_BYTES)) {
+                    for (block, at) in blocks.zip((0..).step_by(BLOCK_BYTES)) {
                         store.write(version, block, data.slice(at..at + BLOCK_BYTES), mark);
                     }
                 }
             }
-            block = end;
+        }
+        // A replica may still have data where its source has holes.
+        for (blocks, mark) in [(zeros, mark), (holes, Mark::Common)] {
+            if !blocks.is_empty() {
+                store.log(Record::Zero { version, blocks, mark });
+            }
         }
     }
 }

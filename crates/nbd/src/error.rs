@@ -14,6 +14,8 @@ pub enum Errno {
     Invalid = 22,
     /// `ENOSPC`
     NoSpace = 28,
+    /// `ENOTSUP`: these zeros cannot be written fast.
+    NotSupported = 95,
     /// `ESHUTDOWN`: the server or the export is going away.
     Shutdown = 108,
 }

@@ -36,8 +36,13 @@ pub enum Command {
         offset: u64,
         length: u32,
     },
-    /// The flags NO_HOLE and FAST_ZERO are accepted and not passed on: a store that never writes
-    /// in place has no use for space reserved under a block, and zeroes without writing data.
+    /// Write-zeroes with NO_HOLE: the range must take its space. That is as slow as a write, so with
+    /// FAST_ZERO it is refused.
+    Allocate {
+        offset: u64,
+        length: u32,
+    },
+    /// It may leave a hole, and must be fast.
     WriteZeroes {
         offset: u64,
         length: u32,
@@ -115,7 +120,9 @@ impl Header {
             WRITE | WRITE_ZEROES => Errno::NoSpace,
             _ => Errno::Invalid,
         };
-        require(end.is_some_and(|end| end <= session.export.size_bytes), past_the_end)
+        require(end.is_some_and(|end| end <= session.export.size_bytes), past_the_end)?;
+        let slow_and_fast = flag::NO_HOLE | flag::FAST_ZERO;
+        require(self.flags & slow_and_fast != slow_and_fast, Errno::NotSupported)
     }
 
     /// Only for a header that passed [`Header::check`].
@@ -126,6 +133,9 @@ impl Header {
             command::WRITE => Command::Write { offset, data: payload },
             command::FLUSH => Command::Flush,
             command::TRIM => Command::Trim { offset, length },
+            command::WRITE_ZEROES if self.flags & flag::NO_HOLE != 0 => {
+                Command::Allocate { offset, length }
+            }
             command::WRITE_ZEROES => Command::WriteZeroes { offset, length },
             command::BLOCK_STATUS => Command::BlockStatus { offset, length },
             other => unreachable!("command {other} passed the check"),

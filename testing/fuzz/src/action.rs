@@ -142,7 +142,11 @@ impl Pair {
             Action::Zero { on, block, length } => {
                 self.request(
                     on.into(),
-                    Request::Zero { offset: offset(block), length: length.into() },
+                    match (offset(block), u32::from(length)) {
+                        (offset, length) if length % 3 == 1 => Request::Discard { offset, length },
+                        (offset, length) if length % 3 == 2 => Request::Allocate { offset, length },
+                        (offset, length) => Request::Zero { offset, length },
+                    },
                 );
             }
             Action::Read { on, block, copy } => {

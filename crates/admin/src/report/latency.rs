@@ -46,7 +46,9 @@ impl Operation {
         match request {
             Request::Read { .. } => Operation::Read,
             Request::Write { .. } => Operation::Write,
-            Request::Zero { .. } => Operation::Zero,
+            Request::Zero { .. } | Request::Discard { .. } | Request::Allocate { .. } => {
+                Operation::Zero
+            }
             Request::Extents { .. } => Operation::Extents,
         }
     }

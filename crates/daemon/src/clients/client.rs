@@ -201,6 +201,7 @@ impl Client {
                             Command::Write { .. }
                                 | Command::Trim { .. }
                                 | Command::WriteZeroes { .. }
+                                | Command::Allocate { .. }
                         ));
                         quota.exchange(Load::NONE, load);
                         let sent_after =

@@ -4,6 +4,8 @@ use twinvol_host::directory::settings::{COPY_EXPORT_PREFIX, NOW_SUFFIX, READ_ONL
 use twinvol_mirror::{Export, Node, Reply, Request, RequestError};
 use twinvol_nbd::{self as nbd, Command, Connection, Errno, ReplyTo};
 
+use super::allocation::PIECE_BYTES;
+
 pub(super) fn list(node: &Node) -> Vec<nbd::Export> {
     let identity = node.identity();
     let volume = nbd::Export {
@@ -58,6 +60,7 @@ pub(super) fn cost(command: &Command) -> usize {
     match command {
         Command::Read { length, .. } => *length as usize,
         Command::Write { data, .. } => data.len(),
+        Command::Allocate { length, .. } => PIECE_BYTES.min(*length) as usize,
         Command::BlockStatus { .. } => 64 << 10,
         Command::Flush | Command::Trim { .. } | Command::WriteZeroes { .. } => 0,
     }
@@ -67,12 +70,12 @@ pub(super) fn cost(command: &Command) -> usize {
 pub(super) fn request(export: Export, command: Command) -> Option<Request> {
     Some(match command {
         Command::Flush => return None,
+        Command::Allocate { .. } => unreachable!("it is many requests"),
         Command::Read { offset, length } => Request::Read { export, offset, length },
         Command::BlockStatus { offset, length } => Request::Extents { export, offset, length },
         Command::Write { offset, data } => Request::Write { offset, data },
-        Command::Trim { offset, length } | Command::WriteZeroes { offset, length } => {
-            Request::Zero { offset, length }
-        }
+        Command::Trim { offset, length } => Request::Discard { offset, length },
+        Command::WriteZeroes { offset, length } => Request::Zero { offset, length },
     })
 }
 

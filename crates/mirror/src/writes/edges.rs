@@ -37,7 +37,7 @@ impl Needs {
     pub(super) fn to_keep(span: &Span, versions: &Versions) -> Needs {
         let Some(view) = versions.map().load(span.blocks()) else { return Needs::Unloaded };
         let volume = versions.volume();
-        if let Body::Zeros(_) = span.body {
+        if let Body::Zeros(_) | Body::Holes(_) = span.body {
             let data = view.slots(volume);
             if data.len() > MAX_REQUEST_BLOCKS {
                 return Needs::TooMuch;

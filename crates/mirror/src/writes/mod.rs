@@ -23,6 +23,7 @@
 
 mod admit;
 mod complete;
+mod discard;
 mod edges;
 mod failing;
 mod follow;

@@ -3,6 +3,7 @@
 //! A follower forwards it, and the leader queues it like one of its own. Any other node makes whole
 //! blocks of it, and logs it in the store. In a feed, that numbers it and sends it to the follower.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use twinvol_store::{Block, Room};
@@ -229,8 +230,11 @@ impl Writes {
         hold: &mut Hold,
         route: &mut Route,
         mut write: Write,
-        expanded: Expanded,
+        mut expanded: Expanded,
     ) {
+        if let Expanded::Change(change, _) = &mut expanded {
+            write.spare_holes(change, versions, matches!(route, Route::Alone(_)));
+        }
         let (blocks, token) = (write.span.blocks(), write.origin.token());
         match &expanded {
             Expanded::Change(change, _) => hold.writing(versions, change, write.origin.client()),
@@ -247,26 +251,40 @@ impl Writes {
         }
         let in_doubt_as = write.in_doubt_as;
         let (place, write_number, write) = match (route, expanded) {
-            _ if let Some(write_number) = in_doubt_as => (None, write_number, Some(write)),
+            _ if let Some(write_number) = in_doubt_as => (None, Some(write_number), Some(write)),
+            // It changes nothing, so this side has not written.
+            (Route::Alone(_), Expanded::Change(change, _)) if change.marked().next().is_none() => {
+                (None, None, Some(write))
+            }
             (Route::Alone(feed), expanded) => {
                 if token.is_some() {
                     self.late.writing_for_peer(blocks.clone(), versions.changed());
                 }
-                let write_number = match expanded {
-                    Expanded::Change(change, _) => versions.write_alone(&change, token.is_some()),
-                    Expanded::Unreadable => versions.mark_alone(blocks.clone(), token.is_some()),
+                let mut tell = |blocks: Range<u32>| {
+                    feed.iter_mut().for_each(|it| it.wrote_alone(blocks.clone()))
                 };
-                feed.iter_mut().for_each(|feed| feed.wrote_alone(blocks.clone()));
-                (None, write_number, Some(write))
+                let write_number = match expanded {
+                    Expanded::Change(change, _) => {
+                        change.marked().for_each(tell);
+                        versions.write_alone(&change, token.is_some())
+                    }
+                    Expanded::Unreadable => {
+                        tell(blocks.clone());
+                        versions.mark_alone(blocks.clone(), token.is_some())
+                    }
+                };
+                (None, Some(write_number), Some(write))
             }
             (Route::Lead { feed, .. }, Expanded::Change(change, data)) => {
                 let label = token.is_none().then(|| self.label(versions, &mut write));
                 let (place, write_number) = feed.mirror(versions, change, token, label, data);
-                (Some(place), write_number, token.is_none().then_some(write))
+                (Some(place), Some(write_number), token.is_none().then_some(write))
             }
             _ => unreachable!("it has been forwarded, or has failed"),
         };
-        peers_label.inspect(|&label| versions.keep_receipt(label, write_number));
+        peers_label
+            .zip(write_number)
+            .inspect(|&(label, write_number)| versions.keep_receipt(label, write_number));
         if token.is_none() {
             self.late.wrote(place, blocks.clone());
         }
@@ -274,7 +292,7 @@ impl Writes {
         self.await_disks(Applied {
             blocks,
             wait: Wait::new(versions.ticket(), place),
-            write_number: Some(write_number).filter(|_| in_doubt_as.is_none()),
+            write_number: write_number.filter(|_| in_doubt_as.is_none()),
             mirrored_at: place.map(|_| now),
             write,
         });

@@ -42,7 +42,9 @@ fn serve(mut bytes: &[u8], mut piece_length: impl FnMut() -> usize) -> bytes::By
                 check(offset, data.len() as u64);
                 client.server.reply_done(request.reply_to);
             }
-            Command::Trim { offset, length } | Command::WriteZeroes { offset, length } => {
+            Command::Trim { offset, length }
+            | Command::WriteZeroes { offset, length }
+            | Command::Allocate { offset, length } => {
                 check(offset, length.into());
                 client.server.reply_done(request.reply_to);
             }

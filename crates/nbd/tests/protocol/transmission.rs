@@ -21,7 +21,7 @@ fn pipelined_requests_are_answered_in_any_order_and_after_a_disconnect() {
     client.send(READ, 1, 2, 5, 3);
     client.send(FLUSH, 1, 3, 0, 0);
     client.send(TRIM, 1, 4, 1, u32::MAX);
-    client.send(ZERO, 0b10011, 5, 2, u32::MAX);
+    client.send(ZERO, 0b10001, 5, 2, u32::MAX);
     client.send(DISC, 0, 6, 0, 0);
     let [write, read, flush, trim, zero] = [(); 5].map(|()| client.request());
     assert_eq!(write.command, Command::Write { offset: SIZE - 4, data: "sale".into() });

@@ -1,8 +1,8 @@
 //! Memory, restarts, meetings and dumps with a map larger than the disk could hold data for.
 //!
 //! This is the one part that knows the store's format, so it measures only a twinvol that reads
-//! the same. The synthetic blocks hold zeros: the source of a resync reads and sends them like any
-//! data, but the target stores none, so its memory is better seen in `full`.
+//! the same. The synthetic blocks hold zeros: a resync moves them like any data, so on its
+//! target they take real space.
 
 use std::thread;
 use std::time::Duration;
@@ -45,7 +45,7 @@ pub(crate) struct Args {
     /// Mapped blocks. The whole volume is 1073741824
     #[arg(long, default_value_t = FULL_SPLIT_BLOCKS)]
     blocks: u64,
-    /// The longest that each case's load may run. Each second takes 60 MB of disk on each node
+    /// The longest that each case's load may run. Each second takes 60 MB of disk on each node, and what a resync moves
     #[arg(long, default_value = "40", value_parser = seconds)]
     seconds: Duration,
     #[arg(long, value_enum, value_delimiter = ',', default_value = "dump,resync")]
