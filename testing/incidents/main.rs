@@ -51,6 +51,7 @@ mod power;
 mod prometheus;
 mod promotions;
 mod reachable;
+mod rebuilt;
 mod replicas;
 mod reserve;
 mod resync;

@@ -1,7 +1,7 @@
 //! The node's notices, as lines for the log.
 
 use twinvol_admin::audit::words::loss;
-use twinvol_admin::report::access::lost_writes;
+use twinvol_admin::report::access::{lost_writes, unheard_writes};
 use twinvol_host::units::{blocks, size};
 use twinvol_mirror::{Command, Notice, Whose};
 
@@ -85,6 +85,10 @@ pub(super) fn describe(notice: &Notice) -> String {
         Notice::WritesLost { node, blocks, since_unix_seconds } => format!(
             "ERROR: {} are lost; see `twinvol status`",
             lost_writes(node, *blocks, *since_unix_seconds)
+        ),
+        Notice::WritesMayBeLost { node, since_unix_seconds } => format!(
+            "ERROR: {} is gone with its server; see `twinvol status`",
+            unheard_writes(node, *since_unix_seconds)
         ),
         Notice::CopyMade { id, node, changed_blocks } => {
             format!("divergence copy {id} keeps {node}'s version of {}", blocks(*changed_blocks))

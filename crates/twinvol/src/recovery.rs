@@ -93,6 +93,8 @@ fn describe(acceptance: &Acceptance, status: &Status) -> Vec<String> {
     let peer = access::peer(status);
     let loss = |loss| format!("The loss of {}.", access::describe_loss(loss));
     let mut lines = Vec::from_iter(acceptance.losses.iter().map(loss));
+    let possible = acceptance.possible_losses.iter().map(access::describe_possible_loss);
+    lines.extend(possible.map(|it| format!("The loss of {it}. It may have written nothing.")));
     lines.extend(acceptance.new_losses.iter().map(|it| {
         format!("The loss of {}.", access::lost_writes(&it.node, it.blocks, it.since_unix_seconds))
     }));

@@ -107,6 +107,9 @@ impl World {
         let losses =
             Side::BOTH.map(|side| self.node(side).expect("it is connected").status().losses);
         assert_eq!(losses[0].is_empty(), losses[1].is_empty(), "only one node reports a loss");
+        let possible =
+            Side::BOTH.map(|side| self.node(side).map(|it| it.status().possible_losses.is_empty()));
+        assert_eq!(possible[0], possible[1], "only one node reports a possible loss");
         ours.into_iter().for_each(|(id, ..)| self.read_all(&Side::BOTH, Export::Copy(id)));
         for side in Side::BOTH {
             self.doubt_copies(side)

@@ -4,7 +4,7 @@ use twinvol_host::units::blocks;
 use twinvol_mirror::{Act, Asker, Deed, LinkLoss, Means, Outcome, ServiceStep};
 
 use super::Event;
-use crate::report::access::lost_writes;
+use crate::report::access::{lost_writes, unheard_writes};
 
 /// One line, safe for a terminal whatever has been done to the log.
 pub fn line(event: &Event) -> String {
@@ -105,6 +105,12 @@ fn describe(act: &Act) -> String {
                 who(asker.as_ref()),
                 lost_writes(node, *lost, *since)
             )
+        }
+        Act::PossibleLoss { node, since_unix_seconds: since } => {
+            format!("{} is gone with its server", unheard_writes(node, *since))
+        }
+        Act::AcceptPossibleLoss { asker, node, since_unix_seconds: since } => {
+            format!("{} accepted the loss of {}", who(asker.as_ref()), unheard_writes(node, *since))
         }
         Act::Found { node, blocks: found, since_unix_seconds: since } => {
             format!("a disk came back with {}", lost_writes(node, *found, *since))

@@ -5,7 +5,9 @@ use twinvol_host::units::block_bytes;
 use twinvol_mirror::State;
 
 use crate::report::Report;
-use crate::report::health::{Health, NOT_SERVING, WRITES_LOST, serves_old_data};
+use crate::report::health::{
+    Health, NOT_SERVING, WRITES_LOST, WRITES_MAY_BE_LOST, serves_old_data,
+};
 
 /// A pair as a whole, the most endangered first. Scripts rely on these names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -39,6 +41,7 @@ impl Condition {
             _ if node.has(WRITES_LOST) => Condition::Loss,
             State::Diverged => Condition::Diverged,
             _ if are_diverging(nodes) => Condition::Diverging,
+            _ if node.has(WRITES_MAY_BE_LOST) => Condition::Loss,
             _ if node.troubles().any(|found| found.severity == Health::Err) => Condition::Blocked,
             State::Joining => Condition::Joining,
             State::Separated if serves_old_data(&node.status) => Condition::Behind,
@@ -78,7 +81,7 @@ impl Condition {
             }
             Condition::Loss => (
                 "loss",
-                "Writes went with a disk. Bring it back, or run `twinvol accept` on the node.",
+                "Writes went with a disk, or may have. Bring it back, or run `twinvol accept`.",
             ),
             Condition::Behind => (
                 "behind",

@@ -62,6 +62,22 @@ pub fn lost_writes(node: &str, count: Option<u64>, since: Option<u64>) -> String
     }
 }
 
+pub fn describe_possible_loss(loss: &Loss) -> String {
+    let writes = unheard_writes(&loss.node, loss.since_unix_seconds);
+    format!("{writes}, as of {}", date(loss.seen_unix_seconds))
+}
+
+pub fn unheard_writes(node: &str, since: Option<u64>) -> String {
+    let since = since.map(|since| format!(" since {}", date(since)));
+    format!("anything that {node} wrote alone{}", since.unwrap_or_default())
+}
+
+/// Those that are certain, and then those that are possible.
+pub fn describe_losses(status: &Status) -> Vec<String> {
+    let possible = status.possible_losses.iter().map(describe_possible_loss);
+    status.losses.iter().map(describe_loss).chain(possible).collect()
+}
+
 /// For [`RequestError::Held`] and [`RequestError::Fenced`].
 pub fn explain_refusal(status: &Status, error: RequestError) -> String {
     let (own, peer) = (&status.node, peer(status));

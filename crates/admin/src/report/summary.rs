@@ -136,8 +136,8 @@ pub fn render(report: &Report) -> String {
     if status.lost_blocks > 0 {
         row("lost", &format!("{} that neither disk could read", blocks(status.lost_blocks)));
     }
-    for loss in &status.losses {
-        row("loss", &wrap(&access::describe_loss(loss)));
+    for loss in access::describe_losses(status) {
+        row("loss", &wrap(&loss));
     }
     let peer = status.peer.as_deref().unwrap_or("not met yet");
     match (status.linked, &report.dial_error) {
@@ -194,6 +194,9 @@ fn runbook_section(report: &Report) -> &'static str {
         status if are_both_emptied(status) => "both-data-directories-are-empty",
         _ if OF_SERVICE.into_iter().any(|check| report.has(check)) => "the-service",
         _ if report.has(WAS_DOWN) => "a-node-that-was-down",
+        status if status.state == State::Connected && !status.possible_losses.is_empty() => {
+            "a-possible-loss"
+        }
         status => state_name(status.state),
     }
 }

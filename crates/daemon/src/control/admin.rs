@@ -97,6 +97,7 @@ mod tests {
         let (winner, clients) = ("a".to_owned(), LosersClients::Keep);
         let resolution = Resolution { winner, merge: true, force: true, clients };
         let acceptance = Acceptance {
+            possible_losses: Vec::new(),
             losses: Vec::new(),
             out_of_reach: None,
             new_losses: Vec::new(),

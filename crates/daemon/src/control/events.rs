@@ -93,6 +93,7 @@ fn changes(last: Option<&Report>, now: &Report) -> Vec<(&'static str, Value)> {
             "freshness_reason": status.freshness_reason,
             "access": status.access,
             "losses": status.losses,
+            "possible_losses": status.possible_losses,
             "serving_through_peer": status.serving_through_peer,
             "changed_blocks": status.changed_blocks,
             "missing_blocks": status.missing_blocks,

@@ -9,6 +9,8 @@ use super::access::Loss;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acceptance {
     pub losses: Vec<Loss>,
+    #[serde(default)]
+    pub possible_losses: Vec<Loss>,
     /// What the peer wrote and this node has yet to get. It has no date, since it is no loss yet.
     pub out_of_reach: Option<Loss>,
     /// The losses that this `accept` will record and accept at once. They have no date yet either.

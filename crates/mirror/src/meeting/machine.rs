@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::versions::Versions;
+use crate::versions::{MachineNames, Versions};
 
 #[derive(Debug, Encode, Decode)]
 #[cbor(map)]
@@ -27,13 +27,24 @@ impl MachinePart {
         }
     }
 
-    /// Each names the loss that it is a sign of.
-    pub(super) fn signs_of_restore(&self, versions: &Versions, disk_id: u64) -> Vec<(u64, u64)> {
+    /// Adds its signs to the names under which the peer's machine has been found `replaced`.
+    pub(super) fn names(
+        &self,
+        versions: &Versions,
+        disk_id: u64,
+        replaced: Vec<(u64, u64)>,
+    ) -> MachineNames {
         // Copied files may be a whole machine's backup, whatever writes they have. An empty disk
         // vouches for nothing, so beside that they need an `accept` anyway.
         let moved_to = self.moved_to.filter(|_| !versions.ledger().empty);
         // So may a memo whose file is younger than the last meeting, even beside an empty data disk.
-        let memo_born = self.memo_born.filter(|&born| !versions.has_met_peer_since(born));
-        moved_to.map(|home| home ^ disk_id).into_iter().chain(memo_born).map(|it| (it, 0)).collect()
+        let memo_born = self
+            .memo_born
+            .filter(|&born| versions.had_volume() && !versions.has_met_peer_since(born));
+        MachineNames {
+            replaced,
+            copied_data: moved_to.map(|home| (home ^ disk_id, 0)),
+            copied_memo: memo_born.map(|born| (born, 0)),
+        }
     }
 }

@@ -99,9 +99,9 @@ impl<'a> Hellos<'a> {
         // A disk that is out cannot pass its copies on, but its node knows of them.
         let view = PeerView { copies: &tips(theirs.copies.listed()?.all()), ..peer };
         let (disk_id, is_new) = (theirs.identity.disk_id, theirs.identity.lineage.is_none());
-        let mut machine =
+        let replaced =
             versions.replaced_machine(&view, disk_id, is_new, &losses, &theirs.copies.noted);
-        machine.extend(theirs.machine.signs_of_restore(versions, disk_id));
+        let machine = theirs.machine.names(versions, disk_id, replaced);
         let (known, its_open) = (versions.loss_news().open, losses.open.clone());
         versions.hear_of_losses_at_meeting(losses, theirs.memo.number);
         versions.find_writes_in(&self.on_working_disks()?);

@@ -108,6 +108,13 @@ impl Oracle {
         }
     }
 
+    /// That gives up no write which a memo knows of, so it excuses no more than a refused `accept`.
+    pub(crate) fn accepts_only_a_possible_loss(&mut self, side: Side, id: CommandId) {
+        if let Some(waiver) = self.nodes[side].waivers.remove(&id) {
+            self.refused_to_accept(side, waiver);
+        }
+    }
+
     /// A refused `accept` changes nothing, so it excuses nothing either.
     pub(super) fn refused_to_accept(&mut self, side: Side, waiver: Waiver) {
         // Whatever has happened since may rest on the same losses.
@@ -283,7 +290,7 @@ impl Oracle {
             times.min().unwrap_or(0).saturating_sub(CLOCK_LEADS[Side::B]);
         let has_loss = !status.losses.is_empty();
         lesser!(
-            !has_loss || self.may_report_a_loss(),
+            (!has_loss && status.possible_losses.is_empty()) || self.may_report_a_loss(),
             "{side} reports a loss, but nobody replaced a disk"
         );
         let (watched, link_began) = (&self.nodes[side], self.link.began);

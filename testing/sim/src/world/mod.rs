@@ -17,7 +17,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use twinvol_mirror::{
     Anchor, Answer, Command, CommandId, Config, Deed, Effect, Event, LinkLoss, Node, Notice,
-    Refusal, Reply, RequestError, RequestId, State,
+    Problem, Refusal, Reply, RequestError, RequestId, State,
 };
 use twinvol_store::Tuning;
 use twinvol_store::disk::{DiskError, Op, OpId};
@@ -518,6 +518,10 @@ impl World {
                 && !node.status().losses.is_empty()
             {
                 self.oracle.shows_loss_to_accept(side, id);
+            } else if let Event::Command { id, command: Command::Accept } = event
+                && matches!(node.problems()[..], [(Problem::WritesMayBeLost, _)])
+            {
+                self.oracle.accepts_only_a_possible_loss(side, id);
             }
             node.handle(clock, event);
         }

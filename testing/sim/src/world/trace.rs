@@ -29,6 +29,7 @@ pub(super) fn status(node: &Node) -> String {
     status.fenced.iter().for_each(|client| line += &format!(", {client} fenced"));
     line += ["", ", switch waits"][usize::from(status.switch_waits)];
     line += ["", ", a loss"][usize::from(!status.losses.is_empty())];
+    line += ["", ", a possible loss"][usize::from(!status.possible_losses.is_empty())];
     let copies = node.copies();
     if copies.len() > 3 {
         line += &format!(", {} older copies", copies.len() - 3);

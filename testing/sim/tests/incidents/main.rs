@@ -32,6 +32,7 @@ mod other_systems;
 mod own_partitions;
 mod passing_errors;
 mod patience;
+mod possible_losses;
 mod promote;
 mod releases;
 mod resync;

@@ -10,7 +10,9 @@ use crate::{filled_pair, heal_until_both_versions_are_whole, millis, paused_resy
 
 #[track_caller]
 fn assert_no_loss(pair: &Pair, case: u64) {
-    assert_eq!(Side::BOTH.map(|side| pair.status(side).losses), [[], []], "case {case}");
+    for status in Side::BOTH.map(|side| pair.status(side)) {
+        assert_eq!([status.losses, status.possible_losses], [[], []], "case {case}");
+    }
 }
 
 /// A write of `B`'s was in flight at its crash, and only `A` has it. No stamp will ever name it.

@@ -185,9 +185,7 @@ fn link(reports: &[&Report]) -> Markup {
 fn facts(side: &Side<'_>, wrote: Option<&SideReport>) -> Vec<(&'static str, String)> {
     let own = side.report().map(|report| &report.status);
     let fenced = own.filter(|own| !own.fenced.is_empty()).map(|own| own.fenced.join("\n"));
-    let losses = own.filter(|own| !own.losses.is_empty());
-    let losses =
-        losses.map(|own| Vec::from_iter(own.losses.iter().map(access::describe_loss)).join("\n"));
+    let losses = own.map(|own| access::describe_losses(own).join("\n")).filter(|it| !it.is_empty());
     let changed = own.map(|own| own.changed_blocks).or(wrote.map(|w| w.changes.changed_blocks));
     let data = match side.state() {
         Some(State::Connected) => Some("level with the other node".to_owned()),

@@ -18,6 +18,7 @@ impl Node {
     pub(super) fn show_losses(&self, status: &mut Status) {
         let versions = &self.parts.versions;
         status.losses = versions.losses().cloned().collect();
+        status.possible_losses = versions.possible_losses().cloned().collect();
         status.refusing_writes = self.refuses_guest_writes();
     }
 
@@ -34,6 +35,13 @@ impl Node {
             };
             let sentence = format!("{what}; bring that disk back, or run `twinvol accept`");
             problems.report(Problem::WritesLost, true, &sentence);
+        }
+        for Loss { node, .. } in versions.possible_losses() {
+            let sentence = format!(
+                "{node}'s server is new or restored, so anything that it wrote while the two were apart is gone; \
+                 find out whether it served clients then, and run `twinvol accept`"
+            );
+            problems.report(Problem::WritesMayBeLost, true, &sentence);
         }
         if let Some(Loss { node, blocks: Some(blocks), .. }) = self.writes_out_of_reach() {
             let sentence = format!(
