@@ -15,11 +15,11 @@ A node that sees no reason to report its peer's machine writes that machine's na
 
 A node does not write off a machine's name that one of the peer's open losses bears. It hears of that loss in the session, like any other, and both show it until an operator accepts it.
 
-A write-off that a backup's memo already holds is not covered by this rule, and still ends a loss of the same name.
+That left a write-off which a backup's memo already held. So each report now has a random id of its own, beside the machine's name, and only an `accept` of that very report writes the id off. The first rule stays for the losses that older memos have open.
 
 ## Tests
 
-The story `a-restored-peer-ends-the-loss-of-a-machine` failed without the fix, as did 364 of 4,000 variations of it.
+The story `a-restored-peer-ends-the-loss-of-a-machine` failed without the fix, as did 364 of 4,000 variations of it. `what_a_backup_had_written_off_does_not_end_a_later_loss_of_the_same_machine` has the backup's write-off.
 
 ## Cost
 
@@ -28,5 +28,3 @@ None. No format or message changes.
 ## An attempt that was set aside
 
 Recording the peer's open losses of its machine straight from the hello also passed the story and its variations. But it would record them before the meeting has shown that the two nodes share a volume.
-
-The write-off in `meet_first_machine`, when a node founds a volume, has no such guard. No story shows a fault there.

@@ -1,6 +1,6 @@
 # N187: An `accept` gives up a write that has come back, and its second loss goes unreported
 
-Status: open
+Status: fixed
 Found by: the simulator, in neighbour 85661935 of a story.
 
 ## How it showed
@@ -9,15 +9,14 @@ A sale was lost with a's disk and a restore of b, and both nodes reported that. 
 
 ## Cause
 
-Only a meeting of two disks withdraws a loss (`find_losses` in `versions/losses.rs`). So a kept its loss open, and told b, whose `hear_of_losses` recorded it although b's volume had the write. The `accept` then wrote off a write that was being served. A node ends a write-off of what it serves only at a meeting ([N102](N102-a-write-off-covers-too-much.md)), and none came before the second restore. a did watch the write, but it counted as given up.
+Only a meeting of two disks withdrew a loss (`find_losses` in `versions/losses.rs`). So a kept its loss open, and told b, whose `hear_of_losses` recorded it although b's volume had the write. The `accept` then wrote off a write that was being served. A node ended a write-off of what it serves only at a meeting ([N102](N102-a-write-off-covers-too-much.md)), and none came before the second restore. a did watch the write, but it counted as given up.
 
-## Attempts
+## Fix
 
-No fix has been tried, so this is not a limit. The fix of [N177](N177-an-unsaved-stamp-hides-a-write-off.md), which has the same symptom, does not help. Two ways are left:
+What a working disk holds is neither lost nor given up, at any meeting or `accept`. One function works that out from the two hellos, in place of three special cases.
 
-- Withdraw a loss at a meeting with one disk out, if the volume that is served has all its writes. That removes the corner, since there is then nothing to accept.
-- End the write-off of the served stamp straight after an `accept`. From reading the code, that is not enough by itself: the peer would hear an even count of turns and keep its loss open, so no `accept` would end it while that disk is out.
+Deriving every loss afresh was weighed and not built. A replaced machine names no write that could be subtracted, an `accept` in the peer's absence needs the count of turns, and what the peer holds is unknown in a cut.
 
 ## Tests
 
-The story `open/an-accept-gives-up-a-write-that-is-back` fails with all 64 seeds, as `every_open_story_still_shows_a_grave_failure` demands.
+The story `an-accept-gives-up-a-write-that-is-back` failed with all 64 seeds. Failures among 2,000 of its neighbours fell from 307 to 0.

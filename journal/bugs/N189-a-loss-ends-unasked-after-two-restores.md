@@ -1,21 +1,20 @@
 # N189: A loss is reported and ends unasked, after a release and two restores
 
-Status: open
+Status: fixed
 Found by: the simulator, in neighbour 88084274 of a story, at 163add2. It fails at 6e431fa too.
 
 ## How it shows
 
 Node a loses a `resolve`, and its copy is released. Its data disk is restored to before the `resolve`, and then its whole machine to before the release. Node b reports a loss of a's, and drops it within milliseconds, although nobody has accepted it.
-In this story the missing writes had been released, so nothing is lost. Whether a real sale's loss can end in the same way is not known. **After a restore, look for a loss in the audit log, and not only in `status`.**
 
 ## Cause
 
-It has not been traced. It resembles [N153](N153-an-old-release-ends-a-new-loss.md), and its rate fell from 64 of 64 seeds at 6e431fa to 20 at 163add2.
+A restored node that heard of an old release gave its writes up again, and that passed for an `accept`. Only the writes of a released copy could end so.
 
-## Test
+## Fix
 
-The story `open/a-loss-ends-unasked-after-a-release-and-two-restores` is expected to fail.
+The news of a release gives up nothing. It only ends a watch that is older.
 
-## Attempts
+## Tests
 
-No fix has been tried.
+The story `a-loss-ends-unasked-after-a-release-and-two-restores` failed with 20 of 64 seeds. Failures among 2,000 of its neighbours fell from 19 to 0.
