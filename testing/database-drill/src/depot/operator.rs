@@ -116,8 +116,10 @@ impl Depot {
         settled.and_then(|()| self.settle())?;
         let side = self.any_side();
         require(self.run(side, &["verify"])?)?;
-        for side in Side::BOTH {
-            let losses = self.status(side)["losses"].clone();
+        for (side, kind) in
+            Side::BOTH.into_iter().flat_map(|it| [(it, "losses"), (it, "possible_losses")])
+        {
+            let losses = self.status(side)[kind].clone();
             self.check(Promise::ReportsLoss, list(&losses).is_empty(), || {
                 format!("{} reports a loss that no destroyed disk explains: {losses}", side.name())
             });

@@ -47,6 +47,7 @@ impl Stage<'_> {
         let resolved = round.events.iter().any(|event| matches!(event.what, What::Resolve { .. }));
         let merged = self.depot.merges_by_itself;
         let everyday = state == State::Connected && !(resolved || merged || round.befell_a_disk());
+        let was_replaced = round.opening.disk_replaced || round.went_back();
         drop(round);
         for node in NODES {
             let losses = self.losses(node).unwrap_or_default();
@@ -57,11 +58,29 @@ impl Stage<'_> {
             } else if !losses.is_empty() {
                 self.accept_losses(node)?;
             }
+            self.check_possible_losses(node, was_replaced)?;
             if everyday {
                 self.check_unattended(node, before)?;
             }
         }
         Ok(())
+    }
+
+    fn check_possible_losses(&self, node: Node, was_replaced: bool) -> Result<()> {
+        let reports =
+            |node| self.findings(node).is_some_and(|it| it.contains("WRITES_MAY_BE_LOST"));
+        if !reports(node) {
+            return Ok(());
+        }
+        self.recorder.inspect(Promise::NoFalseLoss, was_replaced, || {
+            format!("node {node} reports a possible loss, though no server was replaced")
+        });
+        require(Promise::ReportsLoss, &self.depot.node(node).run("accept", &["--yes"]))?;
+        self.insist(
+            Promise::ReportsLoss,
+            "both nodes to know that the possible loss is accepted",
+            || (!NODES.into_iter().any(reports)).then_some(()),
+        )
     }
 
     fn check_unattended(&self, node: Node, before: &Alarms) -> Result<()> {

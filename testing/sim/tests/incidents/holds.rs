@@ -404,7 +404,8 @@ fn but_a_new_machine_is_until_it_is_accepted() {
     pair.heal_and_settle();
     pair.power_cycle(A);
     pair.heal_and_settle();
-    assert!(has_a_loss(&pair));
+    // `A` saw the old machine go, so that loss is a possible one.
+    assert_eq!(pair.status(A).possible_losses.len(), 1);
     pair.command(A, Command::Accept).unwrap();
-    assert!(!has_a_loss(&pair));
+    assert!(!has_a_loss(&pair) && pair.status(A).possible_losses.is_empty());
 }

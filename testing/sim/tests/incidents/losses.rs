@@ -1,6 +1,6 @@
 //! What is said of a loss is true, and both nodes say and log the same.
 
-use twinvol_mirror::{Act, Command, Export, Loss, Refusal, RequestError, State};
+use twinvol_mirror::{Act, Command, Export, Loss, Refusal, RequestError, State, Status};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Backup, Pair, WriteId};
 
@@ -881,7 +881,9 @@ fn a_restore_that_cost_nothing_does_not_explain_the_next() {
             pair.kill(B);
         }
         rejoin(&mut pair);
-        assert_eq!(pair.command(A, Command::Accept).is_ok(), was_down);
+        let Status { losses, possible_losses, .. } = pair.status(A);
+        assert_eq!((losses.is_empty(), possible_losses.is_empty()), (!was_down, was_down));
+        pair.command(A, Command::Accept).unwrap();
         pair.run_for(millis(1500));
         pair.kill(B);
         pair.write(A, 2);
