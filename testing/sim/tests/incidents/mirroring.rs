@@ -209,3 +209,20 @@ fn a_node_that_says_connected_has_every_acknowledged_write() {
     let is_old = pair.read(B, 1) != sale && pair.state(B) == Some(State::Connected);
     assert!(!is_old, "it says connected, and reads old data");
 }
+
+/// Open bug N201.
+#[test]
+#[should_panic = "Overtaken"]
+fn a_write_that_follows_the_peers_lone_one_outlasts_a_stall_in_the_meeting() {
+    for steps in 0..20 {
+        let mut pair = Pair::level(7);
+        pair.split_writing(A, &[5], &[]);
+        pair.heal_until_dialled();
+        (0..steps).for_each(|_| _ = pair.step(millis(100_000)));
+        Side::BOTH.into_iter().for_each(|side| pair.hang_disk(side, true));
+        let write = pair.begin_write(B, 5);
+        pair.run_for(millis(500));
+        Side::BOTH.into_iter().for_each(|side| pair.hang_disk(side, false));
+        pair.wait_for(write).unwrap();
+    }
+}
