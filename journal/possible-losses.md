@@ -17,7 +17,7 @@ These were weighed by reasoning. Only the last was built.
 
 In one run a standby is stopped and rebuilt. In the other it is stopped, the fibre is cut, and it is started, sells, and is destroyed and rebuilt. The survivor gets the same bytes in both, and the second has lost sales. Whoever rebuilds a server is there to answer the question, and an auditor later is not.
 
-Copied files are weaker evidence, and the runbook promises that they can be moved without a report. So they pass if the peer had no client and closed the link, and this node has run ever since. The two runs above apply to that too, with a backup from within the cut that is copied back. The guarantees state that limit.
+Copied files are weaker evidence, and the runbook promises that they can be moved without a report. So beside a node that has run ever since, copied data passes, and so does a copied memo if its node had no client and closed the link. The two runs above apply to that too, with a backup that has all that the two shared. The guarantees state that limit.
 
 ## How to report it
 

@@ -9,6 +9,8 @@
 //! - a bounded [`search`], which tries each fault at every step of a meeting;
 //! - a depot, in which the [`service`] decides which node has a client.
 //!
+//! `TWINVOL_SIM_SHIFT=N` plays every incident with other seeds.
+//!
 //! The same seed always gives the same run. Set `TWINVOL_SIM_TRACE` to see it, or set it to `io` to
 //! see messages and disk operations too. With `TWINVOL_SIM_AUDIT`, a loss is noticed at once.
 
