@@ -154,6 +154,10 @@ fn an_operator_who_goes_on_from_a_node_that_was_down_is_on_the_record() {
     pair.replace_disk(Side::A);
     pair.a.start();
     pair.assert_level(&old);
+    // `a` may have been selling in a cut as that was accepted.
+    assert_critical(&pair.b, "WRITES_MAY_BE_LOST");
+    assert_eq!(pair.b.status()["losses"], json!([]));
+    sudo(&pair.b, "alice", "accept", &[]);
     pair.b.run("health", &[]).ok();
 }
 

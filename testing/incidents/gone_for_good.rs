@@ -58,6 +58,10 @@ fn an_old_disk_serves_nothing_alone_until_an_operator_accepts_it() {
     pair.rejoin("resyncing");
     assert_eq!(pair.b.status()["outdated"], true);
     new.assert_on(&pair.b);
+    // That ends the possible loss of its restored server, and does not take the old disk.
+    assert_critical(&pair.b, "WRITES_MAY_BE_LOST");
+    pair.b.run("accept", &["--yes"]).ok();
+    assert_eq!(pair.b.status()["outdated"], true);
     assert_mentions(&pair.b.run("accept", &["--yes"]).refused(), "reachable");
 
     pair.replace_disk(Side::A);

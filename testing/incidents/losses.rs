@@ -221,6 +221,11 @@ fn a_backup_brings_back_neither_a_released_copy_nor_a_loss_of_it() {
         pair.data_disk(B).restore(data).unwrap();
         pair.b.start();
         pair.assert_level(&record);
+        if has_the_directory {
+            assert_critical(&pair.a, "WRITES_MAY_BE_LOST");
+            pair.nodes().iter().for_each(|node| assert_eq!(node.status()["losses"], json!([])));
+            pair.a.run("accept", &["--yes"]).ok();
+        }
         assert_healthy(&pair);
         assert!(pair.nodes().iter().all(|node| node.copies().is_empty()));
     }
