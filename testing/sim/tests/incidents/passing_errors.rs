@@ -321,10 +321,10 @@ fn a_peer_that_is_slow_to_read_costs_errors_only_until_it_has() {
 
 /// The link is cut, B's disk is full, and A needs several flaps to read what B's replica has.
 fn beside_a_replica_that_is_slow_to_read() -> Pair {
-    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(4000)));
+    let mut pair = Pair::level_with(Setup::new(1, Layout::dense(5000)));
     pair.separate();
     for first in (0..3000).step_by(100) {
-        let cells = pair.layout().cells() / 4000;
+        let cells = pair.layout().cells() / 5000;
         let write = pair.start_write(A, first * cells..(first + 100) * cells);
         pair.wait_for(write).unwrap();
     }
@@ -332,7 +332,7 @@ fn beside_a_replica_that_is_slow_to_read() -> Pair {
     heal_until_both_versions_are_whole(&mut pair);
     pair.separate();
     pair.limit_disk(B, Some(0));
-    assert!((3001..4000).any(|block| pair.try_write(B, block).is_err()));
+    assert!((3001..5000).any(|block| pair.try_write(B, block).is_err()));
     pair.run_for(millis(1500));
     pair.set_disk_latency(A, millis(200));
     pair
@@ -341,7 +341,7 @@ fn beside_a_replica_that_is_slow_to_read() -> Pair {
 /// B's client sells, and the link is reset twice a second. Whether the replica goes within so many flaps.
 fn gives_up_replica_within(pair: &mut Pair, flaps: u32) -> bool {
     pair.heal_link();
-    let mut blocks = (3001..4000).rev().cycle();
+    let mut blocks = (3001..5000).rev().cycle();
     let mut write = pair.begin_write(B, blocks.next().unwrap());
     for _ in 0..flaps {
         for _ in 0..50 {
@@ -367,7 +367,7 @@ fn the_peers_reading_outlasts_a_lost_link() {
     let sale = pair.read(A, 2990);
     assert!(pair.damage_block(A, 2990, true));
     assert!(gives_up_replica_within(&mut pair, 200), "the replica stays");
-    pair.write(B, 3999);
+    pair.write(B, 4999);
     assert_eq!(pair.read(A, 2990), sale);
 }
 
