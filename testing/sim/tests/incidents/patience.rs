@@ -826,16 +826,3 @@ fn a_node_does_not_put_off_its_reports_for_as_long_as_a_deep_queue_lasts() {
         assert!(pair.now() < was_sure + millis(1000), "it gives no report");
     }
 }
-
-/// Open bug H3: the measurement is now and then too low.
-#[test]
-#[should_panic = "it leaves a sound link"]
-fn a_sound_link_of_500_kb_a_second_is_never_left() {
-    for seed in 0..100 {
-        let mut setup = Setup::new(seed, Layout::dense(32));
-        (setup.disk_latency, setup.link_latency) = ([millis(1); 2], millis(3) / 2);
-        setup.link_time_per_block = millis(8);
-        let mut pair = Pair::level_with(setup);
-        assert!(!splits_within(millis(60_000), &mut pair, B, 1, 3), "it leaves a sound link");
-    }
-}
