@@ -80,6 +80,7 @@ settings! {
     burst,
     socket_delay,
     programs,
+    has_rivals,
     known_by_address,
 memo_goes_too,
 reserve_blocks,
