@@ -54,3 +54,4 @@ These were expected to fail until then: `a_release_is_logged_once_though_the_mem
 `decisions_that_an_earlier_release_left_waiting_reach_the_log_from_its_store_or_its_memo` starts a daemon on files that 0.1.0 wrote.
 
 It costs two messages each way and one more commit for each decision, and nothing for a write. A log knows only itself, so one that is retired before the peer has had the answer shares that entry with the next.
+With a log of 200,000 entries (44 MB, in memory) a run's first resolve took 0.14 s and the release after it 0.014 s, against about 0.02 s each with an empty log. Those are two runs of a debug build, on a busy machine.

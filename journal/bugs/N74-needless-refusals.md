@@ -3,7 +3,7 @@
 Status: open
 Found by: the simulator, in fresh seeds, and among the neighbours of its stories.
 
-All the seeds that this file once listed have been traced. N75 to N77 were bugs, and are fixed. N78 to N85 were mistakes of the oracle. So were those of [N122](N122-four-mistakes-of-the-oracle.md), and [N128](N128-a-hung-memo-brings-a-loss-back.md) is fixed. Six kinds are left. None loses a write or gives a wrong answer.
+All the seeds that this file once listed have been traced. N75 to N77 were bugs, and are fixed. N78 to N85 were mistakes of the oracle. So were those of [N122](N122-four-mistakes-of-the-oracle.md), and [N128](N128-a-hung-memo-brings-a-loss-back.md) is fixed. Seven kinds are left. None loses a write or gives a wrong answer.
 
 ## A client is fenced for its own first write
 
@@ -41,6 +41,11 @@ A follower's write reaches the leader just before a cut, and the follower makes 
 A stamp that has been given up watches nothing, so the follower watches all that the leader's volume has beyond its own (`watch_what_is_left`). That includes the leader's form of the write, which is only in doubt. A write that the peer watches may have been acknowledged, so it counts as written, and the pair diverges until a `resolve`.
 The follower cannot tell from a hello which of those writes are in doubt, and one that is may still be a sale of its own on a backup. To watch less would let such a sale go unreported, so no change was tried.
 
+## A write fails as late after a pause in the middle of a `resolve`
+
+The loser is paused just as it has switched to a promoted volume, and the link is reset, so the winner hears of the decision only at the next meeting. A write that sat through that pause gets EIO, although nobody has written its block meanwhile (seed 1434, `a-loser-is-paused-as-it-switches`).
+74529b7 does the same. Nothing changes on either disk. The rule that refuses it has not been traced.
+
 ## Tests
 
 The stories that are named above, `fenced-without-need` and `a-doubt-copy-with-no-doubt` have a `known` line, so `no_story_fails_unless_it_is_listed_with_that_lesser_failure` demands their failure.
@@ -48,7 +53,7 @@ The stories that are named above, `fenced-without-need` and `a-doubt-copy-with-n
 
 ## What is left
 
-All six. Each errs on the safe side, and each rule that would end one gives up a protection.
+All seven. Each errs on the safe side, and each rule that would end one of the first six gives up a protection.
 
 ## Not traced
 
