@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three ways to a wrong backup exited 0: [W4](bugs/W04-a-standbys-export-replaces-a-newer-image.md), [W5](bugs/W05-torn-backups.md) and [W6](bugs/W06-export-to-a-pipe.md). The options below were weighed by counterexample. Only the chosen ones were built.
+Three ways to a wrong backup exited 0: [W4](bugs/W04-a-standbys-export-replaces-a-newer-image.md), [W5](bugs/W05-torn-backups.md) and [W6](bugs/W06-export-to-a-pipe.md). The options below were weighed by counterexample.
 
 ## Whose backups go on in a cut
 
@@ -14,9 +14,10 @@ Neither node can know what the other has written. But the two can agree beforeha
 | Each that holds the volume now | A standby that takes over wrongly replaces the seller's image |
 | Each that has written alone | The same, and an idle holder is refused |
 | Keep the history in an attribute of the image, and compare | Exact for one file, but a pipe has no attributes, and many file servers drop them |
-| **The last to hold or write while mirroring, for as long as it uses the volume** | Chosen. It needs no message and nothing on disk |
+| The last to hold or write while mirroring, whenever it has the volume open | Built first. An independent check broke it three ways: a holder that was paused through a takeover, one that left and opened again, and a shared volume whose last writes had come by a resync |
+| **The one that has held it, and has run, since before the cut. For a shared volume, the last writer, once it writes again** | Chosen. It needs no message and nothing on disk |
 
-A holder that lets go in a cut is refused, since that is what a planned move looks like. So is one that has restarted, since that is what a failover looks like, until `accept`.
+A holder that lets go in a cut is refused, since that is what a planned move looks like. So is one that was down, since that is what a failover looks like, until `accept`.
 A stopped node is refused for both reasons. Sparing one that held the volume at a clean stop would spare exactly the node that has just handed over.
 
 ## `NAME@now` and several connections
@@ -28,6 +29,8 @@ A stopped node is refused for both reasons. Sparing one that held the volume at 
 | One instant for all who are connected | A forgotten connection makes every later backup old |
 | One for each process or address | The same behind one address, or in one backup server |
 | **One for each connection, without `CAN_MULTI_CONN`** | Chosen |
+
+One connection costs nothing here. For 1 GiB holding 512 MiB, in memory, with a development build on an overloaded machine, the medians (and the worst) of three were 0.58 s (0.79) for `nbdcopy` from `NAME@now`, and 0.62 (0.84) from `NAME.ro`. `export` took 0.93 (1.45) to a file, and 1.16 (1.19) to a pipe.
 
 An instant that is given up fails its reads, and keeps its connection. Closing that would invite a reconnect, to another moment. A client that reconnects by itself after a restart cannot be told from a new one.
 

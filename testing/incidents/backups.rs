@@ -17,6 +17,13 @@ fn small() -> Builder {
     depot().size_bytes(SIZE)
 }
 
+fn held_by_a() -> (Pair, Record, Client) {
+    let pair = small().cuttable().config("access = 'exclusive'").start();
+    let (mut record, mut client) = (Record::default(), pair.a.client());
+    record.try_write(&mut client, 0..10).unwrap();
+    (pair, record, client)
+}
+
 fn now_uri(node: &Node) -> Uri {
     node.status()["backup_uri"].as_str().unwrap().parse().unwrap()
 }
@@ -114,9 +121,7 @@ fn in_a_cut_a_shared_volume_is_backed_up_by_the_node_that_wrote_last_before_it()
 
 #[test]
 fn a_holder_that_has_died_replaces_no_backup_until_the_loss_of_its_peer_is_accepted() {
-    let pair = small().cuttable().config("access = 'exclusive'").start();
-    let (mut record, mut client) = (Record::default(), pair.a.client());
-    record.try_write(&mut client, 0..10).unwrap();
+    let (pair, record, _client) = held_by_a();
     pair.separate();
     pair.a.kill();
     Record::written(&pair.b, 0..10);
@@ -124,7 +129,65 @@ fn a_holder_that_has_died_replaces_no_backup_until_the_loss_of_its_peer_is_accep
     pair.a.start();
     assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
     pair.a.run("accept", &["--yes"]).ok();
+    let client = pair.a.client();
     assert_backs_up(&pair, &pair.a, &record);
+    client.disconnect().unwrap();
+    wait_for_holders(&pair.a, &[]);
+    assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
+}
+
+#[test]
+fn a_holder_that_stood_still_or_let_go_in_a_cut_replaces_no_backup() {
+    for is_paused in [true, false] {
+        let (pair, _, mut client) = held_by_a();
+        pair.separate();
+        if is_paused {
+            assert!(pair.a.pause());
+            std::thread::sleep(std::time::Duration::from_secs(2));
+            pair.a.resume();
+            wait_for_problem(&pair.a, "was down");
+        } else {
+            client.disconnect().unwrap();
+            wait_for_holders(&pair.a, &[]);
+            client = pair.a.client();
+        }
+        client.read(0, 512).unwrap();
+        assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
+    }
+}
+
+#[test]
+fn the_writes_that_a_resync_brings_count_as_the_last_before_the_next_cut() {
+    let pair = small().cuttable().start();
+    let mut record = Record::written(&pair.a, 0..10);
+    pair.separate();
+    record.write(&pair.b, 0..10);
+    pair.rejoin("connected");
+    pair.separate();
+    record.write(&pair.b, 0..10);
+    Record::written(&pair.a, 0..1);
+    assert_backs_up(&pair, &pair.b, &record);
+    assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
+}
+
+#[test]
+fn a_possible_loss_stops_no_backup_and_the_lost_machines_image_is_kept() {
+    let (mut pair, old, mut client) = held_by_a();
+    let mut lost = old.clone();
+    pair.separate();
+    lost.try_write(&mut client, 0..20).unwrap();
+    shell(&pair, &pair.a, "tv_export depot.img").ok();
+    pair.a.kill();
+    pair.replace_disk(Side::A);
+    pair.a.start();
+    pair.rejoin("connected");
+    assert_critical(&pair.b, "WRITES_MAY_BE_LOST");
+
+    shell(&pair, &pair.b, "tv_export depot.img --overwrite; mv depot.img.before-loss-* kept.img")
+        .ok();
+    old.assert_in_image(&pair.scratch().join("depot.img"));
+    lost.assert_in_image(&pair.scratch().join("kept.img"));
+    assert_backs_up(&pair, &pair.b, &old);
 }
 
 #[test]

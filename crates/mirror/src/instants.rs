@@ -38,6 +38,7 @@ pub(crate) struct Instants {
     taken: Vec<Instant>,
     last_number: u64,
     /// When the two nodes last served one volume, this node's clients held it, or wrote last.
+    /// Nothing since looks like a move to the other node.
     pub(crate) was_in_use_here: bool,
     /// An operator has since accepted that the other node is gone.
     pub(crate) is_survivor: bool,

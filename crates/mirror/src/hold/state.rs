@@ -358,8 +358,13 @@ impl Hold {
     }
 
     /// Some connection has the volume open for writing.
-    pub(crate) fn has_writer(&self) -> bool {
+    fn has_writer(&self) -> bool {
         self.connections.values().any(Connection::may_write)
+    }
+
+    /// This node is about to fetch what the peer's clients have written alone.
+    pub(crate) fn peer_wrote_last(&mut self) {
+        self.wrote_last = false;
     }
 
     pub(crate) fn wrote_last(&self) -> bool {

@@ -1,8 +1,8 @@
 //! When an instant may be taken, and whether it is fit to be the backup.
 //!
 //! While the two nodes are apart, either may lack the other's writes. The backups of only one go on, so
-//! that none replaces a newer one: of the node whose clients were the last to use the volume before
-//! that, and for as long as they use it.
+//! that none replaces a newer one: of the node that has held the volume, and has run, since before that.
+//! For a shared volume it is the one whose clients wrote last before that, once they have written again.
 
 use std::time::Duration;
 
@@ -26,9 +26,11 @@ impl Node {
         // A shared volume's clients may come and go, without the work having moved.
         let is_in_use = match hold.is_exclusive() {
             true => hold.holds(),
-            false => hold.has_writer() || !versions.changed().is_empty(),
+            false => !versions.changed().is_empty(),
         };
-        let goes_on = self.instants.is_survivor || (self.instants.was_in_use_here && is_in_use);
+        let goes_on = is_in_use
+            && !self.was_down()
+            && (self.instants.was_in_use_here || self.instants.is_survivor);
         if versions.losses().next().is_some() {
             Some(BackupFlaw::Loss)
         } else if self.freshness().0 == Freshness::Behind {
@@ -44,14 +46,19 @@ impl Node {
 
     /// In each turn.
     pub(super) fn serve_instants(&mut self) {
-        if let Some(session) = self.phase.session() {
-            let hold = &self.parts.hold;
-            self.instants.is_survivor &= !session.peer_has_disk();
-            if !session.is_diverged() && (self.is_current() || session.serves_through_peer()) {
-                self.instants.was_in_use_here =
-                    (hold.holds() || hold.wrote_last()) && !session.peer_holds();
+        let (hold, session) = (&self.parts.hold, self.phase.session());
+        let serves_one_volume =
+            |it: &&Session| !it.is_diverged() && (self.is_current() || it.serves_through_peer());
+        self.instants.was_in_use_here = match session.filter(serves_one_volume) {
+            Some(session) if hold.is_exclusive() => hold.holds() && !session.peer_holds(),
+            Some(_) => hold.wrote_last(),
+            None => {
+                self.instants.was_in_use_here
+                    && !self.was_down()
+                    && (hold.holds() || !hold.is_exclusive())
             }
-        }
+        };
+        self.instants.is_survivor &= !self.phase.peer_has_disk();
         for (owner, asked_at) in std::mem::take(&mut self.instants.wanted) {
             self.try_instant(owner, asked_at);
         }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
@@ -9,6 +10,7 @@ use rustix::fs::SeekFrom;
 use rustix::io::Errno;
 use twinvol_host::directory::{Directory, sync_directory};
 use twinvol_host::units::{blocks, size};
+use twinvol_mirror::Loss;
 
 use super::draft::Draft;
 use super::stream::Stream;
@@ -25,6 +27,7 @@ enum Destination {
 
 pub(super) struct Image<'a> {
     pub(super) args: &'a args::Export,
+    pub(super) possible_losses: Vec<Loss>,
     destination: Destination,
     run_offset: u64,
     /// Only [`Self::finish`] writes the last one, so a stream that fails is always too short.
@@ -45,8 +48,16 @@ impl<'a> Image<'a> {
                 Destination::File(Draft::beside(&args.file).map_err(|it| cannot_write(args, it))?)
             }
         };
-        let (run_offset, run, data_bytes, unreadable_blocks) = Default::default();
-        Ok(Image { args, destination, run_offset, run, data_bytes, unreadable_blocks })
+        let (possible_losses, run_offset, run, data_bytes, unreadable_blocks) = Default::default();
+        Ok(Image {
+            args,
+            possible_losses,
+            destination,
+            run_offset,
+            run,
+            data_bytes,
+            unreadable_blocks,
+        })
     }
 
     /// A volume that may lack writes is given with a warning, but not in place of another image.
@@ -97,6 +108,22 @@ impl<'a> Image<'a> {
         written.map_err(|error| cannot_write(self.args, error))
     }
 
+    /// The other node may have made the earlier image in a cut, which is then all that is left of its writes.
+    fn keep_image_of_lost_machine(&self) -> io::Result<()> {
+        let file = &self.args.file;
+        let Some(earlier) = file.metadata().ok().filter(|it| it.len() > 0) else { return Ok(()) };
+        let made = earlier.mtime().cast_unsigned();
+        if self.possible_losses.iter().any(|loss| made <= loss.seen_unix_seconds) {
+            let kept = file.with_added_extension(format!("before-loss-{:08x}", fastrand::u32(..)));
+            fs::rename(file, &kept)?;
+            eprintln!(
+                "WARNING: the earlier image may have writes that no node has now, so it is kept as {}.",
+                kept.display()
+            );
+        }
+        Ok(())
+    }
+
     pub(super) fn finish(mut self, size_bytes: u64) -> Result<()> {
         self.write_run()?;
         let (args, failed) = (self.args, |error| cannot_write(self.args, error));
@@ -119,6 +146,7 @@ impl<'a> Image<'a> {
         if self.data_bytes == 0 && has_data(&args.file) {
             self.admit_flaw(BLANK)?;
         }
+        self.keep_image_of_lost_machine().map_err(failed)?;
         draft.rename(&args.file).map_err(failed)?;
         sync_directory(&args.file.with_file_name("."))?;
         say!("Wrote {}: {sizes}.", args.file.display());

@@ -48,6 +48,7 @@ fn read_from_daemon(directory: &Directory, before: &Report, image: &mut Image<'_
     {
         eprintln!("{PARTIAL}");
     }
+    image.possible_losses.clone_from(&before.status.possible_losses);
     let mut data = Vec::new();
     loop {
         match response {
