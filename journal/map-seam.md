@@ -23,6 +23,8 @@ The peer's answer to a read waits by itself, outside the ordered queue, for the 
 `Tuning::map_delay` makes today's map as unhelpful as a real one could be. Each block is loaded by itself, after a disk's latency, and all are forgotten after one turn without a miss.
 Seeds from 10^12 have it, so no older seed changes. Of 16,500 such schedules of all six kinds, none failed.
 
+One did once the timing had moved (1000000000035 with `--lasting`). A full disk asked the map whether an export's branch holds any room, so its answer flickered between "no" and "later", and a write waited for as long as the disk was full. That question is now a comparison of whole versions, which never waits.
+
 ## What is still in memory
 
 - Comparisons of whole versions answer at once: `differences_among`, `differences_outside`, `data_among` and `MarkDifferences`. A paged map must keep those as sets, and leaving a version must wait for them.
