@@ -1,6 +1,6 @@
 # Which simulated incidents pass by luck
 
-Most incidents have one seed. One of them passed only by that, and hid a false loss ([W7](bugs/W07-two-false-losses.md)). `TWINVOL_SIM_SHIFT=N` draws other latencies for every incident. All 628 were run with the shifts 1 to 20, at 3afafbee. Seventeen failed at least once. None lost a write or read wrong data.
+Most incidents have one seed. One of them passed only by that, and hid a false loss ([W7](bugs/W07-two-false-losses.md)). `TWINVOL_SIM_SHIFT=N` draws other latencies for every incident. At 3afafbee, 621 were run with the shifts 1 to 20, and the seven slowest (`every_step.rs`, and the 10,000 flaps) with 1 to 10. Seventeen failed at least once. None lost a write or read wrong data.
 
 | Incident | Failed, of 20 | What it was |
 |---|---|---|

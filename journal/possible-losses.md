@@ -31,4 +31,6 @@ It is critical, since a warning is what the old advice said to pass over.
 
 A survivor that was the first to go still reports a plain loss: its own volume may be days old, and an image may be newer. One that saw its peer go, and was restarted while it waited for the new server, must not lose its backups for that. So the store notes how the last session ended (`versions/parting.rs`). That note rides with the next commit, and nothing is added to a write.
 
+The first try reported every new pair, since each memo's file is younger than a meeting that never was. Only real daemons showed that. A node that has never had the volume now judges no memo.
+
 An earlier `accept` of `WAS_DOWN` does not cover the report. The peer may have been selling in a cut as it was given.

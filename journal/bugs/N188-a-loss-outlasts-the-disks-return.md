@@ -16,7 +16,7 @@ A write reaches the replica before the leader's memo names it. So a sound memo l
 
 Only the writes that the peer has confirmed are evidence against its machine. The follower notes those from the start of the feed, with its next commit.
 
-The first fix noted them when the feed ended. That took the story from 16 of 30 seeds to none, but left 7 of 30 if both nodes lost power.
+The first fix noted them when the feed ended. That took the story from 16 of 30 seeds to none, but left 7 of 30 if both nodes lost power. Now none is left.
 
 ## Tests
 
