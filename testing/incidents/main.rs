@@ -43,6 +43,7 @@ mod mirroring;
 mod missing_mount;
 mod monitoring;
 mod old_disks;
+mod old_formats;
 mod openings;
 mod package;
 mod page_cache;
