@@ -23,7 +23,6 @@ pub struct Diff {
     /// `None`, like `overlap`, while this node is merely separated.
     pub rule: Option<Rule>,
     /// Why the volume is exclusive, if it is. A merge then needs `--force`.
-    #[serde(default)]
     pub exclusive: Option<String>,
     pub size_bytes: u64,
     /// The length of each of `regions`. The last may be shorter.
@@ -41,7 +40,6 @@ pub struct SideReport {
     pub node: String,
     pub clients: u32,
     /// A client holds this side's version.
-    #[serde(default)]
     pub holds: bool,
     /// By that node's own clock.
     pub first_write_unix_seconds: Option<u64>,

@@ -33,7 +33,6 @@ pub struct Report {
     pub trusted_keys: Vec<PublicKey>,
     pub uri: String,
     /// For probes: it always opens, and never takes the hold.
-    #[serde(default)]
     pub read_only_uri: String,
     /// For backups: the volume as of the opening.
     #[serde(default)]
@@ -43,7 +42,6 @@ pub struct Report {
     pub resync_bytes_per_second: Option<u64>,
     pub copies: Vec<CopyReport>,
     /// By id: for how long this node has listed each, by its own clock.
-    #[serde(default)]
     pub copy_ages_seconds: BTreeMap<String, u64>,
     /// The worst of the findings, which come worst first.
     pub health: Health,
@@ -52,13 +50,10 @@ pub struct Report {
     /// `None` if the file system would not say.
     pub space: Option<Space>,
     /// The node's directory shows that it has had a volume, whatever its disk holds now.
-    #[serde(default)]
     pub had_volume: bool,
     /// The memo would fail together with the data, so the node could not then write through its peer.
-    #[serde(default)]
     pub memo_shares_disk: bool,
     /// On the disk that the node has now, since the daemon started.
-    #[serde(default)]
     pub damage: Damage,
     pub audit: AuditReport,
     /// `None` unless either node is known to have one.
@@ -144,16 +139,12 @@ pub struct CopyReport {
     pub complete: bool,
     pub unreadable_blocks: u64,
     /// It never arrived whole, so it is no image of any one instant.
-    #[serde(default)]
     pub partial: bool,
     /// It is this node's replica of the other's volume, and is listed only while nothing feeds it.
-    #[serde(default)]
     pub replica: bool,
     /// It holds only the blocks of writes that were in flight.
-    #[serde(default)]
     pub in_flight: bool,
     /// The other node is not known to have all of it.
-    #[serde(default)]
     pub on_one_disk: bool,
 }
 

@@ -14,7 +14,6 @@ pub struct Acceptance {
     /// What the peer wrote and this node has yet to get. It has no date, since it is no loss yet.
     pub out_of_reach: Option<Loss>,
     /// The losses that this `accept` will record and accept at once. They have no date yet either.
-    #[serde(default)]
     pub new_losses: Vec<Loss>,
     pub adoption: Option<Adoption>,
     /// See [`Problem::MemoLost`](crate::Problem::MemoLost).
