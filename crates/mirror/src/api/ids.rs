@@ -1,10 +1,9 @@
 //! The names by which clients and operators know things.
 
 use std::fmt;
-use std::str::FromStr;
 
-use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
+pub use twinvol_history::CopyId;
 
 /// Something that can be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,27 +15,6 @@ pub enum Export {
     Frozen(u64),
     /// The volume as of the client's [`Event::OpeningNow`](crate::Event::OpeningNow).
     Now,
-}
-
-/// Names a copy on both nodes. Written as eight hexadecimal digits.
-#[derive(
-    Encode, Decode, Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-#[cbor(transparent)]
-pub struct CopyId(pub u32);
-
-impl fmt::Display for CopyId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:08x}", self.0)
-    }
-}
-
-impl FromStr for CopyId {
-    type Err = std::num::ParseIntError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        u32::from_str_radix(text, 16).map(CopyId)
-    }
 }
 
 /// Names a divergence by the generation in which each side began to write alone. More writes,

@@ -38,9 +38,9 @@ impl CopiesPart {
             listed: copies
                 .map(|it| ((&it.listing).into(), it.holes(versions.contents())))
                 .collect(),
-            noted: versions.noted_copies(),
+            noted: versions.memo().noted_copies(),
             releases: versions.catalogue().releases().to_vec(),
-            released: versions.released().to_vec(),
+            released: versions.memo().released().to_vec(),
             released_versions: versions.released_versions().to_vec(),
         }
     }

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::versions::{MachineNames, Versions};
+use crate::versions::{LossId, MachineNames, Versions};
 
 #[derive(Debug, Encode, Decode)]
 #[cbor(map)]
@@ -32,19 +32,19 @@ impl MachinePart {
         &self,
         versions: &Versions,
         disk_id: u64,
-        replaced: Vec<(u64, u64)>,
+        replaced: Vec<LossId>,
     ) -> MachineNames {
         // Copied files may be a whole machine's backup, whatever writes they have. An empty disk
         // vouches for nothing, so beside that they need an `accept` anyway.
         let moved_to = self.moved_to.filter(|_| !versions.ledger().empty);
         // So may a memo whose file is younger than the last meeting, even beside an empty data disk.
-        let memo_born = self
-            .memo_born
-            .filter(|&born| versions.had_volume() && !versions.has_met_peer_since(born));
+        let memo_born = self.memo_born.filter(|&born| {
+            versions.memo().had_volume() && !versions.memo().has_met_peer_since(born)
+        });
         MachineNames {
             replaced,
-            copied_data: moved_to.map(|home| (home ^ disk_id, 0)),
-            copied_memo: memo_born.map(|born| (born, 0)),
+            copied_data: moved_to.map(|home| LossId::of_machine(home ^ disk_id)),
+            copied_memo: memo_born.map(LossId::of_machine),
         }
     }
 }

@@ -45,20 +45,23 @@ pub(super) struct MemoPart {
 
 impl MemoPart {
     pub(super) fn new(versions: &Versions) -> MemoPart {
-        let extent = versions.extent();
+        let extent = versions.memo().extent();
         MemoPart {
-            number: versions.memo_number(),
+            number: versions.memo().memo_number(),
             watermark: versions.watermark(),
             has_watermark: !versions.is_outdated(),
-            one_disk_blocks: versions.one_disk_blocks(),
+            one_disk_blocks: versions.memo().one_disk_blocks(),
             extent: (extent.tip.clone(), extent.base.clone(), extent.blocks, extent.is_unbroken),
             level_unix_seconds: versions.ledger().level_unix_seconds,
-            missed_since: versions.missed_since(),
-            unbroken_from: versions.unbroken_from().clone(),
-            replaced: (versions.replaced_watermark().0.clone(), versions.replaced_watermark().1),
+            missed_since: versions.memo().missed_since(),
+            unbroken_from: versions.memo().unbroken_from().clone(),
+            replaced: (
+                versions.memo().replaced_watermark().0.clone(),
+                versions.memo().replaced_watermark().1,
+            ),
             has_seen: versions.seen_on_peer().clone(),
-            misses: versions.missed_writes(),
-            losses: versions.loss_news().into(),
+            misses: versions.memo().missed_writes(),
+            losses: versions.memo().loss_news().into(),
         }
     }
 

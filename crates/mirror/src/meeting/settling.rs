@@ -99,29 +99,34 @@ impl<'a> Hellos<'a> {
         // A disk that is out cannot pass its copies on, but its node knows of them.
         let view = PeerView { copies: &tips(theirs.copies.listed()?.all()), ..peer };
         let (disk_id, is_new) = (theirs.identity.disk_id, theirs.identity.lineage.is_none());
-        let replaced =
-            versions.replaced_machine(&view, disk_id, is_new, &losses, &theirs.copies.noted);
+        let replaced = versions.memo_mut().replaced_machine(
+            &view,
+            disk_id,
+            is_new,
+            &losses,
+            &theirs.copies.noted,
+        );
         let machine = theirs.machine.names(versions, disk_id, replaced);
-        let (known, its_open) = (versions.loss_news().open, losses.open.clone());
-        versions.hear_of_losses_at_meeting(losses, theirs.memo.number);
-        versions.find_writes_in(&self.on_working_disks()?);
-        versions.hear_watermark_at_meeting(&peer);
-        versions.hear_peers_time(&peer);
+        let (known, its_open) = (versions.memo().loss_news().open, losses.open.clone());
+        versions.memo_mut().hear_of_losses_at_meeting(losses, theirs.memo.number);
+        versions.memo_mut().find_writes_in(&self.on_working_disks()?);
+        versions.memo_mut().hear_watermark_at_meeting(&peer);
+        versions.memo_mut().hear_peers_time(&peer);
         if both_have_disks {
             theirs.copies.hear_released_versions(versions, &peer)?;
         }
-        versions.hear_what_peer_watches(peer.misses, &ours.memo.watermark);
+        versions.memo_mut().hear_what_peer_watches(peer.misses, &ours.memo.watermark);
         let mut must_meet_again = false;
         if both_have_disks {
             theirs.copies.hear(versions, &ours.copies)?;
-            versions.find_losses(&peer, &name);
+            versions.memo_mut().find_losses(&peer, &name);
             versions.settle(&peer);
-            versions.raise_watermark_to_base();
+            versions.memo_mut().raise_watermark_to_base();
             must_meet_again = self.settle_replica(versions);
         }
         // The next hello waits until that loss is durable.
         must_meet_again |=
-            versions.meet_replaced_machine(&name, machine, was_down, &known, &its_open);
+            versions.memo_mut().meet_replaced_machine(&name, machine, was_down, &known, &its_open);
         if must_meet_again {
             return Err(LinkLoss::MeetAgain);
         }

@@ -27,7 +27,8 @@ pub(super) fn standing(
     // It serves through the peer only if that has its watermark, or an operator has given that up.
     if ours.disk == DiskState::Out {
         let watermark = versions.watermark();
-        wrote = wrote.filter(|_| undecided.is_some() || versions.misses(tip, versions.tip()));
+        wrote =
+            wrote.filter(|_| undecided.is_some() || versions.memo().misses(tip, versions.tip()));
         wrote =
             wrote.or(watermark.newest().filter(|_| !versions.history().contains(tip, &watermark)));
     }

@@ -60,7 +60,7 @@ impl Meeting {
             peers_standing: None,
             began: now,
             received_bytes: 0,
-            had_volume: versions.had_volume(),
+            had_volume: versions.memo().had_volume(),
             was_down,
         }
     }
@@ -181,7 +181,7 @@ impl Meeting {
     }
 
     fn send_standing(&mut self, versions: &Versions, out: &mut Out) {
-        let is_due = !self.is_standing_sent && !versions.has_unsaved_loss();
+        let is_due = !self.is_standing_sent && !versions.memo().has_unsaved_loss();
         if let Some(standing) = self.standing.filter(|_| is_due) {
             out.send(Lane::Control, Message::Standing(standing));
             self.is_standing_sent = true;
@@ -209,12 +209,15 @@ impl Meeting {
             return Err(LinkLoss::MeetAgain);
         }
         if matches!(verdict, Verdict::Lead(_)) && ours.fitness.is_new() {
-            versions.meet_first_machine(hello.identity.disk_id);
+            versions.memo_mut().meet_first_machine(hello.identity.disk_id);
         }
         // One that follows catches up, and is served through its peer until then.
         let is_settled = !matches!(verdict, Verdict::Apart(_) | Verdict::Refuse(_));
-        if is_settled && versions.take_restored() && matches!(verdict, Verdict::Diverged(_)) {
-            versions.be_outdated(&hello.volume.tip);
+        if is_settled
+            && versions.memo_mut().take_restored()
+            && matches!(verdict, Verdict::Diverged(_))
+        {
+            versions.memo_mut().be_outdated(&hello.volume.tip);
             return Err(LinkLoss::MeetAgain);
         }
         Met::new(versions, &self.ours, hello, [ours, theirs], verdict, is_first)

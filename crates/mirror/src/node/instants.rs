@@ -31,13 +31,13 @@ impl Node {
         let goes_on = is_in_use
             && !self.was_down()
             && (self.instants.was_in_use_here || self.instants.is_survivor);
-        if versions.losses().next().is_some() {
+        if versions.memo().losses().next().is_some() {
             Some(BackupFlaw::Loss)
         } else if self.freshness().0 == Freshness::Behind {
             Some(BackupFlaw::Behind)
         } else if self.writes_out_of_reach().is_some_and(|it| it.blocks.is_some()) {
             Some(BackupFlaw::OutOfReach)
-        } else if versions.has_lost_memo() {
+        } else if versions.memo().has_lost_memo() {
             Some(BackupFlaw::MemoLost)
         } else {
             (!has_all && !goes_on).then_some(BackupFlaw::Apart)
@@ -73,7 +73,7 @@ impl Node {
     pub(super) fn try_instant(&mut self, owner: Owner, asked_at: Duration) {
         let (source, flaw) = (self.source(), self.backup_flaw(asked_at));
         // It is not among the losses yet.
-        let has_unsaved_loss = self.parts.versions.has_unsaved_loss();
+        let has_unsaved_loss = self.parts.versions.memo().has_unsaved_loss();
         let is_serving = self.stopping.is_none() && !self.disk.is_out();
         let may_hear_soon = self.lacks_lease() || self.expects_verdict();
         let is_unsettled = source == Source::Wait

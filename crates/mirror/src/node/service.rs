@@ -21,8 +21,9 @@ impl Node {
 
     fn data(&self) -> Data {
         let (versions, session) = (&self.parts.versions, self.phase.session());
-        let knows_of_peers_writes =
-            || versions.expected().is_some() || self.copies().iter().any(|copy| copy.replica);
+        let knows_of_peers_writes = || {
+            versions.memo().expected().is_some() || self.copies().iter().any(|copy| copy.replica)
+        };
         match self.freshness().0 {
             _ if matches!(self.state(), State::Failed | State::Joining) => Data::Unusable,
             _ if versions.is_suspect() => Data::Unusable,

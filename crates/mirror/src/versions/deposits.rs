@@ -4,32 +4,29 @@ use serde::Serialize;
 use twinvol_store::{OpenError, Record};
 
 use super::grown::Grown;
-use super::memo::Memo;
+
 use super::notes::{self, PEERS_HOLD};
 use super::state::Versions;
 
 impl Versions {
     pub(crate) fn load_hold<T: Grown + Default>(&self) -> Result<T, OpenError> {
-        if self.memo.hold.is_empty() { Ok(T::default()) } else { T::load(&self.memo.hold) }
+        let hold = self.memo().hold();
+        if hold.is_empty() { Ok(T::default()) } else { T::load(hold) }
     }
 
     /// Once for a store that has run elsewhere, as soon as that counts.
     pub(crate) fn take_other_hold<T: Grown>(&mut self) -> Result<Option<T>, OpenError> {
-        if !self.lacks_watermark {
-            self.adopt_foreign_note();
-        }
-        let bytes = self.memo.other_hold.take().filter(|it| !it.is_empty());
-        bytes.map(|it| T::load(&it)).transpose()
+        self.memo_mut().take_other_hold().map(|it| T::load(&it)).transpose()
     }
 
     /// The hold as the peer is to keep it, with the run and the number of the memo that has it.
     pub(crate) fn deposit(&self, hold: &[u8]) -> Option<Vec<u8>> {
-        let run = (self.memo.runs.last()?.0, self.saving.committed_note()?);
+        let run = (self.memo().run()?, self.saving.committed_note()?);
         Some(if hold.is_empty() { Vec::new() } else { notes::encode(&(run, hold)).into() })
     }
 
     pub(crate) fn keep_peers_deposit(&mut self, deposit: Vec<u8>) {
-        if !self.keeping.disk_is_out && self.peers_deposit() != deposit {
+        if !self.memo().disk_is_out() && self.peers_deposit() != deposit {
             self.store.log(Record::Note { key: PEERS_HOLD, bytes: deposit.into() });
         }
     }
@@ -41,14 +38,12 @@ impl Versions {
     /// The hold that the peer has kept, if this memo does not come from it. It then counts like that of
     /// an old disk.
     pub(crate) fn unknown_deposit<T: Grown>(&self, deposit: &[u8]) -> Option<T> {
-        let (run, hold): (_, Vec<u8>) = notes::load(deposit).ok()?;
-        let note = Memo { runs: vec![run], ..Memo::default() };
-        let is_known = !self.memo.runs.is_empty() && self.memo.comes_from(&note);
+        let ((run, number), hold): (_, Vec<u8>) = notes::load(deposit).ok()?;
+        let is_known = self.memo().has_been(run, number);
         T::load(&hold).ok().filter(|_| !is_known)
     }
 
     pub(crate) fn save_hold(&mut self, hold: &impl Serialize) {
-        self.memo.hold = notes::encode(hold).into();
-        self.save_memo();
+        self.memo_mut().set_hold(notes::encode(hold).into());
     }
 }

@@ -21,7 +21,7 @@ impl Versions {
     /// The same as saving it, and [`Durability::is_noted`] is false until that is done.
     pub(crate) fn await_memo(&mut self) {
         self.save_memo();
-        self.await_note(self.memo_number() + 1);
+        self.await_note(self.memo().memo_number() + 1);
     }
 
     /// [`Durability::is_noted`] is false until the driver has each note that is on its way.
@@ -33,7 +33,7 @@ impl Versions {
 
     fn await_note(&mut self, number: u64) {
         if self.durability().is_noted() {
-            self.losses_are_saved();
+            self.memo_mut().losses_are_saved();
         }
         self.saving.await_note(number);
     }
@@ -54,7 +54,7 @@ impl Versions {
 
     pub(crate) fn memo_saved(&mut self, save: SaveId) {
         self.saving.saves.saved(save);
-        self.driver_has_copy();
+        self.memo_mut().driver_has_copy();
     }
 
     pub(crate) fn memo_failed(&mut self, save: SaveId) {
@@ -65,11 +65,11 @@ impl Versions {
     pub(crate) fn poll_memo(&mut self) -> Option<Effect> {
         self.follow_commits();
         if self.saving.tick(self.now) {
-            self.settle_count();
+            self.memo_mut().settle_count();
         }
         if self.saving.take_note_due() {
             let (commit, bytes) = self.number_memo();
-            self.saving.note_logged(commit, self.memo_number(), bytes);
+            self.saving.note_logged(commit, self.memo().memo_number(), bytes);
         }
         if self.saving.take_late() {
             self.notices.push(Notice::MemoLate);

@@ -28,7 +28,7 @@ impl Node {
         status.unmirrored_blocks =
             on_one_disk.fold(self.unmirrored_in_volume(), u64::saturating_add);
         status.peer_unmirrored_blocks = missing
-            .max(versions.expected().and_then(|it| it.blocks).unwrap_or(0))
+            .max(versions.memo().expected().and_then(|it| it.blocks).unwrap_or(0))
             .saturating_add(versions.missing_in_copies())
             .saturating_add(versions.contents().lost_blocks())
             .saturating_add(versions.given_up_blocks()[0]);
@@ -61,7 +61,7 @@ impl Node {
             let used = versions.store().used_bytes() / crate::BLOCK_BYTES as u64;
             match self.memory.peer_missing_blocks {
                 Some(missing) => missing.saturating_add(unsent),
-                None if versions.peer_lacks_base() => {
+                None if versions.memo().peer_lacks_base() => {
                     used.max(changed).clamp(1, versions.volume_blocks().into())
                 }
                 None => unsent.max(changed),

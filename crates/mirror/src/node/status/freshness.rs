@@ -54,7 +54,7 @@ impl Node {
         let missing = session
             .filter(|session| session.is_fed())
             .map(|session| session.missing_blocks(versions));
-        let behind_by = missing.or(versions.expected().and_then(|expected| expected.blocks));
+        let behind_by = missing.or(versions.memo().expected().and_then(|expected| expected.blocks));
         let is_behind = session.is_some_and(Session::serves_through_peer)
             || versions.is_behind_replica()
             || (behind_by.is_some() && versions.changed().is_empty());

@@ -7,7 +7,7 @@ use crate::node::state::Node;
 impl Node {
     /// Writes that only the peer has, while nothing brings them here.
     pub(crate) fn writes_out_of_reach(&self) -> Option<Loss> {
-        self.parts.versions.expected().filter(|_| !self.phase.peer_has_disk())
+        self.parts.versions.memo().expected().filter(|_| !self.phase.peer_has_disk())
     }
 
     fn refuses_guest_writes(&self) -> bool {
@@ -17,14 +17,14 @@ impl Node {
 
     pub(super) fn show_losses(&self, status: &mut Status) {
         let versions = &self.parts.versions;
-        status.losses = versions.losses().cloned().collect();
-        status.possible_losses = versions.possible_losses().cloned().collect();
+        status.losses = versions.memo().losses().cloned().collect();
+        status.possible_losses = versions.memo().possible_losses().cloned().collect();
         status.refusing_writes = self.refuses_guest_writes();
     }
 
     pub(super) fn report_losses(&self, problems: &mut Problems) {
         let versions = &self.parts.versions;
-        for Loss { node, blocks, .. } in versions.losses() {
+        for Loss { node, blocks, .. } in versions.memo().losses() {
             let what = match blocks {
                 Some(blocks) => format!(
                     "{node} had up to {blocks} block(s) that were whole on its disk only, and no disk has them now"
@@ -36,7 +36,7 @@ impl Node {
             let sentence = format!("{what}; bring that disk back, or run `twinvol accept`");
             problems.report(Problem::WritesLost, true, &sentence);
         }
-        for Loss { node, .. } in versions.possible_losses() {
+        for Loss { node, .. } in versions.memo().possible_losses() {
             let sentence = format!(
                 "{node}'s server is new or restored, so anything that it wrote while the two were apart is gone; \
                  find out whether it served clients then, and run `twinvol accept`"
@@ -67,7 +67,7 @@ impl Node {
         );
         problems.report(
             Problem::MemoLost,
-            versions.has_lost_memo(),
+            versions.memo().has_lost_memo(),
             "this node started with its memo damaged or missing, so it cannot tell whether its data disk \
              was restored or replaced; check that no recent write is missing, then run `twinvol accept`",
         );

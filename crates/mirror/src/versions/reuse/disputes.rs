@@ -11,19 +11,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use twinvol_history::{GenerationId, Tip, WriteNumber};
+use twinvol_memo::{Digest, Unsent};
 use twinvol_store::{Set, SetOp};
 
-use super::memo::Added;
-use super::notes::{self, TAKEN_BACK};
-use super::progress::blocks_of;
-use super::state::Versions;
-use super::trails::{Digest, MAX_TRAILS, Trail};
-use super::writing::Author;
+use super::trails::{MAX_TRAILS, Trail};
+use crate::versions::notes::{self, TAKEN_BACK};
+use crate::versions::progress::blocks_of;
+use crate::versions::state::Versions;
+use crate::versions::writing::Author;
 
-/// The peer writes in two lone generations at most, and its second life in one of its last.
-const MAX_HEARD: usize = 4;
 /// Those, and one for each write of the watermark.
 pub(crate) const MAX_QUESTIONS: usize = 32;
 
@@ -45,15 +42,6 @@ pub(crate) struct Evidence {
     pub(crate) disowns: Vec<WriteNumber>,
 }
 
-/// In the memo: a write that it names, with its digest.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Unsent {
-    pub(super) write: WriteNumber,
-    pub(super) digest: Option<Digest>,
-    /// Only of this node's own lone write that it has sent to nobody: when it had last written.
-    pub(super) unix_seconds: Option<u64>,
-}
-
 impl Evidence {
     fn trail(&self, generation: GenerationId) -> Option<&Trail> {
         self.trails.iter().find(|it| it.generation == generation)
@@ -62,7 +50,7 @@ impl Evidence {
     /// Whether it has that very write under its number. `None` if nothing says so, nor speaks against it.
     fn agrees(&self, it: &Unsent) -> Option<bool> {
         let is_disowned = self.disowns.contains(&it.write);
-        it.agrees(self.trail(it.write.generation)).or(is_disowned.then_some(false))
+        is_on(it, self.trail(it.write.generation)).or(is_disowned.then_some(false))
     }
 }
 
@@ -75,21 +63,9 @@ pub(crate) fn needs_answer(questions: &[Question], trails: &[Trail]) -> bool {
     })
 }
 
-impl Unsent {
-    fn is_sent(&self) -> bool {
-        self.unix_seconds.is_none()
-    }
-
-    fn agrees(&self, trail: Option<&Trail>) -> Option<bool> {
-        Some(trail?.digest(self.write.count)? == self.digest?)
-    }
-
-    /// A name for that write which no version has, until one with that very write is numbered anew.
-    fn renamed(&self) -> WriteNumber {
-        let GenerationId { depth, random } = self.write.generation;
-        let random = !random ^ u64::from(u32::from_le_bytes(self.digest.unwrap_or_default()));
-        WriteNumber { generation: GenerationId { depth, random }, ..self.write }
-    }
+/// Whether the trail has that very write under its number, if it shows that.
+fn is_on(it: &Unsent, trail: Option<&Trail>) -> Option<bool> {
+    Some(trail?.digest(it.write.count)? == it.digest?)
 }
 
 impl Versions {
@@ -115,7 +91,7 @@ impl Versions {
 
     /// For the hello.
     pub(crate) fn questions(&self) -> Vec<Question> {
-        let Added { unsent, heard, .. } = &self.memo.added;
+        let (unsent, heard) = (self.memo().unsent(), self.memo().heard());
         let lacked =
             heard.iter().chain(unsent).filter(|it| !self.history.has(self.tip(), it.write));
         lacked.filter_map(|it| Some((it.write, it.digest?))).take(MAX_QUESTIONS).collect()
@@ -146,7 +122,7 @@ impl Versions {
     }
 
     /// The peer is asked about these at each meeting, before this disk can fetch anything under their numbers.
-    pub(super) fn pin_before_fetching(&mut self, named: &[Unsent]) {
+    pub(crate) fn pin_before_fetching(&mut self, named: &[Unsent]) {
         for it in named.iter().filter(|it| it.write.count > 1) {
             if let Some(digest) = it.digest.filter(|_| self.is_lone(it.write)) {
                 self.trails.pin_before_fetching(self.store.contents(), it.write, digest);
@@ -186,18 +162,7 @@ impl Versions {
                 self.take_trail(trail.clone());
             }
         }
-        let mut heard = std::mem::take(&mut self.memo.added.heard);
-        heard.retain(|it| !self.nowhere(&Tip::from_iter([it.write]), &[]).is_empty());
-        for it in heard {
-            // The peer's pin may go once a later write stands for this one.
-            let is_superseded = peer.tip.count_of(it.write.generation) == 0
-                && self.history.has(&peer.tip, it.write);
-            match peer.agrees(&it) {
-                Some(false) => self.hear_peers_watermark(&Tip::from_iter([it.renamed()]), 1),
-                _ if is_superseded => {}
-                Some(true) | None => self.memo.added.heard.push(it),
-            }
-        }
+        self.memo_mut().check_heard(&peer.tip, |it| peer.agrees(it));
         self.hear_of_digests(peer.trails.iter().filter(|it| peer.tip.count_of(it.generation) > 0));
     }
 
@@ -214,18 +179,7 @@ impl Versions {
     pub(crate) fn hear_of_digests<'a>(&mut self, trails: impl Iterator<Item = &'a Trail>) {
         for trail in trails.filter(|it| it.is_lone) {
             let write = WriteNumber { generation: trail.generation, count: trail.last() };
-            let heard = &self.memo.added.heard;
-            if self.history.has(self.tip(), write)
-                || heard.iter().any(|it| {
-                    it.write.generation == write.generation && it.write.count >= write.count
-                })
-            {
-                continue;
-            }
-            let heard = &mut self.memo.added.heard;
-            heard.retain(|it| it.write.generation != write.generation);
-            heard.push(Unsent { write, digest: trail.digest(write.count), unix_seconds: None });
-            heard.drain(..heard.len().saturating_sub(MAX_HEARD));
+            self.memo_mut().hear_of_digest(write, trail.digest(write.count));
         }
     }
 
@@ -248,7 +202,7 @@ impl Versions {
             tip: self.tip().clone(),
             has: self.all_writes(),
             disowns: Vec::new(),
-            misses: self.missed_writes(),
+            misses: self.memo().missed_writes(),
             trails: self.trails.newest_first().cloned().collect(),
             unsent_since: self.unsent_since(),
         }
@@ -283,7 +237,7 @@ impl Versions {
     pub(crate) fn leave_reused_numbers(&mut self, peer: &Evidence) -> bool {
         let has_renamed = self.check_unsent_against_peer(peer);
         if let Some(write) = self.disputed(&self.evidence(), peer) {
-            if self.keeping.disk_is_out {
+            if self.memo().disk_is_out() {
                 return self.rename_watermark(write) || has_renamed;
             }
             self.renumber(write, peer);
@@ -312,8 +266,10 @@ impl Versions {
             .chain(self.base().write_numbers().filter(|_| marks_hold))
             .chain(self.renamed_in_volume(&peer.misses))
             .collect();
-        let mut watermark = match self.lacks_watermark {
-            true => self.history.lacking(&self.tip().union(&parents), &self.memo.watermark),
+        let mut watermark = match self.memo().lacks_watermark() {
+            true => {
+                self.history.lacking(&self.tip().union(&parents), self.memo().latest_watermark())
+            }
             false => Tip::default(),
         };
         // It lacks what it wrote in its first life, or else is only a backup. Either way it is old.
@@ -321,8 +277,7 @@ impl Versions {
             let missed = watermark.write_numbers().filter(|&name| !self.is_renamed_on(peer, name));
             watermark = missed.chain(peer.tip.write_numbers()).collect();
         }
-        // The watermark may have those numbers again, but for the peer's writes.
-        self.memo.added.unsent.retain(|it| !self.history.has(&self.progress.tip, it.write));
+        self.memo_mut().forget_digests_of_volume();
 
         self.interrupt();
         let doubt = blocks_of(&std::mem::take(&mut self.progress.doubt));
@@ -338,7 +293,8 @@ impl Versions {
         self.trails.unpin(&mut self.store, disputed.generation);
         self.progress.tip = tip;
         // If the disk fails before this commit, those writes must be missed under their new name.
-        self.set_watermark_on_peer(watermark.union(self.tip()));
+        let watermark = watermark.union(self.tip());
+        self.memo_mut().set_watermark_on_peer(watermark);
         self.has_renumbered = true;
         self.save_progress();
     }
@@ -353,7 +309,7 @@ impl Versions {
             watermark.add(if is_reused { self.with_digest(write).renamed() } else { write });
             has_renamed |= is_reused;
         }
-        has_renamed.then(|| self.set_watermark_on_peer(watermark));
+        has_renamed.then(|| self.memo_mut().set_watermark_on_peer(watermark));
         has_renamed
     }
 
@@ -376,7 +332,8 @@ impl Versions {
 
     /// The writes that either node misses under a new name, and that the volume has under their old one.
     fn renamed_in_volume(&self, peer_misses: &Tip) -> Vec<WriteNumber> {
-        let missed = self.memo.watermark.union(&self.missed_writes()).union(peer_misses);
+        let missed =
+            self.memo().latest_watermark().union(&self.memo().missed_writes()).union(peer_misses);
         let is_here = |name: &WriteNumber| {
             self.trails.newest_first().any(|trail| {
                 let it = self.with_digest(WriteNumber { generation: trail.generation, ..*name });
@@ -412,10 +369,10 @@ impl Versions {
     }
 
     /// What the memo keeps beside `watermark`.
-    pub(super) fn unsent_in(&self, watermark: &Tip) -> Vec<Unsent> {
+    pub(crate) fn unsent_in(&self, watermark: &Tip) -> Vec<Unsent> {
         let since = self.unsent_since();
         let unsent = |write: WriteNumber| {
-            let known = self.memo.added.unsent.iter().find(|it| it.write == write).copied();
+            let known = self.memo().unsent().iter().find(|it| it.write == write).copied();
             if !self.history.has(self.tip(), write) {
                 return known;
             }
@@ -430,7 +387,7 @@ impl Versions {
 
     /// The driver's copy is about to name these. If its disk is stuck, that is likeliest to keep one of
     /// the first, so later ones must not push those out.
-    pub(super) fn pin_for_memo(&mut self, named: &[Unsent]) {
+    pub(crate) fn pin_for_memo(&mut self, named: &[Unsent]) {
         self.trails.are_memos_pins_due |= self.durability().memo_is_late();
         if self.durability().outstanding_saves() >= self.config.pins_in_list as u64 / 4 {
             return;
@@ -443,7 +400,7 @@ impl Versions {
     }
 
     /// A store has been opened, and may have another life's writes under the numbers that a memo names.
-    pub(super) fn check_unsent_against_disk(&mut self, unsent: &[Unsent]) {
+    pub(crate) fn check_unsent_against_disk(&mut self, unsent: &[Unsent]) {
         for it in unsent {
             let Unsent { write, digest: Some(digest), .. } = *it else { continue };
             let is_last = unsent.iter().all(|other| {
@@ -451,8 +408,8 @@ impl Versions {
             });
             let is_due = is_last && write.count > 1 && self.history.has(self.tip(), write);
             let by_pins = || self.vouches(write, digest).or((!it.is_sent()).then_some(false));
-            match it.agrees(self.trails.get(write.generation)).or_else(|| is_due.then(by_pins)?) {
-                Some(false) => self.miss(it),
+            match is_on(it, self.trails.get(write.generation)).or_else(|| is_due.then(by_pins)?) {
+                Some(false) => self.memo_mut().miss(it),
                 // The memo's disk may go on failing.
                 Some(true) if self.is_lone(write) => self.trails.pin_for_memo(write, digest),
                 Some(true) | None => {}
@@ -461,35 +418,26 @@ impl Versions {
     }
 
     /// The same for the peer's writes that a memo has only heard of. This disk may have fetched others.
-    pub(super) fn check_heard_against_disk(&mut self, heard: &[Unsent]) {
+    pub(crate) fn check_heard_against_disk(&mut self, heard: &[Unsent]) {
         for it in heard {
-            let agrees = it.agrees(self.trails.get(it.write.generation));
+            let agrees = is_on(it, self.trails.get(it.write.generation));
             let differs = agrees.or_else(|| self.vouches(it.write, it.digest?)) == Some(false);
             if differs && !self.is_own_lone(it.write) && self.history.has(self.tip(), it.write) {
-                self.hear_peers_watermark(&Tip::from_iter([it.renamed()]), 1);
+                self.memo_mut().miss_heard(it);
             }
         }
     }
 
     /// The same for the peer's disk, which is about to stand in for this one.
     fn check_unsent_against_peer(&mut self, peer: &Evidence) -> bool {
-        let mut unsent = self.unsent_in(&self.memo.watermark);
+        let mut unsent = self.unsent_in(self.memo().latest_watermark());
         unsent.retain(|it| {
             !self.history.has(self.tip(), it.write) && self.history.has(&peer.has, it.write)
         });
-        self.memo.added.unsent.retain(|it| unsent.iter().all(|other| other.write != it.write));
         let (found, missed): (Vec<_>, Vec<_>) = (unsent.into_iter())
             .partition(|it| peer.agrees(it).unwrap_or(it.is_sent() || it.write.count == 1));
         self.pin_before_fetching(&found);
-        let found = found.into_iter().map(|it| Unsent { unix_seconds: None, ..it });
-        self.memo.added.unsent.extend(found);
-        missed.iter().for_each(|it| self.miss(it));
+        self.memo_mut().settle_unsent(&found, &missed);
         !missed.is_empty()
-    }
-
-    fn miss(&mut self, unsent: &Unsent) {
-        self.set_watermark_on_peer(
-            self.memo.watermark.write_numbers().chain([unsent.renamed()]).collect(),
-        );
     }
 }

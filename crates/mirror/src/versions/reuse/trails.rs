@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use twinvol_history::{GenerationId, History, Tip, WriteNumber};
+use twinvol_memo::Digest;
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
-use super::notes::{
+use super::pins::{MAX_REPEATED, Pins};
+use crate::change::chained;
+use crate::versions::notes::{
     self, LINKED, MEMOS_HIGHEST_PINS, MEMOS_PINS, NUMBERED, PEERS_HIGHEST_PINS, PEERS_PINS, TRAILS,
 };
-use super::pins::Pins;
-use crate::change::chained;
 
 /// In one trail. That is more than a cut can leave in doubt.
 pub(crate) const MAX_DIGESTS: usize = 4096;
@@ -24,8 +25,7 @@ const MAX_MIRRORED_TRAILS: usize = 8;
 /// A node writes alone in two generations at once. None of the peer's crowds those out.
 const MAX_SPARED: usize = 2;
 pub(crate) const MAX_TRAILS: usize = MAX_LONE_TRAILS + MAX_MIRRORED_TRAILS + MAX_SPARED;
-
-pub(crate) type Digest = [u8; 4];
+const _: () = assert!(MAX_TRAILS <= MAX_REPEATED);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Trail {
@@ -44,23 +44,23 @@ impl Trail {
             && (1..=MAX_DIGESTS).contains(&self.digests.len())
     }
 
-    pub(super) fn last(&self) -> u64 {
+    pub(crate) fn last(&self) -> u64 {
         self.first + self.digests.len() as u64 - 1
     }
 
-    pub(super) fn digest(&self, count: u64) -> Option<Digest> {
+    pub(crate) fn digest(&self, count: u64) -> Option<Digest> {
         self.digests.get(usize::try_from(count.checked_sub(self.first)?).ok()?).copied()
     }
 
     /// Whether the two are of the same writes, up to `count`. `None` if they do not show that.
-    pub(super) fn agrees(&self, other: &Trail, count: u64) -> Option<bool> {
+    pub(crate) fn agrees(&self, other: &Trail, count: u64) -> Option<bool> {
         let shared = count.min(self.last()).min(other.last());
         let are_equal = self.digest(shared)? == other.digest(shared)?;
         (!are_equal || shared == count).then_some(are_equal)
     }
 
     /// Without the digests before `count`, but never without its last.
-    pub(super) fn since(&self, count: u64) -> Trail {
+    pub(crate) fn since(&self, count: u64) -> Trail {
         let first = count.clamp(self.first, self.last());
         let digests = (first..=self.last()).filter_map(|count| self.digest(count)).collect();
         Trail { first, digests, told: BTreeMap::new(), ..*self }
@@ -76,19 +76,19 @@ impl Trail {
 }
 
 /// Each trail is a note: all of it, followed by the digests since.
-pub(super) struct Trails {
+pub(crate) struct Trails {
     all: BTreeMap<GenerationId, Trail>,
     /// What the notes lack. It goes into the commit that holds those writes.
     unsaved: BTreeMap<GenerationId, Vec<u8>>,
     for_memo: Pins,
     for_peer: Pins,
     /// The peer may be told of any lone write, as soon as that is durable.
-    pub(super) is_linked: bool,
+    pub(crate) is_linked: bool,
     /// Since the last flush, so the pins must go into this commit.
     has_changed: bool,
     /// The memo's can wait longer, since a start pins again what it names: until a trail has
     /// dropped a digest, or the memo is late and may yet go back.
-    pub(super) are_memos_pins_due: bool,
+    pub(crate) are_memos_pins_due: bool,
 }
 
 fn key(generation: GenerationId) -> NoteKey {
@@ -100,7 +100,7 @@ fn numbered_key(generation: GenerationId) -> NoteKey {
 }
 
 impl Trails {
-    pub(super) fn load(
+    pub(crate) fn load(
         contents: &Contents,
         tip: &Tip,
         pins_in_list: usize,
@@ -146,7 +146,7 @@ impl Trails {
         trails.filter(|it| it.is_lone).map(|it| it.generation).take(MAX_SPARED).collect()
     }
 
-    pub(super) fn digest(&self, write: WriteNumber) -> Option<Digest> {
+    pub(crate) fn digest(&self, write: WriteNumber) -> Option<Digest> {
         self.get(write.generation)?.digest(write.count)
     }
 
@@ -155,7 +155,7 @@ impl Trails {
     }
 
     /// Whether this disk can show that the lone write which it has under that number is this very one.
-    pub(super) fn vouches(&self, contents: &Contents, write: WriteNumber, digest: Digest) -> bool {
+    pub(crate) fn vouches(&self, contents: &Contents, write: WriteNumber, digest: Digest) -> bool {
         match self.digest(write) {
             Some(ours) => ours == digest,
             None => {
@@ -174,7 +174,7 @@ impl Trails {
 
     /// The peer's trail of a lone generation of this node's, in which this disk will number no more writes.
     /// It is taken only if it is known to go on from those that this disk has numbered.
-    pub(super) fn take_back(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
+    pub(crate) fn take_back(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
         let generation = trail.generation;
         let numbered = self.numbered(store.contents(), generation);
         if numbered > 0 {
@@ -194,12 +194,12 @@ impl Trails {
     }
 
     /// The memo may name this write, and this disk is known to have it.
-    pub(super) fn pin_for_memo(&mut self, write: WriteNumber, digest: Digest) {
+    pub(crate) fn pin_for_memo(&mut self, write: WriteNumber, digest: Digest) {
         self.for_memo.add(write, digest);
     }
 
     /// The memo names this write, and the disk may come to fetch it without its digest. So that cannot wait.
-    pub(super) fn pin_before_fetching(
+    pub(crate) fn pin_before_fetching(
         &mut self,
         contents: &Contents,
         write: WriteNumber,
@@ -211,16 +211,16 @@ impl Trails {
         }
     }
 
-    pub(super) fn get(&self, generation: GenerationId) -> Option<&Trail> {
+    pub(crate) fn get(&self, generation: GenerationId) -> Option<&Trail> {
         self.all.get(&generation)
     }
 
-    pub(super) fn newest_first(&self) -> impl Iterator<Item = &Trail> {
+    pub(crate) fn newest_first(&self) -> impl Iterator<Item = &Trail> {
         self.all.values().rev()
     }
 
     /// A change with that hash has just been numbered as `write`.
-    pub(super) fn extend(
+    pub(crate) fn extend(
         &mut self,
         store: &mut Store,
         tip: &Tip,
@@ -245,14 +245,14 @@ impl Trails {
     }
 
     /// The peer is about to hear of `write`. Returns its digest, if it is a lone one.
-    pub(super) fn tell(&mut self, write: WriteNumber) -> Option<Digest> {
+    pub(crate) fn tell(&mut self, write: WriteNumber) -> Option<Digest> {
         let digest = self.lone_digest(write)?;
         self.for_peer.add(write, digest);
         Some(digest)
     }
 
     /// `tip` is the volume's.
-    pub(super) fn insert(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
+    pub(crate) fn insert(&mut self, store: &mut Store, tip: &Tip, trail: Trail) {
         let generation = trail.generation;
         self.unsaved.remove(&generation);
         self.are_memos_pins_due |= trail.is_lone && trail.first > 1;
@@ -284,7 +284,7 @@ impl Trails {
     }
 
     /// Its numbers have been given up, or the history has forgotten it.
-    pub(super) fn unpin(&mut self, store: &mut Store, generation: GenerationId) {
+    pub(crate) fn unpin(&mut self, store: &mut Store, generation: GenerationId) {
         self.for_memo.forget(store, generation);
         self.for_peer.forget(store, generation);
         let key = numbered_key(generation);
@@ -293,7 +293,7 @@ impl Trails {
         }
     }
 
-    pub(super) fn remove(&mut self, store: &mut Store, generation: GenerationId) {
+    pub(crate) fn remove(&mut self, store: &mut Store, generation: GenerationId) {
         self.unsaved.remove(&generation);
         self.all.remove(&generation);
         if !store.contents().note(key(generation)).is_empty() {
@@ -301,7 +301,7 @@ impl Trails {
         }
     }
 
-    pub(super) fn flush(&mut self, store: &mut Store, history: &History) {
+    pub(crate) fn flush(&mut self, store: &mut Store, history: &History) {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }

@@ -3,26 +3,12 @@
 
 use std::cmp::Reverse;
 
-use serde::{Deserialize, Serialize};
 use twinvol_history::{Tip, WriteNumber};
 
-use super::memo::Memo;
-use super::settling::PeerView;
-use super::state::Versions;
-use crate::api::Loss;
-
-/// The writes that `tip` has and `base` lacks are in at most so many blocks. That stays true whatever
-/// becomes of either disk, but it bounds a loss only while some whole version has `base`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Extent {
-    pub(crate) tip: Tip,
-    pub(crate) base: Tip,
-    pub(crate) blocks: u64,
-    /// One process has seen every write of its node since the pair was level. No disk can keep that: it may
-    /// be a backup, after which the node sold on.
-    #[serde(skip)]
-    pub(crate) is_unbroken: bool,
-}
+use crate::keeper::Keeper;
+use crate::loss::Loss;
+use crate::memo::{Extent, Memo};
+use crate::peer::PeerView;
 
 /// What a memo says of the volume that had its watermark.
 struct Past<'a> {
@@ -33,99 +19,91 @@ struct Past<'a> {
     unbroken_from: &'a Tip,
 }
 
-impl Versions {
+impl dyn Keeper {
     /// Of the volume, or if that is outdated, of the one that it took the place of.
-    pub(crate) fn extent(&self) -> Extent {
+    pub fn extent(&self) -> Extent {
         if self.is_outdated() {
-            return self.memo.extent.clone();
+            return self.memo().extent.clone();
         }
-        let in_flight = self.progress.tail.iter().map(|it| &it.blocks);
-        let unmarked = in_flight.chain(self.progress.doubt.iter().map(|it| &it.blocks));
-        let blocks = self.changed().len() + unmarked.map(|it| it.len() as u64).sum::<u64>();
         Extent {
             tip: self.bounded(self.tip()),
-            base: self.progress.base.clone(),
+            base: self.disk().base.clone(),
             // The memo's count is rounded up, for the writes that come before it is saved again.
-            blocks: blocks.max(self.memo.one_disk_blocks),
-            is_unbroken: self.has_been_level,
+            blocks: self.blocks_beyond_base().max(self.memo().one_disk_blocks),
+            is_unbroken: self.keeping().is_unbroken,
         }
     }
 
     /// At most how many blocks the writes that are `gone` had, if the extent shows that.
-    pub(super) fn bound(
+    pub(crate) fn bound(
         &self,
         gone: &Tip,
         extent: &Extent,
         survives: impl Fn(&Tip) -> bool,
     ) -> Option<u64> {
         let holds = extent.is_unbroken
-            && self.history.contains(&extent.tip, gone)
+            && self.history().contains(&extent.tip, gone)
             && survives(&extent.base);
-        holds.then(|| extent.blocks.clamp(1, self.volume_blocks.into()))
+        holds.then(|| extent.blocks.clamp(1, self.disk().volume_blocks))
     }
 
     /// The volume has every write that either node has acknowledged so far.
-    pub(super) fn note_level(&mut self) {
-        self.has_been_level = true;
-        if !std::mem::replace(&mut self.keeping.has_been_level, true) {
+    pub fn note_level(&mut self) {
+        self.keeping_mut().is_unbroken = true;
+        if !std::mem::replace(&mut self.keeping_mut().has_been_level, true) {
             self.be_unbroken_from(&self.tip().clone());
         }
-        if !std::mem::replace(&mut self.keeping.has_level_number, true) {
-            self.memo.kept.level_number = self.memo.number + 1;
-            self.memo.kept.replaced = Default::default();
-            if self.keeping.has_met_replaced { self.save_memo() } else { self.save_memo_soon() }
-        }
-        let now = Some(self.unix_time().as_secs());
-        if std::mem::replace(&mut self.ledger.level_unix_seconds, now) != now {
-            self.save_ledger();
-            self.save_memo_soon();
+        if !std::mem::replace(&mut self.keeping_mut().has_level_number, true) {
+            self.memo_mut().level_number = self.memo().number + 1;
+            self.memo_mut().replaced = Default::default();
+            if self.keeping().has_met_replaced { self.save_memo() } else { self.save_memo_soon() }
         }
     }
 
-    pub(super) fn be_unbroken_from(&mut self, version: &Tip) {
-        self.memo.unbroken_from = self.bounded(version);
+    pub fn be_unbroken_from(&mut self, version: &Tip) {
+        self.memo_mut().unbroken_from = self.bounded(version);
         self.save_memo_soon();
     }
 
-    pub(crate) fn unbroken_from(&self) -> &Tip {
-        &self.memo.unbroken_from
+    pub fn unbroken_from(&self) -> &Tip {
+        &self.memo().unbroken_from
     }
 
     /// A time before which none of the writes that the memo names, and the volume lacks, was acknowledged.
     /// The pair may have been level since without them: with a loss, or while this memo was elsewhere.
-    pub(crate) fn missed_since(&self) -> Option<u64> {
-        let added = &self.memo.added;
-        let own = self.is_outdated().then(|| added.level_unix_seconds.unwrap_or(0));
-        own.into_iter().chain(added.watched_since).min()
+    pub fn missed_since(&self) -> Option<u64> {
+        let memo = self.memo();
+        let own = self.is_outdated().then(|| memo.level_unix_seconds.unwrap_or(0));
+        own.into_iter().chain(memo.watched_since).min()
     }
 
     /// Whether a time of being `level`, from the volumes that have `kept`, may be later than writes which
     /// a memo names. They may have been level in another life of the pair, without those writes.
     fn may_be_too_late(&self, kept: &Tip, level: Option<u64>, memo: &Past) -> bool {
         // Times are in whole seconds, so one from the same second may be the later.
-        let is_backup = level < memo.level && self.history.contains(kept, memo.unbroken_from);
-        !(is_backup || self.history.contains(kept, memo.base))
+        let is_backup = level < memo.level && self.history().contains(kept, memo.unbroken_from);
+        !(is_backup || self.history().contains(kept, memo.base))
     }
 
     /// The same for this node's own watermark, and for what it watches.
-    pub(super) fn has_no_time(&self, kept: &Tip, level: Option<u64>) -> bool {
-        let Memo { extent, unbroken_from, added, .. } = &self.memo;
-        let past = Past { base: &extent.base, level: added.level_unix_seconds, unbroken_from };
-        added.watched_since == Some(0)
+    pub(crate) fn has_no_time(&self, kept: &Tip, level: Option<u64>) -> bool {
+        let Memo { extent, unbroken_from, level_unix_seconds, watched_since, .. } = self.memo();
+        let past = Past { base: &extent.base, level: *level_unix_seconds, unbroken_from };
+        *watched_since == Some(0)
             || (self.is_outdated() && self.may_be_too_late(kept, level, &past))
     }
 
     /// From its hello, for the writes of its watermark.
-    pub(crate) fn hear_peers_time(&mut self, peer: &PeerView) {
+    pub fn hear_peers_time(&mut self, peer: &PeerView) {
         // An outdated volume may have writes of another life, which are older than its memo's time.
         // If it has never been level, they may be of any age.
-        if !peer.has_watermark && !self.history.contains(self.tip(), peer.tip) {
+        if !peer.has_watermark && !self.history().contains(self.tip(), peer.tip) {
             self.watch_since(peer.level_unix_seconds);
         }
-        if self.history.contains(self.tip(), peer.watermark) {
+        if self.history().contains(self.tip(), peer.watermark) {
             return;
         }
-        let (tip, level) = (self.tip(), self.ledger.level_unix_seconds);
+        let (tip, level) = (self.tip(), self.disk().level_unix_seconds);
         // A peer that has its watermark is as a rule only ahead. Its own memo judges that, if its disk goes.
         let any = Tip::default();
         let (time, kept, level, unbroken_from) = match peer.has_watermark {
@@ -141,16 +119,16 @@ impl Versions {
         self.watch_since(time.filter(|_| !self.may_be_too_late(&kept, level, &past)));
     }
 
-    pub(super) fn watch_since(&mut self, time: Option<u64>) {
-        let since = &mut self.memo.added.watched_since;
+    pub(crate) fn watch_since(&mut self, time: Option<u64>) {
+        let since = &mut self.memo_mut().watched_since;
         *since = since.iter().copied().chain([time.unwrap_or(0)]).min();
     }
 
     /// A time before which none of the writes that are `gone` was acknowledged. The surviving volumes
     /// have `kept`, and `level` is when one of them last had every write.
-    pub(super) fn missing_since(&self, gone: &Tip, kept: &Tip, level: Option<u64>) -> Option<u64> {
+    pub(crate) fn missing_since(&self, gone: &Tip, kept: &Tip, level: Option<u64>) -> Option<u64> {
         // An old memo can bring up writes that a decision left behind before that.
-        let known = self.history.beyond(gone, kept).filter_map(|it| self.history.get(it.0));
+        let known = self.history().beyond(gone, kept).filter_map(|it| self.history().get(it.0));
         let lone = known.filter(|it| it.node.is_some()).map(|it| it.began_unix_seconds);
         level
             .filter(|_| !self.has_no_time(kept, level))
@@ -159,7 +137,7 @@ impl Versions {
     }
 
     /// One loss for each node whose disk had some of the writes that are `gone`.
-    pub(super) fn apportion(
+    pub(crate) fn apportion(
         &self,
         gone: &Tip,
         peer: &PeerView,
@@ -168,13 +146,13 @@ impl Versions {
     ) -> Vec<(Tip, Loss)> {
         let (watermark, extent) = (self.watermark(), self.extent());
         let mut sides = [
-            (&self.ledger.identity.node[..], &watermark, &extent, peer.misses),
-            (peers_name, peer.watermark, peer.extent, &self.memo.peers_watermark),
+            (self.disk().node, &watermark, &extent, peer.misses),
+            (peers_name, peer.watermark, peer.extent, &self.memo().peers_watermark),
         ];
         sides.sort_by_key(|side| side.0);
         let owner = |write: WriteNumber| {
             let names = |tip: &Tip| tip.count_of(write.generation) > 0;
-            let writer = self.history.get(write.generation).and_then(|it| it.node.as_deref());
+            let writer = self.history().get(write.generation).and_then(|it| it.node.as_deref());
             let likeliest =
                 sides.iter().max_by_key(|(name, watermark, extent, missed_by_other)| {
                     let marked = names(&extent.tip).then_some(extent.blocks);
@@ -188,7 +166,7 @@ impl Versions {
                 });
             likeliest.map(|side| side.0)
         };
-        let level = self.ledger.level_unix_seconds.max(peer.level_unix_seconds);
+        let level = self.disk().level_unix_seconds.max(peer.level_unix_seconds);
         let loss_of = |&(name, _, extent, _): &(&str, _, &Extent, _)| {
             let writes = Tip::from_iter(gone.write_numbers().filter(|&it| owner(it) == Some(name)));
             let since = self.missing_since(&writes, &self.tip().union(peer.tip), level);

@@ -8,10 +8,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use twinvol_history::{GenerationId, History, WriteNumber};
+use twinvol_memo::Digest;
 use twinvol_store::{Contents, NoteKey, Record, Store};
 
-use super::notes;
-use super::trails::{Digest, MAX_TRAILS};
+use crate::versions::notes;
+
+/// Each hello names the last write of every trail again.
+pub(super) const MAX_REPEATED: usize = 74;
 
 type Pin = [u8; 8];
 
@@ -55,9 +58,8 @@ impl Pins {
             || self.lists.iter().any(is_in)
     }
 
-    /// Each hello names the last write of every trail again.
     pub(super) fn add(&mut self, write: WriteNumber, digest: Digest) {
-        if !self.unsaved.iter().rev().take(MAX_TRAILS).any(|&it| it == (write, digest)) {
+        if !self.unsaved.iter().rev().take(MAX_REPEATED).any(|&it| it == (write, digest)) {
             self.unsaved.push((write, digest));
         }
     }

@@ -1,0 +1,126 @@
+//! The bytes of a memo, in every format that is still read. Each format has added fields at the end.
+//!
+//! ```text
+//! the store's note:   the fields
+//! the driver's copy:  0 | format | the fields | durable commit | later writes, extent | their digests
+//! ```
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use twinvol_history::Tip;
+
+use crate::memo::{Extent, Memo, Unsent};
+
+const FORMAT: u8 = 5;
+/// Format 1 had no head, and never began with a zero.
+const OLDEST_FORMAT: u8 = 2;
+
+/// Makes the writer and the reader from one list of the fields that each format has added.
+macro_rules! formats {
+    ($($format:literal => [$($field:ident $(as $kind:ident)?),* $(,)?],)*) => {
+        impl Memo {
+            /// As the store's note.
+            pub(crate) fn to_bytes(&self) -> Vec<u8> {
+                let mut bytes = Vec::new();
+                $($(formats!(put bytes, self.$field $(, $kind)?);)*)*
+                bytes
+            }
+
+            /// Fields that its `format` lacks get their defaults. A note names none, and simply ends.
+            fn read<U: DeserializeOwned>(bytes: &mut &[u8], format: Option<u8>) -> Option<Memo> {
+                let mut memo = Memo::default();
+                $(if format.map_or(!bytes.is_empty(), |it| it >= $format) {
+                    $(memo.$field = formats!(take bytes, U $(, $kind)?);)*
+                })*
+                Some(memo)
+            }
+        }
+    };
+    (put $bytes:ident, $field:expr) => { put(&mut $bytes, &$field) };
+    (put $bytes:ident, $field:expr, encoded) => { $bytes.extend(&$field) };
+    (take $bytes:ident, $type:ty) => { take($bytes)? };
+    (take $bytes:ident, $type:ty, encoded) => { take_encoded::<$type>($bytes)? };
+}
+
+formats! {
+    2 => [
+        number, watermark, has_watermark, unsure_watermarks, one_disk_blocks, extent, peers_watermark,
+        peers_blocks, copies, released, losses, accepted, write_offs, peers_number, is_disk_given_up,
+        lineages, home, has_copy, was_lost, peer_lacks_base, peers_holes, closed, hold,
+    ],
+    3 => [
+        runs, decision, level_unix_seconds, watched_since, watched_by_peer, unsent, heard, is_restored,
+        accepted_unix_seconds,
+    ],
+    4 => [unbroken_from],
+    5 => [replaced, level_number, unlogged as encoded],
+}
+
+fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    *bytes =
+        postcard::to_extend(value, std::mem::take(bytes)).expect("writing to memory cannot fail");
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+/// The bytes of a `T`. Only that type shows where they end.
+fn take_encoded<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<Vec<u8>> {
+    let all = *bytes;
+    take::<T>(bytes).map(|_| all[..all.len() - bytes.len()].to_vec())
+}
+
+fn format_of(copy: &[u8]) -> u8 {
+    if let [0, format, ..] = copy { *format } else { 1 }
+}
+
+/// The format of the driver's copy, if this program cannot read that.
+pub fn foreign_format(copy: &[u8]) -> Option<u8> {
+    Some(format_of(copy)).filter(|it| !copy.is_empty() && !(OLDEST_FORMAT..=FORMAT).contains(it))
+}
+
+/// A `note`, the last durable commit, and any writes that were acknowledged `later`, with their digests.
+pub(crate) fn drivers_copy(
+    note: &[u8],
+    durable_commit: u64,
+    later: Option<(Tip, Extent)>,
+    digests: &[Unsent],
+) -> Vec<u8> {
+    let mut bytes = [&[0, FORMAT], note].concat();
+    put(&mut bytes, &(durable_commit, later, digests));
+    bytes
+}
+
+impl Memo {
+    /// `None` if it is damaged. `U` is the type of [`Self::unlogged`].
+    pub fn from_note<U: DeserializeOwned>(mut bytes: &[u8]) -> Option<Memo> {
+        Memo::read::<U>(&mut bytes, None).filter(Memo::is_sound)
+    }
+
+    /// The same for the driver's copy.
+    pub fn from_copy<U: DeserializeOwned>(copy: &[u8]) -> Option<Memo> {
+        let rest = &mut copy.get(2..).filter(|_| foreign_format(copy).is_none())?;
+        let mut memo = Memo::read::<U>(rest, Some(format_of(copy)))?;
+        let mut later = Tip::default();
+        if !rest.is_empty() {
+            memo.durable_commit = Some(take(rest)?);
+            (later, memo.extent) = take::<Option<_>>(rest)?.unwrap_or((later, memo.extent));
+        }
+        if !rest.is_empty() {
+            memo.unsent.extend(take::<Vec<Unsent>>(rest)?);
+        }
+        if !(memo.is_sound() && later.is_sound()) {
+            return None;
+        }
+        for watermark in memo.unsure_watermarks.iter_mut().chain([&mut memo.watermark]) {
+            *watermark = watermark.union(&later);
+        }
+        Some(memo)
+    }
+}
+
+#[cfg(test)]
+mod tests;

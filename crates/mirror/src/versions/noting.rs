@@ -1,0 +1,173 @@
+//! Where the memo meets what it cannot see: the store, the audit log and the pins.
+
+use bytes::Bytes;
+use twinvol_history::{GenerationId, Tip, WriteNumber};
+use twinvol_memo::{Keeper, Memo, PeerView};
+use twinvol_store::{Record, Ticket};
+
+use super::catalogue::Listing;
+use super::found::{memo_in_copy, memo_in_store};
+use super::keeper::acceptance;
+use super::notes::{self, MEMO, UNCONFIRMED};
+use super::state::Versions;
+use crate::api::{Act, Asker, CopyId, Notice};
+
+impl Versions {
+    pub(crate) fn memo(&self) -> &(dyn Keeper + 'static) {
+        self
+    }
+
+    pub(crate) fn memo_mut(&mut self) -> &mut (dyn Keeper + 'static) {
+        self
+    }
+
+    pub(crate) fn watermark(&self) -> Tip {
+        self.memo().watermark()
+    }
+
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.memo().is_outdated()
+    }
+
+    /// This write is durable wherever it was to go. The driver's next copy names it, whichever note that has.
+    pub(crate) fn acknowledge(&mut self, write: WriteNumber) {
+        self.memo_mut().raise_watermark(write);
+        self.saving.name(write);
+    }
+
+    /// The peer has made this write alone.
+    pub(crate) fn wrote_as_guest(&mut self, write: &Tip) {
+        self.memo_mut().wrote_as_guest(write);
+        write.write_numbers().for_each(|write| self.saving.name(write));
+        // A note that is on its way lacks this write, and at a start it would outrank an older copy.
+        self.await_pending_note();
+    }
+
+    /// The store's note may be the newer, and yet be from before the last replies.
+    pub(super) fn recover_replies(&mut self, copy: &Memo) {
+        self.check_unsent_against_disk(copy.unsent());
+        self.check_heard_against_disk(copy.heard());
+        self.memo_mut().recover_replies(copy);
+    }
+
+    /// The volume has every write that either node has acknowledged so far.
+    pub(super) fn note_level(&mut self) {
+        self.memo_mut().note_level();
+        let now = Some(self.unix_time().as_secs());
+        if std::mem::replace(&mut self.ledger.level_unix_seconds, now) != now {
+            self.save_ledger();
+            self.save_memo_soon();
+        }
+    }
+
+    /// At a start.
+    pub(crate) fn check_copy(&mut self, copy: Option<&[u8]>) {
+        self.memo_mut().check_copy(copy.map(|it| memo_in_copy(it).is_some()));
+    }
+
+    pub(super) fn inherit_memo(&mut self, old: &mut Versions) {
+        let note = memo_in_store(self.contents()).unwrap_or_default();
+        self.saving = std::mem::take(&mut old.saving).for_next_disk();
+        self.unlogged = std::mem::take(&mut old.unlogged);
+        self.notices.retain(|notice| *notice != Notice::Outdated);
+        self.memo_mut().inherit(old.memo(), &note);
+        let (unsent, heard) = (self.memo().unsent().to_vec(), self.memo().heard().to_vec());
+        self.check_unsent_against_disk(&unsent);
+        self.check_heard_against_disk(&heard);
+        self.await_memo();
+    }
+
+    pub(crate) fn set_disk_out(&mut self, is_out: bool) {
+        if self.memo().disk_is_out() != is_out {
+            self.saving.forget_pending_notes();
+            self.memo_mut().set_disk_out(is_out);
+        }
+    }
+
+    /// Takes in what has waited for a commit to become durable.
+    pub(super) fn follow_commits(&mut self) {
+        self.memo_mut().follow_commits();
+        if !self.outbox.decisions(self.store.durable()).eq(&self.unlogged.deeds) {
+            self.save_memo();
+        }
+    }
+
+    /// Gives the memo its next number, and puts it in the open commit. Returns that, and the note.
+    pub(super) fn number_memo(&mut self) -> (Ticket, Bytes) {
+        self.unlogged = self.outbox.unlogged(self.store.durable());
+        let unlogged = notes::encode(&self.unlogged).into();
+        let bytes = Bytes::from(self.memo_mut().number_memo(unlogged));
+        let (unsent, heard) = (self.memo().unsent().to_vec(), self.memo().heard().to_vec());
+        self.pin_for_memo(&unsent);
+        self.pin_before_fetching(&heard);
+        if self.memo().disk_is_out() {
+            return (Ticket::default(), bytes);
+        }
+        match self.memo().has_foreign_note() {
+            true => self.store.demand_commit(),
+            false => self.store.log(Record::Note { key: MEMO, bytes: bytes.clone() }),
+        }
+        (self.ticket(), bytes)
+    }
+
+    /// A `note` that is durable, with the writes that were acknowledged `later`.
+    pub(super) fn drivers_copy(&mut self, note: &[u8], later: Tip) -> Bytes {
+        let unsent = self.unsent_in(&later);
+        self.pin_for_memo(&unsent);
+        self.memo().drivers_copy(note, self.store.durable_commit(), later, &unsent).into()
+    }
+
+    pub(crate) fn accept_lost_memo(&mut self, asker: Option<Asker>) {
+        if self.memo_mut().accept_lost_memo() {
+            self.audit(Act::AcceptMemoLoss { asker });
+        }
+    }
+
+    pub(crate) fn accept_losses(&mut self, asker: Option<Asker>) {
+        for loss in self.memo_mut().accept_losses() {
+            self.audit(acceptance(&loss, asker.clone()));
+        }
+    }
+
+    /// No disk has all of this copy any more.
+    pub(super) fn record_lost_copy(&mut self, id: CopyId) {
+        if let Some(it) = self.catalogue.get(id).map(|copy| copy.listing.clone()) {
+            self.memo_mut().record_lost_copy(id, it.salt, &it.node, it.changed_blocks);
+        }
+    }
+
+    /// True if the peer shows this node's own machine to be a backup, and that is news.
+    pub(crate) fn find_if_restored<'a>(
+        &mut self,
+        peer: &PeerView<'a>,
+        its_copies: impl Iterator<Item = &'a Listing>,
+    ) -> bool {
+        let us = self.ledger.identity.node.clone();
+        let ours = its_copies.filter(|it| it.node == us);
+        self.memo_mut()
+            .find_if_restored(peer, ours.filter_map(|it| Some((it.id, it.tip.as_ref()?))))
+    }
+
+    /// The peer has confirmed so many writes of each generation of its feed. A crash that takes this
+    /// note back only leaves less evidence.
+    pub(crate) fn note_confirmed(&mut self, counts: [(GenerationId, u64); 2]) {
+        let first =
+            counts.map(|(generation, writes)| WriteNumber { generation, count: writes + 1 });
+        let bytes = notes::encode(&Tip::from_iter(first));
+        self.store.log_lazily(Record::Note { key: UNCONFIRMED, bytes });
+    }
+
+    /// A write reaches the replica before the peer's memo names it. A memo that lacks one which was still
+    /// in flight has forgotten nothing.
+    pub(super) fn confirmed_in_replica(&self) -> Option<Tip> {
+        let replica = self.progress.replica.as_ref()?;
+        let first: Tip = notes::load_or_default(self.contents(), UNCONFIRMED).unwrap_or_default();
+        let confirmed = |last: WriteNumber| match first.count_of(last.generation) {
+            0 => Some(last),
+            1 => None,
+            first => Some(WriteNumber { count: last.count.min(first - 1), ..last }),
+        };
+        let all = self.history.unfolded(&replica.tip);
+        Some(self.history.shortened(&all.write_numbers().filter_map(confirmed).collect()))
+    }
+}
