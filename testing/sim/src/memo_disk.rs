@@ -38,11 +38,15 @@ impl MemoDisk {
         Found::in_file(&self.contents()).memo().map(<[u8]>::to_vec)
     }
 
-    /// The same after a power loss that keeps nothing which was not synced.
-    pub(crate) fn durable_memo(&self) -> Option<Vec<u8>> {
+    /// After a power loss that keeps nothing which was not synced.
+    pub(crate) fn durable(&self) -> MemoDisk {
         let mut disk = self.clone();
         disk.0.lose_all_unsynced();
-        disk.memo()
+        disk
+    }
+
+    fn sequence(&mut self) -> Option<u64> {
+        Found::in_file(&self.contents()).newest().map(|newest| newest.sequence)
     }
 
     /// The cache writes back whole pages.
@@ -82,7 +86,9 @@ impl MemoDisk {
     /// Returns whether anything was at stake.
     pub(crate) fn lose_power(&mut self, rng: &mut Rng) -> bool {
         let has_unsynced = self.0.unsynced_pages().next().is_some();
+        let durable = self.durable().sequence();
         self.0.lose_power_with_sectors_of(SECTOR_BYTES, rng);
+        assert!(self.sequence() >= durable, "a power loss takes back a memo that was durable");
         has_unsynced
     }
 }

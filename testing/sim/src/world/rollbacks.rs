@@ -31,7 +31,7 @@ impl World {
             disk.limit(None);
             disk.forget_dropped();
             let (config, memo) =
-                (machine.config(tried, &self.setup), machine.memo.disk.durable_memo());
+                (machine.config(tried, &self.setup), machine.memo.disk.durable().memo());
             // A node that cannot start serves nothing either.
             if let Ok(node) = Node::open(&mut disk, config, memo.as_deref(), Box::new(|| 1)) {
                 self.coverage.count("tried", "Rollback");
