@@ -31,6 +31,13 @@ Several programs may have it open then. The first to write keeps it, which as a 
 No process can be seen behind one. The handshake shows a little: the kernel's client never asks for structured replies, and QEMU and libnbd do. That bit tells an import from a mount.
 A fuller fingerprint was left out, since one program may negotiate other contexts on each connection. So QEMU and `qemu-img` under one address or certificate still count as one, and so do two `nbd-client`s with the same command line.
 
+## Clients outside the daemon's PID namespace
+
+The kernel gives no pid for those, so at first all of one user's counted as one program, and an import beside the holder exited 0.
+Since Linux 6.9, the inode of `SO_PEERPIDFD` names the process in any namespace, and that is now its program. Its forks cannot be seen, so they are refused.
+The key stays the user. With the inode as its key, the child of a fenced `nbd-client -persist` would pass for a new client.
+So while the holder is away, and on older kernels, such clients have the limits of an address.
+
 ## What was wrong at first
 
 The simulator found 4 of 1,500 runs in which an opening was refused for a holder whose grace period ended in that very turn.

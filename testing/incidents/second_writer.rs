@@ -117,3 +117,21 @@ fn a_program_that_was_open_before_another_made_a_file_system_is_fenced() {
         assert!(mount.read(0, 1 << 20).unwrap() == start);
     }
 }
+
+/// This needs Linux 6.9.
+#[test]
+fn a_daemon_in_a_container_refuses_an_import_beside_the_holder_and_takes_commands_from_outside() {
+    let pair = exclusive().start();
+    pair.a.stop();
+    let node = started_by(&pair.a, "unshare --pid --fork --mount-proc --kill-child");
+    node.start();
+    node.wait_for("connected");
+    let (mut holder, uri) = (Qemu::holding(&node), node.uri().to_string());
+    assert_mentions(&node.run("hold", &[]).ok(), "another namespace");
+    assert_mentions(&import(&pair, &node, &uri).refused(), IN_USE);
+    holder.assert_reads(100, 1);
+    holder.quit();
+    import(&pair, &node, &uri).ok();
+    let image = pair.scratch().join("night.img");
+    tool("nbdcopy", &["--connections=4", "--threads=4", text(&image), &uri]);
+}

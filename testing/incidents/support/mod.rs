@@ -64,6 +64,17 @@ pub(crate) fn tool(program: &str, arguments: &[&str]) -> String {
     run(tied_command(program).args(arguments)).ok()
 }
 
+/// The same node, whose daemon that shell command starts, with its command line as further arguments.
+pub(crate) fn started_by(node: &Node, command: &str) -> Node {
+    let binary = node.settings.dir.with_extension("sh");
+    let script = format!(
+        "#!/bin/sh\n[ $1 != serve ] || exec {command} {BINARY} \"$@\"\nexec {BINARY} \"$@\""
+    );
+    // By another process, or a thread that forks meanwhile would keep it open for writing.
+    tool("sh", &["-ec", "echo \"$1\" >$0; chmod +x $0", text(&binary), &script]);
+    Node::new(twinvol_rig::Settings { binary, ..node.settings.clone() })
+}
+
 /// Runs a Python script against `uri` in libnbd's shell, where `h` is the connection.
 #[track_caller]
 pub(crate) fn nbdsh(uri: &Uri, contexts: &[&str], script: &str) -> String {

@@ -20,8 +20,9 @@ use std::sync::mpsc::{self, Receiver};
 use aws_lc_rs::digest::{SHA256, digest};
 use mio::Waker;
 use rustix::process::Pid;
+use socket2::Socket;
 use twinvol_host::system::net::Stream;
-use twinvol_host::system::process::{self, Process, TcpEnd};
+use twinvol_host::system::process::{self, Process, TcpEnd, UnixPeer};
 use twinvol_host::system::queue::{self, Producer};
 use twinvol_mirror::{Client, ClientId, Program};
 
@@ -77,13 +78,7 @@ impl Names {
     ) -> io::Result<Option<Client>> {
         let socket = stream.socket();
         let Some(ours) = socket.local_addr()?.as_socket() else {
-            let peer =
-                nix::sys::socket::getsockopt(socket, nix::sys::socket::sockopt::PeerCredentials)?;
-            return Ok(Some(self.machine.unix_peer(
-                peer.pid().cast_unsigned(),
-                peer.uid(),
-                is_structured,
-            )));
+            return self.machine.unix_peer(socket, is_structured).map(Some);
         };
         let theirs = socket.peer_addr()?.as_socket().expect("it is a TCP socket");
         let is_local = theirs.ip().to_canonical().is_loopback() || theirs.ip() == ours.ip();
@@ -170,13 +165,18 @@ impl Machine {
         }
     }
 
-    /// The kernel gives no pid for a process outside this one's namespace.
-    fn unix_peer(&self, pid: u32, uid: u32, is_structured: bool) -> Client {
-        if pid != 0 {
-            return self.process(pid, Process::with(pid), uid);
+    /// Of a process outside this one's namespace, nothing shows when it has ended, or whom it has forked.
+    /// So holds and fences go by its user.
+    fn unix_peer(&self, socket: &Socket, is_structured: bool) -> io::Result<Client> {
+        let UnixPeer { pid, uid } = UnixPeer::of(socket)?;
+        if let Some(pid) = pid {
+            return Ok(self.process(pid, Process::with(pid), uid));
         }
         let name = format!("a process in another namespace ({})", self.user(uid));
-        without_process(format!("uid {uid}"), name, true, is_structured)
+        let client = without_process(format!("uid {uid}"), name, true, is_structured);
+        let program =
+            UnixPeer::serial_number(socket).map(|it| Program(format!("unseen process {it}")));
+        Ok(Client { program: program.or(client.program), ..client })
     }
 
     fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Client) {

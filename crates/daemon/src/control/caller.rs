@@ -9,12 +9,12 @@ use twinvol_mirror::Asker;
 /// The caller's user id, as the kernel tells it, if that user may control the daemon.
 pub(super) fn admit(socket: &Socket) -> Result<u32> {
     // The socket's mode says the same, but is set only after it has begun to listen.
-    let caller = rustix::net::sockopt::socket_peercred(socket)?.uid;
+    let caller = process::UnixPeer::of(socket)?.uid;
     ensure!(
-        caller.is_root() || caller == rustix::process::geteuid(),
+        caller == 0 || caller == rustix::process::geteuid().as_raw(),
         "only the daemon's own user may control it; run this as that user or as root"
     );
-    Ok(caller.as_raw())
+    Ok(caller)
 }
 
 /// It has closed the socket. One that has only finished sending may still be waiting for its answer.

@@ -7,9 +7,11 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
 
 use bytes::BufMut;
+use nix::sys::socket::{getsockopt, sockopt};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink};
 use rustix::process::Pid;
+use socket2::Socket;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Process {
@@ -97,6 +99,31 @@ pub fn user_names() -> HashMap<u32, String> {
         .rev()
         .filter_map(account)
         .collect()
+}
+
+/// Whoever has made the other end of a Unix socket.
+pub struct UnixPeer {
+    /// `None` for a process outside this one's PID namespace.
+    pub pid: Option<u32>,
+    pub uid: u32,
+}
+
+impl UnixPeer {
+    pub fn of(socket: &Socket) -> io::Result<UnixPeer> {
+        let peer = getsockopt(socket, sockopt::PeerCredentials)?;
+        Ok(UnixPeer {
+            pid: Some(peer.pid().cast_unsigned()).filter(|&pid| pid != 0),
+            uid: peer.uid(),
+        })
+    }
+
+    /// Tells that process from all others since the boot, in any namespace. It needs Linux 6.9.
+    pub fn serial_number(socket: &Socket) -> Option<u64> {
+        const PID_FS_MAGIC: rustix::fs::FsWord = 0x5049_4446;
+        let pidfd = getsockopt(socket, sockopt::PeerPidfd).ok()?;
+        let has_own_inode = rustix::fs::fstatfs(&pidfd).ok()?.f_type == PID_FS_MAGIC;
+        has_own_inode.then_some(rustix::fs::fstat(&pidfd).ok()?.st_ino)
+    }
 }
 
 /// One end of a TCP connection, in this network namespace.
