@@ -1,41 +1,21 @@
-//! The file that keeps the node's memo. [`twinvol_memo_file`] has its format.
-//!
-//! The file is written out in full when it is made. A save then changes no metadata, costs one
-//! `fdatasync` of it, and fits on a full disk.
-//!
-//! A slot's sequence is the time of the save. A file whose own times are later has been changed by
-//! something else, such as a backup that was copied over it, or by a write of ours that
-//! failed, was torn or landed late. The stamp tells which: it is a file beside the memo that names
-//! the last save that became durable, and is dated as that. A restore skips it, which leaves it later
-//! than the memo, or changes it too. It is synced in each save, so no power loss sets it back.
-//!
-//! ```text
-//! stamp: the save's time | when this line was written | the save's sequence
-//!        20 digits each, with spaces between; times are in microseconds
-//! ```
+//! Opening, writing and syncing the memo's file.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use rustix::fs::OFlags;
 use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Slot, Writing};
 use twinvol_mirror::Node;
 
-use super::{MEMO_STAMP, sync_directory};
+use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
+use super::times::{SLACK, TICKS, is_after, touched, written_at};
+use crate::directory::sync_directory;
 use crate::disk::changed_at;
 use crate::units::unix_time;
-
-/// A sequence is so many for each microsecond. Others are only counted on, and give no time.
-const TICKS: u64 = 1 << 10;
-/// Earlier versions counted from 0, and none came this far.
-const FIRST_TIME: u64 = 1 << 56;
-/// How long a save may take to reach the file system.
-const SLACK: Duration = Duration::from_secs(1);
 
 pub struct MemoFile {
     path: Arc<Path>,
@@ -51,10 +31,6 @@ pub struct MemoFile {
     found: Slot,
     turn: Arc<Turn>,
 }
-
-/// Held while the memo or its stamp is changed, but not for a save's syncs. A call that the file system
-/// stalls lands even after a kill, and if one landed late in each file, that would pass for a restore.
-type Turn = Mutex<()>;
 
 /// A memo that is in the file, and not yet durable.
 pub struct Written {
@@ -127,12 +103,12 @@ impl MemoFile {
     }
 
     /// Whether its times would make a start take it for one.
-    pub(super) fn may_be_backup(path: &Path) -> bool {
+    pub(crate) fn may_be_backup(path: &Path) -> bool {
         last_sequence(path).is_none_or(|sequence| unexplained_change(path, sequence).is_some())
     }
 
     /// Its last save is known to be the latest that there has been, so the stamp may say so again.
-    pub(super) fn vouch_for(path: &Path) {
+    pub(crate) fn vouch_for(path: &Path) {
         let _or_it_passes_for_a_backup =
             last_sequence(path).map(|sequence| set_stamp(path, sequence, &Turn::default()));
     }
@@ -246,113 +222,6 @@ impl Written {
     }
 }
 
-fn stamp_of(memo: &Path) -> PathBuf {
-    beside(memo, MEMO_STAMP)
-}
-
-/// On the memo's own disk, if that is behind a link.
-pub(super) fn beside(memo: &Path, name: &str) -> PathBuf {
-    let target = fs::read_link(memo).map(|target| memo.with_file_name(target));
-    target.as_deref().unwrap_or(memo).with_file_name(name)
-}
-
-/// The stamp beside a link speaks for a memo that has just been moved, at one start. No save sets it
-/// again, so it must be gone before the next.
-fn remove_stamp_left_behind(memo: &Path) -> Result<()> {
-    let (old, directory) = (memo.with_file_name(MEMO_STAMP), memo.with_file_name("."));
-    let [here, there] = [&directory, &stamp_of(memo).with_file_name(".")].map(fs::canonicalize);
-    if old.exists() && here.ok() != there.ok() {
-        fs::remove_file(&old).with_context(|| format!("cannot remove {}", old.display()))?;
-        sync_directory(&directory)?;
-    }
-    Ok(())
-}
-
-fn open_stamp(path: &Path, options: &mut OpenOptions) -> std::io::Result<File> {
-    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
-    options.read(true).custom_flags(flags).open(path)
-}
-
-fn set_stamp(memo: &Path, sequence: u64, turn: &Turn) -> std::io::Result<()> {
-    let stamp =
-        open_stamp(&stamp_of(memo), OpenOptions::new().write(true).create(true).mode(0o600))?;
-    let (time, held) = (time_of(sequence), turn.lock());
-    // A stall that has begun already is waited out here, so that the line does not land late.
-    let _only_the_owner_may = stamp.set_modified(UNIX_EPOCH + time);
-    let line = format!("{:020} {:020} {sequence:020}\n", time.as_micros(), unix_time().as_micros());
-    let written = stamp.write_all_at(line.as_bytes(), 0);
-    let dated = stamp.set_modified(UNIX_EPOCH + time);
-    drop(held);
-    // Only the line must be durable, so as a rule this waits for no journal.
-    stamp.sync_data().and(written).and(dated)
-}
-
-struct Stamp {
-    /// The save that its line names.
-    saved: Duration,
-    /// That save's sequence. While the clock is behind, a thousand saves share one time.
-    sequence: u64,
-    /// Its time, or the next save's if a fault came between its date and its line.
-    dated: Duration,
-    /// Nothing has changed the file since its line was written.
-    is_untouched: bool,
-}
-
-impl Stamp {
-    fn beside(memo: &Path) -> Option<Stamp> {
-        Stamp::at(&stamp_of(memo))
-    }
-
-    fn at(path: &Path) -> Option<Stamp> {
-        let stamp = open_stamp(path, &mut OpenOptions::new()).ok()?;
-        let mut line = [0; 64];
-        let length = stamp.read_at(&mut line, 0).ok()?;
-        let line = str::from_utf8(&line[..length]).ok()?.lines().next()?;
-        let time = |micros: &str| micros.parse().ok().map(Duration::from_micros);
-        let (mut fields, found) = (line.split(' '), stamp.metadata().ok()?);
-        let (saved, written) = (time(fields.next()?)?, time(fields.next()?)?);
-        // An older line has only the times.
-        let sequence = fields.next().map_or(Ok(0), str::parse).ok()?;
-        let is_untouched = changed_at(&found) <= written + SLACK;
-        Some(Stamp { saved, sequence, dated: written_at(&found)?, is_untouched })
-    }
-
-    /// Whether it knows of no later save than the one with that sequence.
-    fn is_by(&self, sequence: u64) -> bool {
-        self.sequence <= sequence && self.saved.max(self.dated) <= time_of(sequence)
-    }
-}
-
-/// Whether the stamp vouches that no save was later than the one with that sequence. Whatever has
-/// changed the memo's file has then taken nothing back.
-fn is_vouched_for(path: &Path, file: &fs::Metadata, sequence: u64) -> bool {
-    // A backup can hold a torn stamp too, but a restore that keeps times is no plain write.
-    let was_written = written_at(file).is_some_and(|at| at.abs_diff(changed_at(file)) < SLACK);
-    let left_behind = || Stamp::at(&path.with_file_name(MEMO_STAMP));
-    Stamp::beside(path).or_else(left_behind).is_some_and(|stamp| {
-        stamp.is_by(sequence) && (stamp.is_untouched || (stamp.dated > stamp.saved && was_written))
-    })
-}
-
-fn written_at(file: &fs::Metadata) -> Option<Duration> {
-    file.modified().ok()?.duration_since(UNIX_EPOCH).ok()
-}
-
-fn time_of(sequence: u64) -> Duration {
-    Duration::from_micros(sequence / TICKS)
-}
-
-/// Whether `time` is too late for the save with that sequence.
-fn is_after(time: Duration, sequence: u64) -> bool {
-    let is_time = sequence >= FIRST_TIME && sequence.is_multiple_of(TICKS);
-    is_time && time > time_of(sequence) + SLACK
-}
-
-/// When the file was last changed in any way, if that was after the save with that sequence.
-fn touched(file: &fs::Metadata, sequence: u64) -> Option<Duration> {
-    Some(changed_at(file)).filter(|&at| is_after(at, sequence))
-}
-
 /// The same, unless the stamp vouches for the file.
 fn unexplained_change(path: &Path, sequence: u64) -> Option<Duration> {
     let file = path.metadata().ok()?;
@@ -384,7 +253,10 @@ fn last_sequence(path: &Path) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::stamp::stamp_of;
+    use super::super::times::time_of;
     use super::*;
+    use crate::directory::MEMO_STAMP;
 
     impl MemoFile {
         fn put(&mut self, memo: &[u8]) -> Result<Written> {

@@ -1,0 +1,112 @@
+//! The stamp's file, and what it vouches for.
+//!
+//! ```text
+//! stamp: the save's time | when this line was written | the save's sequence
+//!        20 digits each, with spaces between; times are in microseconds
+//! ```
+
+use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use rustix::fs::OFlags;
+
+use super::times::{SLACK, time_of, written_at};
+use crate::directory::{MEMO_STAMP, sync_directory};
+use crate::disk::changed_at;
+use crate::units::unix_time;
+
+/// Held while the memo or its stamp is changed, but not for a save's syncs. A call that the file system
+/// stalls lands even after a kill, and if one landed late in each file, that would pass for a restore.
+pub(super) type Turn = Mutex<()>;
+
+pub(super) fn stamp_of(memo: &Path) -> PathBuf {
+    beside(memo, MEMO_STAMP)
+}
+
+/// On the memo's own disk, if that is behind a link.
+pub(crate) fn beside(memo: &Path, name: &str) -> PathBuf {
+    let target = fs::read_link(memo).map(|target| memo.with_file_name(target));
+    target.as_deref().unwrap_or(memo).with_file_name(name)
+}
+
+/// The stamp beside a link speaks for a memo that has just been moved, at one start. No save sets it
+/// again, so it must be gone before the next.
+pub(super) fn remove_stamp_left_behind(memo: &Path) -> Result<()> {
+    let (old, directory) = (memo.with_file_name(MEMO_STAMP), memo.with_file_name("."));
+    let [here, there] = [&directory, &stamp_of(memo).with_file_name(".")].map(fs::canonicalize);
+    if old.exists() && here.ok() != there.ok() {
+        fs::remove_file(&old).with_context(|| format!("cannot remove {}", old.display()))?;
+        sync_directory(&directory)?;
+    }
+    Ok(())
+}
+
+fn open_stamp(path: &Path, options: &mut OpenOptions) -> std::io::Result<File> {
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits().cast_signed();
+    options.read(true).custom_flags(flags).open(path)
+}
+
+pub(super) fn set_stamp(memo: &Path, sequence: u64, turn: &Turn) -> std::io::Result<()> {
+    let stamp =
+        open_stamp(&stamp_of(memo), OpenOptions::new().write(true).create(true).mode(0o600))?;
+    let (time, held) = (time_of(sequence), turn.lock());
+    // A stall that has begun already is waited out here, so that the line does not land late.
+    let _only_the_owner_may = stamp.set_modified(UNIX_EPOCH + time);
+    let line = format!("{:020} {:020} {sequence:020}\n", time.as_micros(), unix_time().as_micros());
+    let written = stamp.write_all_at(line.as_bytes(), 0);
+    let dated = stamp.set_modified(UNIX_EPOCH + time);
+    drop(held);
+    // Only the line must be durable, so as a rule this waits for no journal.
+    stamp.sync_data().and(written).and(dated)
+}
+
+pub(super) struct Stamp {
+    /// The save that its line names.
+    saved: Duration,
+    /// That save's sequence. While the clock is behind, a thousand saves share one time.
+    pub(super) sequence: u64,
+    /// Its time, or the next save's if a fault came between its date and its line.
+    dated: Duration,
+    /// Nothing has changed the file since its line was written.
+    pub(super) is_untouched: bool,
+}
+
+impl Stamp {
+    pub(super) fn beside(memo: &Path) -> Option<Stamp> {
+        Stamp::at(&stamp_of(memo))
+    }
+
+    fn at(path: &Path) -> Option<Stamp> {
+        let stamp = open_stamp(path, &mut OpenOptions::new()).ok()?;
+        let mut line = [0; 64];
+        let length = stamp.read_at(&mut line, 0).ok()?;
+        let line = str::from_utf8(&line[..length]).ok()?.lines().next()?;
+        let time = |micros: &str| micros.parse().ok().map(Duration::from_micros);
+        let (mut fields, found) = (line.split(' '), stamp.metadata().ok()?);
+        let (saved, written) = (time(fields.next()?)?, time(fields.next()?)?);
+        // An older line has only the times.
+        let sequence = fields.next().map_or(Ok(0), str::parse).ok()?;
+        let is_untouched = changed_at(&found) <= written + SLACK;
+        Some(Stamp { saved, sequence, dated: written_at(&found)?, is_untouched })
+    }
+
+    /// Whether it knows of no later save than the one with that sequence.
+    pub(super) fn is_by(&self, sequence: u64) -> bool {
+        self.sequence <= sequence && self.saved.max(self.dated) <= time_of(sequence)
+    }
+}
+
+/// Whether the stamp vouches that no save was later than the one with that sequence. Whatever has
+/// changed the memo's file has then taken nothing back.
+pub(super) fn is_vouched_for(path: &Path, file: &fs::Metadata, sequence: u64) -> bool {
+    // A backup can hold a torn stamp too, but a restore that keeps times is no plain write.
+    let was_written = written_at(file).is_some_and(|at| at.abs_diff(changed_at(file)) < SLACK);
+    let left_behind = || Stamp::at(&path.with_file_name(MEMO_STAMP));
+    Stamp::beside(path).or_else(left_behind).is_some_and(|stamp| {
+        stamp.is_by(sequence) && (stamp.is_untouched || (stamp.dated > stamp.saved && was_written))
+    })
+}
