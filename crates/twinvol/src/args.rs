@@ -1,231 +1,17 @@
-//! The command line's grammar. The comments here are its help text.
+//! The arguments of the commands. The comments here are their help.
 
 use std::path::PathBuf;
 
+use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use clap::{Args, Parser, Subcommand};
-use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::{self, HostPort, NbdAddress, Size};
 use twinvol_mirror::{Access, CopyId, LosersClients, Resolution};
-
-use super::fleet::FleetCommand;
-use super::operators::OperatorCommand;
-use super::service::ServiceCommand;
-
-/// Two-node mirrored block storage, served over NBD. Both nodes stay writable when the link is
-/// cut, and what either wrote is never silently discarded.
-#[derive(Parser)]
-#[command(name = "twinvol", version = crate::version::VERSION.as_str())]
-#[command(after_help = "Exit status: 0 done, 1 failed or refused, 2 bad usage.")]
-pub(crate) struct Cli {
-    #[command(subcommand)]
-    pub(super) command: Command,
-}
 
 #[derive(Args)]
 pub(super) struct Node {
     /// The node's directory; NAME alone stands for an existing /var/lib/twinvol/NAME
     #[arg(value_hint = clap::ValueHint::DirPath)]
     pub(super) dir: PathBuf,
-}
-
-#[derive(Subcommand)]
-pub(super) enum Command {
-    /// Create a node, and print its public key; what its old data disk holds is kept
-    Init(Box<Init>),
-    /// Accept the other node's public key
-    Trust {
-        #[command(flatten)]
-        node: Node,
-        /// As `init` or `key` printed it on the other node
-        key: PublicKey,
-    },
-    /// Run the node, in the foreground
-    Serve(Node),
-    /// Mount the volume and run its units on one node, and on the other if that fails
-    #[command(subcommand)]
-    Service(ServiceCommand),
-    /// Show the node's state, what it means and what to do next
-    Status {
-        #[command(flatten)]
-        node: Node,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
-        /// Show it again every second; with --json, as one line each time
-        #[arg(long)]
-        watch: bool,
-    },
-    /// Print one line for a monitoring system; exit 0 OK, 1 warning, 2 critical, 3 unknown
-    Health(Node),
-    /// Print the state, an end marker, and then each change, as lines of JSON
-    Events {
-        #[command(flatten)]
-        node: Node,
-        /// Stop at the end marker
-        #[arg(long)]
-        now: bool,
-    },
-    /// Print the audit log and verify it, with the daemon running or stopped; exit 0 if it is intact
-    Audit(Audit),
-    /// Show who holds an exclusive volume, or take the hold from a client that is gone or hung
-    ///
-    /// A client takes the hold when it opens the volume. The read-only export, NAME.ro, always opens
-    /// and takes nothing. A planned move needs no command: unmount and disconnect on one node, and
-    /// mount on the other. A client that loses the hold by this command is disconnected and fenced,
-    /// so that it cannot write there until --unfence, even if it reconnects by itself.
-    Hold(Hold),
-    /// Show when and where each side wrote, what overlaps, and the ways to decide
-    ///
-    /// Amounts are given by partition if the volume has a GPT or an MBR. On a node that is merely
-    /// separated, it shows that node's own writes.
-    Diff {
-        #[command(flatten)]
-        node: Node,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
-        /// The most ranges in each list [default: 5, or 10000 with --json]
-        #[arg(long, value_name = "COUNT")]
-        ranges: Option<usize>,
-    },
-    /// Choose the winner of a divergence; the loser's writes are kept as a divergence copy
-    ///
-    /// It first waits, for as long as that takes, until both versions are whole on both nodes.
-    /// Until then, interrupting it withdraws the decision, and so does --withdraw on either node.
-    Resolve(Resolve),
-    /// List the copies, oldest first, and the other node's replica while it is away
-    ///
-    /// Each goes to both nodes. A divergence copy is a whole volume. A copy of writes in flight
-    /// holds only their blocks, and raises no alarm. Each stays until it is released.
-    Copies {
-        #[command(flatten)]
-        node: Node,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
-    },
-    /// Destroy a copy on both nodes
-    Release {
-        #[command(flatten)]
-        node: Node,
-        /// As `copies` lists it
-        #[arg(value_parser = copy_id)]
-        id: CopyId,
-        /// Do not ask
-        #[arg(long)]
-        yes: bool,
-    },
-    /// Compare the two nodes' contents, online; exit 0 if they are equal
-    Verify(Node),
-    /// Write the volume or a copy as a raw image, to a sparse file or a pipe, with the daemon running or stopped
-    ///
-    /// A node that may lack the other's latest writes replaces no image and fills no pipe without
-    /// --salvage. That is one that is stopped, or that is cut off and was not the one in use.
-    Export(Export),
-    /// Cap, pause or resume this pair's resync, until the next such order, or until both daemons are down
-    Resync {
-        #[command(flatten)]
-        node: Node,
-        #[command(flatten)]
-        pace: Pace,
-    },
-    /// Make a copy the volume on this node, and keep the volume as a copy
-    ///
-    /// Use it when the other node's disk is gone, and its replica here has the writes that count.
-    /// Clients are disconnected. If the other node has writes that the copy lacks, the pair is then
-    /// diverged.
-    Promote {
-        #[command(flatten)]
-        node: Node,
-        /// As `copies` lists it
-        #[arg(value_parser = copy_id)]
-        id: CopyId,
-        /// Even if the copy is partial, and so a mix of older and newer blocks
-        #[arg(long)]
-        force: bool,
-        #[command(flatten)]
-        consent: Consent,
-    },
-    /// Accept, on the record, that writes which only the other node had are or may be lost
-    ///
-    /// It shows what is being accepted, and then asks. Use it when the other node's disk is gone for
-    /// good: to end the alarm about a loss, or about a node that was down, or to let an outdated node or
-    /// a restored backup serve what it has. On a node whose disk is out, it lets clients be served
-    /// through a peer that lacks this node's writes. If what it showed has changed by the time you
-    /// answer, it does nothing.
-    Accept {
-        #[command(flatten)]
-        node: Node,
-        /// Give up the whole volume, and start a blank one on this node's empty disk. Refused while
-        /// the other node is linked and has data
-        #[arg(long)]
-        blank: bool,
-        #[command(flatten)]
-        consent: Consent,
-    },
-    /// Throw away a volume that has no room to catch up, and fill it again from the other node
-    ///
-    /// It is refused unless this node's disk is full, it holds no divergence copies, and the other
-    /// node is linked, has every write in this volume, and holds no more than fits here.
-    Empty {
-        #[command(flatten)]
-        node: Node,
-        #[command(flatten)]
-        consent: Consent,
-    },
-    /// Give a running node whatever is now in DIR/data, in place of a disk that is out of service
-    ///
-    /// If that directory is empty or absent, the node is filled from the other. Otherwise the store
-    /// there is recovered, as at a start. Clients that are being served through the other node
-    /// stay connected. It is refused if a disk belongs there, and none is mounted.
-    Attach {
-        #[command(flatten)]
-        node: Node,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
-    },
-    /// Print this node's public key
-    Key(Node),
-    /// Stop accepting a key; a link that uses it is closed
-    Untrust {
-        #[command(flatten)]
-        node: Node,
-        /// One of `trusted_keys` in twinvol.toml
-        key: PublicKey,
-    },
-    /// Replace this node's key, without separating the pair
-    ///
-    /// First run it plain, which prints a new key. Trust that key on the other node. Then run it
-    /// with --finish, and untrust the old key on the other node.
-    RotateKey {
-        #[command(flatten)]
-        node: Node,
-        /// Start using the new key. Refused unless the other node answers that it trusts it
-        #[arg(long)]
-        finish: bool,
-        /// Finish without asking the other node. Until it trusts the new key, no cut will heal
-        #[arg(long, requires = "finish")]
-        force: bool,
-    },
-    /// Write the man pages and the completions for bash, zsh and fish
-    Manuals {
-        /// Where to put them, such as /usr/local/share
-        share: PathBuf,
-    },
-    /// Let an operator's key use this node's admin API, or stop it
-    #[command(subcommand)]
-    Operator(OperatorCommand),
-    /// See and act on many pairs at once, through their admin API
-    #[command(subcommand)]
-    Fleet(FleetCommand),
-    /// Watch a temporary pair mirror, be cut, resync, diverge, lose a disk and keep every sale
-    Demo {
-        /// Afterwards leave the pair running, and print its NBD URIs
-        #[arg(long)]
-        keep: bool,
-    },
 }
 
 #[derive(Args)]
@@ -430,7 +216,7 @@ pub(super) fn copy_id(text: &str) -> Result<CopyId, &'static str> {
 mod tests {
     #[test]
     fn the_grammar_is_consistent() {
-        <super::Cli as clap::CommandFactory>::command().debug_assert();
+        <crate::commands::Cli as clap::CommandFactory>::command().debug_assert();
     }
 }
 

@@ -9,6 +9,7 @@ macro_rules! say {
 
 mod args;
 mod audit;
+mod commands;
 mod demo;
 mod diff;
 mod divergence;
@@ -35,7 +36,7 @@ use twinvol_host::system::memory::Allocator;
 use twinvol_host::system::service::{advice, locate, owner};
 use twinvol_mirror::Refusal;
 
-use self::args::{Cli, Command};
+use self::commands::{Cli, Command};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;

@@ -1,35 +1,10 @@
 //! A resolve or release belongs in both audit logs. A node keeps each in its store until the peer says
 //! that its log has it, so the entry outlasts whatever the peer loses meanwhile.
 
-use serde::{Deserialize, Serialize};
-use twinvol_store::Ticket;
-
-use super::audit::MAX_DEEDS;
 use super::notes::{self, OWED, Resolved};
+use super::owed::{JointEntry, MAX_OWED, Owed};
 use super::state::Versions;
-use crate::api::{Act, Asker, CopyId};
-
-/// The peer's outbox takes no more either.
-pub(crate) const MAX_OWED: usize = MAX_DEEDS;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum JointEntry {
-    Resolve(Resolved),
-    Release { asker: Option<Asker>, copy: CopyId, writer: String, blocks: u64 },
-}
-
-/// What the peer's log is not known to have.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Owed {
-    /// Oldest first.
-    pub(crate) decisions: Vec<JointEntry>,
-    /// It changes whenever one is added.
-    #[serde(skip)]
-    pub(crate) revision: u64,
-    /// All of them have happened once this is durable.
-    #[serde(skip)]
-    pub(crate) commit: Ticket,
-}
+use crate::api::Act;
 
 impl Versions {
     /// In the commit that carries it out. `is_heard`: it was made earlier, and this is the news of it.

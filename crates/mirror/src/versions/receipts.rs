@@ -10,8 +10,6 @@ use twinvol_history::WriteNumber;
 use twinvol_store::{Record, Store};
 
 use super::notes::RECEIPTS;
-use super::state::Versions;
-use crate::wire::Label;
 
 /// Twice as many as the daemon admits requests.
 pub(crate) const MAX_RECEIPTS: usize = 1 << 14;
@@ -27,9 +25,9 @@ pub(crate) struct Receipt {
 #[derive(Default)]
 pub(super) struct Receipts {
     /// Oldest first, each with its write's [`Label::number`], or 0 if it is of an earlier session.
-    needed: VecDeque<(u64, Receipt)>,
+    pub(super) needed: VecDeque<(u64, Receipt)>,
     /// How many of the last the note lacks, and how many it has in all.
-    unsaved: usize,
+    pub(super) unsaved: usize,
     saved: usize,
 }
 
@@ -45,7 +43,7 @@ impl Receipts {
         Some(receipts)
     }
 
-    fn push(&mut self, number: u64, receipt: Receipt) {
+    pub(super) fn push(&mut self, number: u64, receipt: Receipt) {
         if self.needed.len() == MAX_RECEIPTS {
             self.needed.pop_front();
         }
@@ -70,29 +68,5 @@ impl Receipts {
         } else {
             Record::Append { key: RECEIPTS, bytes: encode(self.needed.len() - unsaved) }
         });
-    }
-}
-
-impl Versions {
-    /// For [`Label::id`].
-    pub(crate) fn random_u64(&mut self) -> u64 {
-        (self.entropy)()
-    }
-
-    /// The peer's write has just been applied, to the volume or the replica.
-    pub(crate) fn keep_receipt(&mut self, label: Label, write_number: WriteNumber) {
-        let receipts = &mut self.receipts;
-        while receipts.needed.pop_front_if(|(number, _)| *number < label.oldest).is_some() {}
-        receipts.push(label.number, Receipt { id: label.id, write_number });
-        receipts.unsaved += 1;
-    }
-
-    /// A session begins. Its first write will show that the peer has read these.
-    pub(crate) fn expire_receipts(&mut self) {
-        self.receipts.needed.iter_mut().for_each(|(number, _)| *number = 0);
-    }
-
-    pub(crate) fn receipts(&self) -> impl Iterator<Item = Receipt> {
-        self.receipts.needed.iter().map(|&(_, receipt)| receipt)
     }
 }
