@@ -91,7 +91,8 @@ fn the_service_moves_on_request_and_a_stop_outlasts_both_daemons() {
 
 #[test]
 fn a_level_pair_that_should_serve_and_does_not_is_critical() {
-    let pair = depot().start();
+    let fleet = Fleet::new();
+    let pair = fleet.enlist("york", depot());
     let on_a = StandIn::on(&pair.a, 600);
     await_finding(&pair.b, "b has no service");
     let on_b = StandIn::on(&pair.b, 601);
@@ -99,6 +100,7 @@ fn a_level_pair_that_should_serve_and_does_not_is_critical() {
     drop((on_a, on_b));
     pair.nodes().iter().for_each(|node| await_finding(node, "NOT_SERVING"));
     pair.nodes().iter().for_each(|node| assert_critical(node, "NOT_SERVING"));
+    assert_eq!(fleet.json(&["status"]).1["pairs"][0]["condition"], "not_serving");
 }
 
 #[test]

@@ -129,9 +129,9 @@ def fenced_device(depot, seller, standby):
 
 @scenario
 def killed_runner(depot, seller, standby):
-    starts = len(depot.audited(seller, "start"))
+    failures = len(depot.audited(seller, "fail"))
     seller.run(f"systemctl kill -s KILL {RUNNER}")
-    until("it has started again", lambda: depot.audited(seller, "start")[starts:] or depot.service(standby) == "serving")
+    until("that is audited", lambda: depot.audited(seller, "fail")[failures:])
 
 
 @scenario

@@ -33,8 +33,8 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
     for (signal, flag) in [(SIGTERM, &must_end), (SIGINT, &must_end), (SIGHUP, &must_reload)] {
         signal_hook::flag::register(signal, flag.clone())?;
     }
-    worker::clear_leftovers(&settings.name)?;
-    let mut contact = Contact::start(settings);
+    let has_died = worker::clear_leftovers(&settings.name)?;
+    let mut contact = Contact::start(settings, has_died.then(|| "its runner had died".into()));
     let (mut was_heard, mut left_at) = (true, None);
     loop {
         if must_end.swap(false, Ordering::Relaxed) {
@@ -63,12 +63,12 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
 }
 
 impl Contact {
-    fn start(settings: Settings) -> Contact {
+    fn start(settings: Settings, trouble: Option<String>) -> Contact {
         let board = Board {
             settings,
             stage: Stage::Idle,
             jobs: 0,
-            trouble: None,
+            trouble,
             is_leaving: false,
             running: None,
         };
@@ -114,7 +114,7 @@ impl Contact {
     fn give(&mut self, job: Job) {
         let mut board = self.worker.board();
         board.stage = match job {
-            Job::Retire if board.stage == Stage::Idle => return,
+            Job::Retire if matches!(board.stage, Stage::Idle | Stage::Fencing) => return,
             Job::Do(Task::Fence) => Stage::Fencing,
             Job::Do(Task::Start) => Stage::Starting,
             Job::Do(Task::Yield | Task::Halt) | Job::Retire => Stage::Stopping,

@@ -42,9 +42,9 @@ pub fn set(
     let runner = [units::runner(&name)];
     units::guard(&name, &settings.plan.units)?;
     settings.write(&Settings::path(&name))?;
-    units::systemctl(&["enable"], &runner)?;
+    units::systemctl(&["enable", "--no-reload"], &runner)?;
     if settings.directory == Path::new("/var/lib/twinvol").join(&name) {
-        units::systemctl(&["enable"], &[format!("twinvol@{name}.service")])?;
+        units::systemctl(&["enable", "--no-reload"], &[format!("twinvol@{name}.service")])?;
     }
     // The links that `enable` has made must outlast a power cut too.
     rustix::fs::syncfs(fs::File::open("/etc/systemd/system")?)?;
@@ -57,7 +57,7 @@ pub fn unset(name: &str) -> Result<Vec<String>> {
     check_machine(name)?;
     let path = Settings::path(name);
     let units = Settings::read(&path).unwrap_or_default().map(|it| it.plan.units);
-    units::systemctl(&["disable", "--now"], &[units::runner(name)])?;
+    units::systemctl(&["disable", "--now", "--no-reload"], &[units::runner(name)])?;
     units::guard(name, &[])?;
     remove_file(&path)?;
     Ok(units.unwrap_or_default())

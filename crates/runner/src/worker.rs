@@ -180,14 +180,14 @@ fn label(name: &str) -> String {
 }
 
 /// Ends what a runner that died has left. Nothing would reconnect its device, so that goes first.
-pub(crate) fn clear_leftovers(name: &str) -> Result<()> {
+/// Returns whether there was anything.
+pub(crate) fn clear_leftovers(name: &str) -> Result<bool> {
     detach_orphans(name)?;
     let path = Settings::path_in_use(name);
-    if let Some(settings) = Settings::read(&path)? {
-        eprintln!("stopping what the last runner has left");
-        take_down(&settings);
-    }
-    remove_file(&path)
+    let Some(settings) = Settings::read(&path)? else { return Ok(false) };
+    eprintln!("stopping what the last runner has left");
+    take_down(&settings);
+    remove_file(&path).map(|()| true)
 }
 
 pub(crate) fn detach_orphans(name: &str) -> Result<()> {

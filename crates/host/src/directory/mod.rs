@@ -150,7 +150,7 @@ impl Directory {
         let Some(holder) = inode(&path.with_file_name(".")) else { return false };
         let own = [
             SETTINGS, KEY, NEXT_KEY, DATA, DATA_MOUNT, AUDIT_LOG, MEMO, MEMO_STAMP, LOCK, CONTROL,
-            BALLAST, STOPPED,
+            BALLAST, STOPPED, SERVICE,
         ];
         inode(&self.data()) == Some(holder)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))

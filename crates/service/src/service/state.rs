@@ -27,6 +27,8 @@ pub struct Service {
     pub(super) runner: Option<Report>,
     /// Until then, a runner that is not connected may yet turn out to serve.
     pub(super) runner_is_due: Duration,
+    /// When its last connection ended.
+    pub(super) last_stage: Stage,
     /// Until it has been carried out.
     pub(super) order: Option<Order>,
     /// What to audit once that has stopped the service.

@@ -38,6 +38,7 @@ impl Service {
             acts: Vec::new(),
             runner: None,
             runner_is_due: now + RUNNER_GRACE,
+            last_stage: Stage::Idle,
             order: None,
             stop: None,
             failures: Failures::default(),
@@ -53,8 +54,9 @@ impl Service {
 
     /// The runner's latest report, or `None` if its connection has ended.
     pub fn hear_runner(&mut self, now: Duration, report: Option<Report>) {
-        let before = self.stage();
+        let before = if self.runner.is_some() { self.stage() } else { self.last_stage };
         let Some(mut report) = report else {
+            self.last_stage = before;
             (self.runner, self.order, self.runner_is_due) = (None, None, now + RUNNER_GRACE);
             return;
         };
@@ -154,6 +156,8 @@ impl Service {
             Data::Behind => true,
             // Each lacks the other's sales. The tills know those of the node that has gone on.
             Data::Diverged => !self.record.served_last() && !self.stage().is_up(),
+            // Each meeting makes a follower behind for a moment, even one that sells.
+            Data::Unknown if self.stage() == Stage::Running => false,
             Data::Unknown | Data::Unusable => self.record.is_behind,
         };
         if ![self.stage(), self.peers_stage()].contains(&Stage::Running) {

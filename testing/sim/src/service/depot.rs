@@ -188,6 +188,11 @@ impl Depot {
     fn tick(&mut self) {
         let time = Duration::from_millis(self.rng.u64(1..150));
         self.pair.run_for(time);
+        self.take_turns();
+    }
+
+    /// Each runner and each node's decisions, at this very moment.
+    pub fn take_turns(&mut self) {
         let first = Side::any(&mut self.rng);
         for side in [first, first.peer()] {
             if self.rooms[side].stop.is_some_and(|stop| self.pair.take_answer(stop).is_some()) {

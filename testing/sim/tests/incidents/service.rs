@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use twinvol_mirror::{Act, ServiceStep, State};
+use twinvol_mirror::{Act, Data, ServiceStep, State};
 use twinvol_service::{Ask, Plan, Problem, Refusal};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::runner;
@@ -171,6 +171,22 @@ fn a_standby_that_knows_it_is_behind_starts_only_by_force() {
     depot.ask(B, Ask::Start { force: true }).unwrap();
     // It is now the node that served last.
     depot.run_for(5);
+    depot.lose_power(B);
+    depot.start(B);
+    assert_starts(&mut depot, B, 60..62);
+}
+
+#[test]
+fn a_seller_that_is_cut_off_in_a_meeting_does_not_stay_behind() {
+    let mut depot = depot();
+    move_to_b(&mut depot).unwrap();
+    depot.pair.run_for(Duration::from_secs(1));
+    depot.pair.reset_link();
+    depot.pair.until(|world| world.node(B).is_some_and(|it| it.outlook().data == Data::Behind));
+    depot.pair.cut_link();
+    depot.lose_power(A);
+    depot.take_turns();
+    depot.run_for(20);
     depot.lose_power(B);
     depot.start(B);
     assert_starts(&mut depot, B, 60..62);
