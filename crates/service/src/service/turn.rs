@@ -156,8 +156,8 @@ impl Service {
             Data::Behind => true,
             // Each lacks the other's sales. The tills know those of the node that has gone on.
             Data::Diverged => !self.record.served_last() && !self.stage().is_up(),
-            // Each meeting makes a follower behind for a moment, even one that sells.
-            Data::Unknown if self.stage() == Stage::Running => false,
+            // Each meeting makes its follower behind for a moment. The node knows how that ended.
+            Data::Unknown if self.absence.is_witnessed => false,
             Data::Unknown | Data::Unusable => self.record.is_behind,
         };
         if ![self.stage(), self.peers_stage()].contains(&Stage::Running) {

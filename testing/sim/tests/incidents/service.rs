@@ -179,17 +179,41 @@ fn a_standby_that_knows_it_is_behind_starts_only_by_force() {
 #[test]
 fn a_seller_that_is_cut_off_in_a_meeting_does_not_stay_behind() {
     let mut depot = depot();
-    move_to_b(&mut depot).unwrap();
-    depot.pair.run_for(Duration::from_secs(1));
-    depot.pair.reset_link();
-    depot.pair.until(|world| world.node(B).is_some_and(|it| it.outlook().data == Data::Behind));
-    depot.pair.cut_link();
-    depot.lose_power(A);
-    depot.take_turns();
-    depot.run_for(20);
+    // A sale in flight reaches only the standby, which therefore leads the next meeting.
+    depot.pair.hang_disk(A, true);
+    depot.pair.begin_write(A, 30);
+    depot.pair.run_for(Duration::from_millis(20));
+    depot.pair.kill_with_all_in_flight(A);
+    depot.kill_daemon(A);
+    depot.start(A);
+    depot.pair.until(|world| world.node(A).is_some_and(|it| it.outlook().data == Data::Behind));
     depot.lose_power(B);
-    depot.start(B);
-    assert_starts(&mut depot, B, 60..62);
+    depot.take_turns();
+    let sales = depot.sales();
+    depot.until(|depot| depot.sales() > sales + 2);
+    depot.lose_power(A);
+    depot.start(A);
+    assert_starts(&mut depot, A, 60..62);
+}
+
+#[test]
+fn a_seller_that_dies_in_a_meeting_is_taken_over_unless_it_has_told_of_lone_sales() {
+    for has_sold_alone in [false, true] {
+        let mut depot = depot();
+        if has_sold_alone {
+            depot.pair.cut_link();
+            depot.run_for(10);
+            depot.pair.heal_link();
+        }
+        depot.pair.reset_link();
+        depot.pair.until(|world| world.node(B).is_some_and(|it| it.outlook().data == Data::Behind));
+        depot.lose_power(A);
+        depot.take_turns();
+        match has_sold_alone {
+            true => assert_nothing_starts(&mut depot, 100),
+            false => assert_starts(&mut depot, B, 30..32),
+        }
+    }
 }
 
 #[test]
