@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use twinvol_mirror::{Access, Asker, Command, CommandId};
+use twinvol_mirror::{Access, Asker, Command, CommandId, Notice};
 use twinvol_service::runner::{Probe, Stage, Task};
 use twinvol_service::{Ask, Plan, Problem, Record, Refusal, Service};
 
@@ -193,6 +193,11 @@ impl Depot {
 
     /// Each runner and each node's decisions, at this very moment.
     pub fn take_turns(&mut self) {
+        for (side, notice) in self.pair.take_notices() {
+            if let Notice::Switched { .. } = notice {
+                self.judge.caught_up(side);
+            }
+        }
         let first = Side::any(&mut self.rng);
         for side in [first, first.peer()] {
             if self.rooms[side].stop.is_some_and(|stop| self.pair.take_answer(stop).is_some()) {

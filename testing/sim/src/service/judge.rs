@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use twinvol_mirror::{Freshness, State};
+use twinvol_mirror::{Freshness, Rule, State};
 use twinvol_service::runner::Task;
 use twinvol_service::{Ask, Plan, Problem};
 
@@ -68,6 +68,10 @@ impl Judge {
     pub(super) fn daemon_ended(&mut self, side: Side) {
         let known = &mut self.sides[side];
         (known.started_at, known.linked_at, known.ask) = (None, None, None);
+    }
+
+    pub(super) fn caught_up(&mut self, side: Side) {
+        self.sides[side].is_behind = false;
     }
 
     pub(super) fn fenced_peer(&mut self, side: Side) {
@@ -167,7 +171,7 @@ impl Judge {
         }
         let status = scene.world.node(side).expect("it has just decided").status();
         known.is_behind = match status.freshness {
-            Freshness::Behind => true,
+            Freshness::Behind => known.is_behind || status.rule != Some(Rule::NeitherWrote),
             Freshness::Current => false,
             Freshness::PossiblyBehind => {
                 known.is_behind && status.state != State::Diverged && status.changed_blocks == 0
