@@ -54,6 +54,7 @@ class Guest:
             data.truncate(8 << 30)
 
     def power_on(self):
+        self.ssh("-O", "exit", self.address)
         emulator = shutil.which("qemu-system-x86_64") or self.image / "qemu/qemu-system-x86_64"
         command = [emulator, "-accel", ACCELERATOR, "-kernel", self.image / "vmlinuz"]
         command += ["-initrd", self.image / "initrd", "-append"]
@@ -75,11 +76,16 @@ class Guest:
             self.process.kill()
             self.process.wait()
 
-    def attempt(self, script, stdin=subprocess.DEVNULL):
+    def ssh(self, *arguments, stdin=subprocess.DEVNULL):
+        """All share one login, since a busy emulated guest may take minutes over another."""
         command = ["ssh", "-F", "none", "-q", "-i", self.image / "key", "-o", "ConnectTimeout=30"]
         command += ["-o", "StrictHostKeyChecking=no", "-o", "UserKnownHostsFile=/dev/null"]
-        command += ["-o", "KexAlgorithms=curve25519-sha256", f"root@{self.address}", f"set -e; {script}"]
-        return subprocess.run(command, stdin=stdin, capture_output=True, text=True, timeout=300)
+        command += ["-o", "KexAlgorithms=curve25519-sha256", "-o", "ControlMaster=auto"]
+        command += ["-o", "ControlPersist=yes", "-S", f"{self.name}.ssh", "-l", "root", *arguments]
+        return subprocess.run(command, cwd=self.work, stdin=stdin, capture_output=True, text=True, timeout=300)
+
+    def attempt(self, script, **options):
+        return self.ssh(self.address, f"set -e; {script}", **options)
 
     def run(self, script, **options):
         done = self.attempt(script, **options)

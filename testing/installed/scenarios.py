@@ -20,6 +20,10 @@ def refused(guest, script, words):
     assert done.returncode in (1, 2) and words in done.stderr, f"`{script}` gave {done}"
 
 
+def signal(name):
+    return f"systemctl kill -s {name} twinvol@depot"
+
+
 def cut_both(is_cut=True):
     cut("fibre", is_cut)
     cut("tills", is_cut)
@@ -92,21 +96,14 @@ def no_other_way_to_start(depot, seller, standby):
     until("both are well", lambda: depot.on_both(depot.alarms) == [set(), set()])
 
 
-@scenario
-def killed_daemon(depot, seller, standby):
+def strike_daemon(depot, seller, faults):
+    """Under load. Nothing may fail, and nothing start."""
     connections, starts = depot.till.connections, depot.on_both(lambda it: depot.audited(it, "start"))
     seller.run("""dmesg -C; systemd-run -q -u load fio --name=load --directory=/srv/depot --size=16m --rw=randrw \
         --direct=1 --ioengine=libaio --iodepth=16 --verify=crc32c --verify_backlog=64 --verify_fatal=1 \
         --rate_iops=150 --time_based --runtime=1h""")
     time.sleep(15)
-    signal = "systemctl kill -s {} twinvol@depot".format
-    faults = {"a crash": signal("KILL"), "a restart": "systemctl restart twinvol@depot"}
-    # Longer than any default timeout of the kernel's, and than the takeover.
-    stalls = {
-        "a pause of 40 s": f"{signal('STOP')}; sleep 40; {signal('CONT')}",
-        "a stop of 40 s": "systemctl stop twinvol@depot; sleep 40; systemctl start twinvol@depot",
-    }
-    for name, script in [*faults.items()] * 3 + [*stalls.items()]:
+    for name, script in faults:
         began = time.monotonic()
         seller.run(script)
         depot.await_sales()
@@ -115,6 +112,20 @@ def killed_daemon(depot, seller, standby):
     seller.run("systemctl is-active load; systemctl stop load; ! dmesg | grep -E 'I/O error|EXT4-fs error'")
     assert depot.till.connections == connections, "the till lost its connection"
     assert depot.on_both(lambda it: depot.audited(it, "start")) == starts
+
+
+@scenario
+def killed_daemon(depot, seller, standby):
+    faults = [("a crash", signal("KILL")), ("a restart", "systemctl restart twinvol@depot")]
+    strike_daemon(depot, seller, faults * 3)
+
+
+@scenario
+def stalled_daemon(depot, seller, standby):
+    """For longer than any default timeout of the kernel's, and than the takeover."""
+    pause = f"{signal('STOP')}; sleep 40; {signal('CONT')}"
+    stop = "systemctl stop twinvol@depot; sleep 40; systemctl start twinvol@depot"
+    strike_daemon(depot, seller, [("a pause of 40 s", pause), ("a stop of 40 s", stop)])
 
 
 @scenario
