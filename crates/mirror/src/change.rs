@@ -182,7 +182,11 @@ impl Span {
             if part.start > done {
                 pieces.push(self.body.slice(done..part.start));
             }
-            pieces.push(data.clone().map_or(Body::Zeros(ZERO_BLOCK), Body::Data));
+            pieces.push(match data {
+                None => Body::Zeros(ZERO_BLOCK),
+                Some(data) if **data == ZEROS => Body::Allocated(ZERO_BLOCK),
+                Some(data) => Body::Data(data.clone()),
+            });
             done = part.end;
         }
         if done < self.body.length() {
