@@ -14,7 +14,7 @@ use crate::{mount, tool, units};
 
 /// What the daemon has said.
 pub struct Circumstances {
-    /// Nothing has ever been written to the volume, on either node.
+    /// Nothing has ever been written to the volume.
     pub is_blank: bool,
     /// The other node's service, if it may be running.
     pub peers_plan: Option<Plan>,
@@ -139,7 +139,7 @@ fn find_file_system(
             Ok(format.to_owned())
         }
         Some(_) => {
-            bail!("--format takes only a connected pair's volume that has never been written")
+            bail!("--format takes only a volume that has never been written")
         }
         None if known.is_blank => {
             bail!("the volume has no file system; add `--format ext4` to make one")

@@ -50,6 +50,11 @@ impl Node {
         self.peers_service_note().map(|_| self.memory.service.received)
     }
 
+    /// The peer has been fenced, or an operator has said that it is gone. So this node's backups go on.
+    pub fn note_survivor(&mut self) {
+        self.instants.is_survivor = true;
+    }
+
     pub fn audit_service(&mut self, act: Act) {
         assert!(matches!(act, Act::Service { .. }), "all other acts are the node's own");
         self.parts.versions.audit(act);

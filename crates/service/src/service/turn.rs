@@ -36,6 +36,7 @@ impl Service {
             record,
             number: seed,
             acts: Vec::new(),
+            is_survivor: false,
             runner: None,
             runner_is_due: now + RUNNER_GRACE,
             last_stage: Stage::Idle,
@@ -117,6 +118,9 @@ impl Service {
             node.set_service_note(self.told.insert(self.ours.clone()).encode());
         }
         self.acts.drain(..).for_each(|act| node.audit_service(act));
+        if std::mem::take(&mut self.is_survivor) {
+            node.note_survivor();
+        }
     }
 
     /// The answer to the runner's report, after a [`Self::poll`].

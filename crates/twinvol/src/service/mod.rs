@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use twinvol_admin::control::client::{self, Connection};
 use twinvol_admin::control::{Query, Response};
-use twinvol_admin::report::service;
+use twinvol_admin::report::{Report, service};
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::settings::{NbdAddress, check_name};
 use twinvol_host::system::service::locate;
@@ -20,7 +20,7 @@ use self::args::{Place, Set, Wait};
 
 const TAKEOVER_SECONDS: u32 = 30;
 const FENCED_TAKEOVER_SECONDS: u32 = 5;
-const RUNNER_PATIENCE: Duration = Duration::from_secs(30);
+const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(crate) fn run(command: ServiceCommand) -> Result<()> {
     match command {
@@ -78,7 +78,11 @@ fn set(args: Set) -> Result<()> {
             "a service needs the volume on a Unix socket; set `nbd = \"unix:PATH\"`, without TLS"
         );
     };
-    let report = Connection::require(&directory)?.report()?;
+    let report = match args.format {
+        Some(_) => await_report(&directory, |it| it.status.state == State::Connected)?
+            .context("--format needs both nodes; wait until `twinvol status` says connected")?,
+        None => Connection::require(&directory)?.report()?,
+    };
     ensure!(
         report.status.access_setting != Access::Shared,
         "a shared volume cannot keep a stale mount from writing; set `access = \"exclusive\"`"
@@ -87,7 +91,7 @@ fn set(args: Set) -> Result<()> {
         report.status.state != State::Joining && !report.status.outdated,
         "this node has no volume to look at yet; wait until `twinvol status` says connected"
     );
-    let is_blank = report.status.state == State::Connected && report.status.used_bytes == 0;
+    let is_blank = report.status.used_bytes == 0;
     // A blank volume has no holder yet. The runner's own processes are named after this program.
     let mut others = report.status.client_list.iter().filter(|it| !it.name.starts_with("twinvol"));
     if let Some(user) = others.find(|it| is_blank || (it.holds && it.node == node.node)) {
@@ -112,7 +116,11 @@ fn set(args: Set) -> Result<()> {
         fence: args.fence,
     };
     let set = twinvol_runner::set(settings, args.format.as_deref(), &circumstances)?;
-    await_runner(&directory, &set)?;
+    ensure!(
+        await_report(&directory, |it| known_plan(it) == Some(&set.plan))?.is_some(),
+        "the service is set, but its runner does not report; see `journalctl -u twinvol-service@{}`",
+        set.name
+    );
     match circumstances.peers_plan {
         Some(peers) if peers == set.plan => eprintln!("The service is set on both nodes."),
         _ => eprintln!("The service is set on this node. Set the same on the other."),
@@ -120,26 +128,27 @@ fn set(args: Set) -> Result<()> {
     Ok(())
 }
 
-fn await_runner(directory: &Directory, set: &Settings) -> Result<()> {
+/// `None` if no such report has come in time.
+fn await_report(directory: &Directory, fits: impl Fn(&Report) -> bool) -> Result<Option<Report>> {
     let began = Instant::now();
-    while known_plan(directory)?.as_ref() != Some(&set.plan) {
-        ensure!(
-            began.elapsed() < RUNNER_PATIENCE,
-            "the service is set, but its runner does not report; see `journalctl -u twinvol-service@{}`",
-            set.name
-        );
+    while began.elapsed() < PATIENCE {
+        let report = Connection::require(directory)?.report()?;
+        if fits(&report) {
+            return Ok(Some(report));
+        }
         std::thread::sleep(Service::INTERVAL);
     }
-    Ok(())
+    Ok(None)
 }
 
-fn known_plan(directory: &Directory) -> Result<Option<Plan>> {
-    Ok(Connection::require(directory)?.report()?.service.and_then(|it| it.settings))
+fn known_plan(report: &Report) -> Option<&Plan> {
+    report.service.as_ref()?.settings.as_ref()
 }
 
 fn unset(directory: &Directory) -> Result<()> {
     let (directory, name) = name_for_root(directory)?;
-    ensure!(known_plan(&directory)?.is_some() || Settings::load(&name).is_ok(), Refusal::Unset);
+    let report = Connection::require(&directory)?.report()?;
+    ensure!(known_plan(&report).is_some() || Settings::load(&name).is_ok(), Refusal::Unset);
     let units = twinvol_runner::unset(&name)?;
     client::ask(&directory, &Query::Service(Ask::Unset))?;
     eprintln!("This node has no service any more.");

@@ -99,8 +99,10 @@ fn an_operator_can_accept_a_takeover() {
     assert_eq!(depot.ask(B, Ask::Accept), Err(Refusal::NothingToAccept));
     depot.lose_power(A);
     assert_starts(&mut depot, B, 30..32);
+    assert!(depot.pair.status(B).backup_flaw.is_some());
     depot.ask(B, Ask::Accept).unwrap();
     depot.run_for(1);
+    assert_eq!(depot.pair.status(B).backup_flaw, None);
     assert_eq!(depot.problems(B), []);
     assert_eq!(audited(&depot, B).last(), Some(&(ServiceStep::Accept, Some("b"))));
 }
@@ -284,6 +286,7 @@ fn a_takeover_waits_until_its_fence_has_succeeded() {
     depot.ailments[B].fence_fails = false;
     assert_starts(&mut depot, B, 0..15);
     assert_eq!(depot.sellers(), [B]);
+    assert_eq!(depot.pair.status(B).backup_flaw, None);
     let steps = [ServiceStep::Fail, ServiceStep::Fence, ServiceStep::Start];
     assert_eq!(audited(&depot, B), steps.map(|step| (step, None)));
 }
