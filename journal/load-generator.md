@@ -22,3 +22,20 @@ busy with other work. Latency is from the due time; "late" is how long after it 
 One write at a time to the same server takes 80 us (p50). So sleeping adds about 50 us to every figure, and
 spinning 20. The generator spins on machines of 16 cores or more. On smaller ones it sleeps, because the extra
 core would come out of the nodes'; compare figures only within one machine.
+
+## A database's traffic
+
+**Problem.** Even traffic hid a backlog. At 15,000 writes/s, 74529b7 had a p99 of 9 ms with it, and 750 to 1,400 ms
+with a database's (issue 43). The mix here is invented, not traced from a real database.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Commits fall due by the clock, and a write carries all that are due | A closed loop; one write for each commit | A closed loop counts a stall once. One write each cannot keep up with 1,500 a second once a write takes 0.7 ms, so its figure would be the length of the run. A commit waits for up to two writes, as in a database |
+| Checkpoints come on top of the rate | A mean of 15,000 | It is the harder reading of the peak. The mean is 18,750 |
+| One second in four | Minutes apart, as in life | Every steady phase of the default length then has the same share, and the default resync meets one in its first second |
+| A page's size is drawn for each request | A size for each place | A few hot places would decide the mix, and no write would cover part of an earlier one |
+| A read of an unwritten place goes to the next written one | Reading the hole | A hole costs the server nothing, and a second client cannot know what it holds |
+| The connection remembers its pages in a tree | Asking the recorder; a hash table | The recorder is 20 ms behind, and a table pauses when it grows |
+
+A stopped load used to drop what was due but stuck behind a full socket, which left the longest waits out of the last phase.
+It now sends them.

@@ -4,6 +4,7 @@
 //! Each of the [`parts`] gets a pair from [`setup`], or one of the [`yardsticks`], runs a [`load`]
 //! on it, and puts its figures in the [`report`]. [`targets`] then judges those.
 
+mod company;
 mod load;
 mod parts;
 mod plot;
@@ -45,6 +46,8 @@ struct Cli {
     /// TOML to merge into both nodes' configuration
     #[arg(long, global = true)]
     config: Vec<String>,
+    #[command(flatten)]
+    company: company::Args,
     /// Where plots, the last pair's logs, report.md and report.json go
     #[arg(long, global = true, default_value = "out/bench")]
     out: PathBuf,
@@ -93,6 +96,7 @@ impl Cli {
             binary: found.with_context(|| format!("no twinvol at {}", binary.display()))?,
             dirs: [self.dir.clone(), self.dir_b.clone().unwrap_or(self.dir.clone())],
             config: self.config.clone(),
+            company: self.company.clone(),
             out: self.out.clone(),
         })
     }

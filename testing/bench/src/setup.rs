@@ -10,6 +10,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use twinvol_rig::{Node, Pair, Side};
 
+use crate::company::{self, Company};
 use crate::load::{BLOCK_BYTES, Endpoint, Load, now};
 use crate::report::{CPU, DISK_BYTES, SYNCS, Sheet};
 
@@ -77,12 +78,14 @@ pub(crate) struct Subject {
     /// Each side's disk.
     pub dirs: [PathBuf; 2],
     pub config: Vec<String>,
+    pub company: company::Args,
     /// For plots and logs.
     pub out: PathBuf,
 }
 
 /// A connected pair in its own namespaces. NBD is loopback TCP; the link is TCP over veth.
 pub(crate) struct Depot {
+    _company: Company,
     pub pair: Pair,
     /// After the pair, so that the daemons are gone before their files.
     _dirs: [TempDir; 2],
@@ -112,7 +115,9 @@ impl Subject {
             builder = builder.dir(side, dirs[side.index()].path().join(side.name()));
         }
         builder = self.config.iter().fold(builder, |builder, toml| builder.config(toml));
-        Ok(Depot { pair: builder.start(), _dirs: dirs, out: self.out.clone() })
+        let pair = if self.company.monitored { builder.http() } else { builder }.start();
+        let company = Company::start(&self.company, &pair, dirs[0].path())?;
+        Ok(Depot { _company: company, pair, _dirs: dirs, out: self.out.clone() })
     }
 }
 

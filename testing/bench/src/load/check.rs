@@ -32,7 +32,6 @@ fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Tag)>) -
     let (mut sender, mut receiver) = client.split();
     let length = u32::try_from(BLOCK_BYTES)?;
     let mut in_flight = HashMap::new();
-    let mut wanted = [0; BLOCK_BYTES];
     let mut checked = 0;
     loop {
         if !receiver.has_reply() || in_flight.is_empty() {
@@ -47,16 +46,22 @@ fn check_share(client: Client, mut expected: impl Iterator<Item = (u64, Tag)>) -
         }
         let nbd::Reply { cookie: block, result } = receiver.receive()?;
         let found = result.map_err(nbd::Error::Failed).with_context(|| format!("block {block}"))?;
-        in_flight.remove(&block).context("a reply to nothing")?.fill(block, &mut wanted);
-        let zeros = |data: &[u8]| data.iter().all(|byte| *byte == 0);
-        ensure!(
-            found == wanted,
-            "WRONG DATA in block {block} (all zeros: expected {}, found {})",
-            zeros(&wanted),
-            zeros(&found)
-        );
+        compare(block, in_flight.remove(&block).context("a reply to nothing")?, &found)?;
         checked += 1;
     }
+}
+
+pub(super) fn compare(block: u64, tag: Tag, found: &[u8]) -> Result<()> {
+    let mut wanted = [0; BLOCK_BYTES];
+    tag.fill(block, &mut wanted);
+    let zeros = |data: &[u8]| data.iter().all(|byte| *byte == 0);
+    ensure!(
+        found == wanted,
+        "WRONG DATA in block {block} (all zeros: expected {}, found {})",
+        zeros(&wanted),
+        zeros(found)
+    );
+    Ok(())
 }
 
 #[cfg(test)]

@@ -3,8 +3,7 @@
 
 use std::collections::HashMap;
 use std::num::NonZeroU64;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -13,8 +12,10 @@ use twinvol_rig::join;
 use twinvol_rig::nbd::{self, Client, Receiver, Request, Sender};
 
 use super::Action;
-use super::pattern::{BLOCK_BYTES, Places, Tag};
-use super::record::{Completion, now};
+use super::check::compare;
+use super::database::{Log, Mix, Pages};
+use super::pattern::{BLOCK_BYTES, Job, Kind, Places, Tag};
+use super::record::{Completion, Due, now};
 
 const HAND_OVER_EVERY: Duration = Duration::from_millis(20);
 /// A sleeping thread wakes about this late. With cores to spare, a lane wakes early and spins
@@ -25,9 +26,9 @@ const CORES_TO_SPIN: usize = 16;
 const LAST: u64 = u64::MAX;
 
 struct Pending {
-    due: Duration,
+    due: Due,
     sent: Duration,
-    tag: Tag,
+    job: Job,
 }
 
 #[derive(Default)]
@@ -39,50 +40,131 @@ impl InFlight {
     }
 }
 
+/// The sending half of a connection.
+struct Outlet<'a> {
+    sender: Sender,
+    in_flight: &'a InFlight,
+    buffer: Vec<u8>,
+}
+
+impl<'a> Outlet<'a> {
+    fn split(client: Client, in_flight: &'a InFlight) -> (Self, Receiver) {
+        let (sender, receiver) = client.split();
+        (Outlet { sender, in_flight, buffer: Vec::new() }, receiver)
+    }
+
+    fn queue(&mut self, due: Due, job: Job) -> Result<()> {
+        let (offset, bytes) = (job.offset(), job.blocks * BLOCK_BYTES);
+        let length = u32::try_from(bytes)?;
+        let request = match job.kind {
+            Kind::Read | Kind::CheckedRead(_) => Request::Read { offset, length },
+            Kind::Write(Tag::ZEROS) => Request::WriteZeroes { offset, length },
+            Kind::Write(tag) => {
+                self.buffer.resize(bytes, 0);
+                tag.fill(job.block, &mut self.buffer);
+                Request::Write { offset, data: &self.buffer, fua: false }
+            }
+        };
+        self.in_flight.lock().insert(offset, Pending { due, sent: now(), job });
+        Ok(self.sender.queue(offset, request)?)
+    }
+}
+
+/// The moment at which a load was stopped. What was due before it is still sent: dropping a backlog
+/// would leave out the longest waits.
+#[derive(Default)]
+pub(super) struct Stop(OnceLock<Duration>);
+
+impl Stop {
+    pub(super) fn raise(&self) {
+        self.0.get_or_init(now);
+    }
+}
+
+/// When a connection ends.
+pub(super) struct Quota<'a> {
+    pub left: u64,
+    pub stop: &'a Stop,
+}
+
+impl Quota<'_> {
+    fn allows(&self, due: Duration) -> bool {
+        self.left > 0 && self.stop.0.get().is_none_or(|stopped| due < *stopped)
+    }
+}
+
 /// Makes one connection's requests.
 pub(super) struct Source<'a> {
     pub places: Places,
+    pub place_blocks: usize,
     pub action: Action,
-    /// As long as a request.
-    pub buffer: Vec<u8>,
-    pub quota: u64,
-    pub stop: &'a AtomicBool,
+    /// Empty, except in a database.
+    pub pages: Pages,
+    pub began: Duration,
+    pub quota: Quota<'a>,
 }
 
 impl Source<'_> {
-    fn has_more(&self) -> bool {
-        self.quota > 0 && !self.stop.load(Ordering::Relaxed)
+    /// Its requests, as a multiple of the load's rate.
+    fn intensity(&self, at: Duration) -> f64 {
+        match self.action {
+            Action::Database => Mix::after(at - self.began).requests(),
+            _ => 1.0,
+        }
     }
 
     /// Queues nothing if the pattern has ended or the place drawn is in flight: NBD does not order
     /// overlapping requests, so a check could not tell which of two writes should have stayed.
-    fn queue(&mut self, due: Duration, to: &mut Sender, in_flight: &InFlight) -> Result<bool> {
+    fn queue(&mut self, due: Duration, to: &mut Outlet) -> Result<bool> {
         let Some(place) = self.places.next() else {
-            self.quota = 0;
+            self.quota.left = 0;
             return Ok(false);
         };
-        let length = u32::try_from(self.buffer.len())?;
-        let offset = place * u64::from(length);
-        if in_flight.lock().contains_key(&offset) {
+        let (block, blocks) = (place * self.place_blocks as u64, self.place_blocks);
+        let job = match self.action {
+            Action::Write => Job::write(block, blocks, Tag::fresh()),
+            Action::WriteTagged(tag) => Job::write(block, blocks, tag),
+            Action::Read => Job { block, blocks, kind: Kind::Read },
+            Action::Database => self.pages.draw(block, Mix::after(due - self.began)),
+        };
+        if to.in_flight.lock().contains_key(&job.offset()) {
             return Ok(false);
         }
-        let tag = match self.action {
-            Action::Write => Tag::fresh(),
-            Action::WriteTagged(tag) => tag,
-            Action::Read => Tag::ZEROS,
-        };
-        let request = match self.action {
-            Action::Read => Request::Read { offset, length },
-            _ if tag == Tag::ZEROS => Request::WriteZeroes { offset, length },
-            _ => {
-                tag.fill(offset / BLOCK_BYTES as u64, &mut self.buffer);
-                Request::Write { offset, data: &self.buffer, fua: false }
-            }
-        };
-        in_flight.lock().insert(offset, Pending { due, sent: now(), tag });
-        self.quota -= 1;
-        to.queue(offset, request)?;
+        if let Action::Database = self.action {
+            self.pages.note_sent(&job);
+        }
+        self.quota.left -= 1;
+        to.queue(Due::Request(due), job)?;
         Ok(true)
+    }
+}
+
+/// Due times, as a Poisson process, for the thread that made it.
+struct Arrivals {
+    due: Duration,
+    lead: Duration,
+}
+
+impl Arrivals {
+    fn start(per_second: f64) -> Result<Arrivals> {
+        // The default slack would make every wake-up 50 us late.
+        rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
+        let cores = thread::available_parallelism()?.get();
+        let lead = if cores >= CORES_TO_SPIN { WAKE_UP_TIME } else { Duration::ZERO };
+        let mut arrivals = Arrivals { due: now(), lead };
+        arrivals.advance(per_second);
+        Ok(arrivals)
+    }
+
+    fn advance(&mut self, per_second: f64) {
+        self.due += Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() / per_second);
+    }
+
+    fn wait(&self) {
+        thread::sleep(self.due.saturating_sub(now() + self.lead));
+        while now() < self.due {
+            std::hint::spin_loop()
+        }
     }
 }
 
@@ -100,9 +182,16 @@ impl Sink {
     fn take(&mut self, reply: nbd::Reply, in_flight: &InFlight) -> Result<()> {
         let (answered, block) = (now(), reply.cookie / BLOCK_BYTES as u64);
         let pending = in_flight.lock().remove(&reply.cookie);
-        let Pending { due, sent, tag } = pending.context("a reply to nothing")?;
-        reply.result.map_err(nbd::Error::Failed).with_context(|| format!("block {block}"))?;
-        self.batch.push(Completion { due, sent, answered, block, tag });
+        let Pending { due, sent, job } = pending.context("a reply to nothing")?;
+        let data =
+            reply.result.map_err(nbd::Error::Failed).with_context(|| format!("block {block}"))?;
+        if let Kind::CheckedRead(tags) = &job.kind {
+            let mut found = data.chunks(BLOCK_BYTES);
+            for (block, tag) in (block..).zip(tags) {
+                compare(block, *tag, found.next().context("a short read")?)?;
+            }
+        }
+        self.batch.push(Completion { due, sent, answered, job });
         if answered - self.batch[0].answered > HAND_OVER_EVERY {
             self.hand_over();
         }
@@ -129,17 +218,17 @@ pub(super) fn keep_in_flight(
     mut source: Source,
     mut sink: Sink,
 ) -> Result<()> {
-    let (mut sender, mut receiver) = client.split();
     let in_flight = InFlight::default();
+    let (mut outlet, mut receiver) = Outlet::split(client, &in_flight);
     let mut count = 0;
     loop {
-        while count < depth && source.has_more() {
-            count += usize::from(source.queue(now(), &mut sender, &in_flight)?);
+        while count < depth && source.quota.allows(now()) {
+            count += usize::from(source.queue(now(), &mut outlet)?);
         }
         if count == 0 {
             return Ok(());
         }
-        sender.push()?;
+        outlet.sender.push()?;
         loop {
             sink.take(receiver.receive()?, &in_flight)?;
             count -= 1;
@@ -153,42 +242,58 @@ pub(super) fn keep_in_flight(
 /// Open loop: requests fall due as a Poisson process, whatever the server does. If the socket
 /// fills, they go late, and the wait counts as latency.
 pub(super) fn keep_pace(per_second: f64, client: Client, source: Source, sink: Sink) -> Result<()> {
-    let (mut sender, mut receiver) = client.split();
     let in_flight = InFlight::default();
+    let (mut outlet, mut receiver) = Outlet::split(client, &in_flight);
     thread::scope(|scope| {
         let receiving = scope.spawn(|| {
             receive_all(&mut receiver, sink, &in_flight)
                 .inspect_err(|_| receiver.stream().shut_down())
         });
-        let sent = send_on_time(per_second, &mut sender, source, &in_flight)
-            .inspect_err(|_| sender.stream().shut_down());
+        let sent = send_on_time(per_second, &mut outlet, source)
+            .inspect_err(|_| outlet.sender.stream().shut_down());
         join(receiving).and(sent)
     })
 }
 
-fn send_on_time(
-    per_second: f64,
-    sender: &mut Sender,
-    mut source: Source,
-    in_flight: &InFlight,
-) -> Result<()> {
-    // The default slack would make every wake-up 50 us late.
-    rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
-    let cores = thread::available_parallelism()?.get();
-    let lead = if cores >= CORES_TO_SPIN { WAKE_UP_TIME } else { Duration::ZERO };
-    let mut due = now();
-    while source.has_more() {
-        due += Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() / per_second);
-        if due > now() {
-            sender.push()?;
-            thread::sleep(due.saturating_sub(now() + lead));
-            while now() < due {
-                std::hint::spin_loop()
-            }
+fn send_on_time(per_second: f64, outlet: &mut Outlet, mut source: Source) -> Result<()> {
+    let mut arrivals = Arrivals::start(per_second)?;
+    while source.quota.allows(arrivals.due) {
+        if arrivals.due > now() {
+            outlet.sender.push()?;
+            arrivals.wait();
         }
-        while source.has_more() && !source.queue(due, sender, in_flight)? {}
+        while source.quota.allows(arrivals.due) && !source.queue(arrivals.due, outlet)? {}
+        arrivals.advance(per_second * source.intensity(arrivals.due));
     }
-    Ok(sender.send(LAST, Request::Flush)?)
+    Ok(outlet.sender.send(LAST, Request::Flush)?)
+}
+
+/// A commit log. Commits fall due whatever the server does, but only one write is in flight, and
+/// the next takes all that have fallen due meanwhile.
+pub(super) fn keep_log(
+    per_second: f64,
+    client: Client,
+    mut log: Log,
+    mut quota: Quota,
+    mut sink: Sink,
+) -> Result<()> {
+    let in_flight = InFlight::default();
+    let (mut outlet, mut receiver) = Outlet::split(client, &in_flight);
+    let mut arrivals = Arrivals::start(per_second)?;
+    while quota.allows(arrivals.due) {
+        arrivals.wait();
+        let mut commits = Vec::new();
+        while arrivals.due <= now() && log.has_room() && quota.left > 0 {
+            commits.push(arrivals.due);
+            log.append_commit();
+            quota.left -= 1;
+            arrivals.advance(per_second);
+        }
+        outlet.queue(Due::Commits(commits), log.next_write())?;
+        outlet.sender.push()?;
+        sink.take(receiver.receive()?, &in_flight)?;
+    }
+    Ok(())
 }
 
 fn receive_all(receiver: &mut Receiver, mut sink: Sink, in_flight: &InFlight) -> Result<()> {

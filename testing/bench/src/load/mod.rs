@@ -1,11 +1,11 @@
 //! The load generator: the same client for twinvol and for everything that it is compared with.
 
 mod check;
+mod database;
 mod lane;
 mod pattern;
 mod record;
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -15,7 +15,8 @@ use twinvol_rig::nbd::{Client, Uri};
 use twinvol_rig::{Namespace, Node, PATIENCE, join};
 
 pub(crate) use check::check;
-use lane::{Sink, Source};
+use database::{COMMIT_SHARE, LOG_PLACES, Log, PLACE_BLOCKS, Pages};
+use lane::{Quota, Sink, Source, Stop};
 use pattern::Places;
 pub(crate) use pattern::{BLOCK_BYTES, Pattern, Tag, scatter};
 pub(crate) use record::{Latency, Record, now};
@@ -50,6 +51,8 @@ pub(crate) enum Action {
     /// Data that can be checked without a record of each write. Zeros go as write-zeroes.
     WriteTagged(Tag),
     Read,
+    /// Pages of several sizes, checked reads and checkpoints: see [`Spec::database`].
+    Database,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +73,8 @@ pub(crate) struct Spec {
     request_bytes: usize,
     most: u64,
     remember: bool,
+    /// A second, to a commit log on one more connection.
+    commits: Option<f64>,
 }
 
 impl Spec {
@@ -82,6 +87,7 @@ impl Spec {
             request_bytes: BLOCK_BYTES,
             most: u64::MAX,
             remember: false,
+            commits: None,
         }
     }
 
@@ -91,6 +97,17 @@ impl Spec {
 
     pub(crate) fn per_second(rate: u32) -> Spec {
         Spec { pace: Pace::PerSecond(rate.into()), ..Spec::saturating() }
+    }
+
+    /// `rate` is that of its commits and page writes together, between checkpoints.
+    pub(crate) fn database(rate: u32) -> Spec {
+        Spec {
+            pattern: Pattern::Skewed,
+            action: Action::Database,
+            request_bytes: PLACE_BLOCKS * BLOCK_BYTES,
+            commits: Some(COMMIT_SHARE * f64::from(rate)),
+            ..Spec::per_second(rate)
+        }
     }
 
     pub(crate) fn connections(self, connections: usize) -> Spec {
@@ -117,15 +134,16 @@ impl Spec {
         Spec { most, ..self }
     }
 
-    /// Keeps each block's last write in the record, for [`check()`]. For one-block writes.
+    /// Keeps each block's last write in the record, for [`check()`].
     pub(crate) fn remembered(self) -> Spec {
         Spec { remember: true, ..self }
     }
 
     pub(crate) fn start(&self, endpoint: &Endpoint) -> Result<Load> {
-        let clients: Vec<Client> =
-            (0..self.connections).map(|_| endpoint.connect()).collect::<Result<_>>()?;
+        let lanes = self.connections + usize::from(self.commits.is_some());
+        let clients: Vec<Client> = (0..lanes).map(|_| endpoint.connect()).collect::<Result<_>>()?;
         let places = clients.first().map_or(0, Client::size_bytes) / self.request_bytes as u64;
+        let places = places.saturating_sub(self.commits.map_or(0, |_| LOG_PLACES));
         let reach = match &self.pattern {
             Pattern::WorkingSet(range) | Pattern::Scattered(range) if range.end > places => {
                 bail!("the volume is too small for {:?}", self.pattern)
@@ -136,7 +154,7 @@ impl Spec {
         let depth = if let Pace::InFlight(depth) = self.pace { depth } else { 1 };
         let wanted = (depth * self.connections) as u64;
         ensure!((1..=reach).contains(&wanted), "cannot keep {wanted} requests in flight");
-        let stop = Arc::new(AtomicBool::new(false));
+        let stop = Arc::new(Stop::default());
         let (spec, stopped) = (self.clone(), stop.clone());
         let thread = thread::spawn(move || spec.drive(clients, places, &stopped));
         Ok(Load { stop: StopOnDrop(stop), thread })
@@ -153,42 +171,50 @@ impl Spec {
         self.run_for(endpoint, Duration::MAX)
     }
 
-    fn drive(&self, clients: Vec<Client>, places: u64, stop: &AtomicBool) -> (Record, Result<()>) {
+    fn drive(&self, clients: Vec<Client>, places: u64, stop: &Stop) -> (Record, Result<()>) {
         let (out, completions) = mpsc::channel();
+        let (began, left) = (now(), self.most.div_ceil(clients.len() as u64));
         thread::scope(|scope| {
             let start_lane = |(index, client)| {
-                let source = Source {
+                let (quota, sink) = (Quota { left, stop }, Sink::new(out.clone()));
+                let source = move |quota| Source {
                     places: Places::new(self.pattern.clone(), places, index, self.connections),
+                    place_blocks: self.request_bytes / BLOCK_BYTES,
                     action: self.action,
-                    buffer: vec![0; self.request_bytes],
-                    quota: self.most.div_ceil(self.connections as u64),
-                    stop,
+                    pages: Pages::default(),
+                    began,
+                    quota,
                 };
-                let sink = Sink::new(out.clone());
                 scope.spawn(move || {
-                    let ended = match self.pace {
-                        Pace::InFlight(depth) => lane::keep_in_flight(depth, client, source, sink),
-                        Pace::PerSecond(rate) => {
-                            lane::keep_pace(rate / self.connections as f64, client, source, sink)
+                    let ended = match (self.commits, self.pace) {
+                        (Some(rate), _) if index == self.connections => {
+                            lane::keep_log(rate, client, Log::at(places), quota, sink)
+                        }
+                        (_, Pace::InFlight(depth)) => {
+                            lane::keep_in_flight(depth, client, source(quota), sink)
+                        }
+                        (_, Pace::PerSecond(rate)) => {
+                            let share = rate / self.connections as f64;
+                            lane::keep_pace(share, client, source(quota), sink)
                         }
                     };
-                    ended.inspect_err(|_| stop.store(true, Ordering::Relaxed))
+                    ended.inspect_err(|_| stop.raise())
                 })
             };
             let lanes: Vec<_> = clients.into_iter().enumerate().map(start_lane).collect();
             drop(out);
             let mut record = Record::default();
-            completions.into_iter().flatten().for_each(|done| record.add(&done, self.remember));
+            completions.into_iter().flatten().for_each(|done| record.add(done, self.remember));
             (record, lanes.into_iter().try_for_each(join).context("the load failed"))
         })
     }
 }
 
-struct StopOnDrop(Arc<AtomicBool>);
+struct StopOnDrop(Arc<Stop>);
 
 impl Drop for StopOnDrop {
     fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.0.raise();
     }
 }
 
@@ -203,7 +229,7 @@ impl Load {
         self.thread.is_finished()
     }
 
-    /// Sends no more, and waits for what is in flight.
+    /// Sends only what is already due, and waits for the replies.
     pub(crate) fn finish(self) -> Result<Record> {
         let (record, outcome) = self.finish_regardless();
         outcome.map(|()| record)

@@ -118,6 +118,40 @@ impl Tag {
     }
 }
 
+/// One request.
+pub(super) struct Job {
+    pub block: u64,
+    pub blocks: usize,
+    pub kind: Kind,
+}
+
+pub(super) enum Kind {
+    Write(Tag),
+    Read,
+    /// With what each block must hold.
+    CheckedRead(Vec<Tag>),
+}
+
+impl Job {
+    pub(super) fn write(block: u64, blocks: usize, tag: Tag) -> Job {
+        Job { block, blocks, kind: Kind::Write(tag) }
+    }
+
+    pub(super) fn checked_read(block: u64, tags: Vec<Tag>) -> Job {
+        Job { block, blocks: tags.len(), kind: Kind::CheckedRead(tags) }
+    }
+
+    pub(super) fn offset(&self) -> u64 {
+        self.block * BLOCK_BYTES as u64
+    }
+
+    /// Each block that it changes, and to what.
+    pub(super) fn written(&self) -> impl Iterator<Item = (u64, Tag)> {
+        let tag = if let Kind::Write(tag) = self.kind { Some(tag) } else { None };
+        (self.block..).take(self.blocks).map_while(move |block| Some((block, tag?)))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,11 +1,14 @@
 //! What a load has had answered: how long each request took, and what each block should hold.
 
 use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use super::pattern::Tag;
+use super::pattern::{Job, Kind, Tag};
+
+pub(crate) const COMMITS: &str = "commits";
+pub(crate) const READS: &str = "reads";
 
 /// The time since the benchmark began. Loads, faults and plots all share this one clock.
 pub(crate) fn now() -> Duration {
@@ -13,13 +16,18 @@ pub(crate) fn now() -> Duration {
     ORIGIN.elapsed()
 }
 
+/// When a request should have been sent. Latency counts from here.
+pub(super) enum Due {
+    Request(Duration),
+    /// A write of a commit log, with the time of each commit in it.
+    Commits(Vec<Duration>),
+}
+
 pub(super) struct Completion {
-    /// When the request should have been sent. Latency counts from here.
-    pub due: Duration,
+    pub due: Due,
     pub sent: Duration,
     pub answered: Duration,
-    pub block: u64,
-    pub tag: Tag,
+    pub job: Job,
 }
 
 #[derive(Clone, Copy)]
@@ -37,11 +45,21 @@ struct Sample {
 }
 
 #[derive(Default)]
-pub(crate) struct Record {
+pub(crate) struct Timings {
     /// By the second in which each request was due.
     seconds: Vec<Vec<Sample>>,
     /// From the first request's due time to the last reply.
     span: Option<Range<Duration>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Record {
+    /// Of all requests but those below. These are the timings that a record itself gives.
+    requests: Timings,
+    /// Of a database's commits, of which one write may carry several.
+    pub commits: Timings,
+    /// Of a database's reads.
+    pub reads: Timings,
     /// The last acknowledged write to each block, if the load was asked to remember.
     pub blocks: HashMap<u64, Written>,
 }
@@ -72,37 +90,69 @@ fn second(time: Duration) -> usize {
     usize::try_from(time.as_secs()).unwrap_or(usize::MAX)
 }
 
+impl Deref for Record {
+    type Target = Timings;
+
+    fn deref(&self) -> &Timings {
+        &self.requests
+    }
+}
+
 impl Record {
-    pub(super) fn add(&mut self, done: &Completion, remember: bool) {
-        let since_due = |time: Duration| {
-            time.saturating_sub(done.due).as_micros().try_into().unwrap_or(u32::MAX)
-        };
-        if self.seconds.len() <= second(done.due) {
-            self.seconds.resize_with(second(done.due) + 1, Vec::new);
+    pub(super) fn add(&mut self, done: Completion, remember: bool) {
+        let Completion { due, sent, answered, job } = done;
+        match (due, &job.kind) {
+            (Due::Commits(commits), _) => {
+                commits.into_iter().for_each(|due| self.commits.add(due, sent, answered));
+            }
+            (Due::Request(due), Kind::CheckedRead(_)) => self.reads.add(due, sent, answered),
+            (Due::Request(due), _) => self.requests.add(due, sent, answered),
         }
-        self.seconds[second(done.due)].push(Sample {
-            due_subsec_nanos: done.due.subsec_nanos(),
-            latency_micros: since_due(done.answered),
-            late_micros: since_due(done.sent),
-        });
-        let span = self.span.get_or_insert(done.due..done.answered);
-        *span = span.start.min(done.due)..span.end.max(done.answered);
         if remember {
-            let Completion { tag, sent, answered, .. } = *done;
-            self.blocks.insert(done.block, Written { tag, sent, answered });
+            let written =
+                job.written().map(|(block, tag)| (block, Written { tag, sent, answered }));
+            self.blocks.extend(written);
         }
+    }
+
+    /// What each remembered block should hold.
+    pub(crate) fn contents(&self) -> impl Iterator<Item = (u64, Tag)> + Clone + Send {
+        self.blocks.iter().map(|(block, written)| (*block, written.tag))
+    }
+
+    /// The timings that are shown apart, each with its name, if the load had any.
+    pub(crate) fn apart(&self) -> impl Iterator<Item = (&'static str, &Timings)> {
+        let kinds = [(COMMITS, &self.commits), (READS, &self.reads)];
+        kinds.into_iter().filter(|(_, timings)| timings.count() > 0)
     }
 
     /// The latencies of several loads, as if they had been one.
     pub(crate) fn merged(records: Vec<Record>) -> Record {
-        let mut all = Record::default();
-        for Record { seconds, span, .. } in records {
+        let mut all = Timings::default();
+        for Record { requests: Timings { seconds, span }, .. } in records {
             all.seconds.resize_with(all.seconds.len().max(seconds.len()), Vec::new);
             all.seconds.iter_mut().zip(seconds).for_each(|(all, more)| all.extend(more));
             let spans = all.span.into_iter().chain(span);
             all.span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         }
-        all
+        Record { requests: all, ..Record::default() }
+    }
+}
+
+impl Timings {
+    fn add(&mut self, due: Duration, sent: Duration, answered: Duration) {
+        let since_due =
+            |time: Duration| time.saturating_sub(due).as_micros().try_into().unwrap_or(u32::MAX);
+        if self.seconds.len() <= second(due) {
+            self.seconds.resize_with(second(due) + 1, Vec::new);
+        }
+        self.seconds[second(due)].push(Sample {
+            due_subsec_nanos: due.subsec_nanos(),
+            latency_micros: since_due(answered),
+            late_micros: since_due(sent),
+        });
+        let span = self.span.get_or_insert(due..answered);
+        *span = span.start.min(due)..span.end.max(answered);
     }
 
     fn due_in(&self, window: Range<Duration>) -> impl Iterator<Item = (Duration, &Sample)> {
@@ -113,11 +163,6 @@ impl Record {
                 samples.iter().map(move |it| (Duration::new(second, it.due_subsec_nanos), it));
             dated.filter(move |(due, _)| window.contains(due))
         })
-    }
-
-    /// What each remembered block should hold.
-    pub(crate) fn contents(&self) -> impl Iterator<Item = (u64, Tag)> + Clone + Send {
-        self.blocks.iter().map(|(block, written)| (*block, written.tag))
     }
 
     pub(crate) fn span(&self) -> Range<Duration> {
@@ -163,11 +208,10 @@ mod tests {
     #[test]
     fn a_stall_is_charged_to_every_request_that_was_due_during_it() {
         let ms = Duration::from_millis;
-        let mut record = Record::default();
+        let mut record = Timings::default();
         for due in 0..3000 {
             let sent = if (1500..2000).contains(&due) { ms(2000) } else { ms(due) };
-            let (due, answered) = (ms(due), sent + ms(1));
-            record.add(&Completion { due, sent, answered, block: 0, tag: Tag::ZEROS }, false);
+            record.add(ms(due), sent, sent + ms(1));
         }
         let during = record.latency(ms(1500)..ms(2000));
         assert_eq!((during.count, during.p50, during.max), (500, 251_000.0, 501_000.0));

@@ -70,6 +70,9 @@ pub(crate) struct Args {
     /// Blocks for the resyncs without load; 0 skips it
     #[arg(long, default_value_t = 250_000)]
     pub idle_blocks: u64,
+    /// Only connected, separated, the resync and level
+    #[arg(long, conflicts_with = "idle_blocks")]
+    pub short: bool,
 }
 
 /// The phases so far, each with the pair's counters at its start.
@@ -102,13 +105,25 @@ impl Phases<'_> {
                 end.report_since(start, name, sheet);
             }
         }
-        let stall_ms = |names: &[&str]| {
+        for (kind, timings) in record.apart() {
+            for (name, window) in self.windows() {
+                let latency = timings.latency(window);
+                if latency.count > 0 {
+                    sheet.latency(&format!("{name}, {kind}"), latency);
+                }
+            }
+        }
+        let faults: [(_, &[&str]); 3] = [
+            (CUT_STALL, &[CUT, SECOND_CUT]),
+            (KILL_STALL, &[PEER_KILLED]),
+            (RESOLVE_STALL, &[RESOLVE]),
+        ];
+        for (stall, names) in faults {
             let windows = self.windows().into_iter().filter(|(name, _)| names.contains(name));
-            windows.map(|(_, window)| record.latency(window).max).fold(0.0, f64::max) / 1e3
-        };
-        sheet.key(CUT_STALL, stall_ms(&[CUT, SECOND_CUT]));
-        sheet.key(KILL_STALL, stall_ms(&[PEER_KILLED]));
-        sheet.key(RESOLVE_STALL, stall_ms(&[RESOLVE]));
+            if let Some(longest) = windows.map(|(_, at)| record.latency(at).max).reduce(f64::max) {
+                sheet.key(stall, longest.max(0.0) / 1e3);
+            }
+        }
         let held =
             self.meetings.iter().map(|at| record.latency(at.start..at.end + FOREWARNING).max);
         sheet.key(RECONNECT_STALL, held.fold(0.0, f64::max) / 1e3);
@@ -141,7 +156,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     sheet.key(IDLE_RSS, mib(writer.usage().rss_bytes));
     sheet.key(IDLE_DISK, mib(disk_usage(&writer.settings.dir)?));
 
-    let spec = Spec::per_second(args.rate).pattern(args.traffic.pattern()).remembered();
+    let spec = args.traffic.per_second(args.rate)?.remembered();
     let mut phases =
         Phases { pair: &depot.pair, writer: side, starts: Vec::new(), meetings: Vec::new() };
     phases.begin(CONNECTED);
@@ -149,23 +164,32 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     let mut cycle = Cycle { args, depot: &depot, writer, peer, spec, load, phases };
     sleep(args.phase * 2);
     cycle.one_side_writes(sheet);
-    let divergence = cycle.both_sides_write(sheet)?;
+    let divergence = (!args.short).then(|| cycle.both_sides_write(sheet)).transpose()?;
     sheet.key(Lower("peak RSS, MiB"), depot.peak_rss_mib());
-    cycle.peer_dies(sheet);
+    if !args.short {
+        cycle.peer_dies(sheet);
+    }
     cycle.phases.begin("end");
     let record = cycle.load.finish()?;
 
     cycle.phases.report(&record, sheet);
-    let title = format!("Latency of {} durable 4 KiB writes a second, {variant}", args.rate);
+    let title = format!("Latency of {} durable writes a second, {variant}", args.rate);
     let file =
         subject.out.join(format!("cycle-{}-{}.svg", subject.name, variant.replace(' ', "-")));
     std::fs::write(&file, plot::latency_over_time(&title, &record, &cycle.phases.windows()))
         .with_context(|| format!("cannot write {}", file.display()))?;
     eprintln!("plot: {}", file.display());
-    sheet.key(Higher("blocks read back and right"), verify(&depot, &record, &divergence)? as f64);
+    let checked = match &divergence {
+        Some(divergence) => verify(&depot, &record, divergence)?,
+        None => check_volumes(&depot, record.contents())?,
+    };
+    sheet.key(Higher("blocks read back and right"), checked as f64);
+    if record.reads.count() > 0 {
+        sheet.key(Higher("reads under load, all right"), record.reads.count() as f64);
+    }
 
     drop(depot);
-    if args.idle_blocks > 0 {
+    if args.idle_blocks > 0 && !args.short {
         idle_resync(args, subject, sheet)?;
     }
     Ok(())
@@ -264,13 +288,23 @@ fn verify(depot: &Depot, winner: &Record, loser: &Divergence) -> Result<usize> {
         written.answered < loser.cut_at && !loser.record.blocks.contains_key(block)
     });
     let copy = loser.record.contents().chain(shared.map(|(block, write)| (*block, write.tag)));
-    let mut checked = 0;
+    let mut checked = check_volumes(depot, volume)?;
     for node in depot.pair.nodes() {
         let name = &node.settings.name;
-        checked += check(&format!("{name}'s volume"), &Endpoint::volume_of(node), volume.clone())?;
         checked += check(&format!("the copy on {name}"), &copy_on(node)?, copy.clone())?;
     }
     Ok(checked)
+}
+
+fn check_volumes(
+    depot: &Depot,
+    expected: impl Iterator<Item = (u64, Tag)> + Clone + Send,
+) -> Result<usize> {
+    let check_on = |node: &Node| {
+        let what = format!("{}'s volume", node.settings.name);
+        check(&what, &Endpoint::volume_of(node), expected.clone())
+    };
+    depot.pair.nodes().into_iter().map(check_on).sum()
 }
 
 fn idle_resync(args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> {

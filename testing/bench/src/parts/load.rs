@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use twinvol_rig::nbd::Uri;
 
 use super::{Traffic, seconds};
@@ -42,13 +42,13 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, report: &mut Report) -> Result<()> {
-    ensure!(args.rate > 0, "the rate must be above zero");
-    let pattern = args.working_set.map(|blocks| Pattern::WorkingSet(0..blocks));
     let mut spec = match args.depth {
-        Some(depth) => Spec::in_flight(args.connections, depth),
-        None => Spec::per_second(args.rate).connections(args.connections),
+        Some(depth) => Spec::in_flight(args.connections, depth).pattern(args.traffic.pattern()?),
+        None => args.traffic.per_second(args.rate)?.connections(args.connections),
+    };
+    if let Some(blocks) = args.working_set {
+        spec = spec.pattern(Pattern::WorkingSet(0..blocks));
     }
-    .pattern(pattern.unwrap_or(args.traffic.pattern()));
     if !args.check.is_empty() {
         spec = spec.remembered();
     }
@@ -66,6 +66,11 @@ pub(crate) fn run(args: &Args, report: &mut Report) -> Result<()> {
         sheet.put(&uri.to_string(), RATE, record.per_second());
         sheet.latency(&uri.to_string(), record.overall());
         sheet.put(&uri.to_string(), Lower("sent late p99 us"), record.lateness().p99);
+        for (kind, timings) in record.apart() {
+            let row = format!("{uri}, {kind}");
+            sheet.put(&row, RATE, timings.per_second());
+            sheet.latency(&row, timings.overall());
+        }
     }
     if let Some(file) = &args.plot {
         std::fs::write(file, plot::latency_over_time("Write latency", &records[0], &[]))?;

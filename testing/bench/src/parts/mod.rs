@@ -13,10 +13,11 @@ pub(crate) mod switch;
 use std::ops::Range;
 use std::time::Duration;
 
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use twinvol_rig::Side;
 
-use crate::load::{Pattern, Record};
+use crate::load::{Pattern, Record, Spec};
 use crate::report::Measure::Lower;
 use crate::report::Sheet;
 
@@ -38,23 +39,37 @@ pub(crate) enum Traffic {
     Uniform,
     /// Zipf 1.1
     Skewed,
+    /// A commit log, skewed pages of 4 to 64 KiB, reads, and checkpoints that double the writes
+    Database,
 }
 
 impl Traffic {
-    fn pattern(self) -> Pattern {
+    /// For a closed loop.
+    fn pattern(self) -> Result<Pattern> {
         match self {
-            Traffic::Uniform => Pattern::Uniform,
-            Traffic::Skewed => Pattern::Skewed,
+            Traffic::Uniform => Ok(Pattern::Uniform),
+            Traffic::Skewed => Ok(Pattern::Skewed),
+            Traffic::Database => {
+                bail!("a database's traffic needs a rate: use `cycle` or `load --rate`")
+            }
         }
     }
 
+    fn per_second(self, rate: u32) -> Result<Spec> {
+        ensure!(rate > 0, "the rate must be above zero");
+        Ok(match self {
+            Traffic::Database => Spec::database(rate),
+            _ => Spec::per_second(rate).pattern(self.pattern()?),
+        })
+    }
+
     fn name(self) -> &'static str {
-        ["uniform", "skewed"][self as usize]
+        ["uniform", "skewed", "database"][self as usize]
     }
 }
 
 /// Parses a number of seconds, which may have a fraction.
-fn seconds(text: &str) -> anyhow::Result<Duration> {
+fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 

@@ -73,6 +73,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
     let sheet = &mut report.sheet(&subject.name, &format!("peak, {}", args.traffic.name()));
+    let pattern = args.traffic.pattern()?;
     for &case in &args.cases {
         let separated = matches!(case, Case::Separated | Case::SeparatedDeep | Case::SeparatedOne);
         // Apart, the two nodes do the same thing.
@@ -87,7 +88,7 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
                 .then(|| Spec::per_second(DEPOT_RATE).remembered().start(&endpoint))
                 .transpose()?;
 
-            let spec = case.spec().pattern(args.traffic.pattern()).at_most(args.max_writes);
+            let spec = case.spec().pattern(pattern.clone()).at_most(args.max_writes);
             let before = Meter::read(&depot.pair, side);
             let record = spec.remembered().run_for(&endpoint, args.seconds)?;
             let after = Meter::read(&depot.pair, side);
