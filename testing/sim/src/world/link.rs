@@ -266,6 +266,23 @@ impl World {
         self.expect_arrival(to);
     }
 
+    /// Something with the peer's key calls `side`, as a backup that is tried out on a spare machine would.
+    pub fn call_as_peer(&mut self, side: Side) {
+        self.deliver(side, Event::PeerCalls);
+    }
+
+    /// A new connection does not wait for seconds behind a message that nobody reads any more.
+    fn give_up_long_message(&mut self, to: Side) {
+        let soon = self.now + self.setup.config.link_timeout;
+        let mut later = self.agenda.range((soon, 0)..);
+        if later.any(|(_, due)| matches!(due, Due::Arrival(side) if *side == to)) {
+            self.agenda.retain(
+                |_, due| !matches!(due, Due::Arrival(side) | Due::Progress(side) if *side == to),
+            );
+            self.link.towards[to].arrival_due = false;
+        }
+    }
+
     fn answers_dial(&mut self, side: Side) -> bool {
         self.run_node(side);
         let machine = &self.machines[side];
@@ -290,7 +307,13 @@ impl World {
         let clear = self.link.towards.iter().all(|d| !d.blocked && !opening(d));
         for side in Side::BOTH {
             let runs = |side: Side| self.node(side).filter(|_| !self.machines[side].paused);
-            let is_called = runs(side).is_some_and(Node::is_resting)
+            // Otherwise a reset is about to end that link.
+            let hears_old_link = self.link.held[side].is_some()
+                && self.link.towards[side]
+                    .queue
+                    .front()
+                    .is_some_and(|(due, ..)| *due + REDIAL < self.now);
+            let is_called = runs(side).is_some_and(|node| node.is_resting() || hears_old_link)
                 && runs(side.peer()).is_some_and(Node::calls_peer);
             if clear && is_called {
                 self.deliver(side, Event::PeerCalls);
@@ -301,6 +324,7 @@ impl World {
             for side in Side::BOTH {
                 // What older connections left behind has long been given up on.
                 self.link.towards[side].queue.clear();
+                self.give_up_long_message(side);
                 self.enqueue(side, self.link.last_id, Packet::Open);
             }
         }
