@@ -422,9 +422,11 @@ impl EventLoop {
             self.node.handle(now, up);
             return now;
         }
-        if wish == Wish::IfCalled && self.link.is_called() {
+        if self.link.is_called() {
             self.node.handle(now, Event::PeerCalls);
-            return now;
+            if self.wish_for_link() != wish {
+                return now;
+            }
         }
         [
             self.node.next_deadline(),

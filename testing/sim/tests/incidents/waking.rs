@@ -70,3 +70,33 @@ fn a_node_that_has_sold_since_the_cut_has_nothing_to_wait_for_when_it_wakes() {
     assert!(pair.now() < woke + millis(500));
     pair.heal_until(State::Connected);
 }
+
+#[test]
+fn a_node_that_is_behind_reads_no_old_data_while_its_peer_still_hears_its_last_life() {
+    for seed in 0..8 {
+        let mut pair = Pair::level(seed);
+        pair.write(A, 0);
+        pair.limit_resync(Some(0));
+        pair.separate();
+        let sale = pair.write(B, 0);
+        pair.heal_until(State::Resyncing);
+        pair.set_link_time_per_block(millis(200));
+        pair.start_write(A, 6..96);
+        pair.run_for(millis(1000));
+        pair.power_cycle(A);
+        assert_eq!(pair.read(A, 0), sale, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_calls_of_a_copy_of_the_peer_do_not_end_a_link_that_works() {
+    for (side, sells) in [(A, false), (A, true), (B, false), (B, true)] {
+        let mut pair = filled_pair(1);
+        for block in (0..32).cycle().take(100) {
+            pair.call_as_peer(side);
+            sells.then(|| pair.write(A, block));
+            pair.run_for(millis(50));
+        }
+        assert_eq!(pair.status(side).counters.separations_total, 0);
+    }
+}
