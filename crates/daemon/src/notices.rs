@@ -125,7 +125,7 @@ pub(super) fn describe(notice: &Notice) -> String {
              by itself"
         ),
         Notice::DiskHasRoom => "the disk has room again".into(),
-        Notice::DiskHung => "ERROR: the disk has stopped answering; requests fail until it does, unless the other node can serve them".into(),
+        Notice::DiskHung => "ERROR: the disk has stopped answering; requests wait for it, up to `last_disk_timeout`, unless the other node can serve them".into(),
         Notice::DiskAttached => "attached the disk".into(),
         Notice::DiskFailed { error } => format!(
             "ERROR: the disk has failed ({error}); repair or replace it, then run `twinvol attach`"

@@ -8,6 +8,7 @@ use twinvol_store::OpenError;
 use crate::api::RequestError::{self, Replaced};
 use crate::api::{Asker, ClientId, Effect, Notice};
 use crate::hold::Hold;
+use crate::liveness::Reprieve;
 use crate::out::Out;
 use crate::reader::Reader;
 use crate::reads::Reads;
@@ -52,8 +53,8 @@ impl Parts {
     /// The volume is being replaced under its clients, who must go before they ask for more.
     pub(crate) fn send_clients_away(&mut self, asker: Option<Asker>) {
         self.evict(true, asker);
-        self.writes.fail_queued(&mut self.out, Replaced);
-        self.writes.fail_noting(&mut self.out, Replaced);
+        self.writes.fail_queued(&mut self.out, Replaced, Reprieve::NONE);
+        self.writes.fail_noting(&mut self.out, Replaced, Reprieve::NONE);
         self.reads.fail(&mut self.out, None, Replaced);
         self.out.effects.push(Effect::DisconnectClients);
     }

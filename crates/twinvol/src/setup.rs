@@ -46,6 +46,7 @@ pub(super) fn init(args: Init) -> Result<()> {
         auto_merge: args.auto_merge.then_some(true),
         link_timeout: None,
         disk_timeout: None,
+        last_disk_timeout: None,
         peer_search: None,
         reserve: None,
         scrub_per_second: None,

@@ -329,7 +329,7 @@ pub fn explain(report: &Report) -> (&'static str, Option<&'static str>) {
         ),
         State::Failed if status.refusing_writes => (
             "This node's disk is out of service, and it cannot save its memo. Its clients read from \
-             the other node's disk, but their writes fail.",
+             the other node's disk, but their writes wait or fail.",
             Some("Move clients to the other node, and see to the disk of this node's directory."),
         ),
         State::Failed if status.serving_through_peer => (

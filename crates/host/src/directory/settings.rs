@@ -70,6 +70,8 @@ pub struct Settings {
     #[serde(default, with = "humantime_serde")]
     pub disk_timeout: Option<Duration>,
     #[serde(default, with = "humantime_serde")]
+    pub last_disk_timeout: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
     pub peer_search: Option<Duration>,
     pub reserve: Option<Reserve>,
     pub scrub_per_second: Option<Size>,
@@ -114,6 +116,9 @@ pub const OPTIONAL_KEYS: &str = r#"
 
 # A disk that completes nothing for this long takes its node out of the pair.
 # disk_timeout = "5s"
+
+# A request that has no other disk to go to waits this long for one that hangs, and then fails.
+# last_disk_timeout = "120s"
 
 # How long a node that starts looks for its peer before it serves alone. An exclusive volume does
 # not open for writing until the peer has been out of reach for as long.
@@ -183,6 +188,7 @@ impl Settings {
         for (name, value, least) in [
             ("link_timeout", self.link_timeout, Duration::from_millis(50)),
             ("disk_timeout", self.disk_timeout, Duration::from_millis(100)),
+            ("last_disk_timeout", self.last_disk_timeout, Duration::ZERO),
             ("hold_grace", self.hold_grace, Duration::ZERO),
             ("peer_search", self.peer_search, Duration::ZERO),
             ("busy_poll", self.busy_poll, Duration::ZERO),
@@ -215,6 +221,7 @@ impl Settings {
         Config {
             link_timeout: self.link_timeout.unwrap_or(default.link_timeout),
             disk_timeout: self.disk_timeout.unwrap_or(default.disk_timeout),
+            last_disk_timeout: self.last_disk_timeout.unwrap_or(default.last_disk_timeout),
             peer_search: self.peer_search.unwrap_or(default.peer_search),
             access: self.access.unwrap_or(default.access),
             hold_grace: self.hold_grace.unwrap_or(default.hold_grace),

@@ -9,7 +9,7 @@
 //! The memo names a write only after step 1. If it were ahead, a power loss would look like a rollback.
 //!
 //! If the memo's disk fails or hangs, writes to the data disk go on without it, with an alarm. Writes
-//! through the peer fail, since nothing else would remember them.
+//! through the peer wait or fail, since nothing else would remember them.
 //!
 //! `saving` has the memo's way to both disks, and `saves` how far the driver has come.
 

@@ -71,6 +71,11 @@ impl<'a> Durability<'a> {
         self.memo.saves.is_out(self.disk_timeout)
     }
 
+    /// It has given an error since its last save.
+    pub(crate) fn memo_has_failed(self) -> bool {
+        self.memo.saves.has_failed()
+    }
+
     /// The driver has saved all that there is, or is taking too long.
     pub(crate) fn memo_is_at_rest(self) -> bool {
         self.memo.is_at_rest()

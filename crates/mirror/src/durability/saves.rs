@@ -89,6 +89,10 @@ impl Saves {
         self.is_stuck_for(disk_timeout.max(PATIENCE))
     }
 
+    pub(super) fn has_failed(&self) -> bool {
+        self.failed > self.saved
+    }
+
     pub(super) fn next_look(&self) -> Option<Duration> {
         let left = (self.handed.front()?.1 + PATIENCE).saturating_sub(self.clock);
         Some(if left.is_zero() { GLANCE } else { left.min(GLANCE) })
@@ -101,7 +105,7 @@ impl Saves {
     }
 
     fn is_stuck_for(&self, time: Duration) -> bool {
-        self.failed > self.saved || self.has_taken(self.saved, time)
+        self.has_failed() || self.has_taken(self.saved, time)
     }
 
     /// Once a sync is overdue, a reply waits only for the write. Once that is too, it waits for nothing.

@@ -8,10 +8,12 @@ mod lag;
 mod lease;
 mod patience;
 mod periods;
+mod reprieve;
 mod timers;
 mod width;
 
 pub(crate) use self::lease::{Grant, Lease};
 pub(crate) use self::patience::{Patience, Situation};
 pub use self::periods::Periods;
+pub(crate) use self::reprieve::Reprieve;
 pub(crate) use self::timers::Timers;

@@ -11,14 +11,15 @@ use crate::api::Config;
 pub struct Periods {
     link_timeout: Duration,
     disk_timeout: Duration,
+    last_disk_timeout: Duration,
     peer_search: Duration,
 }
 
 impl Config {
     /// The waits that follow from these settings.
     pub fn periods(&self) -> Periods {
-        let Config { link_timeout, disk_timeout, peer_search, .. } = *self;
-        Periods { link_timeout, disk_timeout, peer_search }
+        let Config { link_timeout, disk_timeout, last_disk_timeout, peer_search, .. } = *self;
+        Periods { link_timeout, disk_timeout, last_disk_timeout, peer_search }
     }
 }
 
@@ -66,6 +67,11 @@ impl Periods {
     /// A disk that completes nothing for this long takes its node out of the pair.
     pub(crate) fn hung_disk(self) -> Duration {
         self.disk_timeout
+    }
+
+    /// A request that has no other disk to go to waits this long for such a disk.
+    pub(crate) fn reprieve(self) -> Duration {
+        self.last_disk_timeout
     }
 
     /// By then a node that is told to stop has given up on both its disk and its peer.

@@ -19,6 +19,8 @@ pub(crate) struct Timers {
     pub(crate) woke_at: Duration,
     /// When its disk last held writes up for that long. That makes them late, and nothing more.
     pub(crate) stalled_at: Duration,
+    /// Until then, a memo that hangs counts as hanging together with the data disk.
+    pub(crate) awaits_memo_until: Duration,
     /// When the last session ended.
     pub(crate) parted_at: Duration,
     /// A write that finds no room waits until then for the peer, so that the replica can go.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::state::Writes;
 use super::write::Write;
 use crate::api::{ClientId, RequestError};
+use crate::liveness::Reprieve;
 use crate::out::Out;
 
 impl Writes {
@@ -18,23 +19,34 @@ impl Writes {
         for write in applied.chain(self.forwarded.values_mut()).chain(noting) {
             write.is_abandoned |= is_theirs(write);
         }
-        let parked =
-            self.parked.extract_if(.., |_, write| is_theirs(write)).map(|(_, write)| write);
-        let (mut dropped, kept): (VecDeque<_>, _) = self.queue.drain(..).partition(is_theirs);
+        self.fail_queued_if(out, error, is_theirs);
+    }
+
+    fn fail_queued_if(
+        &mut self,
+        out: &mut Out,
+        error: RequestError,
+        is_meant: impl Fn(&Write) -> bool,
+    ) {
+        let parked = self.parked.extract_if(.., |_, write| is_meant(write)).map(|(_, write)| write);
+        let (mut dropped, kept): (VecDeque<_>, _) = self.queue.drain(..).partition(&is_meant);
         dropped.extend(parked);
         self.queue = kept;
         dropped.into_iter().for_each(|write| self.finish(out, write, Err(error)));
     }
 
     /// Fails every write that has been neither applied nor forwarded.
-    pub(crate) fn fail_queued(&mut self, out: &mut Out, error: RequestError) {
-        self.take_unapplied().for_each(|write| self.finish(out, write, Err(error)));
+    pub(crate) fn fail_queued(&mut self, out: &mut Out, error: RequestError, reprieve: Reprieve) {
+        self.fail_queued_if(out, error, |write| !reprieve.covers(write.arrived));
     }
 
     /// Fails every write that has been applied and is not durable yet.
-    pub(crate) fn fail_applied(&mut self, out: &mut Out, error: RequestError) {
+    pub(crate) fn fail_applied(&mut self, out: &mut Out, error: RequestError, reprieve: Reprieve) {
         for index in 0..self.applied.len() {
             let applied = &mut self.applied[index];
+            if applied.write.as_ref().is_some_and(|write| reprieve.covers(write.arrived)) {
+                continue;
+            }
             applied.write_number = None;
             if let Some(write) = applied.write.take() {
                 self.finish(out, write, Err(error));
@@ -44,7 +56,7 @@ impl Writes {
 
     /// The disk has been replaced, so nothing that was applied will become durable.
     pub(crate) fn forget_disk(&mut self, out: &mut Out) {
-        self.fail_applied(out, RequestError::DiskFailed);
+        self.fail_applied(out, RequestError::DiskFailed, Reprieve::NONE);
         self.applied.clear();
         self.unseen.lost_track(out.now);
         self.queue =

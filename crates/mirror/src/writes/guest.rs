@@ -11,6 +11,7 @@ use super::tries::Tries;
 use super::write::Write;
 use crate::api::{LinkLoss, RequestError};
 use crate::change::overlap;
+use crate::liveness::Reprieve;
 use crate::out::Out;
 use crate::versions::Versions;
 use crate::wire::require;
@@ -50,17 +51,15 @@ impl Writes {
                 (true, true) => self.finish(out, write, Err(RequestError::Abandoned)),
             }
         }
-        if versions.durability().memo_is_out() {
-            self.fail_noting(out, RequestError::DiskFailed);
-        }
     }
 
     /// Fails those that the peer has made alone, and that only wait for the memo.
-    pub(crate) fn fail_noting(&mut self, out: &mut Out, error: RequestError) {
-        out.goes_on |= self.noting.iter().any(|(_, write)| write.is_trial);
-        std::mem::take(&mut self.noting)
-            .into_iter()
-            .for_each(|(_, write)| self.finish(out, write, Err(error)));
+    pub(crate) fn fail_noting(&mut self, out: &mut Out, error: RequestError, reprieve: Reprieve) {
+        let failed = self.noting.extract_if(.., |(_, write)| !reprieve.covers(write.arrived));
+        for (_, write) in Vec::from_iter(failed) {
+            out.goes_on |= write.is_trial;
+            self.finish(out, write, Err(error));
+        }
     }
 
     /// A trial has its place in the leader's order from its first try, but reaches this node's old

@@ -18,6 +18,7 @@ mod guests;
 mod history;
 mod holds;
 mod in_flight;
+mod last_disk;
 mod leases;
 mod long_faults;
 mod losses;

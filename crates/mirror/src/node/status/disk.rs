@@ -30,7 +30,8 @@ impl Node {
         problems.report(
             Problem::DiskHung,
             self.disk == DiskHealth::Hung,
-            "the disk has stopped answering; check it, and the node rejoins once it does",
+            "the disk has stopped answering; check it, and the node rejoins once it does. Requests \
+             that the other node cannot take wait for it, up to `last_disk_timeout`",
         );
         problems.report(
             Problem::DiskFull,

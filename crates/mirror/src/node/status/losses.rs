@@ -10,16 +10,11 @@ impl Node {
         self.parts.versions.memo().expected().filter(|_| !self.phase.peer_has_disk())
     }
 
-    fn refuses_guest_writes(&self) -> bool {
-        self.parts.versions.durability().memo_is_out()
-            && self.phase.session().is_some_and(|it| it.is_guest() && !it.is_fed())
-    }
-
     pub(super) fn show_losses(&self, status: &mut Status) {
         let versions = &self.parts.versions;
         status.losses = versions.memo().losses().cloned().collect();
         status.possible_losses = versions.memo().possible_losses().cloned().collect();
-        status.refusing_writes = self.refuses_guest_writes();
+        status.refusing_writes = self.lacks_memo_as_guest();
     }
 
     pub(super) fn report_losses(&self, problems: &mut Problems) {
@@ -57,9 +52,10 @@ impl Node {
         problems.report(
             Problem::MemoLate,
             versions.durability().memo_is_late(),
-            if self.refuses_guest_writes() {
-                "this node can save neither its data nor its memo, so it refuses writes; move its clients \
-                 to the other node, and check the disk of its directory"
+            if self.lacks_memo_as_guest() {
+                "this node can save neither its data nor its memo, so it refuses writes, after a wait \
+                 if the memo only hangs; move its clients to the other node, and check \
+                 the disk of its directory"
             } else {
                 "this node cannot save its memo in time, so it might not know what went with its data \
                  disk; check the disk of its directory"
