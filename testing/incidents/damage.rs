@@ -348,15 +348,16 @@ fn a_disk_that_hangs_takes_its_node_out_until_it_moves_again() {
 }
 
 #[test]
-fn a_disk_that_hangs_with_no_peer_in_reach_gives_errors_until_it_moves_again() {
+fn a_disk_that_hangs_with_no_peer_in_reach_gives_errors_after_the_limit_until_it_moves_again() {
     wait_for_turn();
     let mut disk = FaultyDisk::new();
-    let pair = depot().dir(Side::A, disk.join("a")).start();
+    let pair = depot().config("last_disk_timeout = '7s'").dir(Side::A, disk.join("a")).start();
     pair.b.kill();
     let mut client = pair.a.client();
     client.write(0, &[1; 4096]).unwrap();
-    let hang = disk.hang();
+    let (hang, began) = (disk.hang(), std::time::Instant::now());
     let error = client.write(4096, &[2; 4096]).unwrap_err();
+    assert!(began.elapsed().as_secs() >= 7, "{:?}", began.elapsed());
     assert_eq!(error.errno(), Some(5), "{error:?}");
     twinvol_rig::wait_until("the log says why", || pair.a.log().contains("stopped answering"));
     drop(hang);

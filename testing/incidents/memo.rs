@@ -142,7 +142,8 @@ fn a_holder_is_not_served_from_a_data_disk_that_went_back_by_one_mirrored_sale()
 
 /// Both of `b`'s disks stop together, as if they were one.
 fn refuses_writes_and_serves_nothing_stale(health: Health) {
-    let pair = Servers::start(depot().config("peer_search = '100ms'\ndisk_timeout = '2s'"));
+    let config = "peer_search = '100ms'\ndisk_timeout = '2s'\nlast_disk_timeout = '1s'";
+    let pair = Servers::start(depot().config(config));
     let mut record = Record::written(&pair.b, 0..100);
     let mut client = pair.b.client();
     [pair.data_disk(B), pair.system_disk(B)].iter().for_each(|disk| disk.set_health(health));

@@ -57,6 +57,8 @@ impl Depot {
         for side in Side::BOTH {
             builder = builder.dir(side, mount_point(side).join("node"));
         }
+        // Or no round would last until a hung disk gives errors.
+        builder = builder.config("last_disk_timeout = '6s'");
         for toml in &plan.config {
             builder = builder.config(toml);
         }

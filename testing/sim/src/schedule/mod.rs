@@ -203,6 +203,8 @@ fn setup(seed: u64, rng: &mut Rng) -> Setup {
     setup.link_time_per_block = micros(&[5, 30, 30, 1000, 10_000]);
     setup.burst = micros(&[0, 0, 100, 1000]);
     setup.socket_delay = micros(&[0, 1000, 50_000]);
+    // Some hangs end sooner, and some later.
+    setup.config.last_disk_timeout = Duration::from_secs(7);
     setup.config.auto_merge = rng.u8(..5) == 0;
     setup.config.resync_batch_blocks = pick(rng, &[1, 1, 2, 4, 64]);
     setup.config.scrub_bytes_per_second = pick(rng, &[0, 0, 0, 32 << 10]);

@@ -4,6 +4,7 @@ use twinvol_mirror::{Act, Command, Export, Notice, Problem, RequestError, State}
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Pair, WriteId};
 
+use crate::last_disk::assert_fail_at_the_limit;
 use crate::{copies, diverged_pair, filled_pair, has_problem, millis, noticed, only_copy};
 
 /// Both nodes report one loss, of at least so many blocks that `writer` wrote. With `None`, its size is unknown.
@@ -342,8 +343,12 @@ fn a_node_with_one_disk_refuses_writes_when_that_fails_and_never_reads_older_dat
             pair.fail_memo(side, true);
             pair.break_disk(side);
         }
-        // A disk has hung once it has not answered for 5 s, and each of the two is given that long.
-        for limit in [if hangs { 10_500 } else { 100 }, 1] {
+        for limit in [100, 1] {
+            if hangs {
+                let write = pair.begin_write(side, 2);
+                assert_fail_at_the_limit(&mut pair, &[write]);
+                continue;
+            }
             let began = pair.now();
             assert_eq!(pair.try_write(side, 2), Err(RequestError::DiskFailed));
             assert!(pair.now() - began < millis(limit), "{:?}", pair.now() - began);

@@ -7,6 +7,7 @@ use twinvol_mirror::{Access, Export, Problem, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
+use crate::last_disk::assert_fail_at_the_limit;
 use crate::{diverged_pair, exclusive, filled_pair, filled_with, has_problem, millis};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
@@ -454,20 +455,17 @@ fn two_disks_that_are_both_slow_do_not_split_the_pair() {
 }
 
 #[test]
-fn a_node_whose_disk_hangs_while_it_is_separated_or_diverged_gives_errors() {
+fn a_node_whose_disk_hangs_while_it_is_separated_or_diverged_gives_errors_after_two_minutes() {
     for is_diverged in [false, true] {
         let mut pair = diverged_pair(7);
         if !is_diverged {
             pair.separate();
         }
         pair.hang_disk(A, true);
-        let began = pair.now();
         let requests = [pair.begin_write(A, 1), pair.start_read(A, Export::Volume, 15..18)];
-        for request in requests {
-            assert_eq!(pair.wait_for(request), Err(RequestError::DiskFailed));
-        }
-        assert_eq!(pair.try_write(A, 6), Err(RequestError::DiskFailed));
-        assert!(pair.now() < began + LONGEST_WAIT, "{:?}", pair.now() - began);
+        assert_fail_at_the_limit(&mut pair, &requests);
+        let next = pair.begin_write(A, 6);
+        assert_fail_at_the_limit(&mut pair, &[next]);
         pair.hang_disk(A, false);
         pair.run_for(millis(100));
         pair.write(A, 6);
