@@ -456,7 +456,12 @@ impl Oracle {
         };
         // While nothing else is wrong, a node without a disk serves the volume from its peer's.
         let has_no_other_disk = watched.on_its_own.since(began) || export != Export::Volume;
-        let disk_is_out = watched.failed.since(began) || watched.hung.since(began);
+        // A disk that only hangs is waited for, unless an operator ends that. Clocks differ a little.
+        let waited = self.instant.0.saturating_sub(request.asked_at);
+        let may_give_up = waited >= self.config.last_disk_timeout.mul_f64(0.98)
+            || watched.stopping
+            || watched.attached_at >= began;
+        let disk_is_out = watched.failed.since(began) || (watched.hung.since(began) && may_give_up);
         match error {
             RequestError::OutOfRange => false,
             RequestError::Held | RequestError::Fenced => self.may_refuse(side, request, error),

@@ -145,6 +145,8 @@ struct Watched {
     failed: Spell,
     full: Spell,
     hung: Spell,
+    /// When it was last given a disk.
+    attached_at: Tick,
     paused: Spell,
     /// What its volume had when it began to stand still, with writes that are open to this day.
     had_before_stall: Pieces,
@@ -327,6 +329,7 @@ impl Oracle {
 
     /// The running node has been given its own disk again, or an empty one.
     pub(crate) fn attached(&mut self, side: Side, sight: &Sight, empty: bool) {
+        self.nodes[side].attached_at = self.tick;
         self.process_remembers(side);
         if empty {
             self.throw_volume_away(side);

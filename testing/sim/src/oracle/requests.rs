@@ -26,6 +26,7 @@ pub(super) struct Pending {
     pub(super) cells: Range<usize>,
     pub(super) write: Option<WriteId>,
     pub(super) began: Tick,
+    pub(super) asked_at: std::time::Duration,
     /// The volume when it began.
     pub(super) volume: Version,
     /// What its connection had seen replaced by then.
@@ -82,7 +83,9 @@ impl Oracle {
             _ => None,
         };
         let replaced = self.clients.entry(client).or_default().replaced.clone();
-        let mut pending = Pending { client, ask, cells, write, began, volume, replaced, listed };
+        let asked_at = self.instant.0;
+        let mut pending =
+            Pending { client, ask, cells, write, began, asked_at, volume, replaced, listed };
         if self.is_pinned(side, &pending) {
             pending.volume.or(&self.nodes[side].disk.volume);
         }
