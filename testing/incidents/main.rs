@@ -43,6 +43,7 @@ mod memo;
 mod mirroring;
 mod missing_mount;
 mod monitoring;
+mod networks;
 mod old_disks;
 mod old_formats;
 mod openings;

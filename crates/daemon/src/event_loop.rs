@@ -711,6 +711,7 @@ impl EventLoop {
             .chain(self.service.findings())
             .collect();
         findings.extend(self.link.problem(now).map(|it| health::LINK_REFUSED.finding(it)));
+        findings.extend(self.link.small_packets().map(|it| health::SMALL_PACKETS.finding(it)));
         findings.extend(self.observers.findings(now));
         if self.is_displaced && !self.disk.is_given_up() {
             findings.push(health::DISK_DISPLACED.finding(DISPLACED));

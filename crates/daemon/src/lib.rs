@@ -254,9 +254,8 @@ fn take_lock(directory: &Directory, settings: &Settings) -> Result<Lock> {
 
 fn open_ports(settings: &Settings, handle: &Handle, roster: &Roster) -> io::Result<()> {
     let node = handle.clone();
-    handle.ports.open(&settings.listen, "listen", move |socket| {
+    handle.ports.open_link(&settings.listen, &settings.peer, move |socket| {
         node.tell(Call::Listen(socket));
-        Ok(())
     })?;
     if let Some(address) = &settings.http {
         let node = handle.clone();

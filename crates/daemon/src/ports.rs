@@ -4,13 +4,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
+use std::net::SocketAddr;
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{io, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use socket2::{Domain, Socket, Type};
 use twinvol_admin::report::health::{self, Finding};
 use twinvol_host::directory::ballast;
@@ -18,6 +19,9 @@ use twinvol_host::directory::settings::HostPort;
 use twinvol_host::system::net;
 
 const RETRY: Duration = Duration::from_secs(1);
+/// How often the name in `listen` is looked up while all is well.
+const FOLLOW: Duration = Duration::from_secs(5);
+const LINK: &str = "listen";
 /// The name of the clients' socket.
 pub(super) const NBD: &str = "nbd";
 pub(super) const CONTROL: &str = "control";
@@ -29,9 +33,11 @@ pub(super) struct Ports(Arc<Mutex<BTreeMap<&'static str, String>>>);
 /// May block.
 pub(super) fn listen(address: &HostPort, setting: &str) -> Result<Socket> {
     let socket = address.resolve().and_then(|found| Ok(net::listen_tcp(found[0])?));
-    socket.with_context(|| {
-        format!("cannot listen on {address}; free it, or change `{setting}` in twinvol.toml")
-    })
+    socket.with_context(|| cannot_listen(address, setting))
+}
+
+fn cannot_listen(address: &HostPort, setting: &str) -> String {
+    format!("cannot listen on {address}; free it, or change `{setting}` in twinvol.toml")
 }
 
 impl Ports {
@@ -68,6 +74,32 @@ impl Ports {
             }
         };
         thread::Builder::new().name("port".into()).spawn(keep_trying).map(drop)
+    }
+
+    /// Like [`Self::open`], but gives `serve` a new socket whenever a name comes to mean another address.
+    pub(super) fn open_link(
+        &self,
+        address: &HostPort,
+        peer: &HostPort,
+        serve: impl Fn(Socket) + Send + 'static,
+    ) -> io::Result<()> {
+        if address.literal().is_some() {
+            return self.open(address, LINK, move |socket| {
+                serve(socket);
+                Ok(())
+            });
+        }
+        let ports = self.clone();
+        let mut port = NamedPort { name: address.clone(), peer: peer.clone(), bound: None };
+        let follow = move || loop {
+            let outcome = port.follow(&serve);
+            match &outcome {
+                Ok(()) => drop(ports.closed().remove(LINK)),
+                Err(error) => ports.note(LINK, error),
+            }
+            thread::sleep(if outcome.is_ok() { FOLLOW } else { RETRY });
+        };
+        thread::Builder::new().name("port".into()).spawn(follow).map(drop)
     }
 
     /// Gives `serve` a new Unix socket whenever the file at `path` has been removed or replaced. Unless
@@ -116,6 +148,47 @@ impl Ports {
     fn closed(&self) -> MutexGuard<'_, BTreeMap<&'static str, String>> {
         self.0.lock().expect("nothing panics with it")
     }
+}
+
+/// The link's port, if `listen` has a name.
+struct NamedPort {
+    name: HostPort,
+    peer: HostPort,
+    bound: Option<SocketAddr>,
+}
+
+impl NamedPort {
+    fn follow(&mut self, serve: impl Fn(Socket)) -> Result<()> {
+        let bound = self.bind(serve).with_context(|| cannot_listen(&self.name, LINK))?;
+        if is_loopback(&bound) && !self.peer.resolve().is_ok_and(|it| it.iter().any(is_loopback)) {
+            return Err(anyhow!("{} means {bound} here", self.name).context(
+                "the link listens on loopback, where the other node cannot reach it; correct \
+                 /etc/hosts, or put an address in `listen` in twinvol.toml",
+            ));
+        }
+        Ok(())
+    }
+
+    fn bind(&mut self, serve: impl Fn(Socket)) -> Result<SocketAddr> {
+        let mut found = match self.name.resolve() {
+            Ok(found) => found,
+            // A name server that is down takes no port away.
+            Err(error) => return self.bound.ok_or(error),
+        };
+        if !found.iter().all(is_loopback) {
+            found.retain(|it| !is_loopback(it));
+        }
+        if let Some(bound) = self.bound.filter(|it| found.contains(it)) {
+            return Ok(bound);
+        }
+        serve(net::listen_tcp(found[0])?);
+        log!("the link listens at {}, for {}", found[0], self.name);
+        Ok(*self.bound.insert(found[0]))
+    }
+}
+
+fn is_loopback(address: &SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
 }
 
 struct SocketFile {

@@ -107,6 +107,14 @@ impl Link {
         self.filter([&rule, &rule]);
     }
 
+    /// Each side drops the arriving packets that have more bytes, as a switch with a small MTU does.
+    pub fn drop_packets_over(&self, limits: [u32; 2]) {
+        // Or many packets would cross as one.
+        self.rooms.iter().for_each(|room| room.ip(&format!("link set {DEVICE} gso_max_segs 1")));
+        let [a, b] = limits.map(|bytes| format!("meta length > {bytes} drop"));
+        self.filter([&a, &b]);
+    }
+
     pub fn heal(&self) {
         self.filter(["accept"; 2]);
     }

@@ -101,6 +101,7 @@ checks! {
     SPACE_LOW: Warn,
     NO_RESERVE: Warn,
     NOT_LISTENING: Warn,
+    SMALL_PACKETS: Warn,
     CERTIFICATE_DUE: Warn,
     MEMO_LATE: Warn,
     AUDIT_LOG_BEHIND: Warn,

@@ -91,14 +91,18 @@ impl Dialler {
         let address = self.addresses[self.attempts.checked_rem(self.addresses.len())?];
         self.attempts += 1;
         self.eager_dials_left = self.eager_dials_left.saturating_sub(1);
-        Some((address, connect(address)))
+        Some((address, connect(address, |_| Ok(()))))
     }
 }
 
-fn connect(address: SocketAddr) -> io::Result<Socket> {
+pub(super) fn connect(
+    address: SocketAddr,
+    prepare: fn(&Socket) -> io::Result<()>,
+) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     // Or else the port that the kernel picks could keep a node on this machine from listening.
     socket.set_reuse_address(true)?;
+    prepare(&socket)?;
     match socket.connect(&address.into()) {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
         _ => Ok(socket),

@@ -4,6 +4,7 @@
 //! byte 0      0..=2: a piece of a message in that lane; plus 0x80 on its last piece
 //!             0x10: ready, 0x11: confirm, 0x14: call (see `rendezvous`); these are empty
 //!             0x12: the proof of a new key (see `key_proof`); 0x13, empty: it has been noted
+//!             0x15: padding, 0x16: its end (see `packets`); these are empty
 //! bytes 1..4  the length of what follows, big-endian; at most 64 KiB
 //! ```
 //!
@@ -28,6 +29,8 @@ pub enum Signal {
     Confirm = 0x11,
     KeyNoted = 0x13,
     Call = 0x14,
+    Pad = 0x15,
+    Padded = 0x16,
 }
 
 impl Signal {
@@ -186,9 +189,16 @@ impl Inbox {
 
     /// Returns whether the frame is more than a signal.
     fn begin_frame(&mut self) -> Result<bool, FrameError> {
-        let signals = [Signal::Ready, Signal::Confirm, Signal::KeyNoted, Signal::Call];
+        let signals = [
+            Signal::Ready,
+            Signal::Confirm,
+            Signal::KeyNoted,
+            Signal::Call,
+            Signal::Pad,
+            Signal::Padded,
+        ];
         if let Some(signal) = signals.into_iter().find(|signal| signal.frame() == self.header) {
-            self.received.push_back(Received::Signal(signal));
+            self.received.extend((signal != Signal::Pad).then_some(Received::Signal(signal)));
             self.header_filled = 0;
             return Ok(false);
         }

@@ -6,6 +6,7 @@ mod dialler;
 pub mod frame;
 pub mod key_check;
 mod key_proof;
+mod packets;
 mod rendezvous;
 #[cfg(test)]
 mod tests;
@@ -99,7 +100,7 @@ impl Link {
         })
     }
 
-    /// Until then it only dials.
+    /// Until then it only dials. A later socket takes this one's place.
     pub(crate) fn listen(&mut self, socket: Socket, registry: &Registry) -> io::Result<()> {
         self.rendezvous.listener = Some(Listener::new(socket, registry, token::LINK_LISTENER)?);
         Ok(())
@@ -261,6 +262,12 @@ impl Link {
     /// What keeps the nodes apart, if it is something that needs an operator.
     pub(crate) fn problem(&self, now: Duration) -> Option<String> {
         self.rendezvous.problem(now).filter(|_| self.live.is_none())
+    }
+
+    /// What to do, if the link works only with small packets.
+    pub(crate) fn small_packets(&self) -> Option<&'static str> {
+        let socket = self.live.as_ref()?.connection.stream.socket();
+        packets::are_small(socket).then_some(packets::ADVICE)
     }
 
     pub(crate) fn dial_error(&self) -> Option<String> {

@@ -6,8 +6,10 @@
 //! close the rest. A candidate that arrives while a node still has a link simply waits, so it
 //! displaces nothing and is there the moment that the link is given up.
 //!
+//! *Ready* is not said before the other end's padding has come: see `packets`.
+//!
 //! A node that rests from a slow peer wants no link, but still dials and listens. A peer that has just
-//! started says *call* on each candidate, before anything else, and that ends the rest.
+//! started says *call* on each candidate, before *ready*, and that ends the rest.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -22,8 +24,9 @@ use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::log::Throttle;
 use twinvol_host::system::net::{Listener, Stream};
 
-use super::dialler::Dialler;
+use super::dialler::{self, Dialler};
 use super::frame::{Inbox, Received, Signal};
+use super::packets;
 
 /// For each [`Origin`]. Dials come at least 100 ms apart and last 3 s, so honest ones fit.
 const MAX_CANDIDATES: usize = 32;
@@ -68,7 +71,13 @@ struct Candidate {
     inbox: Inbox,
     address: SocketAddr,
     origin: Origin,
+    began: Duration,
     expires: Duration,
+    has_padded: bool,
+    /// The other end's padding has all come.
+    is_padded: bool,
+    /// On the side that confirms: when *ready* came.
+    ready_at: Duration,
     /// *Ready* was said, by whichever side says it.
     ready: bool,
     has_called: bool,
@@ -165,8 +174,9 @@ impl Rendezvous {
     ) -> Option<Chosen> {
         let own_key = self.credentials.own_key();
         let mut index = 0;
-        while let Some(candidate) = self.candidates.get_mut(index) {
-            match candidate.advance(now, wish, own_key, scratch) {
+        while let Some(candidate) = self.candidates.get(index) {
+            let stands_back = self.stands_back(now, candidate);
+            match self.candidates[index].advance(now, wish, stands_back, own_key, scratch) {
                 Ok(None) => index += 1,
                 Ok(Some(peer_key)) => {
                     let Candidate { token, stream, inbox, address, .. } =
@@ -182,10 +192,12 @@ impl Rendezvous {
         }
         if self.dials(wish)
             && let Some((address, socket)) = self.dialler.dial(now)
-            && let Err(error) =
-                socket.and_then(|socket| self.add(now, socket, address, Origin::Dialled, registry))
         {
-            self.note_failure(now, Origin::Dialled, address, &error);
+            self.add_dialled(now, socket, address, registry);
+            if let Some(address) = self.stalled_dial(now) {
+                let socket = dialler::connect(address, packets::make_small);
+                self.add_dialled(now, socket, address, registry);
+            }
         }
         for _ in 0..ACCEPTS_PER_TURN {
             let accepted = self.listener.as_mut().and_then(|listener| listener.accept(now));
@@ -196,6 +208,32 @@ impl Rendezvous {
             let _they_will_dial_again = self.add(now, socket, address, origin, registry);
         }
         None
+    }
+
+    /// Where small packets are worth a try, unless one is under way.
+    fn stalled_dial(&self, now: Duration) -> Option<SocketAddr> {
+        let mut dialled = self.candidates.iter().filter(|it| it.origin == Origin::Dialled);
+        let stalled = dialled.clone().find(|it| it.has_stalled(now))?;
+        (!dialled.any(Candidate::is_small)).then_some(stalled.address)
+    }
+
+    /// It has small packets, and one with large ones may yet be chosen.
+    fn stands_back(&self, now: Duration, candidate: &Candidate) -> bool {
+        candidate.is_small()
+            && (now.saturating_sub(candidate.ready_at) < packets::HEAD_START
+                || self.candidates.iter().any(|it| it.ready && !it.is_small()))
+    }
+
+    fn add_dialled(
+        &mut self,
+        now: Duration,
+        socket: io::Result<Socket>,
+        to: SocketAddr,
+        registry: &Registry,
+    ) {
+        if let Err(error) = socket.and_then(|it| self.add(now, it, to, Origin::Dialled, registry)) {
+            self.note_failure(now, Origin::Dialled, to, &error);
+        }
     }
 
     fn dials(&self, wish: Wish) -> bool {
@@ -247,7 +285,11 @@ impl Rendezvous {
             inbox,
             address,
             origin,
+            began: now,
             expires,
+            has_padded: false,
+            is_padded: false,
+            ready_at: Duration::MAX,
             ready,
             has_called,
             is_called,
@@ -281,11 +323,21 @@ impl Rendezvous {
 }
 
 impl Candidate {
+    fn is_small(&self) -> bool {
+        packets::are_small(self.stream.socket())
+    }
+
+    /// It has connected, and is still not chosen. The padding that is lost may be either end's.
+    fn has_stalled(&self, now: Duration) -> bool {
+        now >= self.began + packets::STALL && self.stream.socket().peer_addr().is_ok()
+    }
+
     /// Returns the peer's key once this is the chosen connection.
     fn advance(
         &mut self,
         now: Duration,
         wish: Wish,
+        stands_back: bool,
         own_key: PublicKey,
         scratch: &mut [u8],
     ) -> io::Result<Option<PublicKey>> {
@@ -303,12 +355,17 @@ impl Candidate {
             return Err(io::Error::other("it was only a check of a key"));
         }
         let peer_key = tls::peer_key(connection)?;
+        if peer_key.is_some() {
+            self.pad()?;
+        }
         if peer_key.is_some() && wish == Wish::Calling && !self.has_called && !self.ready {
             self.has_called = self.say(Signal::Call)?;
         }
         let wanted = matches!(wish, Wish::Wanted | Wish::Calling);
         let chosen = match peer_key {
-            Some(peer_key) if own_key < peer_key => self.lead(wanted)?.then_some(peer_key),
+            Some(peer_key) if own_key < peer_key => {
+                self.lead(now, wanted && !stands_back)?.then_some(peer_key)
+            }
             Some(peer_key) => self.follow(wanted)?.then_some(peer_key),
             None => None,
         };
@@ -316,22 +373,23 @@ impl Candidate {
         Ok(chosen)
     }
 
-    /// The next thing received that is not a call.
+    /// The next thing received that is neither a call nor padding.
     fn next(&mut self) -> Option<Received> {
         loop {
             match self.inbox.pop() {
                 Some(Received::Signal(Signal::Call)) => self.is_called = true,
+                Some(Received::Signal(Signal::Padded)) if !self.is_padded => self.is_padded = true,
                 other => return other,
             }
         }
     }
 
-    fn lead(&mut self, wanted: bool) -> io::Result<bool> {
+    fn lead(&mut self, now: Duration, wanted: bool) -> io::Result<bool> {
         while let Some(received) = self.next() {
             if self.ready || received != Received::Signal(Signal::Ready) {
                 return Err(out_of_turn());
             }
-            self.ready = true;
+            (self.ready, self.ready_at) = (true, now);
         }
         Ok(self.ready && wanted && self.say(Signal::Confirm)?)
     }
@@ -339,12 +397,21 @@ impl Candidate {
     fn follow(&mut self, wanted: bool) -> io::Result<bool> {
         match self.next() {
             None => {
-                self.ready = self.ready || (wanted && self.say(Signal::Ready)?);
+                let may_be_ready = wanted && self.is_padded;
+                self.ready = self.ready || (may_be_ready && self.say(Signal::Ready)?);
                 Ok(false)
             }
             Some(Received::Signal(Signal::Confirm)) if self.ready && wanted => Ok(true),
             Some(_) => Err(out_of_turn()),
         }
+    }
+
+    fn pad(&mut self) -> io::Result<()> {
+        if !self.has_padded {
+            let padding = packets::padding(self.stream.socket())?;
+            self.has_padded = self.stream.send(&mut &padding[..])? > 0;
+        }
+        Ok(())
     }
 
     fn say(&mut self, signal: Signal) -> io::Result<bool> {
