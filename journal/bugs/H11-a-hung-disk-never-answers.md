@@ -23,3 +23,5 @@ The first fails on fd06d48. The original case now gets EIO after 5 s.
 ## Cost
 
 A hang of more than `disk_timeout` that used to cost only time now gives errors, which makes a file system go read-only. A site whose disks stall for longer should raise `disk_timeout`. A write that has failed in this way may still take effect.
+
+That cost was too high: see [S1](S01-a-stall-of-the-last-disk.md).
