@@ -4,6 +4,7 @@ use twinvol_mirror::{Command, Export, RequestError, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
+use crate::last_disk::assert_fail_at_the_limit;
 use crate::{
     blocks_copied, copies, diverged_pair, filled_pair, filled_with, heals_into_divergence, is_kept,
     millis, only_copy, paused_resync, volume,
@@ -194,7 +195,8 @@ fn a_write_that_fails_for_want_of_the_memo_makes_no_divergence() {
     let faults: [fn(&mut Pair); 2] = [
         |pair| {
             pair.hang_memo(B, true);
-            assert_eq!(pair.try_write(B, 1), Err(RequestError::DiskFailed));
+            let write = pair.begin_write(B, 1);
+            assert_fail_at_the_limit(pair, &[write]);
         },
         |pair| {
             pair.fail_memo(B, true);
