@@ -354,7 +354,8 @@ fn a_loss_that_is_found_as_the_disk_fails_is_logged() {
 /// The first write of the cut leaves an entry that waits for its commit, and that never comes.
 #[test]
 fn decisions_that_are_made_while_the_disk_hangs_are_logged() {
-    let pair = Servers::start(depot().config("access = 'exclusive'\ndisk_timeout = '2s'"));
+    let config = "access = 'exclusive'\ndisk_timeout = '2s'\nlast_disk_timeout = '2s'";
+    let pair = Servers::start(depot().config(config));
     let mut holder = pair.b.client();
     holder.write(0, b"sale").unwrap();
     pair.separate();
