@@ -8,7 +8,7 @@ Most incidents have one seed. One of them passed only by that, and hid a false l
 | `the_reading_starts_afresh_if_the_peer_has_found_a_hole`, `the_peers_reading_outlasts_a_lost_link` | 3 and 1 | A hole was not asked for. Fixed ([N200](bugs/N200-a-hole-waits-out-its-pause.md)) |
 | `of_two_full_disks_one_keeps_the_whole_copy` | 4 | [N210](bugs/N210-a-full-disk-refuses-sales-for-a-second.md) |
 | `a_replica_is_given_up_before_a_sale_fails` | 3 | ENOSPC after 85 to 99 sales, with 100 blocks freed. It is N210 too: in a run that was traced, the checkpoints were refused beside 24 free slots |
-| `a_link_that_is_both_distant_and_modest_is_not_narrow` | 2 | A sound link of 500 kB/s was left, which belongs with [H3](bugs/H03-a-slow-peer-holds-sales.md). Once the memo's file was simulated, none of 100 seeds showed it, so it has no expected failure |
+| `a_link_that_is_both_distant_and_modest_is_not_narrow` | 2 | A sound link of 500 kB/s was left, which belongs with [H3](bugs/H03-a-slow-peer-holds-sales.md). It is an expected failure |
 | `nor_do_over_4_mib_a_second_of_them_excuse_it`, `it_does_not_matter_where_the_links_delay_falls` | 2 and 1 | A narrow link is not found to be so, as H3 admits |
 | `a_peer_whose_disk_is_only_slow_is_not` | 1 | Its disk drew over 6.4 s, and was rightly left. The next write then got a needless EIO. Open, as [N201](bugs/N201-a-stalled-disk-fails-a-newer-write.md) |
 

@@ -123,6 +123,7 @@ A sound link is still left in two cases, and a pair with writers on both nodes c
 - A peer whose process stands still for over 150 ms again and again looks like a lossy link. One that did so half of the time, behind a round trip of 4 ms, was left once in a minute.
 - A way out that is backed up by less than 3 s is excused by what comes in, until it is known to be narrow.
 - `PEER_LAGS` also shows on a sound link, while a node's writes wait behind its peer's deep queue or for a peer that is short of time. It outlasts its cause by up to 7 s.
+- A sound link of 500 kB/s is left within a minute with 4 of 300 seeds. `a_sound_link_of_500_kb_a_second_is_never_left` is expected to fail.
 - An empty node still waits without a bound, since it must catch up before it answers.
 
 ## Attempts that failed

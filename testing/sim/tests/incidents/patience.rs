@@ -507,6 +507,19 @@ fn a_link_that_is_both_distant_and_modest_is_not_narrow() {
     }
 }
 
+/// An open bug, which about one seed in a hundred shows. So it takes this many to see that it has gone.
+#[test]
+#[should_panic = "it leaves a sound link"]
+fn a_sound_link_of_500_kb_a_second_is_never_left() {
+    for seed in 0..1000 {
+        let mut setup = Setup::new(seed, Layout::dense(32));
+        (setup.disk_latency, setup.link_latency) = ([millis(1); 2], millis(3) / 2);
+        setup.link_time_per_block = millis(8);
+        let is_left = splits_within(millis(60_000), &mut Pair::level_with(setup), B, 1, 3);
+        assert!(!is_left, "it leaves a sound link with seed {seed}");
+    }
+}
+
 /// They work at the same time, so together they carry 585 kB/s.
 #[test]
 fn nor_is_a_modest_link_behind_a_modest_relay() {
