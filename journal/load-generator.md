@@ -39,3 +39,16 @@ with a database's (issue 43). The mix here is invented, not traced from a real d
 
 A stopped load used to drop what was due but stuck behind a full socket, which left the longest waits out of the last phase.
 It now sends them.
+
+## Ratios to the disk, and the memo's bytes
+
+Other work on a virtual machine's host moves the disk's times severalfold within minutes, so `write-path` divides within turns
+of a second or two. "The disk's own p99" can mean with one write in flight or at the same rate, so it gives both.
+
+| Counting the memo's bytes by | |
+|---|---|
+| A counter in `status` | 74529b7 has none, and it would miss the file system's own blocks |
+| `/proc/PID/io`, less the store's counter | Not tried. It is the difference of two large numbers, and charges the memo with the data's file system |
+| A loop device under the directory | Chosen. It counts any binary's bytes, however they are written. It slows the memo, so it has a pair of its own, and understates a faster disk |
+
+On a busy machine, over tmpfs, 74529b7 gave 432 GB a day at 1,000 writes/s and 622 at 15,000. Scaling 4 s to a day knows nothing of a daily budget.

@@ -6,6 +6,7 @@
 
 mod company;
 mod load;
+mod memo_disk;
 mod parts;
 mod plot;
 mod report;
@@ -21,7 +22,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 
-use parts::{Through, Traffic, aged, cycle, full, large, peak, peers, steady, switch};
+use parts::{Through, Traffic, aged, cycle, full, large, peak, peers, steady, switch, write_path};
 use report::Report;
 use setup::Subject;
 
@@ -65,6 +66,8 @@ enum Part {
     Cycle(cycle::Args),
     /// Throughput and CPU when saturated, and one write at a time
     Peak(peak::Args),
+    /// A database's latency, writes as ratios to the bare disk's, CPU, and the memo's bytes a day
+    WritePath(write_path::Args),
     /// The bare disk, nbdkit's null server and QEMU's mirror
     Peers(peers::Args),
     /// Writes and reads of a filled and overwritten store, against fio and qemu-nbd
@@ -122,6 +125,7 @@ impl Cli {
         match part {
             Part::Cycle(args) => self.each("cycle", |s| cycle::run(args, s, report)),
             Part::Peak(args) => self.each("peak", |s| peak::run(args, s, report)),
+            Part::WritePath(args) => self.each("write-path", |s| write_path::run(args, s, report)),
             Part::Peers(args) => peers::run(args, &self.dir, report),
             Part::Aged(args) => {
                 self.each("aged", |s| aged::run(args, s, report))?;

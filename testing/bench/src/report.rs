@@ -35,6 +35,7 @@ pub(crate) const P99: Measure = Measure::Lower("p99 us");
 pub(crate) const P999: Measure = Measure::Lower("p99.9 us");
 pub(crate) const MAX: Measure = Measure::Lower("max us");
 pub(crate) const CPU: Measure = Measure::Lower("CPU s/million");
+pub(crate) const CORES: Measure = Measure::Lower("cores");
 pub(crate) const SYNCS: Measure = Measure::Lower("syncs/write");
 pub(crate) const DISK_BYTES: Measure = Measure::Lower("disk B/write");
 
@@ -57,6 +58,10 @@ pub(crate) struct Spread {
 }
 
 impl Figure {
+    fn name(&self) -> (&str, &str, Option<&str>, Measure) {
+        (&self.subject, &self.table, self.row.as_deref(), self.measure)
+    }
+
     /// With an even number of runs, the median is the worse of the middle two.
     fn spread(&self) -> Spread {
         let mut best_first = self.values.clone();
@@ -92,10 +97,7 @@ impl Sheet<'_> {
     fn push(&mut self, row: Option<&str>, measure: Measure, value: f64) {
         let (subject, table) = (self.subject.clone(), self.table.clone());
         let figures = &mut self.report.figures;
-        let same = |f: &&mut Figure| {
-            (&f.subject, &f.table, f.row.as_deref(), f.measure) == (&subject, &table, row, measure)
-        };
-        match figures.iter_mut().find(same) {
+        match figures.iter_mut().find(|f| f.name() == (&subject, &table, row, measure)) {
             Some(figure) => figure.values.push(value),
             None => {
                 let row = row.map(str::to_owned);
@@ -132,6 +134,12 @@ impl Report {
             .filter(|f| (f.subject.as_str(), f.row.as_deref(), f.measure) == (subject, row, of))
             .map(Figure::spread)
             .reduce(|a, b| of.worse(a, b))
+    }
+
+    /// The last run's value.
+    pub(crate) fn latest(&self, subject: &str, table: &str, row: &str, of: Measure) -> Option<f64> {
+        let figure = self.figures.iter().find(|f| f.name() == (subject, table, Some(row), of))?;
+        figure.values.last().copied()
     }
 
     /// Markdown. Where a figure was measured more than once, it reads "median (worst)".

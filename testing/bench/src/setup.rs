@@ -12,7 +12,8 @@ use twinvol_rig::{Node, Pair, Side};
 
 use crate::company::{self, Company};
 use crate::load::{BLOCK_BYTES, Endpoint, Load, now};
-use crate::report::{CPU, DISK_BYTES, SYNCS, Sheet};
+use crate::memo_disk::MemoDisk;
+use crate::report::{CORES, CPU, DISK_BYTES, SYNCS, Sheet};
 
 pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
 pub(crate) const VOLUME_BLOCKS: u64 = VOLUME_BYTES / BLOCK_BYTES as u64;
@@ -39,12 +40,13 @@ pub(crate) fn bytes_of(blocks: u64) -> u64 {
 /// A directory on the disk under test, removed when dropped.
 pub(crate) fn scratch(dir: &Path, needed_bytes: u64) -> Result<TempDir> {
     std::fs::create_dir_all(dir)?;
+    let dir = &dir.canonicalize()?;
     remove_abandoned(dir)?;
     let space = rustix::fs::statvfs(dir)?;
     let (free, needed) = (mib(space.f_bavail * space.f_frsize), mib(needed_bytes));
     ensure!(free >= needed, "{} has {free:.0} MiB free, and this needs {needed:.0}", dir.display());
     let prefix = format!("{SCRATCH_PREFIX}{}.", std::process::id());
-    Ok(TempDir::with_prefix_in(prefix, std::path::absolute(dir)?)?)
+    Ok(TempDir::with_prefix_in(prefix, dir)?)
 }
 
 /// A run that was interrupted, or that aborted, leaves gigabytes behind.
@@ -55,6 +57,7 @@ fn remove_abandoned(dir: &Path) -> Result<()> {
         if let Some(pid) = owner.and_then(|(pid, _)| pid.parse::<u32>().ok())
             && !Path::new(&format!("/proc/{pid}")).exists()
         {
+            MemoDisk::unmount_all_in(&entry.path());
             // Another run may be removing it too.
             let _ = std::fs::remove_dir_all(entry.path());
         }
@@ -87,6 +90,8 @@ pub(crate) struct Subject {
 pub(crate) struct Depot {
     _company: Company,
     pub pair: Pair,
+    /// One for each side, if they were asked for.
+    pub memo_disks: Vec<MemoDisk>,
     /// After the pair, so that the daemons are gone before their files.
     _dirs: [TempDir; 2],
     out: PathBuf,
@@ -107,17 +112,33 @@ impl Drop for Depot {
 impl Subject {
     /// `data_bytes` is how much each node is expected to store.
     pub(crate) fn depot(&self, size_bytes: u64, data_bytes: u64) -> Result<Depot> {
+        self.start_depot(size_bytes, data_bytes, |_| Ok(None))
+    }
+
+    pub(crate) fn depot_with_memo_disks(&self, size_bytes: u64, data_bytes: u64) -> Result<Depot> {
+        self.start_depot(size_bytes, data_bytes, |dir| MemoDisk::mount(dir).map(Some))
+    }
+
+    fn start_depot(
+        &self,
+        size_bytes: u64,
+        data_bytes: u64,
+        mount: fn(&Path) -> Result<Option<MemoDisk>>,
+    ) -> Result<Depot> {
         let needed = if self.dirs[0] == self.dirs[1] { 2 * data_bytes } else { data_bytes };
         let dirs = [scratch(&self.dirs[0], needed)?, scratch(&self.dirs[1], needed)?];
         let mut builder =
             Pair::builder(&self.binary).size_bytes(size_bytes).cuttable().nbd_over_tcp();
+        let mut memo_disks = Vec::new();
         for side in Side::BOTH {
-            builder = builder.dir(side, dirs[side.index()].path().join(side.name()));
+            let dir = dirs[side.index()].path().join(side.name());
+            memo_disks.extend(mount(&dir)?);
+            builder = builder.dir(side, dir);
         }
         builder = self.config.iter().fold(builder, |builder, toml| builder.config(toml));
         let pair = if self.company.monitored { builder.http() } else { builder }.start();
         let company = Company::start(&self.company, &pair, dirs[0].path())?;
-        Ok(Depot { _company: company, pair, _dirs: dirs, out: self.out.clone() })
+        Ok(Depot { _company: company, pair, memo_disks, _dirs: dirs, out: self.out.clone() })
     }
 }
 
@@ -213,7 +234,8 @@ pub(crate) struct Meter {
     syncs: u64,
     disk_bytes: u64,
     writes: u64,
-    cpu: Duration,
+    /// Of both nodes.
+    pub cpu: Duration,
 }
 
 impl Meter {
@@ -239,6 +261,7 @@ impl Meter {
             sheet.put(row, DISK_BYTES, (self.disk_bytes - before.disk_bytes) as f64 / writes);
             if let Some(cpu) = self.cpu.checked_sub(before.cpu) {
                 sheet.put(row, CPU, cpu.as_secs_f64() * 1e6 / writes);
+                sheet.put(row, CORES, cpu.div_duration_f64(self.at - before.at));
             }
         }
     }

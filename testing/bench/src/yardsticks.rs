@@ -24,10 +24,19 @@ pub(crate) fn prewrite(file: &Path, bytes: u64) {
 
 /// Durable random 4 KiB writes into a pre-written file: their rate and latency.
 pub(crate) fn fio(file: &Path, depth: usize, time: Duration) -> Result<(f64, Latency)> {
+    fio_with(&[], file, depth, time)
+}
+
+/// The same writes as a Poisson process. fio counts from submission, which flatters the disk.
+pub(crate) fn fio_paced(file: &Path, rate: u32, time: Duration) -> Result<(f64, Latency)> {
+    fio_with(&[&format!("--rate_iops={rate}"), "--rate_process=poisson"], file, 128, time)
+}
+
+fn fio_with(options: &[&str], file: &Path, depth: usize, time: Duration) -> Result<(f64, Latency)> {
     let mut fio = tied_command("fio");
     fio.args("--name=floor --output-format=json --thread --time_based --rw=randwrite".split(' '));
     fio.args("--bs=4k --direct=1 --sync=dsync --norandommap --randrepeat=0".split(' '));
-    fio.arg("--lat_percentiles=1");
+    fio.arg("--lat_percentiles=1").args(options);
     fio.arg(if depth == 1 { "--ioengine=psync" } else { "--ioengine=io_uring" });
     fio.args([format!("--iodepth={depth}"), format!("--runtime={}ms", time.as_millis())]);
     let output = run(fio.arg("--filename").arg(file)).json();

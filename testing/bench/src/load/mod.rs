@@ -19,7 +19,7 @@ use database::{COMMIT_SHARE, LOG_PLACES, Log, PLACE_BLOCKS, Pages};
 use lane::{Quota, Sink, Source, Stop};
 use pattern::Places;
 pub(crate) use pattern::{BLOCK_BYTES, Pattern, Tag, scatter};
-pub(crate) use record::{Latency, Record, now};
+pub(crate) use record::{COMMITS, Latency, Record, now};
 
 /// An export, and where a client must stand to reach it.
 #[derive(Clone, Debug)]

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use super::pattern::{Job, Kind, Tag};
 
 pub(crate) const COMMITS: &str = "commits";
-pub(crate) const READS: &str = "reads";
+const READS: &str = "reads";
 
 /// The time since the benchmark began. Loads, faults and plots all share this one clock.
 pub(crate) fn now() -> Duration {

@@ -75,6 +75,21 @@ pub(crate) struct Args {
     pub short: bool,
 }
 
+impl Args {
+    fn variant(&self) -> String {
+        format!("{} through {}", self.traffic.name(), self.through.side().name())
+    }
+
+    pub(crate) fn table(&self) -> String {
+        format!("cycle, {}", self.variant())
+    }
+}
+
+/// The row of a database's commits or reads.
+pub(crate) fn row_apart(phase: &str, kind: &str) -> String {
+    format!("{phase}, {kind}")
+}
+
 /// The phases so far, each with the pair's counters at its start.
 struct Phases<'a> {
     pair: &'a Pair,
@@ -109,7 +124,7 @@ impl Phases<'_> {
             for (name, window) in self.windows() {
                 let latency = timings.latency(window);
                 if latency.count > 0 {
-                    sheet.latency(&format!("{name}, {kind}"), latency);
+                    sheet.latency(&row_apart(name, kind), latency);
                 }
             }
         }
@@ -148,8 +163,8 @@ struct Divergence {
 
 pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result<()> {
     let side = args.through.side();
-    let variant = format!("{} through {}", args.traffic.name(), side.name());
-    let sheet = &mut report.sheet(&subject.name, &format!("cycle, {variant}"));
+    let variant = args.variant();
+    let sheet = &mut report.sheet(&subject.name, &args.table());
     let lasts = args.split + args.phase * 11 + Duration::from_secs(10);
     let depot = subject.depot(VOLUME_BYTES, bytes_of(lasts.as_secs() * u64::from(args.rate)))?;
     let (writer, peer) = (depot.pair.node(side), depot.pair.node(side.other()));

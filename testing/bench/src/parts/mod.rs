@@ -9,6 +9,7 @@ pub(crate) mod peak;
 pub(crate) mod peers;
 pub(crate) mod steady;
 pub(crate) mod switch;
+pub(crate) mod write_path;
 
 use std::ops::Range;
 use std::time::Duration;
