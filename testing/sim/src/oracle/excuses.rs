@@ -95,10 +95,12 @@ pub(super) struct Damage {
     pub(super) has_spare: bool,
     /// No version on either disk has it any more. Only a backup can bring it back.
     pub(super) is_gone: bool,
-    /// When that was last looked at.
+    /// When that was last looked at, or when it was last being read.
     gone_at: Duration,
     /// A read failed, and nothing on the disk was harmed.
     is_passing: bool,
+    /// That read may still be trying its other blocks one by one, since its node has not been at rest.
+    is_being_read: bool,
 }
 
 impl Watched {
@@ -194,6 +196,7 @@ impl Oracle {
             is_gone: false,
             gone_at: Duration::ZERO,
             is_passing,
+            is_being_read: is_passing,
         });
     }
 
@@ -296,6 +299,9 @@ impl Oracle {
     }
 
     pub(super) fn note_spells(&mut self, side: Side, sight: &Sight, state: State) {
+        for damage in self.damage.iter_mut().filter(|it| it.side == side && it.is_being_read) {
+            (damage.gone_at, damage.is_being_read) = (sight.now, !sight.node.is_at_rest());
+        }
         let (evicting, tick) = (self.is_evicting(side), self.tick);
         let may_hold = self.may_be_exclusive()
             && self.holds[side].claiming.holds()

@@ -1,0 +1,93 @@
+//! Which blocks are holes: a discard writes only the others, and allocated zeros are none.
+
+use super::Oracle;
+use super::requests::Pending;
+use super::version::Version;
+use super::writes::{Pieces, Zeros};
+use crate::Side;
+use crate::content::{CELLS, WriteId, blocks_of};
+
+/// The pieces of an acknowledged discard that found no data.
+#[derive(Default)]
+pub(super) struct Spared {
+    /// Nobody owes these.
+    pub(super) maybe: Pieces,
+    /// Those of them that must not count as written.
+    pub(super) surely: Pieces,
+}
+
+impl Oracle {
+    /// Whether `these` writes may have left `block` a hole.
+    pub(super) fn may_be_hole(
+        &self,
+        version: &Version,
+        block: usize,
+        these: impl Fn(WriteId, usize) -> bool,
+    ) -> bool {
+        let mut may_be_freed = false;
+        let may_be_zeros = (block * CELLS..(block + 1) * CELLS).all(|cell| {
+            let tops = version.tops(cell, &self.writes).filter(|&(id, piece)| these(id, piece));
+            let zeros = tops.filter_map(|(id, _)| self.writes[id].zeros);
+            zeros.inspect(|&it| may_be_freed |= it != Zeros::Allocated).count() > 0
+        });
+        may_be_zeros && may_be_freed
+    }
+
+    /// `block` is a hole in `version`, which may read as zeros there.
+    pub(super) fn check_hole(&self, side: Side, version: &Version, block: usize) {
+        lesser!(
+            !self.writes.has_allocated(block) || self.may_be_hole(version, block, |_, _| true),
+            "{side} keeps no space for the allocated zeros in block {block}"
+        );
+    }
+
+    /// `side` is about to acknowledge this write.
+    pub(super) fn spared_by(&self, side: Side, request: &Pending, id: WriteId) -> Spared {
+        let (writes, volume, mut spared) = (&self.writes, &request.volume, Spared::default());
+        let (write, watched) = (&writes[id], &self.nodes[side]);
+        // A connected pair has its holes in common, so there is no other side whose write could stand.
+        if write.zeros != Some(Zeros::Discard) || !watched.not_connected.since(write.began) {
+            return spared;
+        }
+        // Of two discards that were open together, one has found the data.
+        let may_be_before = |other: WriteId, piece| {
+            other != id && !(self.spared.contains(piece) && writes[other].over[side] > write.began)
+        };
+        // It marks a hole if it is tried again or is a guest's, or if the peer may have data there.
+        let confirmed = self.nodes.iter().map(|node| node.disk.confirmed).min().unwrap_or(0);
+        let is_plain = !write.interrupted
+            && !watched.through_peer.since(write.began)
+            && !watched.claims.sharing
+            && !self.marks_may_be_void();
+        let is_old_hole = |cell| {
+            let is_hole = |other| matches!(writes[other].zeros, Some(Zeros::Plain | Zeros::Discard));
+            let mut others = writes.to(cell).filter(|it| it.0 != id);
+            volume.tops(cell, writes).all(|(other, _)| is_hole(other))
+                && others.all(|(other, piece)| {
+                    !volume.may_have.contains(piece)
+                        || writes[other].over.iter().all(|&over| over <= confirmed)
+                })
+        };
+        for block in blocks_of(&write.cells) {
+            let cells = block * CELLS..(block + 1) * CELLS;
+            let own = cells.clone().filter(|it| write.cells.contains(it)).map(|it| write.piece(it));
+            if self.may_be_hole(volume, block, may_be_before) {
+                spared.maybe.extend(own.clone());
+                if is_plain && cells.clone().all(is_old_hole) {
+                    spared.surely.extend(own);
+                }
+            }
+        }
+        spared
+    }
+
+    /// Where a discard may have written nothing, it has still shown that the block reads as zeros.
+    pub(super) fn found_holes(&mut self, side: Side, request: &Pending, spared: &Spared) {
+        self.spared.add(&spared.maybe);
+        self.counted.remove(&spared.surely);
+        self.nodes[side].disk.volume.may_have.remove(&spared.surely);
+        for piece in spared.maybe.iter() {
+            self.pin(side, request, self.writes.locate(piece).1, 0);
+        }
+    }
+}
