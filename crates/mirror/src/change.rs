@@ -231,7 +231,8 @@ impl Change {
             match (at.checked_sub(piece.length()), piece) {
                 (Some(beyond), _) => at = beyond,
                 (None, Body::Data(data)) => return data[at..].first_chunk(),
-                (None, _) => break,
+                (None, Body::Allocated(_)) => return Some(&ZEROS),
+                (None, Body::Zeros(_) | Body::Holes(_)) => break,
             }
         }
         None
