@@ -15,11 +15,11 @@ The flag was dropped, since a store that never writes in place was thought to ha
 Such zeros are stored as data, 1 MiB at a time (`clients/allocation.rs`). Plain writes were tried first, and reserved nothing, since a written block of zeros becomes a hole. So they are a kind of write of their own, and a resync keeps what its source has allocated.
 The daemon refuses at once what cannot fit, and the flag together with `FAST_ZERO`.
 A set of reserved blocks would spare the writing, but needs a step of the format, a way through each resync, and a look at each write. To refuse the flag would break `qemu-io`'s `write -z` and `nbdcopy --allocated`.
-The first fix missed one way: a write that is applied again after a cut keeps its edges and what has been written over it, and kept allocated zeros became a hole. The simulator found that in 18 of 1,000 schedules, once it sent such zeros. `Span::keeping` now keeps their space too.
+The first fix missed one way: a write that is applied again after a cut keeps its edges and what has been written over it, and kept allocated zeros became a hole. The simulator found that in 18 of 1,000 schedules, once it sent such zeros. `Span::keeping` now keeps their space too. So does a follower that is behind, which takes those edges from its leader's change (1 in 16,000).
 
 ## Tests
 
-The first three in `holes.rs`.
+The first three in `holes.rs`, the schedules from `TRIM_SEEDS` on, and the three stories `a-second-try-keeps-*`.
 
 ## Cost
 

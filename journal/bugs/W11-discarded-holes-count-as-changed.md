@@ -19,7 +19,8 @@ Write-zeroes is as it was: without its marks, a merge would put the other side's
 
 The last three in `holes.rs`.
 
-The simulator's oracle knows only write-zeroes. With discards sent in their place, 4,000 schedules had no panic and no unequal volumes. The oracle objected in 120, and each of the 21 that were looked at missed a discard, and no write of data.
+The simulator sends discards from `TRIM_SEEDS` on. An oracle that took them for write-zeroes objected in 120 of 4,000 schedules, so `oracle/holes.rs` judges each block. If it surely held data, the discard is a write like any other. If it may have been a hole, the discard stands for a read of zeros. If it had surely been one for some time, the discard must not count as written.
+The planted bugs `discard-unmarked` and `discard-marks-holes` are each caught within 50 of those seeds.
 
 ## Cost
 

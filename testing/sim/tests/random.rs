@@ -1,7 +1,7 @@
 //! A short form of `make sim`.
 
 use twinvol_sim::runner;
-use twinvol_sim::schedule::{COLD_MAP_SEEDS, Kind};
+use twinvol_sim::schedule::{COLD_MAP_SEEDS, Kind, TRIM_SEEDS};
 use twinvol_sim::search::Search;
 
 /// In every fourth, a full disk refuses even reserved space. That leaves 3,000 in which it does not.
@@ -60,14 +60,22 @@ fn so_do_schedules_that_leave_the_disks_full_or_broken() {
     assert_eq!(report.coverage.gaps(Kind::Lasting), [""; 0], "they never exercise these");
 }
 
-#[test]
-fn schedules_keep_every_promise_when_the_map_answers_later() {
+fn run_some_of_each_kind(first: u64) {
     for kind in Kind::ALL {
-        let seeds = COLD_MAP_SEEDS..COLD_MAP_SEEDS + 250;
-        let report = runner::run(seeds, threads(), |seed| kind.run(seed, false));
+        let report = runner::run(first..first + 250, threads(), |seed| kind.run(seed, false));
         let failures = report.describe_failures(|seed| format!("replay {seed}{}", kind.flag()));
         assert!(failures.is_empty(), "{failures}");
     }
+}
+
+#[test]
+fn schedules_keep_every_promise_when_the_map_answers_later() {
+    run_some_of_each_kind(COLD_MAP_SEEDS);
+}
+
+#[test]
+fn schedules_keep_every_promise_with_discards_and_allocated_zeros() {
+    run_some_of_each_kind(TRIM_SEEDS);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use twinvol_sim::failure::{Grade, judge};
-use twinvol_sim::schedule::Kind;
+use twinvol_sim::schedule::{Kind, TRIM_SEEDS};
 use twinvol_sim::story::Story;
 
 fn stories_in(folder: &str) -> Vec<PathBuf> {
@@ -54,7 +54,8 @@ fn no_story_fails_unless_it_is_listed_with_that_lesser_failure() {
 
 #[test]
 fn the_text_of_a_recorded_schedule_plays_the_same_run() {
-    for (kind, seed) in Kind::ALL.into_iter().flat_map(|kind| (0..30).map(move |it| (kind, it))) {
+    let seeds = || (0..30).chain(TRIM_SEEDS..TRIM_SEEDS + 3);
+    for (kind, seed) in Kind::ALL.into_iter().flat_map(|kind| seeds().map(move |it| (kind, it))) {
         let story: Story = kind.record(seed).0.to_string().parse().unwrap();
         let told = judge(|| story.play(seed, false).to_string());
         assert_eq!(told, judge(|| kind.run(seed, false).to_string()), "{kind:?} {seed}");

@@ -40,7 +40,8 @@ impl Oracle {
         };
         let copies = offline.copies();
         let volume = self.recovered_volume(side, &copies, &offline.doubt_copies());
-        let mut versions = vec![self.export(side, &offline, disk, Export::Volume)];
+        let (contents, is_hole) = self.export_with_holes(side, &offline, disk, Export::Volume);
+        let mut versions = vec![contents];
         for (block, values) in versions[0].iter().enumerate().filter(|_| !watched.disk.empty) {
             let Some(values) = values else {
                 let excused = self.damage_in(block, &volume).next().is_some();
@@ -51,6 +52,9 @@ impl Oracle {
                 if let Some(objection) = volume.objection(cell, value, &self.writes) {
                     panic!("a power loss on {side} leaves {objection}");
                 }
+            }
+            if is_hole[block] {
+                self.check_hole(side, &volume, block);
             }
         }
         for copy in &copies {
@@ -153,6 +157,18 @@ impl Oracle {
         disk: &mut SimDisk,
         export: Export,
     ) -> Contents {
+        self.export_with_holes(side, offline, disk, export).0
+    }
+
+    /// Also tells, for each block, whether it is a hole.
+    fn export_with_holes(
+        &self,
+        side: Side,
+        offline: &Offline,
+        disk: &mut SimDisk,
+        export: Export,
+    ) -> (Contents, Vec<bool>) {
+        let mut is_hole = vec![true; self.layout.blocks.len()];
         let blank = |&block: &u32| (!offline.lacks(export, block)).then_some([0; CELLS]);
         let mut contents = Vec::from_iter(self.layout.blocks.iter().map(blank));
         let mut note = |offset: u64, data: Option<&[u8]>| {
@@ -161,6 +177,7 @@ impl Oracle {
                 assert!(data.is_none(), "{export:?} on {side} has data that nobody wrote");
                 return Ok(());
             };
+            is_hole[index] = false;
             contents[index] = data.map(|data| {
                 let values = content::decode_block(index, data);
                 values
@@ -171,6 +188,6 @@ impl Oracle {
         if offline.unreadable_blocks(export).is_some() {
             offline.read_all(disk, export, &mut note).expect("it is there");
         }
-        contents
+        (contents, is_hole)
     }
 }

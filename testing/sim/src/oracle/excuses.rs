@@ -180,8 +180,26 @@ impl Oracle {
         self.note_damage(side, page, false, false);
     }
 
-    fn note_damage(&mut self, side: Side, page: &[u8], mut has_spare: bool, is_passing: bool) {
-        let Some(block) = content::owner(page) else { return };
+    fn note_damage(&mut self, side: Side, page: &[u8], has_spare: bool, is_passing: bool) {
+        // Allocated zeros do not say whose they are.
+        let allocated = (0..self.layout.blocks.len()).filter(|&it| self.writes.has_allocated(it));
+        let blocks = match *page == content::ZEROS {
+            true => Vec::from_iter(allocated),
+            false => Vec::from_iter(content::owner(page)),
+        };
+        for block in blocks {
+            self.note_damage_in(side, block, page, has_spare, is_passing);
+        }
+    }
+
+    fn note_damage_in(
+        &mut self,
+        side: Side,
+        block: usize,
+        page: &[u8],
+        mut has_spare: bool,
+        is_passing: bool,
+    ) {
         let Some(values) = content::decode_block(block, page) else { return };
         for other in &mut self.damage {
             if (other.side, other.block, other.values) == (side.peer(), block, values) {
@@ -458,7 +476,7 @@ impl Oracle {
         let (watched, peer, began) = (&self.nodes[side], &self.nodes[side.peer()], request.began);
         let export = match request.ask {
             Ask::Read(export) | Ask::Extents(export) => export,
-            Ask::Write | Ask::Zero => Export::Volume,
+            Ask::Write | Ask::Zero | Ask::Discard | Ask::Allocate => Export::Volume,
         };
         // While nothing else is wrong, a node without a disk serves the volume from its peer's.
         let has_no_other_disk = watched.on_its_own.since(began) || export != Export::Volume;

@@ -1,5 +1,7 @@
 //! Which blocks are holes: a discard writes only the others, and allocated zeros are none.
 
+use twinvol_mirror::RequestId;
+
 use super::Oracle;
 use super::requests::Pending;
 use super::version::Version;
@@ -41,12 +43,18 @@ impl Oracle {
         );
     }
 
+    /// A connected pair has its holes in common, so there is no other side whose write could stand.
+    fn may_spare_holes(&self, id: WriteId) -> bool {
+        let write = &self.writes[id];
+        write.zeros == Some(Zeros::Discard)
+            && self.nodes[write.side].not_connected.since(write.began)
+    }
+
     /// `side` is about to acknowledge this write.
-    pub(super) fn spared_by(&self, side: Side, request: &Pending, id: WriteId) -> Spared {
-        let (writes, volume, mut spared) = (&self.writes, &request.volume, Spared::default());
+    pub(super) fn spared_by(&self, side: Side, volume: &Version, id: WriteId) -> Spared {
+        let (writes, mut spared) = (&self.writes, Spared::default());
         let (write, watched) = (&writes[id], &self.nodes[side]);
-        // A connected pair has its holes in common, so there is no other side whose write could stand.
-        if write.zeros != Some(Zeros::Discard) || !watched.not_connected.since(write.began) {
+        if !self.may_spare_holes(id) {
             return spared;
         }
         // Of two discards that were open together, one has found the data.
@@ -60,7 +68,8 @@ impl Oracle {
             && !watched.claims.sharing
             && !self.marks_may_be_void();
         let is_old_hole = |cell| {
-            let is_hole = |other| matches!(writes[other].zeros, Some(Zeros::Plain | Zeros::Discard));
+            let is_hole =
+                |other| matches!(writes[other].zeros, Some(Zeros::Plain | Zeros::Discard));
             let mut others = writes.to(cell).filter(|it| it.0 != id);
             volume.tops(cell, writes).all(|(other, _)| is_hole(other))
                 && others.all(|(other, piece)| {
@@ -81,13 +90,25 @@ impl Oracle {
         spared
     }
 
-    /// Where a discard may have written nothing, it has still shown that the block reads as zeros.
-    pub(super) fn found_holes(&mut self, side: Side, request: &Pending, spared: &Spared) {
+    pub(super) fn note_spared(&mut self, side: Side, spared: &Spared) {
         self.spared.add(&spared.maybe);
         self.counted.remove(&spared.surely);
         self.nodes[side].disk.volume.may_have.remove(&spared.surely);
-        for piece in spared.maybe.iter() {
-            self.pin(side, request, self.writes.locate(piece).1, 0);
-        }
+    }
+
+    /// Where a discard may have written nothing, it stands for a read of zeros.
+    pub(super) fn found_hole(&mut self, side: Side, request: &Pending, cell: usize) {
+        let zeros = self.writes.behind(cell, 0).filter(|it| request.volume.may_have.contains(it.1));
+        self.client_saw(request, cell, &Vec::from_iter(zeros.map(|(id, _)| id)));
+        self.pin(side, request, cell, 0);
+    }
+
+    /// `side` is about to acknowledge that request.
+    pub(super) fn may_have_written_nothing(&self, side: Side, request: RequestId) -> bool {
+        let request = &self.nodes[side].requests[&request];
+        let id = request.write.expect("it is a write");
+        let volume = self.volume_until_now(side, request);
+        let may_be_hole = |block| self.may_be_hole(&volume, block, |other, _| other != id);
+        self.may_spare_holes(id) && blocks_of(&request.cells).all(may_be_hole)
     }
 }

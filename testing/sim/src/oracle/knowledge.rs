@@ -1,6 +1,5 @@
 //! What a node says that it knows: whether it is current, and what has been lost.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use twinvol_mirror::{Command, CommandId, Freshness, RequestId, State, Status};
@@ -52,7 +51,7 @@ pub(super) struct Waiver {
 
 impl Oracle {
     /// `side` has acknowledged these, so its memo had to have them first.
-    pub(super) fn must_note(&mut self, side: Side, pieces: Range<usize>) {
+    pub(super) fn must_note(&mut self, side: Side, pieces: impl Iterator<Item = usize> + Clone) {
         let known = &mut self.nodes[side].disk.known;
         known.seen.extend(pieces.clone());
         known.relied_on.extend(pieces);
@@ -62,7 +61,9 @@ impl Oracle {
     pub(crate) fn memo_must_name(&self, side: Side, replier: Side, write: RequestId) -> bool {
         let began = self.nodes[replier].requests[&write].began;
         let is_mirrored = self.nodes.iter().all(|it| !it.not_connected.since(began));
-        (side == replier || is_mirrored) && !self.nodes[side].memo_hung.since(began)
+        (side == replier || is_mirrored)
+            && !self.nodes[side].memo_hung.since(began)
+            && !self.may_have_written_nothing(replier, write)
     }
 
     /// `side` is given a disk while it runs, so it knows all that it did, whatever its memo's file has.

@@ -9,7 +9,7 @@ use twinvol_store::BLOCK_BYTES;
 use super::excuses::Damage;
 use super::knowledge::NOTING_TIME;
 use super::version::Version;
-use super::writes::{BLANK, NEVER, Pieces, Tick};
+use super::writes::{BLANK, NEVER, Pieces, Tick, Zeros};
 use super::{Oracle, Owed, SinceLevel, Watched};
 use crate::Side;
 use crate::content::{WriteId, blocks_of};
@@ -538,7 +538,8 @@ impl Oracle {
                     let blocks = self.layout.span(&write.cells).1 as usize / BLOCK_BYTES + 2;
                     let entries = blocks * (1 + watched.listed.len());
                     write.was_in_pieces |=
-                        write.zero && entries > 4 * self.config.store.batch_entries;
+                        matches!(write.zeros, Some(Zeros::Plain | Zeros::Discard))
+                            && entries > 4 * self.config.store.batch_entries;
                 }
                 if !watched.claims.connected {
                     let overwritten =

@@ -12,6 +12,7 @@
 //! | `requests` | Each reply, and what an acknowledgement obliges each disk to hold |
 //! | `links` | Each state that a node claims, and what may pass between the volumes in it |
 //! | `copies` | That a volume is left only for a reason, and that copies stay as they are |
+//! | `holes` | What a discard writes, and that allocated zeros keep their space |
 //! | `holds` | Who may write to an exclusive volume |
 //! | `knowledge` | That a node is `current` only if it is, and reports each loss that it can know of |
 //! | `audit` | That a disk, by itself and after a power loss, holds all that it owes |
@@ -21,6 +22,7 @@ mod audit;
 mod copies;
 mod excuses;
 mod holds;
+mod holes;
 mod knowledge;
 mod links;
 mod requests;
@@ -212,6 +214,8 @@ pub(crate) struct Oracle {
     lone: Pieces,
     /// Those of them that were acknowledged with no link at all.
     unlinked: Pieces,
+    /// Pieces of acknowledged discards that may have found a hole.
+    spared: Pieces,
     clients: BTreeMap<ClientId, Client>,
     nodes: [Watched; 2],
     holds: [holds::Holds; 2],
@@ -276,6 +280,7 @@ impl Oracle {
             forwarded: Pieces::default(),
             lone: Pieces::default(),
             unlinked: Pieces::default(),
+            spared: Pieces::default(),
             clients: BTreeMap::new(),
             nodes: [new(), new()],
             holds: Default::default(),

@@ -8,7 +8,7 @@ use twinvol_mirror::{ClientId, Export, Extent, Reply, RequestError, RequestId};
 use super::Oracle;
 use super::copies::Listed;
 use super::version::Version;
-use super::writes::{BLANK, NEVER, Pieces, Tick, Write};
+use super::writes::{BLANK, NEVER, Pieces, Tick, Write, Zeros};
 use crate::content::{self, CELLS, WriteId, blocks_of};
 use crate::{Outcome, Side};
 
@@ -16,8 +16,25 @@ use crate::{Outcome, Side};
 pub(crate) enum Ask {
     Write,
     Zero,
+    Discard,
+    Allocate,
     Read(Export),
     Extents(Export),
+}
+
+impl Ask {
+    pub(crate) fn is_write(self) -> bool {
+        !matches!(self, Ask::Read(_) | Ask::Extents(_))
+    }
+
+    fn zeros(self) -> Option<Zeros> {
+        match self {
+            Ask::Zero => Some(Zeros::Plain),
+            Ask::Discard => Some(Zeros::Discard),
+            Ask::Allocate => Some(Zeros::Allocated),
+            Ask::Write | Ask::Read(_) | Ask::Extents(_) => None,
+        }
+    }
 }
 
 pub(super) struct Pending {
@@ -62,9 +79,9 @@ impl Oracle {
     ) {
         self.advance(now);
         let began = self.tick();
-        let write = matches!(ask, Ask::Write | Ask::Zero).then(|| self.next_write());
+        let write = ask.is_write().then(|| self.next_write());
         if let Some(write) = write {
-            self.writes.begin(side, cells.clone(), ask == Ask::Zero, began);
+            self.writes.begin(side, cells.clone(), ask.zeros(), began);
             self.nodes[side].disk.volume.may_have.extend(self.writes[write].pieces());
             self.begins_on_top(side, write);
             self.live.push(write);
@@ -173,10 +190,7 @@ impl Oracle {
         let client = self.nodes[side].requests.get(&id).expect("one reply to a request").client;
         self.note_if_ahead(side, client);
         let mut pending = self.nodes[side].requests.remove(&id).expect("it was just seen");
-        pending.volume.or(&self.served(side));
-        if self.is_pinned(side, &pending) {
-            pending.volume.or(&self.nodes[side].disk.volume);
-        }
+        pending.volume = self.volume_until_now(side, &pending);
         let reply = result.inspect_err(|&error| {
             lesser!(self.excuses(side, &pending, error), "{side} fails request {id}: {error:?}");
             pending.write.into_iter().for_each(|write| self.ended(write));
@@ -186,12 +200,19 @@ impl Oracle {
             self.check_lease(side, &pending);
         }
         match (pending.ask, reply) {
-            (Ask::Write | Ask::Zero, Reply::Done) => {
+            (ask, Reply::Done) if ask.is_write() => {
                 let write = pending.write.expect("it is a write");
                 self.check_may_write(side, &pending);
-                self.acknowledged(side, write);
+                let spared = self.spared_by(side, &pending.volume, write);
+                self.acknowledged(side, write, &spared.maybe);
+                self.note_spared(side, &spared);
                 self.writes[write].acknowledged_at = now.as_secs();
-                pending.cells.clone().for_each(|cell| self.client_saw(&pending, cell, &[write]));
+                for cell in pending.cells.clone() {
+                    match spared.maybe.contains(self.writes[write].piece(cell)) {
+                        true => self.found_hole(side, &pending, cell),
+                        false => self.client_saw(&pending, cell, &[write]),
+                    }
+                }
                 Ok(vec![write])
             }
             (Ask::Read(export), Reply::Data(parts)) => {
@@ -216,6 +237,16 @@ impl Oracle {
             }
             (ask, reply) => panic!("{side} answers {ask:?} with {reply:?}"),
         }
+    }
+
+    /// All that the volume may have been to this request since it began.
+    pub(super) fn volume_until_now(&self, side: Side, pending: &Pending) -> Version {
+        let mut volume = self.served(side);
+        volume.or(&pending.volume);
+        if self.is_pinned(side, pending) {
+            volume.or(&self.nodes[side].disk.volume);
+        }
+        volume
     }
 
     fn check_may_serve(&self, side: Side, pending: &Pending) {
@@ -268,7 +299,7 @@ impl Oracle {
         client.ahead_since = client.ahead_since.or_else(|| open.any(is_ahead).then_some(self.tick));
     }
 
-    fn acknowledged(&mut self, side: Side, id: WriteId) {
+    fn acknowledged(&mut self, side: Side, id: WriteId, spared: &Pieces) {
         let (claims, pieces) = (self.nodes[side].claims, self.writes[id].pieces());
         let is_outdated = self.nodes[side].outdated.holds()
             || (self.nodes[side].says_failed.holds()
@@ -285,6 +316,7 @@ impl Oracle {
         assert!(was_awaited, "{side} applies w{id} alone, though its client had gone before");
         self.writes[id].acknowledged = true;
         self.counted.extend(pieces.clone());
+        let pieces = pieces.filter(|&piece| !spared.contains(piece));
         self.must_note(side, pieces.clone());
         let watched = &mut self.nodes[side];
         if is_guest {
@@ -404,7 +436,11 @@ impl Oracle {
         {
             self.writes[only].seen.push((cell, side, read.began));
         }
+        self.pin(side, read, cell, value);
+    }
 
+    /// `read` has found `value` on top in the volume.
+    pub(super) fn pin(&mut self, side: Side, read: &Pending, cell: usize, value: WriteId) {
         let writes = &self.writes;
         let (claims, changed_at) = (self.nodes[side].claims, self.nodes[side].changed_at);
         if changed_at > read.began || self.is_pinned(side, read) {
@@ -427,7 +463,7 @@ impl Oracle {
 
     /// `cell` held one of `shown`. If those were acknowledged, this client must never again see what was
     /// under them all.
-    fn client_saw(&mut self, request: &Pending, cell: usize, shown: &[WriteId]) {
+    pub(super) fn client_saw(&mut self, request: &Pending, cell: usize, shown: &[WriteId]) {
         let (writes, client) = (&self.writes, self.clients.entry(request.client).or_default());
         let is_replaced = |&(old, piece): &(WriteId, usize)| {
             request.began > self.overruled_at
@@ -501,7 +537,10 @@ impl Oracle {
                 }
                 match export {
                     _ if !extent.zero => {}
-                    Export::Volume => self.check_value(side, ask, cell, 0),
+                    Export::Volume => {
+                        self.check_value(side, ask, cell, 0);
+                        self.check_hole(side, &ask.volume, cell / CELLS);
+                    }
                     _ => self.saw_in_image(side, ask, export, cell, 0),
                 }
             }

@@ -19,11 +19,10 @@ impl Version {
         let (mut reached, mut lost) = (false, None);
         for (new, piece) in writes.behind(cell, value).filter(|(_, p)| self.may_have.contains(*p)) {
             reached = true;
-            let mut owed = writes.to(cell).filter(|&(_, piece)| self.has.contains(piece));
-            match owed.find(|&(old, _)| !writes.may_cover(new, old, cell)) {
+            match self.lost_under(new, cell, writes) {
                 None if !self.ruled_out.contains(piece) => return None,
                 None => {}
-                Some((old, _)) => lost = Some(old),
+                Some(old) => lost = Some(old),
             }
         }
         Some(match lost {
@@ -31,6 +30,25 @@ impl Version {
             None if reached => format!("w{value} in cell {cell}, though a read saw it replaced"),
             None => format!("w{value} in cell {cell}, which cannot have reached it"),
         })
+    }
+
+    /// The writes that may be on top in `cell`, each with its piece.
+    pub(super) fn tops(
+        &self,
+        cell: usize,
+        writes: &Writes,
+    ) -> impl Iterator<Item = (WriteId, usize)> {
+        writes.to(cell).filter(move |&(new, piece)| {
+            self.may_have.contains(piece)
+                && !self.ruled_out.contains(piece)
+                && self.lost_under(new, cell, writes).is_none()
+        })
+    }
+
+    /// An acknowledged write that would be lost if `new` were on top in `cell`.
+    fn lost_under(&self, new: WriteId, cell: usize, writes: &Writes) -> Option<WriteId> {
+        let owed = writes.to(cell).filter(|&(_, piece)| self.has.contains(piece));
+        owed.map(|(old, _)| old).find(|&old| !writes.may_cover(new, old, cell))
     }
 
     /// A read saw `value`, so no other write that `was_over` before it began can come back.
@@ -42,7 +60,7 @@ impl Version {
         was_over: impl Fn(&Write) -> bool,
     ) {
         let others = writes.to(cell).filter(|&(id, piece)| {
-            let shows = if writes[id].zero { value == 0 } else { value == id };
+            let shows = if writes[id].zeros.is_some() { value == 0 } else { value == id };
             !shows && self.may_have.contains(piece) && was_over(&writes[id])
         });
         self.ruled_out.extend(others.map(|(_, piece)| piece));

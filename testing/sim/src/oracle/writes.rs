@@ -72,10 +72,18 @@ impl FromIterator<usize> for Pieces {
     }
 }
 
+/// The ways in which a client asks for zeros.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Zeros {
+    Plain,
+    Discard,
+    Allocated,
+}
+
 pub(super) struct Write {
     pub(super) side: Side,
     pub(super) cells: Range<usize>,
-    pub(super) zero: bool,
+    pub(super) zeros: Option<Zeros>,
     first_piece: usize,
     pub(super) began: Tick,
     /// When its client stopped waiting for it: at the reply, or by going away.
@@ -144,7 +152,7 @@ pub(super) struct Writes {
 impl Writes {
     pub(super) fn new(blocks: usize) -> Writes {
         let mut writes = Writes { all: Vec::new(), by_block: vec![Vec::new(); blocks] };
-        writes.begin(Side::A, 0..blocks * CELLS, true, 0);
+        writes.begin(Side::A, 0..blocks * CELLS, Some(Zeros::Plain), 0);
         (writes[BLANK].over, writes[BLANK].acknowledged) = ([0; 2], true);
         writes
     }
@@ -153,13 +161,19 @@ impl Writes {
         WriteId::try_from(self.all.len()).expect("runs are short")
     }
 
-    pub(super) fn begin(&mut self, side: Side, cells: Range<usize>, zero: bool, began: Tick) {
+    pub(super) fn begin(
+        &mut self,
+        side: Side,
+        cells: Range<usize>,
+        zeros: Option<Zeros>,
+        began: Tick,
+    ) {
         let (id, first_piece) = (self.next_id(), self.every_piece().end);
         self.by_block[blocks_of(&cells)].iter_mut().for_each(|writes| writes.push(id));
         self.all.push(Write {
             side,
             cells,
-            zero,
+            zeros,
             first_piece,
             began,
             awaited_until: NEVER,
@@ -205,13 +219,18 @@ impl Writes {
         (block * CELLS..(block + 1) * CELLS).flat_map(|cell| self.to(cell).map(|(_, piece)| piece))
     }
 
+    pub(super) fn has_allocated(&self, block: usize) -> bool {
+        self.by_block[block].iter().any(|&id| self[id].zeros == Some(Zeros::Allocated))
+    }
+
     /// The writes that would make `cell` read as `value`: one, unless that is zeros.
     pub(super) fn behind(
         &self,
         cell: usize,
         value: WriteId,
     ) -> impl Iterator<Item = (WriteId, usize)> {
-        self.to(cell).filter(move |&(id, _)| if self[id].zero { value == 0 } else { value == id })
+        self.to(cell)
+            .filter(move |&(id, _)| if self[id].zeros.is_some() { value == 0 } else { value == id })
     }
 
     /// Whether `new` is `old`, or may have been made on top of it in `cell`.

@@ -27,6 +27,9 @@ const LARGE_BLOCKS: u32 = 1000;
 /// From this seed on, schedules of every kind have a map that answers "later".
 pub const COLD_MAP_SEEDS: u64 = 1_000_000_000_000;
 
+/// From this seed on, they also have discards and allocated zeros, and only every third has that map.
+pub const TRIM_SEEDS: u64 = 2_000_000_000_000;
+
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -48,7 +51,10 @@ pub enum Kind {
 enum Act {
     Write,
     PartialWrite,
+    /// From [`TRIM_SEEDS`] on, this stands for one of [`ZEROS`].
     Zero,
+    Discard,
+    Allocate,
     Read,
     ReadImage,
     Extents,
@@ -159,6 +165,8 @@ const ACTS: [(Act, u8, u32); 44] = [
     (Act::BlindResync, 5, 3),
 ];
 
+const ZEROS: [Act; 5] = [Act::Zero, Act::Allocate, Act::Discard, Act::Discard, Act::Discard];
+
 struct Schedule {
     kind: Kind,
     world: Recorder,
@@ -171,6 +179,8 @@ struct Schedule {
     partitioned: bool,
     /// The chance in a hundred that an operator steps in, at each act while the pair is diverged.
     operator_percent: u8,
+    /// Most of its zeros are discards, or are allocated.
+    has_trims: bool,
     hot_blocks: usize,
     longest_request_blocks: usize,
     mends: Vec<(Duration, Mend)>,
@@ -281,14 +291,19 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
             vec![(Act::FillDisk, 8)]
         }
     };
-    setup.config.store.map_delay = (seed >= COLD_MAP_SEEDS).then_some(setup.disk_latency[0]);
+    let has_trims = seed >= TRIM_SEEDS;
+    let is_cold = seed >= COLD_MAP_SEEDS && (!has_trims || seed.is_multiple_of(3));
+    setup.config.store.map_delay = is_cold.then_some(setup.disk_latency[0]);
     setup.trace |= trace;
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))
     };
     let usual = if kind == Kind::Swarm { &[][..] } else { &ACTS };
     let acts = usual.iter().filter_map(chosen).chain([(Act::Write, 1)]);
-    let acts = Vec::from_iter(acts.chain(always));
+    let mut acts = Vec::from_iter(acts.chain(always));
+    if has_trims {
+        acts.extend([(Act::Zero, rng.u32(10..=80)), (Act::Extents, 5)]);
+    }
     // A small volume fits into the slots that a full disk has to spare, and would never be emptied.
     let empties = [NoRoomToFetch, Act::Hold(holds::HoldAct::EmptyUnderMount)];
     if acts.iter().any(|(act, _)| empties.contains(act))
@@ -309,6 +324,7 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         reads_on_a: pick(&mut rng, &[50, writes_on_a]),
         partitioned: blocks > 1 && rng.u8(..4) < if auto_merge { 3 } else { 1 },
         operator_percent: pick(&mut rng, &[0, 10, 50, 100]),
+        has_trims,
         hot_blocks: pick(&mut rng, &[blocks, blocks, blocks.min(2)]),
         longest_request_blocks: if blocks < 64 {
             pick(&mut rng, &[1, 1, 3, 8])
@@ -469,13 +485,19 @@ impl Schedule {
         let side = self.side(self.writes_on_a);
         let whole = matches!(act, Act::Write) || (matches!(act, Act::Zero) && self.rng.bool());
         let mut cells = self.cells(Some(side), whole);
+        let act = match act {
+            Act::Zero if self.has_trims => pick(&mut self.rng, &ZEROS),
+            _ => act,
+        };
         let layout = self.world.layout();
-        if matches!(act, Act::Zero) && layout.blocks == Layout::wide().blocks {
+        if matches!(act, Act::Zero | Act::Discard) && layout.blocks == Layout::wide().blocks {
             cells.end = self.rng.usize(cells.end..=layout.cells());
         }
         match act {
             _ if self.world.oracle.outstanding_requests(side) >= MOST_OUTSTANDING => {}
             Act::Zero => _ = self.world.start_zero(side, cells),
+            Act::Discard => _ = self.world.start_discard(side, cells),
+            Act::Allocate => _ = self.world.start_allocate(side, cells),
             _ => _ = self.world.start_write(side, cells),
         }
     }

@@ -72,6 +72,8 @@ steps! {
     use_client(side: Side, client: usize);
     start_write(side: Side, cells: Range<usize>) -> u64;
     start_zero(side: Side, cells: Range<usize>) -> u64;
+    start_discard(side: Side, cells: Range<usize>) -> u64;
+    start_allocate(side: Side, cells: Range<usize>) -> u64;
     start_format(side: Side) -> u64;
     start_read(side: Side, export: Export, cells: Range<usize>) -> u64;
     start_extents(side: Side, export: Export, cells: Range<usize>) -> u64;

@@ -121,6 +121,16 @@ impl World {
         self.submit(side, Ask::Zero, cells, Request::Zero { offset, length })
     }
 
+    pub fn start_discard(&mut self, side: Side, cells: Range<usize>) -> RequestId {
+        let (offset, length) = self.layout().span(&cells);
+        self.submit(side, Ask::Discard, cells, Request::Discard { offset, length })
+    }
+
+    pub fn start_allocate(&mut self, side: Side, cells: Range<usize>) -> RequestId {
+        let (offset, length) = self.layout().span(&cells);
+        self.submit(side, Ask::Allocate, cells, Request::Allocate { offset, length })
+    }
+
     pub fn start_read(&mut self, side: Side, export: Export, cells: Range<usize>) -> RequestId {
         let (offset, length) = self.layout().span(&cells);
         self.submit(side, Ask::Read(export), cells, Request::Read { export, offset, length })
@@ -133,7 +143,7 @@ impl World {
 
     fn submit(&mut self, side: Side, ask: Ask, cells: Range<usize>, request: Request) -> RequestId {
         let id = self.new_id();
-        let writing = matches!(ask, Ask::Write | Ask::Zero);
+        let writing = ask.is_write();
         if let Some(client) = self.connect_for(side, writing).filter(|_| !self.is_stopping(side)) {
             let sent_after = self.clock(side, self.machines[side].unread_since.unwrap_or(self.now));
             if self.setup.trace {
