@@ -170,8 +170,8 @@ fn the_writes_that_a_resync_brings_count_as_the_last_before_the_next_cut() {
     assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
 }
 
-#[test]
-fn a_possible_loss_stops_no_backup_and_the_lost_machines_image_is_kept() {
+/// With what the pair has, and what only `depot.img` has.
+fn after_a_possible_loss() -> (Pair, Record, Record) {
     let (mut pair, old, mut client) = held_by_a();
     let mut lost = old.clone();
     pair.separate();
@@ -182,7 +182,30 @@ fn a_possible_loss_stops_no_backup_and_the_lost_machines_image_is_kept() {
     pair.a.start();
     pair.rejoin("connected");
     assert_critical(&pair.b, "WRITES_MAY_BE_LOST");
+    (pair, old, lost)
+}
 
+#[test]
+fn one_image_is_kept_for_a_possible_loss_even_if_later_ones_seem_as_old() {
+    let (pair, old, lost) = after_a_possible_loss();
+    for node in [&pair.b, &pair.a, &pair.b] {
+        // As on a file server whose clock is behind.
+        shell(
+            &pair,
+            node,
+            "tv_export depot.img --overwrite; touch -d yesterday depot.img; sleep 1",
+        )
+        .ok();
+    }
+    assert_eq!(shell(&pair, &pair.b, "ls depot.img.before-loss-* | wc -l").ok().trim(), "1");
+    shell(&pair, &pair.b, "mv depot.img.before-loss-* kept.img").ok();
+    old.assert_in_image(&pair.scratch().join("depot.img"));
+    lost.assert_in_image(&pair.scratch().join("kept.img"));
+}
+
+#[test]
+fn a_possible_loss_stops_no_backup_and_the_lost_machines_image_is_kept() {
+    let (pair, old, lost) = after_a_possible_loss();
     shell(&pair, &pair.b, "tv_export depot.img --overwrite; mv depot.img.before-loss-* kept.img")
         .ok();
     old.assert_in_image(&pair.scratch().join("depot.img"));

@@ -112,9 +112,11 @@ impl<'a> Image<'a> {
     fn keep_image_of_lost_machine(&self) -> io::Result<()> {
         let file = &self.args.file;
         let Some(earlier) = file.metadata().ok().filter(|it| it.len() > 0) else { return Ok(()) };
-        let made = earlier.mtime().cast_unsigned();
-        if self.possible_losses.iter().any(|loss| made <= loss.seen_unix_seconds) {
-            let kept = file.with_added_extension(format!("before-loss-{:08x}", fastrand::u32(..)));
+        let times = self.possible_losses.iter().map(|loss| loss.seen_unix_seconds);
+        let Some(found) = times.max() else { return Ok(()) };
+        // A later image may seem as old, by another clock. So each loss has one name.
+        let kept = file.with_added_extension(format!("before-loss-{found}"));
+        if earlier.mtime().cast_unsigned() <= found && !kept.try_exists()? {
             fs::rename(file, &kept)?;
             eprintln!(
                 "WARNING: the earlier image may have writes that no node has now, so it is kept as {}.",
