@@ -12,7 +12,9 @@ Fifteen files asked `Versions` about the memo, and a write's progress was four l
 | One that also owns the queue of writes | It would have to know of trials, retries and trims |
 | **A view of the store's last durable commit and of the memo's saves, and a `Wait` in each write** | Chosen: `mirror/src/durability`. It cannot see `Versions`. The traces of 120 schedules are unchanged |
 
-## What is to follow. None of this is built
+## What is to follow
+
+[The leased stamp](leased-stamp.md) is built. The rest is not.
 
 A trial of 74529b7, without any recovery, took a lone mirrored write from 1,123 µs to 776 with a leased stamp, and to 470 if the memo also carried the commit. The bare disk took 169.
 
@@ -30,3 +32,5 @@ A trial of 74529b7, without any recovery, took a lone mirrored write from 1,123 
 - A slot has 64 KiB, so larger commits, and any past a daily budget of bytes, take two syncs as now.
 - The simulator's `try_rollback` must then accept a node that has the write in place of one that is outdated. It also needs the converse: both disks torn at one moment must never give an outdated node.
 - Bugs to plant: a reply after only one of the two syncs, a replay onto another chain, and a carried commit that is dropped before the store's is durable.
+
+**Also open:** the trailing memo as a setting, a warning for a slow memo's disk, the bytes a day that reach that disk, hashing each block once, `busy_poll` beside busy processes, and the backlog under a database's traffic.
