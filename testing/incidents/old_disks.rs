@@ -441,19 +441,20 @@ fn a_power_loss_within_a_save_of_the_memo_is_no_restore() {
     let mut record = Record::written(&pair.b, 0..10);
     pair.a.stop();
     record.write(&pair.b, 0..10);
+    twinvol_rig::wait_until("it is in a lull", || {
+        let is_closed = || crate::leased_stamp::lease(&pair.b).is_none();
+        pair.b.resume();
+        is_closed() && pair.b.pause() && is_closed()
+    });
     pair.b.kill();
     std::thread::sleep(A_WHILE);
     let memo = pair.b.settings.dir.join("memo");
     fs::write(&memo, fs::read(&memo).unwrap()).unwrap();
 
-    let [boot, binary] = ["boot", "rebooted"].map(|name| pair.scratch().join(name));
+    let boot = pair.scratch().join("boot");
     fs::write(&boot, "00000000-0000-4000-8000-000000000000\n").unwrap();
     let bind = format!("mount --bind {} /proc/sys/kernel/random/boot_id", text(&boot));
-    let script =
-        format!("#!/bin/sh\nexec unshare -m sh -ec '{bind}; exec \"$@\"' - {BINARY} \"$@\"");
-    // By another process, or a thread that forks meanwhile would keep it open for writing.
-    tool("sh", &["-ec", "echo \"$1\" >$0; chmod +x $0", text(&binary), &script]);
-    let rebooted = Node::new(twinvol_rig::Settings { binary, ..pair.b.settings.clone() });
+    let rebooted = started_by(&pair.b, &format!("unshare -m sh -ec '{bind}; exec \"$@\"' -"));
     rebooted.start();
     record.write(&rebooted, 5..15);
     pair.a.start();
