@@ -41,7 +41,7 @@ def bad_input(depot):
         (f"{plain} /srv/depot --format ext4 --start ssh", "ssh.service is running"),
         (f"{plain} /srv/depot --format ext4 --address 192.0.2.254/24", "another machine has the address"),
         (f"{plain} /srv/depot --format ext4 --address 192.0.2.1/24", "is this machine's own"),
-        (f"{plain} /srv/depot", "the volume has no file system"),
+        (f"{plain} /srv/depot", "the volume has no file system; add"),
         (
             f"""udevadm settle; rmmod nbd; echo 'install nbd /bin/false' >/etc/modprobe.d/no.conf
             trap 'rm /etc/modprobe.d/no.conf' EXIT; {plain} /srv/depot --format ext4""",
@@ -99,7 +99,7 @@ def no_other_way_to_start(depot, seller, standby):
 def strike_daemon(depot, seller, faults):
     """Under load. Nothing may fail, and nothing start."""
     connections, starts = depot.till.connections, depot.on_both(lambda it: depot.audited(it, "start"))
-    seller.run("""dmesg -C; systemd-run -q -u load fio --name=load --directory=/srv/depot --size=16m --rw=randrw \
+    seller.run("""dmesg -C; systemd-run -q --collect -u load fio --name=load --directory=/srv/depot --size=16m --rw=randrw \
         --direct=1 --ioengine=libaio --iodepth=16 --verify=crc32c --verify_backlog=64 --verify_fatal=1 \
         --rate_iops=150 --time_based --runtime=1h""")
     time.sleep(15)
