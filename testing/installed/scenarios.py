@@ -2,6 +2,7 @@
 
 import re
 import time
+from signal import SIGCONT, SIGSTOP
 
 from depot import DATABASE, SET
 from guests import cut, until
@@ -191,6 +192,16 @@ def dead_seller(depot, seller, standby):
     seller.power_on()
     seller.await_boot()
     assert depot.settle()[0] is standby and "UNPLANNED_TAKEOVER" not in depot.alarms(standby)
+
+
+@scenario
+def frozen_seller(depot, seller, standby):
+    """Its whole machine stands still until the standby has taken over."""
+    seller.process.send_signal(SIGSTOP)
+    depot.await_sales()
+    seller.process.send_signal(SIGCONT)
+    until("it has made way", lambda: depot.service(seller) == "standby")
+    assert depot.settle()[0] is standby
 
 
 @scenario

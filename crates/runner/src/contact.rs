@@ -25,6 +25,7 @@ struct Contact {
     /// The last job was a stop that must not wait for the daemon.
     is_halting: bool,
     probed: Option<(Probe, Instant)>,
+    heard_at: Instant,
 }
 
 /// Runs until it is told to end, and has stopped the service. `exchange` gives the daemon a report.
@@ -49,6 +50,9 @@ pub fn run(settings: Settings, mut exchange: impl FnMut(&Report) -> Result<Brief
         let brief = exchange(&report);
         if let (true, Err(error)) = (std::mem::replace(&mut was_heard, brief.is_ok()), &brief) {
             eprintln!("waiting for the daemon: {error:#}");
+        }
+        if was_heard {
+            contact.heard_at = Instant::now();
         }
         let brief = brief.unwrap_or_default();
         if report.is_leaving && report.stage == Stage::Idle {
@@ -75,7 +79,14 @@ impl Contact {
         let (worker, (jobs, given)) = (Worker(Arc::new(Mutex::new(board))), mpsc::channel());
         let (theirs, contact) = (worker.clone(), thread::current());
         thread::spawn(move || theirs.work(&given, || contact.unpark()));
-        Contact { worker, jobs, taken: 0, is_halting: false, probed: None }
+        Contact {
+            worker,
+            jobs,
+            taken: 0,
+            is_halting: false,
+            probed: None,
+            heard_at: Instant::now(),
+        }
     }
 
     fn report(&self) -> Report {
@@ -89,6 +100,7 @@ impl Contact {
             }),
             is_leaving: board.is_leaving,
             served: running.map_or(Duration::ZERO, |it| it.since.elapsed()),
+            unheard: self.heard_at.elapsed(),
             probe: self.probed.map_or(Probe::Unasked, |(probe, _)| probe),
             taken: self.taken,
             trouble: board.trouble.clone(),

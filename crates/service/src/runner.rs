@@ -45,6 +45,8 @@ pub struct Report {
     pub is_leaving: bool,
     /// Since the service was started here.
     pub served: Duration,
+    /// Since the daemon last answered a report.
+    pub unheard: Duration,
     pub probe: Probe,
     /// The number of the last order that it took.
     pub taken: u64,

@@ -55,6 +55,20 @@ impl Node {
         self.instants.is_survivor = true;
     }
 
+    pub fn set_service_holds(&mut self, holds: bool) {
+        self.memory.service.is_holder = holds;
+    }
+
+    /// Only the peer has written, so the next write of this mount would make a divergence. Any other
+    /// holder is left to an operator, but the service mounts again by itself.
+    pub(super) fn fence_overtaken_service(&mut self) {
+        if self.memory.service.is_holder
+            && self.phase.session().is_some_and(|it| it.is_pinned(&self.parts))
+        {
+            self.parts.evict(true, None);
+        }
+    }
+
     pub fn audit_service(&mut self, act: Act) {
         assert!(matches!(act, Act::Service { .. }), "all other acts are the node's own");
         self.parts.versions.audit(act);

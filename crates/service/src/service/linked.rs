@@ -107,7 +107,8 @@ impl Service {
         if !self.stage().is_up() {
             return self.ours.bid = None;
         }
-        let bid = Bid { is_attached: !report.is_detached, served: report.served };
+        let awake = self.woke_at.map_or(Duration::MAX, |at| self.now - at);
+        let bid = Bid { is_attached: !report.is_detached, served: report.served.min(awake) };
         let ours = (*self.ours.bid.get_or_insert(bid), self.is_first());
         if theirs.bid.is_some_and(|theirs| ours < (theirs, !self.is_first())) {
             let reason = format!("both nodes served, and {} goes on", self.peer());

@@ -31,6 +31,8 @@ pub struct Service {
     pub(super) runner_is_due: Duration,
     /// When its last connection ended.
     pub(super) last_stage: Stage,
+    /// When this node was last back from so long an outage that the standby may have taken over.
+    pub(super) woke_at: Option<Duration>,
     /// Until it has been carried out.
     pub(super) order: Option<Order>,
     /// What to audit once that has stopped the service.

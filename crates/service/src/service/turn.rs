@@ -40,6 +40,7 @@ impl Service {
             runner: None,
             runner_is_due: now + RUNNER_GRACE,
             last_stage: Stage::Idle,
+            woke_at: None,
             order: None,
             stop: None,
             failures: Failures::default(),
@@ -63,6 +64,7 @@ impl Service {
         };
         report.trouble = report.trouble.as_deref().map(one_line);
         self.record.plan = Some(report.plan.clone());
+        self.note_outage(now, report.unheard);
         let is_settled = matches!(report.stage, Stage::Idle | Stage::Running);
         // A runner that leaves takes no more orders.
         let is_void = report.is_leaving && report.stage == Stage::Idle;
@@ -103,7 +105,9 @@ impl Service {
     }
 
     pub fn poll(&mut self, now: Duration, node: &mut Node) {
-        if now > std::mem::replace(&mut self.now, now) + LONGEST_GAP {
+        let gap = now.saturating_sub(std::mem::replace(&mut self.now, now));
+        self.note_outage(now, gap);
+        if gap > LONGEST_GAP {
             self.absence.address_heard_at = now;
         }
         self.look(node);
@@ -117,6 +121,10 @@ impl Service {
         if self.told.as_ref() != Some(&self.ours) {
             node.set_service_note(self.told.insert(self.ours.clone()).encode());
         }
+        node.set_service_holds(
+            self.stage().may_have_mount()
+                || self.runner.is_none() && self.last_stage.may_have_mount(),
+        );
         self.acts.drain(..).for_each(|act| node.audit_service(act));
         if std::mem::take(&mut self.is_survivor) {
             node.note_survivor();
@@ -139,6 +147,12 @@ impl Service {
             self.saved = self.record.clone();
             self.record.clone()
         })
+    }
+
+    fn note_outage(&mut self, now: Duration, length: Duration) {
+        if self.record.plan.as_ref().and_then(|it| it.takeover()).is_some_and(|it| length >= it) {
+            self.woke_at = Some(now);
+        }
     }
 
     fn look(&mut self, node: &Node) {

@@ -225,7 +225,9 @@ impl Depot {
     fn decide(&mut self, side: Side) {
         let (now, room) = (self.pair.clock(side, self.pair.now()), &mut self.rooms[side]);
         let service = room.service.as_mut().expect("its daemon runs");
-        self.runners[side].report.plan.clone_from(&self.plan);
+        let (runner, time) = (&mut self.runners[side], self.pair.now());
+        runner.report.plan.clone_from(&self.plan);
+        runner.report.unheard = time - std::mem::replace(&mut runner.heard_at, time);
         service.hear_runner(now, Some(self.runners[side].report.clone()));
         if self.pair.hears_resting_peer(side) {
             service.hear_of_peer(now);

@@ -28,6 +28,7 @@ pub(super) struct Runner {
     sale: Option<RequestId>,
     next_sale: Duration,
     pub(super) attached_at: Duration,
+    pub(super) heard_at: Duration,
     pub(super) sales: u64,
 }
 
@@ -91,7 +92,12 @@ impl Runner {
                 world.end_process(side);
                 let report =
                     Report { stage: Stage::Idle, is_detached: false, ..self.report.clone() };
-                *self = Runner { report, sales: self.sales, ..Runner::default() };
+                *self = Runner {
+                    report,
+                    sales: self.sales,
+                    heard_at: self.heard_at,
+                    ..Runner::default()
+                };
             }
             Stage::Idle => {}
         }

@@ -156,6 +156,39 @@ fn of_two_sellers_the_later_stops_even_if_it_was_the_first_seller() {
 }
 
 #[test]
+fn a_seller_that_wakes_after_a_takeover_is_fenced_before_it_writes() {
+    let mut depot = without_address();
+    depot.pause_daemon(A, true);
+    assert_starts(&mut depot, B, 30..32);
+    depot.run_for(30);
+    depot.pause_daemon(A, false);
+    assert_nothing_starts(&mut depot, 20);
+    assert!(depot.sellers() == [B] && depot.pair.both_are(State::Connected));
+}
+
+#[test]
+fn a_seller_that_is_back_in_a_cut_after_a_takeover_is_the_later_seller() {
+    for is_killed in [false, true] {
+        let mut depot = without_address();
+        depot.pair.cut_link();
+        if is_killed {
+            depot.kill_daemon(A)
+        } else {
+            depot.pause_daemon(A, true)
+        }
+        assert_starts(&mut depot, B, 30..32);
+        depot.run_for(30);
+        depot.pause_daemon(A, false);
+        depot.start(A);
+        depot.run_for(20);
+        assert_eq!(depot.sellers(), [A, B]);
+        depot.pair.heal_link();
+        assert_nothing_starts(&mut depot, 20);
+        assert_eq!(depot.sellers(), [B]);
+    }
+}
+
+#[test]
 fn a_standby_that_knows_it_is_behind_starts_only_by_force() {
     let mut depot = depot();
     depot.pair.limit_resync(Some(0));
