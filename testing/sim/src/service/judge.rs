@@ -47,6 +47,9 @@ struct Knowledge {
     mounted_at: Duration,
     unmounted_at: Duration,
     detached_at: Duration,
+    ran_at: Duration,
+    /// From an outage as long as the takeover.
+    woke_at: Duration,
     /// Its peer served when the two were last linked.
     is_standby: bool,
     is_behind: bool,
@@ -127,7 +130,8 @@ impl Judge {
             Some(Task::Yield) => assert!(now < self.asked_at + NEWS, "{side} stops unasked"),
             Some(Task::Halt) => {
                 assert!(now < peers.mounted_at + NEWS, "{side} stops, though it alone serves");
-                let [ours, theirs] = [side, side.peer()].map(|it| scene.runners[it].started_at);
+                let [ours, theirs] = [side, side.peer()]
+                    .map(|it| scene.runners[it].started_at.max(self.sides[it].woke_at));
                 assert!(
                     ours + NEWS > theirs || now < known.detached_at + NEWS,
                     "{side} stops, though it has served for longer than its peer"
@@ -155,6 +159,10 @@ impl Judge {
         let peer_has_served = now > self.sides[side.peer()].unmounted_at + NEWS;
         let known = &mut self.sides[side];
         known.started_at.get_or_insert(now);
+        let gap = now - std::mem::replace(&mut known.ran_at, now);
+        if scene.plan.takeover().is_some_and(|takeover| gap >= takeover) {
+            known.woke_at = now;
+        }
         if !scene.is_linked(side) {
             known.unlinked_at = now;
         } else {
