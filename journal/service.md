@@ -1,0 +1,67 @@
+# A service that needs nobody
+
+## The problem
+
+An operator's trial of 0.1.0, on two guests with PostgreSQL, found the mirror sound and the depot not. After a power cut nothing sold, and both nodes said OK.
+A dead seller waited for a person. A restart of the daemon stopped sales for 37 s, and a crash for 48 s, with an aborted journal.
+And the guide's `RequiresMountsFor=` let a standby mount its stale volume at boot.
+
+## Where it is decided
+
+| Option | |
+|---|---|
+| Pacemaker, or drbd-reactor's promoter | Not tried. One needs fencing, and the other a majority |
+| In root's process | Root would parse what the peer sends |
+| Inside `Node`, with its state in the memo | Every reply saves the memo, and no sale rests on this state |
+| **A crate beside the node** | Chosen. The node carries one opaque note each way. A write costs one comparison more |
+
+Each note has all of a node's state, so no message can be missed and either end may restart. A start while linked needs the peer's consent to that very claim.
+With the consent left out, one of the first 60 seeds fails.
+
+The standby tells a cut from a death by asking for the address with ARP. `arping` waits a whole second, so the runner asks itself: three times in 180 ms.
+With `--takeover never` a standby does not start after a boot either, though the design's table had it start after ten minutes: a reboot in a cut would have undone the operator's choice.
+A `stop` that the peer has not heard lapses at the meeting, or it would stop an unstaffed depot when the fibre is mended.
+
+## Keeping the mount
+
+The kernel sends an unanswered request again only when that request's timer fires.
+
+| Option | |
+|---|---|
+| NBD's timeout at 10 s, as in the trial | Pauses of 7 to 12 s. A reply that is merely late makes the kernel drop a live connection |
+| No timeout | The block layer's default of 30 s then applies |
+| **No timeout, and `queue/io_timeout` at 500 ms** | Chosen. The timer resends only what was sent on an older connection, and logs the rest |
+
+The node fences a process, so each device has a process of its own. The same process reconnects, and a new mount is a new process.
+
+## Measurements
+
+The guests were emulated, since this machine's KVM runs no stock kernel, and the host's load was 35 to 50 on 32 cores. There, `systemctl daemon-reload` takes 5 s.
+
+| | Target | Measured |
+|---|---|---|
+| A move, beyond the units' own stop and start | 2 s | 2.9 to 4.3 s in 8 moves. The units took 15 to 20 s |
+| A crash of the daemon, under 300 requests a second | 3 s | 4.5, 5.4 and 5.6 s, with no error and the same database session |
+| A restart | 3 s | 4.3, 4.4 and 4.8 s |
+| Both, at a host load of 70 to 115 | | 5 to 18 s |
+| A pause of 40 s, and a stop of 40 s | No error | None. 42 and 45 s without a sale |
+| A dead seller | 30 s | The takeover began at 30 s. The first sale came at 40 s |
+
+**So neither 2 s nor 3 s has been seen met.** In one restart of 4.7 s, 3.1 s passed before the new daemon had opened its store, and 1.3 s more until it had a link.
+Without emulation, and without the kernel's client, a kill, the unit's 0.5 s and a first write took 0.62 to 0.67 s in five runs, on a nearly empty store. The kernel's timer should add up to a second.
+With the peer away it took 2.56 to 2.59 s, since a node first looks for its peer for 2 s. In a cut the pause may therefore pass 3 s on any hardware, as it will with a store that is slow to open.
+
+## What was wrong at first
+
+- A stopping daemon said so in its last message. The link's reset could lose that, so it now waits up to a second for an echo.
+- A standby without an address gave its peer 30 s of doubt even if that had not been serving, which hid `NOT_SERVING`: 9 of 3,000 seeds.
+- The record kept "behind" whenever the node had said so at a poll. But every meeting makes its follower behind for a few milliseconds, and a seller that died just then was never taken over.
+  Real daemons found that, and the simulator did not, since its judge had the same mistake.
+- "The shorter time served stops" let a seller that had been frozen for a minute wake, diverge and win with its stale mount. An independent check found that, and again the judge had agreed with the rule.
+  A service's mount is now fenced at a meeting in which only the peer has written, and an outage as long as the takeover begins its time anew.
+- `--format` ran beside an attached `nbd-client`, since a blank volume has no holder yet.
+
+## Left open
+
+A seller that wakes in a cut does not ask whether the address has been taken meanwhile, so both sell until the link returns. One whose clock stood still with it does not know of its outage.
+A fence that has begun is not called off if the link returns.
