@@ -64,6 +64,8 @@ pub struct Request {
     pub start: Time,
     pub end: Time,
     pub action: Action,
+    /// Unlike any other write, it leaves a hole unchanged.
+    pub is_trim: bool,
     pub outcome: Outcome,
 }
 

@@ -168,8 +168,9 @@ impl Recorder {
             };
             let (start, outcome) = (self.now(), Outcome::Lost);
             let (cookie, end) = (session.in_flight.len() as u64, start);
+            let is_trim = matches!(kind, Kind::Trim);
             let request =
-                Request { node, connection, sector, sectors, start, end, action, outcome };
+                Request { node, connection, sector, sectors, start, end, action, is_trim, outcome };
             session.in_flight.push(request);
             session.health = session.client.halves().0.send(cookie, message);
             if session.health.is_err() {

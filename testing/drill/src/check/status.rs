@@ -39,7 +39,7 @@ fn check_separated(
     let within = |sample: &&&Sample| period.start <= sample.start && sample.end <= period.end;
     for sample in timeline.samples(node).iter().filter(within) {
         while let Some(write) = alone.next_if(|write| write.end < sample.start) {
-            blocks.extend(write.blocks());
+            blocks.extend(write.blocks().filter(|&block| writes.changes(write, block)));
         }
         let mirroring =
             matches!(sample.state, State::Connected | State::Resyncing | State::Diverged)

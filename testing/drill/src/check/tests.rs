@@ -49,6 +49,7 @@ impl Story {
             node,
             connection,
             sector: block * 8,
+            is_trim: false,
             sectors: 8,
             start,
             end,

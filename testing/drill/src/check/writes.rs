@@ -17,6 +17,8 @@ pub(super) struct Write {
     pub(super) start: Time,
     pub(super) acknowledged: Option<Time>,
     pub(super) abandoned: bool,
+    zeros: bool,
+    is_trim: bool,
     /// The latest time at which it can have come into effect.
     pub(super) end: Time,
     /// From when it is known to be in both volumes.
@@ -65,6 +67,8 @@ impl<'a> Writes<'a> {
                 start,
                 acknowledged,
                 abandoned: request.outcome == Outcome::Abandoned,
+                zeros: value == Value::ZERO,
+is_trim: request.is_trim,
                 end: acknowledged.unwrap_or_else(|| timeline.expiry(request)),
                 shared,
                 alone_in: acknowledged.and_then(|end| timeline.separation_around(start, end)),
@@ -79,6 +83,22 @@ impl<'a> Writes<'a> {
 
     pub(super) fn to_block(&self, block: u32) -> impl Iterator<Item = &Write> {
         self.by_block.get(&block).into_iter().flatten().map(|&index| &self.all[index])
+    }
+
+    /// Whether `status` must count `block` for `write`. A trim of a hole changes nothing.
+    pub(super) fn changes(&self, write: &Write, block: u32) -> bool {
+        if !write.is_trim {
+            return true;
+        }
+        let mut sectors = block * SECTORS_PER_BLOCK..(block + 1) * SECTORS_PER_BLOCK;
+        let filled = |it: &&Write| !it.zeros && it.shared < write.start;
+        let opened_with_data =
+            sectors.any(|at| self.round.opening.image[at as usize] != Value::ZERO);
+        let last_filled = self.to_block(block).filter(filled).map(|it| it.start).max();
+        last_filled.or(opened_with_data.then_some(0)).is_some_and(|since| {
+            let mut others = self.to_block(block).filter(|it| !std::ptr::eq(*it, write));
+            !others.any(|it| it.zeros && since < it.end && it.start < write.end)
+        })
     }
 
     pub(super) fn with_tag(&self, value: Value) -> Option<&Write> {
