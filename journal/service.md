@@ -59,6 +59,7 @@ With the peer away it took 2.56 to 2.59 s, since a node first looks for its peer
   Real daemons found that, and the simulator did not, since its judge had the same mistake.
 - "The shorter time served stops" let a seller that had been frozen for a minute wake, diverge and win with its stale mount. An independent check found that, and again the judge had agreed with the rule.
   A service's mount is now fenced at a meeting in which only the peer has written, and an outage as long as the takeover begins its time anew.
+  On guests, in one of two tries, the sleeper was fenced and still made the other stop, which cost 25 s and no sale. Its clock may not have shown the outage. A node now counts its own fence at once.
 - `--format` ran beside an attached `nbd-client`, since a blank volume has no holder yet.
 
 ## Left open

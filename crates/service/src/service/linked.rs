@@ -108,7 +108,10 @@ impl Service {
             return self.ours.bid = None;
         }
         let awake = self.woke_at.map_or(Duration::MAX, |at| self.now - at);
-        let bid = Bid { is_attached: !report.is_detached, served: report.served.min(awake) };
+        // This very meeting may have fenced the mount, and the runner has yet to notice.
+        let is_fenced = report.stage == Stage::Running && self.outlook.holder.is_none();
+        let is_attached = !report.is_detached && !is_fenced;
+        let bid = Bid { is_attached, served: report.served.min(awake) };
         let ours = (*self.ours.bid.get_or_insert(bid), self.is_first());
         if theirs.bid.is_some_and(|theirs| ours < (theirs, !self.is_first())) {
             let reason = format!("both nodes served, and {} goes on", self.peer());

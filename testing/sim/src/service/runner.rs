@@ -14,6 +14,8 @@ pub struct Ailments {
     pub unit_fails: bool,
     pub mount_is_busy: bool,
     pub fence_fails: bool,
+    /// It has yet to notice what becomes of its device.
+    pub runner_lags: bool,
 }
 
 #[derive(Default)]
@@ -59,7 +61,7 @@ impl Runner {
         ailments: Ailments,
         address_answers: bool,
     ) -> bool {
-        if matches!(self.report.stage, Stage::Starting | Stage::Running) {
+        if matches!(self.report.stage, Stage::Starting | Stage::Running) && !ailments.runner_lags {
             self.sell(world, side);
         }
         let now = world.now();

@@ -167,6 +167,21 @@ fn a_seller_that_wakes_after_a_takeover_is_fenced_before_it_writes() {
 }
 
 #[test]
+fn a_seller_that_is_fenced_at_the_meeting_gives_way_before_its_runner_notices() {
+    let mut depot = without_address();
+    depot.run_for(60);
+    depot.pause_daemon(A, true);
+    depot.ailments[A].runner_lags = true;
+    depot.run_for(5);
+    depot.ask(B, Ask::Start { force: true }).unwrap();
+    depot.pause_daemon(A, false);
+    depot.run_for(1);
+    depot.ailments[A].runner_lags = false;
+    assert_nothing_starts(&mut depot, 20);
+    assert_eq!(depot.sellers(), [B]);
+}
+
+#[test]
 fn a_seller_that_is_back_in_a_cut_after_a_takeover_is_the_later_seller() {
     for is_killed in [false, true] {
         let mut depot = without_address();
