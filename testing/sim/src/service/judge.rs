@@ -133,7 +133,9 @@ impl Judge {
                 let [ours, theirs] = [side, side.peer()]
                     .map(|it| scene.runners[it].started_at.max(self.sides[it].woke_at));
                 assert!(
-                    ours + NEWS > theirs || now < known.detached_at + NEWS,
+                    ours + NEWS > theirs
+                        || now < known.detached_at + NEWS
+                        || scene.world.connection(side).is_none(),
                     "{side} stops, though it has served for longer than its peer"
                 );
             }
