@@ -30,4 +30,4 @@ For a mirrored write it does so for the peer too. It asks only `Node::open` and 
 
 - `memo-written-in-place` passed 3,000 schedules at first, presumably because a short schedule's memo fits in one sector. Tearing at 64 bytes was not enough either. So each power loss now also checks that no durable memo is taken back, which catches it at seed 259.
 - The new timing failed eight incidents, all of which had lucky seeds. None was about the memo. It also added two steps to each save, which cut the reach of the tests that count steps, so a save counts as one again.
-- It found no bug in the saving of the memo.
+- It found one old bug in the saving of the memo: [N212](bugs/N212-a-cached-memo-passes-for-durable.md).

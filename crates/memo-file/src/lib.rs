@@ -6,5 +6,5 @@
 mod saver;
 mod slots;
 
-pub use self::saver::{Pages, Saver, Syncing, Writing};
-pub use self::slots::{FILE_BYTES, Found, Newest, PAGE_BYTES, Slot, TooLong};
+pub use self::saver::{Saver, Syncing, Writing};
+pub use self::slots::{FILE_BYTES, Found, Newest, PAGE_BYTES, Pages, Slot, TooLong};

@@ -10,10 +10,7 @@
 use bytes::Bytes;
 use twinvol_mirror::{Event, SaveId};
 
-use crate::slots::{PAGE_BYTES, SLOTS, Slot, TooLong, encode};
-
-/// Each with its offset in the file.
-pub type Pages = Vec<(u64, Bytes)>;
+use crate::slots::{PAGE_BYTES, Pages, SLOTS, Slot, TooLong, encode};
 
 pub struct Saver {
     /// The last that the node has asked for.
@@ -73,7 +70,7 @@ impl Writing {
 
 impl Saver {
     /// `slot` has the memo that was found. A process that was killed may have left that in the cache, so
-    /// the driver must sync the file before its first write.
+    /// the driver must write its [pages](crate::Found::pages) again, and sync them, before any other.
     pub fn new(slot: Slot) -> Saver {
         Saver {
             latest: None,

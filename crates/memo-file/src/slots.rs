@@ -26,6 +26,9 @@ impl Slot {
     }
 }
 
+/// Each with its offset in the file.
+pub type Pages = Vec<(u64, Bytes)>;
+
 #[derive(Debug, thiserror::Error)]
 #[error("a memo of {0} bytes is too long")]
 pub struct TooLong(usize);
@@ -61,6 +64,14 @@ impl<'a> Found<'a> {
     /// The one that the first write must spare.
     pub fn slot(self) -> Slot {
         self.newest().map_or(Slot::default(), |newest| newest.slot)
+    }
+
+    /// Those of that slot. After a failed sync the cache may show them, though the disk never got them.
+    pub fn pages(self) -> Pages {
+        let Found::Memo(Newest { sequence, slot, memo }) = self else { return Pages::new() };
+        let bytes = encode(sequence, memo).expect("it came from a slot");
+        let pages = bytes.chunks(PAGE_BYTES).map(|page| bytes.slice_ref(page));
+        (slot.offset() as u64..).step_by(PAGE_BYTES).zip(pages).collect()
     }
 
     /// As [`Node::open`](twinvol_mirror::Node::open) takes it.

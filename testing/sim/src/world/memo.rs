@@ -27,8 +27,10 @@ pub(super) struct Memo {
 struct Open {
     saver: Saver,
     sequence: u64,
-    /// The file has been synced since it was last opened.
+    /// A write has synced the file, since the start and the last error.
     is_prepared: bool,
+    /// Of the memo that was found, until they are known to be durable.
+    unsure: Pages,
     /// Each with the key of its [`Due::Memo`].
     writing: Option<(u64, Writing, Pages)>,
     syncing: Option<(u64, Syncing, Moment)>,
@@ -54,7 +56,8 @@ impl World {
         memo.open = Some(Open {
             saver: Saver::new(found.slot()),
             sequence: found.newest().map_or(0, |it| it.sequence),
-            is_prepared: !memo.is_failing,
+            is_prepared: false,
+            unsure: found.pages(),
             writing: None,
             syncing: None,
             sync_time: Duration::ZERO,
@@ -117,11 +120,16 @@ impl World {
         let Some(open) = open.as_mut().filter(|_| !*is_hung) else { return false };
         let (rng, is_meant) = (&mut self.memo_faults, |its| key.is_none_or(|key| key == its));
         let event = if let Some((_, writing, pages)) = open.writing.take_if(|it| is_meant(it.0)) {
-            if *is_failing && rng.bool() {
+            if *is_failing && !open.unsure.is_empty() {
+                disk.write(open.unsure.clone());
+                disk.fail_sync(disk.moment(), rng);
+                open.saver.write_failed(writing)
+            } else if *is_failing && rng.bool() {
                 open.is_prepared.then(|| disk.abandon_write(pages, rng));
                 open.saver.write_failed(writing)
             } else {
                 if !std::mem::replace(&mut open.is_prepared, true) {
+                    disk.write(std::mem::take(&mut open.unsure));
                     disk.sync(disk.moment());
                 }
                 disk.write(pages);

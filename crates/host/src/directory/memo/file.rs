@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Slot, Writing};
+use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Slot, Writing};
 use twinvol_mirror::Node;
 
 use super::lease::Stamper;
@@ -30,6 +30,8 @@ pub struct MemoFile {
     touched_at: Option<Duration>,
     /// The slot of the memo that was found at the start.
     found: Slot,
+    /// Its pages, until they are known to be durable.
+    unsure: Pages,
     turn: Arc<Turn>,
 }
 
@@ -67,6 +69,7 @@ impl MemoFile {
             is_clock_ahead: None,
             touched_at,
             found: found.slot(),
+            unsure: found.pages(),
             turn: Arc::default(),
         };
         // Sales go on without this disk. The first write tries again, and reports the error.
@@ -196,9 +199,14 @@ impl MemoFile {
     fn write_slot(&mut self, writing: &mut Writing) -> Result<Arc<File>> {
         let pages = writing.pages(self.sequence)?;
         let file = self.file.take().map_or_else(|| self.prepare(), Ok)?;
-        for (offset, page) in pages {
-            file.write_all_at(&page, offset)?;
+        let write =
+            |pages: &Pages| pages.iter().try_for_each(|(at, page)| file.write_all_at(page, *at));
+        if !self.unsure.is_empty() {
+            write(&self.unsure)?;
+            file.sync_data()?;
+            self.unsure.clear();
         }
+        write(&pages)?;
         Ok(file)
     }
 
