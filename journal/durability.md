@@ -14,7 +14,7 @@ Fifteen files asked `Versions` about the memo, and a write's progress was four l
 
 ## What is to follow
 
-[The leased stamp](leased-stamp.md) is built. The rest is not.
+[The leased stamp](leased-stamp.md) was built and taken out again. The rest is not built.
 
 A trial of 74529b7, without any recovery, took a lone mirrored write from 1,123 µs to 776 with a leased stamp, and to 470 if the memo also carried the commit. The bare disk took 169.
 

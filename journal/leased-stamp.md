@@ -1,5 +1,7 @@
 # Leasing the stamp
 
+**This was built and taken out again, because it weakens a promise.** It is kept as `experiments/leased-stamp/leased-stamp.patch`, which applies to 67ecc11d.
+
 ## The problem
 
 Each reply waited for three syncs in a row on each node: the data, the memo, and the memo's stamp. In a trace of 74529b7 the stamp took 177 of 905 µs.
@@ -13,12 +15,12 @@ It only tells a backup that was written over the memo from a write of the node's
 | Write it without a sync | A power loss sets it back, and it then vouches for a backup ([N149](bugs/N149-a-restore-after-a-power-loss-took-the-stamp.md)) |
 | Let it announce the next write, beside the memo's sync | A restore within that second would pass for the write |
 | Mark it open at the first save after a lull | A sale that comes by itself would cost a fourth sync, to close it |
-| **Mark it open at the second save within 250 ms, and name later saves in memory** | Chosen. A sale by itself costs what it did |
+| **Mark it open at the second save within 250 ms, and name later saves in memory** | Built. A sale by itself costs what it did |
 
 An open stamp vouches only with its *word*, a file on a tmpfs. The word is held to its own time as the stamp is, since a restore of all the machine's files would bring an old one back.
 The word is removed only once the closed stamp is durable, so it still explains a memo whose disk has begun to fail. Release 0.1.0 cannot parse an open stamp, and so trusts none.
 
-One thread now writes the memo and syncs it. A second takes over the writes once that has taken 50 ms.
+One thread writes the memo and syncs it. A second takes over the writes once that has taken 50 ms.
 
 ## What each change gains
 
@@ -41,6 +43,17 @@ Flushes are those of the whole device. In 30 further rounds the bare disk took 1
 
 A memo whose time is late beside an open stamp without its word passes for a restore. So there is a needless `OLD_DISK` if the machine restarts before a burst has been closed, and the memo's disk had stalled or failed for a second, or the memo is then touched.
 A node that loses power in a burst, and then has a backup written over its memo, leaves the same files.
+
+That was at first taken for an acceptable cost. But 0.1.0 promises that a write which failed, landed late or was torn never passes for a restore. A review pointed out that such a node sells nothing alone, and that a peer which was down should then report a false loss too. No test had that case, and the test of a torn save had been narrowed to an idle node.
+
+## What would close it
+
+None of these was tried. The two runs must leave different files.
+
+- Carry commits in the memo, and sync the stamp beside it. The stamp may then be one save ahead, and the carried bytes would have to make that harmless.
+- Use a file's birth, as a clean stop does ([W8](bugs/W08-a-cold-backup-passes-for-a-restore.md)): each burst saves into a new file, which no earlier backup has. A backup from the same burst still needs an answer.
+
+## A lesser cost
 
 A node that is killed in a burst and never starts again leaves its word, of one page, until the next boot.
 

@@ -37,7 +37,6 @@ mod import;
 mod interrupted_resync;
 mod last_disk;
 mod late_writes;
-mod leased_stamp;
 mod losses;
 mod machine;
 mod memo;

@@ -302,7 +302,7 @@ fn so_is_one_of_which_only_the_files_that_differ_are_copied() {
 }
 
 /// As `rsync --recursive --inplace` does.
-pub(crate) fn write_over(from: &std::path::Path, to: &std::path::Path) {
+fn write_over(from: &std::path::Path, to: &std::path::Path) {
     std::thread::sleep(A_WHILE);
     for name in ["memo", "data/blocks", "data/checkpoint-a", "data/checkpoint-b"] {
         tool("cp", &[text(&from.join(name)), text(&to.join(name))]);
@@ -310,7 +310,7 @@ pub(crate) fn write_over(from: &std::path::Path, to: &std::path::Path) {
 }
 
 /// A file that changes within a second of a save passes for that save's.
-pub(crate) const A_WHILE: Duration = Duration::from_millis(1100);
+const A_WHILE: Duration = Duration::from_millis(1100);
 
 #[test]
 fn so_is_one_of_which_only_those_are_copied_and_without_their_times() {
@@ -441,20 +441,19 @@ fn a_power_loss_within_a_save_of_the_memo_is_no_restore() {
     let mut record = Record::written(&pair.b, 0..10);
     pair.a.stop();
     record.write(&pair.b, 0..10);
-    twinvol_rig::wait_until("it is in a lull", || {
-        let is_closed = || crate::leased_stamp::lease(&pair.b).is_none();
-        pair.b.resume();
-        is_closed() && pair.b.pause() && is_closed()
-    });
     pair.b.kill();
     std::thread::sleep(A_WHILE);
     let memo = pair.b.settings.dir.join("memo");
     fs::write(&memo, fs::read(&memo).unwrap()).unwrap();
 
-    let boot = pair.scratch().join("boot");
+    let [boot, binary] = ["boot", "rebooted"].map(|name| pair.scratch().join(name));
     fs::write(&boot, "00000000-0000-4000-8000-000000000000\n").unwrap();
     let bind = format!("mount --bind {} /proc/sys/kernel/random/boot_id", text(&boot));
-    let rebooted = started_by(&pair.b, &format!("unshare -m sh -ec '{bind}; exec \"$@\"' -"));
+    let script =
+        format!("#!/bin/sh\nexec unshare -m sh -ec '{bind}; exec \"$@\"' - {BINARY} \"$@\"");
+    // By another process, or a thread that forks meanwhile would keep it open for writing.
+    tool("sh", &["-ec", "echo \"$1\" >$0; chmod +x $0", text(&binary), &script]);
+    let rebooted = Node::new(twinvol_rig::Settings { binary, ..pair.b.settings.clone() });
     rebooted.start();
     record.write(&rebooted, 5..15);
     pair.a.start();

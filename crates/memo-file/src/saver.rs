@@ -16,8 +16,6 @@ pub struct Saver {
     /// The last that the node has asked for.
     latest: Option<(SaveId, Bytes)>,
     is_due: bool,
-    /// The last whose write has.
-    begun: SaveId,
     unsynced: Option<Syncing>,
     durable: Slot,
     syncing: Slot,
@@ -75,7 +73,6 @@ impl Saver {
         Saver {
             latest: None,
             is_due: false,
-            begun: SaveId::default(),
             unsynced: None,
             durable: slot,
             syncing: slot,
@@ -102,15 +99,14 @@ impl Saver {
         self.failed.is_some()
     }
 
-    /// No write of the latest has begun.
-    pub fn has_new_memo(&self) -> bool {
-        self.latest.as_ref().is_some_and(|(id, _)| *id > self.begun)
+    /// No sync is due or under way, and no save has to be tried again.
+    pub fn is_settled(&self) -> bool {
+        !self.is_failing() && self.written == self.durable
     }
 
     /// After an error there is one at once. The driver chooses how soon to ask.
     pub fn begin_write(&mut self) -> Option<Writing> {
         let (id, memo) = self.latest.clone().filter(|_| std::mem::take(&mut self.is_due))?;
-        self.begun = id;
         let kept = [self.durable, self.syncing, self.written];
         let slot = (0..SLOTS).map(Slot).find(|slot| !kept.contains(slot));
         let (slot, errors) = (slot.expect("there is one more than are kept"), self.errors);
@@ -219,7 +215,7 @@ mod tests {
         assert!(saver.begin_sync().is_none() && saver.is_failing());
         assert_eq!(write_due(&mut saver, &mut file), 5);
         sync(&mut saver);
-        assert!(!saver.is_failing());
+        assert!(saver.is_settled());
         assert_eq!(Found::in_file(&file).memo(), Some(&memo(4)[..]));
     }
 }

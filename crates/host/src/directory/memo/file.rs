@@ -11,7 +11,6 @@ use anyhow::{Context, Result, bail};
 use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Slot, Writing};
 use twinvol_mirror::Node;
 
-use super::lease::Stamper;
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
 use super::times::{SLACK, TICKS, is_after, touched, written_at};
 use crate::directory::sync_directory;
@@ -40,7 +39,7 @@ pub struct Written {
     sequence: u64,
     file: Arc<File>,
     path: Arc<Path>,
-    at: Duration,
+    turn: Arc<Turn>,
 }
 
 impl MemoFile {
@@ -74,12 +73,11 @@ impl MemoFile {
         };
         // Sales go on without this disk. The first write tries again, and reports the error.
         memo.file = memo.prepare().ok();
-        // The first save may be torn too, and the stamp may be missing, open or touched.
+        // The first save may be torn too, and the stamp may be missing or have been touched.
         if let Some(sequence) = newest.filter(|_| memo.file.is_some() && touched_at.is_none())
-            && !Stamp::beside(&memo.path)
-                .is_some_and(|it| it.is_untouched && it.word.is_none() && it.is_by(sequence))
+            && !Stamp::beside(&memo.path).is_some_and(|it| it.is_untouched && it.is_by(sequence))
         {
-            memo.stamper().set(sequence);
+            let _the_next_save_tries_again = set_stamp(&memo.path, sequence, &memo.turn);
         }
         remove_stamp_left_behind(&memo.path)?;
         Ok((memo, found.memo().map(<[u8]>::to_vec)))
@@ -165,11 +163,6 @@ impl MemoFile {
         self.found
     }
 
-    /// For whoever syncs the file.
-    pub fn stamper(&self) -> Stamper {
-        Stamper::new(self.path.clone(), self.turn.clone())
-    }
-
     pub fn write(&mut self, writing: &mut Writing) -> Result<Written> {
         if self.is_replaced() {
             log!("WARNING: {} was deleted or replaced; writing it anew", self.path.display());
@@ -180,8 +173,7 @@ impl MemoFile {
         // Before the clock is read, so that the wait does not make this write late.
         let turn = self.turn.clone();
         let _held = turn.lock();
-        let at = unix_time();
-        let now = u64::try_from(at.as_micros()).ok().and_then(|it| it.checked_mul(TICKS));
+        let now = u64::try_from(unix_time().as_micros()).ok().and_then(|it| it.checked_mul(TICKS));
         self.sequence = match now {
             Some(now) if now >= self.sequence && self.is_clock_ahead != Some(true) => now,
             _ => self.sequence | 1,
@@ -193,7 +185,7 @@ impl MemoFile {
         });
         let sequence = self.sequence;
         (self.file, self.sequence) = (Some(file.clone()), sequence + 1);
-        Ok(Written { sequence, file, path: self.path.clone(), at })
+        Ok(Written { sequence, file, path: self.path.clone(), turn: turn.clone() })
     }
 
     fn write_slot(&mut self, writing: &mut Writing) -> Result<Arc<File>> {
@@ -230,10 +222,10 @@ impl MemoFile {
 }
 
 impl Written {
-    pub fn sync(&self, stamper: &mut Stamper) -> Result<()> {
+    pub fn sync(&self) -> Result<()> {
         self.file.sync_data().with_context(|| format!("cannot sync {}", self.path.display()))?;
         // Only now, so that not even a power loss leaves the stamp ahead of the memo.
-        stamper.saved(self.sequence, self.at);
+        let _the_next_save_tries_again = set_stamp(&self.path, self.sequence, &self.turn);
         Ok(())
     }
 }
@@ -283,7 +275,7 @@ mod tests {
         }
 
         fn save(&mut self, memo: &[u8]) -> Result<()> {
-            self.put(memo)?.sync(&mut self.stamper())
+            self.put(memo)?.sync()
         }
     }
 
@@ -430,10 +422,10 @@ mod tests {
         file.save(b"first").unwrap();
         let (unsynced, turn) = (file.put(b"second").unwrap(), file.turn.clone());
         let both = || [&path, &stamp_of(&path)].map(|it| fs::read(it).unwrap());
-        let (before, mut stamper) = (both(), file.stamper());
+        let before = both();
         let (is_unchanged, thawed, next) = std::thread::scope(|scope| {
             let stalled = turn.lock();
-            scope.spawn(|| unsynced.sync(&mut stamper).unwrap());
+            scope.spawn(|| unsynced.sync().unwrap());
             let next = scope.spawn(|| file.put(b"third").unwrap());
             std::thread::sleep(SLACK);
             let (is_unchanged, thawed) = (both() == before, unix_time());
@@ -462,28 +454,6 @@ mod tests {
             saver.written(writing);
             assert_eq!(MemoFile::peek(path.clone()), Some(memo));
         }
-    }
-
-    #[test]
-    fn an_open_stamp_vouches_only_for_the_last_save_and_only_with_its_word() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("memo");
-        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        let mut stamper = file.stamper();
-        let stamp = || Stamp::beside(&path).unwrap();
-        let (mut last, mut open_saves) = (0, 0);
-        while open_saves < 3 {
-            let written = file.put(b"memo").unwrap();
-            written.sync(&mut stamper).unwrap();
-            assert_eq!([last, written.sequence].map(|it| stamp().is_by(it)), [false, true]);
-            (last, open_saves) = (written.sequence, open_saves + u32::from(stamp().word.is_some()));
-        }
-        stamp().word.unwrap().remove();
-        assert!(!stamp().is_by(last));
-        // The next write could be torn, and would be too late to pass for this one.
-        std::thread::sleep(SLACK / 2);
-        stamper.close_in_lull();
-        assert!(stamp().is_by(last) && stamp().is_untouched);
     }
 
     #[test]

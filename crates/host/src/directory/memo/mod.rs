@@ -7,14 +7,11 @@
 //! something else, such as a backup that was copied over it, or by a write of ours that
 //! failed, was torn or landed late. The stamp tells which: it is a file beside the memo that names
 //! the last save that became durable, and is dated as that. A restore skips it, which leaves it later
-//! than the memo, or changes it too. No power loss may set it back, and `lease` sees to that.
+//! than the memo, or changes it too. It is synced in each save, so no power loss sets it back.
 
 mod file;
-mod lease;
 mod stamp;
 mod times;
-mod word;
 
 pub use self::file::{MemoFile, Written};
-pub use self::lease::Stamper;
 pub(super) use self::stamp::beside;

@@ -4,11 +4,9 @@
 //! stamp: the save's time | when this line was written | the save's sequence
 //!        20 digits each, with spaces between; times are in microseconds
 //! ```
-//!
-//! An open stamp has `open` and its word's name in place of the sequence, and vouches only with that word.
 
 use std::fs::{self, File, OpenOptions};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
@@ -17,7 +15,6 @@ use anyhow::{Context, Result};
 use rustix::fs::OFlags;
 
 use super::times::{SLACK, time_of, written_at};
-use super::word::{Name, Word};
 use crate::directory::{MEMO_STAMP, sync_directory};
 use crate::disk::changed_at;
 use crate::units::unix_time;
@@ -54,26 +51,12 @@ fn open_stamp(path: &Path, options: &mut OpenOptions) -> std::io::Result<File> {
 }
 
 pub(super) fn set_stamp(memo: &Path, sequence: u64, turn: &Turn) -> std::io::Result<()> {
-    write_stamp(memo, sequence, &format!("{sequence:020}"), turn)
-}
-
-/// Later saves may follow that one, and only the word will say so.
-pub(super) fn lease_stamp(
-    memo: &Path,
-    sequence: u64,
-    word: Name,
-    turn: &Turn,
-) -> std::io::Result<()> {
-    write_stamp(memo, sequence, &format!("open{word:016x}"), turn)
-}
-
-fn write_stamp(memo: &Path, sequence: u64, last_field: &str, turn: &Turn) -> std::io::Result<()> {
     let stamp =
         open_stamp(&stamp_of(memo), OpenOptions::new().write(true).create(true).mode(0o600))?;
     let (time, held) = (time_of(sequence), turn.lock());
     // A stall that has begun already is waited out here, so that the line does not land late.
     let _only_the_owner_may = stamp.set_modified(UNIX_EPOCH + time);
-    let line = format!("{:020} {:020} {last_field}\n", time.as_micros(), unix_time().as_micros());
+    let line = format!("{:020} {:020} {sequence:020}\n", time.as_micros(), unix_time().as_micros());
     let written = stamp.write_all_at(line.as_bytes(), 0);
     let dated = stamp.set_modified(UNIX_EPOCH + time);
     drop(held);
@@ -84,10 +67,8 @@ fn write_stamp(memo: &Path, sequence: u64, last_field: &str, turn: &Turn) -> std
 pub(super) struct Stamp {
     /// The save that its line names.
     saved: Duration,
-    /// That save's sequence. While the clock is behind, a thousand saves share one time. For an
-    /// open stamp it is the word's, and without that, any save may have followed.
+    /// That save's sequence. While the clock is behind, a thousand saves share one time.
     pub(super) sequence: u64,
-    pub(super) word: Option<Word>,
     /// Its time, or the next save's if a fault came between its date and its line.
     dated: Duration,
     /// Nothing has changed the file since its line was written.
@@ -108,16 +89,9 @@ impl Stamp {
         let (mut fields, found) = (line.split(' '), stamp.metadata().ok()?);
         let (saved, written) = (time(fields.next()?)?, time(fields.next()?)?);
         // An older line has only the times.
-        let last_field = fields.next().unwrap_or("0");
-        let (sequence, word) = match last_field.strip_prefix("open") {
-            Some(name) => {
-                let word = Word::find(Name::from_str_radix(name, 16).ok()?, found.uid());
-                (word.as_ref().and_then(Word::sequence).unwrap_or(u64::MAX), word)
-            }
-            None => (last_field.parse().ok()?, None),
-        };
+        let sequence = fields.next().map_or(Ok(0), str::parse).ok()?;
         let is_untouched = changed_at(&found) <= written + SLACK;
-        Some(Stamp { saved, sequence, word, dated: written_at(&found)?, is_untouched })
+        Some(Stamp { saved, sequence, dated: written_at(&found)?, is_untouched })
     }
 
     /// Whether it knows of no later save than the one with that sequence.
