@@ -68,7 +68,7 @@ impl<'a> Writes<'a> {
                 acknowledged,
                 abandoned: request.outcome == Outcome::Abandoned,
                 zeros: value == Value::ZERO,
-is_trim: request.is_trim,
+                is_trim: request.is_trim,
                 end: acknowledged.unwrap_or_else(|| timeline.expiry(request)),
                 shared,
                 alone_in: acknowledged.and_then(|end| timeline.separation_around(start, end)),
