@@ -1,5 +1,8 @@
 //! Exact sets of blocks that are cheap to clone and to handle a slice at a time.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
@@ -98,6 +101,25 @@ impl BlockSet {
             {
                 Arc::make_mut(&mut chunk).remove_range(part);
                 self.put(index, chunk);
+            }
+        }
+    }
+
+    /// Makes one edit of `range` in two sets. A chunk that they share is edited once, and stays shared.
+    pub(crate) fn edit_both(
+        [a, b]: [&mut BlockSet; 2],
+        range: Range<u32>,
+        edit: impl Fn(&mut BlockSet, Range<u32>),
+    ) {
+        for (index, part) in split(range) {
+            if a.chunks.get(&index).map(Arc::as_ptr) == b.chunks.get(&index).map(Arc::as_ptr) {
+                // While both hold it, the edit would copy it.
+                b.take(index);
+                edit(a, part);
+                a.chunks.get(&index).into_iter().for_each(|chunk| b.put(index, chunk.clone()));
+            } else {
+                edit(a, part.clone());
+                edit(b, part);
             }
         }
     }
@@ -331,58 +353,5 @@ impl<'de> Deserialize<'de> for BlockSet {
             }
         }
         Ok(set)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    fn random(rng: &mut fastrand::Rng) -> (BlockSet, BTreeSet<u32>) {
-        let (mut set, mut model) = (BlockSet::new(), BTreeSet::new());
-        for _ in 0..rng.usize(..12) {
-            let start = rng.u32(1..3) * CHUNK_BLOCKS - rng.u32(..200);
-            let range = start..start + rng.choice([1, 1, 5, 150, 6000]).unwrap();
-            if rng.u8(..4) == 0 {
-                set.remove_range(range.clone());
-                model.retain(|block| !range.contains(block));
-            } else {
-                set.insert_range(range.clone());
-                model.extend(range);
-            }
-        }
-        (set, model)
-    }
-
-    fn assert_same(set: &BlockSet, model: &BTreeSet<u32>) {
-        assert_eq!(set.len(), model.len() as u64);
-        assert!(set.iter().eq(model.iter().copied()));
-        assert!(set.ranges().flatten().eq(model.iter().copied()));
-        let bytes = postcard::to_stdvec(set).unwrap();
-        assert!(postcard::from_bytes::<BlockSet>(&bytes).unwrap().iter().eq(set.iter()));
-    }
-
-    #[test]
-    fn a_long_run_is_saved_in_a_few_bytes_however_it_was_made() {
-        let set: BlockSet = (20_000..115_000).collect();
-        assert!(postcard::to_stdvec(&set).unwrap().len() < 100);
-    }
-
-    #[test]
-    fn agrees_with_a_plain_set_across_chunk_edges() {
-        let mut rng = fastrand::Rng::with_seed(1);
-        for _ in 0..500 {
-            let ((a, model_a), (b, model_b)) = (random(&mut rng), random(&mut rng));
-            assert_same(&a.clone().union(&b), &(&model_a | &model_b));
-            assert_same(&a.clone().without(&b), &(&model_a - &model_b));
-            assert_same(&a.intersection(&b), &(&model_a & &model_b));
-            assert_same(&a.intersection(&(0..4 * CHUNK_BLOCKS).into()), &model_a);
-            let probe = CHUNK_BLOCKS - rng.u32(..200)..CHUNK_BLOCKS + rng.u32(..2);
-            assert_same(&a.within(probe.clone()), &model_a.range(probe.clone()).copied().collect());
-            assert_eq!(a.count(probe.clone()), model_a.range(probe.clone()).count() as u64);
-            assert_eq!(a.intersects(probe.clone()), model_a.range(probe).next().is_some());
-        }
     }
 }
