@@ -124,6 +124,19 @@ impl BlockSet {
         }
     }
 
+    /// Of the chunks in which `near` has blocks, those that equal `twin`'s give way to them.
+    pub(crate) fn share_equal_chunks(&mut self, twin: &BlockSet, near: &BlockSet) {
+        for index in near.chunks.keys() {
+            if let (Some(ours), Some(theirs)) = (self.chunks.get_mut(index), twin.chunks.get(index))
+                && !Arc::ptr_eq(ours, theirs)
+                && ours.len() == theirs.len()
+                && ours.is_subset(theirs)
+            {
+                *ours = theirs.clone();
+            }
+        }
+    }
+
     pub fn intersects(&self, range: Range<u32>) -> bool {
         if range.len() == 1 {
             return self.contains(range.start);

@@ -27,4 +27,18 @@ impl Contents {
         BlockSet::edit_both([self.set_mut(a), &mut second], blocks, edit);
         *self.set_mut(b) = second;
     }
+
+    /// Twins are saved and edited by a record each. The second of those makes them equal again.
+    pub(super) fn share_with_twin(&mut self, set: Set, edited: &BlockSet) {
+        let [a, b] = match set {
+            Set::Changed(version) => lone(version),
+            Set::Unsent => lone(self.volume()),
+            Set::Missing(version) | Set::Unknown(version) => absent(version),
+            Set::Lost(_) | Set::Staged | Set::GivenBack => return,
+        };
+        if let Some(mut second) = self.sets.remove(&b) {
+            second.share_equal_chunks(self.set(a), edited);
+            self.sets.insert(b, second);
+        }
+    }
 }
