@@ -184,7 +184,11 @@ impl BlockSet {
             match many.chunks.get(&index) {
                 Some(b) if is_full(a) => both.put(index, b.clone()),
                 Some(b) if is_full(b) || Arc::ptr_eq(a, b) => both.put(index, a.clone()),
-                Some(b) => both.put(index, Arc::new(&**a & &**b)),
+                Some(b) => {
+                    let common = &**a & &**b;
+                    let same = [a, b].into_iter().find(|it| it.len() == common.len());
+                    both.put(index, same.cloned().unwrap_or_else(|| Arc::new(common)));
+                }
                 None => {}
             }
         }
