@@ -1,5 +1,6 @@
 //! Exact sets of blocks that are cheap to clone and to handle a slice at a time.
 
+mod chunk;
 #[cfg(test)]
 mod tests;
 
@@ -12,13 +13,18 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use self::chunk::Chunk;
+
 /// The unit in which large sets are shared, sent and saved: 4 GiB of volume, 128 KiB at worst.
 pub const CHUNK_BLOCKS: u32 = 1 << 20;
 
-/// Clones share their chunks until one is changed. No chunk is empty.
+/// Ranges of up to so many blocks are edited a block at a time.
+const SHORT_BLOCKS: usize = 16;
+
+/// Clones share their chunks, and most of a chunk in which few blocks have changed. No chunk is empty.
 #[derive(Clone, Default, PartialEq)]
 pub struct BlockSet {
-    chunks: BTreeMap<u32, Arc<RoaringBitmap>>,
+    chunks: BTreeMap<u32, Arc<Chunk>>,
     len: u64,
 }
 
@@ -29,10 +35,6 @@ fn split(range: Range<u32>) -> impl Iterator<Item = (u32, Range<u32>)> {
         let start = index * CHUNK_BLOCKS;
         (index, start.max(range.start)..start.saturating_add(CHUNK_BLOCKS).min(range.end))
     })
-}
-
-fn is_full(chunk: &RoaringBitmap) -> bool {
-    chunk.len() == u64::from(CHUNK_BLOCKS)
 }
 
 impl BlockSet {
@@ -49,11 +51,11 @@ impl BlockSet {
     }
 
     pub fn first(&self) -> Option<u32> {
-        self.chunks.values().next()?.min()
+        self.chunks.values().next()?.iter().next()
     }
 
     pub fn last(&self) -> Option<u32> {
-        self.chunks.values().next_back()?.max()
+        self.chunks.values().next_back()?.last()
     }
 
     pub fn contains(&self, block: u32) -> bool {
@@ -83,18 +85,19 @@ impl BlockSet {
 
     pub fn insert_range(&mut self, range: Range<u32>) {
         // A range starts a list of runs, which is twice the size once lone blocks join it.
-        if range.len() <= 16 {
+        if range.len() <= SHORT_BLOCKS {
             return range.for_each(|block| self.insert(block));
         }
         for (index, part) in split(range) {
-            self.len += Arc::make_mut(self.chunks.entry(index).or_default()).insert_range(part);
+            let mut chunk = self.take(index).unwrap_or_default();
+            Arc::make_mut(&mut chunk).insert_range(part);
+            self.put(index, chunk);
         }
     }
 
     pub fn remove_range(&mut self, range: Range<u32>) {
-        if range.len() == 1 {
-            self.remove(range.start);
-            return;
+        if range.len() <= SHORT_BLOCKS {
+            return range.for_each(|block| _ = self.remove(block));
         }
         for (index, part) in split(range) {
             if let Some(mut chunk) = self.take(index).filter(|_| part.len() < CHUNK_BLOCKS as usize)
@@ -128,9 +131,7 @@ impl BlockSet {
     pub(crate) fn share_equal_chunks(&mut self, twin: &BlockSet, near: &BlockSet) {
         for index in near.chunks.keys() {
             if let (Some(ours), Some(theirs)) = (self.chunks.get_mut(index), twin.chunks.get(index))
-                && !Arc::ptr_eq(ours, theirs)
-                && ours.len() == theirs.len()
-                && ours.is_subset(theirs)
+                && ours == theirs
             {
                 *ours = theirs.clone();
             }
@@ -143,13 +144,13 @@ impl BlockSet {
         }
         !self.is_empty()
             && split(range).any(|(index, part)| {
-                self.chunks.get(&index).is_some_and(|chunk| chunk.range_cardinality(part) > 0)
+                self.chunks.get(&index).is_some_and(|chunk| chunk.count(part) > 0)
             })
     }
 
     /// How many of its blocks lie in `range`.
     pub fn count(&self, range: Range<u32>) -> u64 {
-        let count = |(index, part)| Some(self.chunks.get(&index)?.range_cardinality(part));
+        let count = |(index, part)| Some(self.chunks.get(&index)?.count(part));
         split(range).filter_map(count).sum()
     }
 
@@ -157,7 +158,7 @@ impl BlockSet {
         for (&index, theirs) in &other.chunks {
             let union = match self.take(index) {
                 Some(mut ours) if !Arc::ptr_eq(&ours, theirs) => {
-                    *Arc::make_mut(&mut ours) |= &**theirs;
+                    Arc::make_mut(&mut ours).union_with(theirs);
                     ours
                 }
                 _ => theirs.clone(),
@@ -169,8 +170,8 @@ impl BlockSet {
     pub fn subtract(&mut self, other: &BlockSet) {
         for (&index, theirs) in &other.chunks {
             let Some(mut ours) = self.take(index) else { continue };
-            if !Arc::ptr_eq(&ours, theirs) && !is_full(theirs) {
-                *Arc::make_mut(&mut ours) -= &**theirs;
+            if !Arc::ptr_eq(&ours, theirs) && !theirs.is_full() {
+                Arc::make_mut(&mut ours).subtract(theirs);
                 self.put(index, ours);
             }
         }
@@ -182,10 +183,10 @@ impl BlockSet {
         let mut both = BlockSet::new();
         for (&index, a) in &few.chunks {
             match many.chunks.get(&index) {
-                Some(b) if is_full(a) => both.put(index, b.clone()),
-                Some(b) if is_full(b) || Arc::ptr_eq(a, b) => both.put(index, a.clone()),
+                Some(b) if a.is_full() => both.put(index, b.clone()),
+                Some(b) if b.is_full() || Arc::ptr_eq(a, b) => both.put(index, a.clone()),
                 Some(b) => {
-                    let common = &**a & &**b;
+                    let common = Chunk::from(a.common_with(b));
                     let same = [a, b].into_iter().find(|it| it.len() == common.len());
                     both.put(index, same.cloned().unwrap_or_else(|| Arc::new(common)));
                 }
@@ -215,7 +216,7 @@ impl BlockSet {
                 Some(chunk) => {
                     let mut window = RoaringBitmap::new();
                     window.insert_range(part);
-                    inside.put(index, Arc::new(&**chunk & &window));
+                    inside.put(index, Arc::new(chunk.among(&window).into()));
                 }
                 None => {}
             }
@@ -244,8 +245,11 @@ impl BlockSet {
     /// Removes and returns a slice from the front, for work that costs something for each block:
     /// `blocks` of them, or what is left of the first chunk.
     pub fn take_first(&mut self, blocks: u32) -> BlockSet {
-        let Some((&index, chunk)) = self.chunks.first_key_value() else { return BlockSet::new() };
-        let Some(end) = chunk.select(blocks) else { return self.take_front(1) };
+        let Some((&index, chunk)) = self.chunks.iter_mut().next() else { return BlockSet::new() };
+        if chunk.is_patched() {
+            Arc::make_mut(chunk).settle();
+        }
+        let Some(end) = chunk.whole().select(blocks) else { return self.take_front(1) };
         let first = self.within(index * CHUNK_BLOCKS..end);
         self.remove_range(index * CHUNK_BLOCKS..end);
         first
@@ -253,13 +257,7 @@ impl BlockSet {
 
     /// The longest runs of consecutive blocks, in order.
     pub fn ranges(&self) -> impl Iterator<Item = Range<u32>> + '_ {
-        let mut runs = (self.chunks.values())
-            .flat_map(|chunk| {
-                let mut blocks = chunk.iter();
-                std::iter::from_fn(move || blocks.next_range())
-            })
-            .map(|run| *run.start()..*run.end() + 1)
-            .peekable();
+        let mut runs = self.chunks.values().flat_map(|chunk| chunk.runs()).peekable();
         std::iter::from_fn(move || {
             let mut run = runs.next()?;
             while let Some(next) = runs.next_if(|next| next.start == run.end) {
@@ -269,13 +267,13 @@ impl BlockSet {
         })
     }
 
-    fn take(&mut self, index: u32) -> Option<Arc<RoaringBitmap>> {
+    fn take(&mut self, index: u32) -> Option<Arc<Chunk>> {
         let chunk = self.chunks.remove(&index)?;
         self.len -= chunk.len();
         Some(chunk)
     }
 
-    fn put(&mut self, index: u32, chunk: Arc<RoaringBitmap>) {
+    fn put(&mut self, index: u32, chunk: Arc<Chunk>) {
         if !chunk.is_empty() {
             self.len += chunk.len();
             self.chunks.insert(index, chunk);
@@ -306,7 +304,8 @@ impl Ascending {
     fn end_chunk(&mut self) {
         let Some(&first) = self.chunk.first() else { return };
         let chunk = RoaringBitmap::from_sorted_iter(self.chunk.drain(..));
-        self.set.put(first / CHUNK_BLOCKS, Arc::new(chunk.expect("they come in rising order")));
+        self.set
+            .put(first / CHUNK_BLOCKS, Arc::new(chunk.expect("they come in rising order").into()));
     }
 }
 
@@ -337,11 +336,11 @@ impl std::fmt::Debug for BlockSet {
 impl Serialize for BlockSet {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.chunks.values().map(|chunk| {
-            let mut chunk = chunk.clone();
+            let mut chunk = chunk.whole();
             // Runs that have been shot through with holes can outgrow a plain bitmap. And a long run
             // that has become a bitmap would fill a commit, which must fit in the ring.
             if chunk.serialized_size() > crate::BLOCK_BYTES {
-                Arc::make_mut(&mut chunk).optimize();
+                chunk.to_mut().optimize();
             }
             let mut bytes = Vec::with_capacity(chunk.serialized_size());
             chunk.serialize_into(&mut bytes).expect("writing to memory cannot fail");
@@ -364,7 +363,7 @@ impl<'de> Deserialize<'de> for BlockSet {
                         && u64::from(index) < CHUNKS
                         && !set.chunks.contains_key(&index) =>
                 {
-                    set.put(index, Arc::new(chunk));
+                    set.put(index, Arc::new(chunk.into()));
                 }
                 _ => return Err(D::Error::custom("not a chunk of blocks")),
             }

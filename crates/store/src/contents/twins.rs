@@ -42,3 +42,28 @@ impl Contents {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CHUNK_BLOCKS, Mark, Record, SetOp};
+
+    #[test]
+    fn twins_that_are_loaded_apart_and_then_written_take_the_memory_of_one() {
+        let mut contents = Contents::default();
+        let version = contents.volume();
+        let every = |step| BlockSet::from_iter((0..2 * CHUNK_BLOCKS).step_by(step));
+        for set in [lone(version), absent(version)].concat() {
+            contents.apply(&Record::Edit { set, op: SetOp::Union, blocks: every(60) });
+        }
+        contents.apply(&Record::Zero { version, blocks: every(90), mark: Mark::Alone });
+        for (twins, expected) in [
+            (lone(version), every(60).union(&every(90))),
+            (absent(version), every(60).without(&every(90))),
+        ] {
+            let [a, b] = twins.map(|set| contents.set(set));
+            assert_eq!([a, b], [&expected; 2]);
+            assert_eq!(BlockSet::bytes_of([a, b]), BlockSet::bytes_of([a]));
+        }
+    }
+}
