@@ -7,7 +7,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
@@ -114,15 +114,26 @@ impl BlockSet {
         range: Range<u32>,
         edit: impl Fn(&mut BlockSet, Range<u32>),
     ) {
+        static STAND_IN: LazyLock<Arc<Chunk>> = LazyLock::new(Arc::default);
         for (index, part) in split(range) {
-            if a.chunks.get(&index).map(Arc::as_ptr) == b.chunks.get(&index).map(Arc::as_ptr) {
-                // While both hold it, the edit would copy it.
-                b.take(index);
-                edit(a, part);
-                a.chunks.get(&index).into_iter().for_each(|chunk| b.put(index, chunk.clone()));
-            } else {
-                edit(a, part.clone());
-                edit(b, part);
+            match (a.chunks.get(&index), b.chunks.get_mut(&index)) {
+                (Some(ours), Some(theirs)) if Arc::ptr_eq(ours, theirs) => {
+                    // While both hold it, the edit would copy it.
+                    b.len -= std::mem::replace(theirs, STAND_IN.clone()).len();
+                    edit(a, part);
+                    match a.chunks.get(&index) {
+                        Some(edited) => (*theirs, b.len) = (edited.clone(), b.len + edited.len()),
+                        None => _ = b.take(index),
+                    }
+                }
+                (None, None) => {
+                    edit(a, part);
+                    a.chunks.get(&index).into_iter().for_each(|new| b.put(index, new.clone()));
+                }
+                _ => {
+                    edit(a, part.clone());
+                    edit(b, part);
+                }
             }
         }
     }

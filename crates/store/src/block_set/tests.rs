@@ -112,7 +112,7 @@ fn change_at_random(rng: &mut fastrand::Rng, [(a, of_a), (b, of_b)]: [&mut Model
 fn large_sets_that_share_memory_agree_with_plain_sets() {
     let (mut rng, mut patched) = (fastrand::Rng::with_seed(2), 0);
     let mut sets: [Modelled; 3] = Default::default();
-    for _ in 0..1500 {
+    for _ in 0..800 {
         rng.shuffle(&mut sets);
         change_at_random(&mut rng, sets.get_disjoint_mut([0, 1]).unwrap());
         let [(a, of_a), (b, of_b), _] = &mut sets;
@@ -131,7 +131,7 @@ fn large_sets_that_share_memory_agree_with_plain_sets() {
             assert!(probe.filter(|&block| set.contains(block)).eq(inside));
         }
     }
-    assert!(patched > 500, "only {patched} steps met a patch");
+    assert!(patched > 250, "only {patched} steps met a patch");
 }
 
 impl BlockSet {

@@ -17,15 +17,24 @@ pub(super) fn absent(version: VersionId) -> [Set; 2] {
 }
 
 impl Contents {
+    /// `a` sorts before `b`.
     pub(super) fn edit_twins(
         &mut self,
         [a, b]: [Set; 2],
         blocks: Range<u32>,
         edit: impl Fn(&mut BlockSet, Range<u32>),
     ) {
-        let mut second = std::mem::take(self.set_mut(b));
-        BlockSet::edit_both([self.set_mut(a), &mut second], blocks, edit);
-        *self.set_mut(b) = second;
+        let mut sets = self.sets.range_mut(a..=b);
+        match (sets.next(), sets.next_back()) {
+            (Some(first), Some(last)) if [*first.0, *last.0] == [a, b] => {
+                BlockSet::edit_both([first.1, last.1], blocks, edit);
+            }
+            _ => {
+                self.set_mut(a);
+                self.set_mut(b);
+                self.edit_twins([a, b], blocks, edit);
+            }
+        }
     }
 
     /// Twins are saved and edited by a record each. The second of those makes them equal again.
@@ -65,5 +74,7 @@ mod tests {
             assert_eq!([a, b], [&expected; 2]);
             assert_eq!(BlockSet::bytes_of([a, b]), BlockSet::bytes_of([a]));
         }
+        contents.apply(&Record::Zero { version, blocks: every(60), mark: Mark::Fetched });
+        assert_eq!(absent(version).map(|set| contents.set(set)), [&BlockSet::new(); 2]);
     }
 }
