@@ -56,6 +56,18 @@ A connected write marks nothing. A settling walks one chunk, and a countdown in 
 a union took 518 to 648 ms and now takes 592 to 793; an intersection 342 to 366, and now 445 to 562. Marks, claims, dumps and merges go in slices, and a preview has its own thread.
 But some turns do such work whole, and were too long already: `extend_replica_to_merge` on a replica that still misses much, `MarkDifferences` onto marks that were not cleared, and comparing marks that prove nothing.
 
+## Real daemons
+
+`twinvol-bench switch --cases merge --rate 2000 --after 5`, with dev builds on tmpfs, old and new side by side, twice. Its replicas are whole, so it has no large `Missing` or claim.
+At 15,000 writes/s the old build filled its 16 GiB before the resync ended, and the new one was not tried.
+
+| | Peak RSS, MiB | Longest wait at the meeting, ms | while preparing | at the switch | The merge, s |
+|---|---|---|---|---|---|
+| Before | 1,528; 1,525 | 358; 361 | 928; 197 | 25; 43 | 17.5; 18.7 |
+| After | 1,405; 1,401 | 1,600; 450 | 1,306; 262 | 43; 26 | 23.4; 21.1 |
+
+The load was about 70 on 32 cores, and writes waited up to 551 ms even while apart. Still, the meeting and the merge were slower in both runs. That needs timing on a quiet machine.
+
 ## What failed
 
 - **1 alone gains nothing once the nodes have met,** because each twin is then built by its own record. It needs 2.
