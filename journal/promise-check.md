@@ -1,11 +1,65 @@
 # The independent promise check
 
-`crates/drill` records what clients send and get back while real nodes fail under load, and checks that record against
+`testing/drill` records what clients send and get back while real nodes fail under load, and checks that record against
 [48 promises](../testing/drill/PROMISES.md). It was written, and ported to [fetch-then-switch](fetch-then-switch.md), without reading the store, the mirror
 or the daemon. The checks of the first design, with the old numbers above 36, are in this file at commit 3511fa8.
 
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
 Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
+
+## Since 0.1.0
+
+A new harness, with its own NBD client and checker, was written from the requirements and the documents. It is not part of the project.
+Each node was a process of the dev profile, with its memo and its data on two ext4 loop devices in memory. The machine was overloaded, so nothing was timed.
+
+Four writers on one node or on each, and a reader and a backup job on both, used an 8 MiB volume in which a few blocks took most requests. A third of the pairs were exclusive.
+The faults were cuts, resets, flaps, kills, stops, pauses, power losses of one node or both (also in a cut or a resync), and empty and old data disks. From 56c107a0 on, disks also hung for up to 8 s.
+
+| Judged from the record | Promises |
+|---|---|
+| No read is torn, invented or older than a write that its node must have, and none goes back on a connection | B4, B14 to B18, B22 to B24, G5, G22 |
+| The pair settles by itself with equal volumes, and one writer never diverges | B9, B11, B18, O30 |
+| After a divergence each version is whole, and the loser's is a copy on both nodes | B3, B19, B20 |
+| A node that restarts in a cut does not claim to mirror | B21 |
+| A loss is reported on both nodes if lone writes went with a disk, and only then | G8, G33 |
+| `NAME@now` and `export -` are each one moment; `verify` and `audit` pass | O31, O13, O26 |
+
+| Commit | First seed | Rounds | Faults | Power losses | Acknowledged writes | Reads | Backups | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| 174eeeda | 271801 | 355 | 536 | 327 | 602,979 | 519,411 | 1,441 | 0 |
+| 8bfda5a6 | 314101 | 462 | 719 | 397 | 765,079 | 663,205 | 1,835 | 0 |
+| 56c107a0 | 161801, 141401 | 419 | 649 | 314 | 1,384,006 | 994,232 | 2,072 | 0 |
+| **218fb709, the last** | 173201 | 315 | 478 | 246 | 1,052,161 | 784,580 | 1,465 | 0 |
+
+The checker finds a stale image that is planted in its record, and the broken pipe of 0.1.0. Errors were counted, and not judged. Apart from old or emptied disks, the only ones were a few EIOs on a paused node while both had writers.
+
+| Commit | The drill, brief, on four pairs (43 of its 55 promises) | The database drill, 16 rounds |
+|---|---|---|
+| 174eeeda | Seed 271811 passed: 35 rounds, 98,876 writes | Seed 271812 passed: 17,715 sales |
+| 8bfda5a6 | Seed 314111 passed: 36 rounds, 79,274 writes | Seed 314112 passed: 11,923 sales |
+| 56c107a0 | **Seed 161811 broke promise 16**, since the drill still counted trims of holes. That record passes once zeros over possible holes are left out. The drill of bb965d5f cannot read it, but passed 24 rounds of that scenario with that seed at 218fb709 | Seed 161812 passed: 12,241 sales |
+| 218fb709 | Seed 173211 passed: 35 rounds, 90,418 writes | Seed 173212 passed: 8,973 sales |
+
+Attempts to break what is new found these:
+
+| Found at | What happened | At 218fb709 |
+|---|---|---|
+| 174eeeda | In a second cut both nodes gave backups, and the stale one replaced the newer image | Fixed |
+| 174eeeda | So did a holder that woke after a takeover. Stale backups also went on after `accept` on a standby, and on a node that had only reopened the volume | Fixed |
+| 174eeeda | A daemon in a PID namespace of its own let a second writer in | Fixed |
+| 4495141b | A seller that was frozen for a minute woke, and the node that had taken over stopped. The live database lacked 61 confirmed sales, and the pair was diverged | Fixed; seen twice on guests |
+| 4495141b | Each export during a possible loss kept another whole image | Fixed |
+| 4495141b | With busy writers on both nodes of a shared volume, both gave backups in 2 of 12 cuts | Not fixed; backups.md now says so |
+| 8bfda5a6 and 0.1.0 | A node that its peer's writes had filled was still out 50 s after they were all trimmed. `status` names `empty` | Not run again |
+
+These held at 218fb709: second writers beside nbdfuse, QEMU and fio; 27 uses of pipes and `NAME@now`; rebuilt servers, with restarts and power losses; rollbacks of a lone seller; cold backups; writes before a disconnect; trims and `NO_HOLE`.
+Pairs of 0.1.0 upgraded whole when level, killed, cut, diverged, resyncing or holding a copy. Of its 971 options, JSON fields, metrics and exit codes, counted in each state, only `export --overwrite` on a stopped node differs, as the changelog says.
+
+At 4495141b the service, on two emulated guests with PostgreSQL, kept every sale through a cut and a power loss in mid-move, a blackout in a cut, a vanished data disk and a bounced network, and it refused a second `nbd-client`.
+The guests had `link_timeout` at 5 s and `disk_timeout` at 20 s, since with the defaults the overload kept breaking their link during the set-up.
+
+**Not run:** the storm, large volumes and speed (B6, B7, B12, B13), the drill's long scenarios, the fleet and the admin API, the service's fence command, and chains of restores.
+The harness's power loss shuts ext4 down without its journal, so it keeps direct writes that a disk's cache could lose.
 
 ## During the fourth landing of fixes
 
