@@ -60,3 +60,12 @@ All seven. Each errs on the safe side, and each rule that would end one of the f
 About one fresh schedule in 20,000 still has a lesser failure, and those of the last runs were not traced. Among them are 82081139 `--restores`, 82193320 and 79008613 `--holds` at 6e431fa or later, and 73500494 `--lasting`, a false divergence.
 
 Seed 710001031 closes a client without need after an `accept`. Its story, `a-client-is-closed-after-a-failed-disk-and-an-accept`, fails with 41 of 64 seeds, and with 38 at 74529b7.
+
+Of 50,000 fresh schedules at 218fb709, none had a grave failure and five had a lesser one. Only the last row was traced.
+
+| Seed | Story | Fails, of 64 seeds | At 74529b7 |
+|---|---|---|---|
+| 720001611 `--restores` | `a-copy-is-not-found-after-a-restore` | 8 | 8 |
+| 720015652 | `another-needless-close` | 13 | 8 |
+| 720000466 `--swarm` | `another-needless-late-write` | 60 | 63 |
+| 720006156 `--holds`, 720001523 `--swarm` | `the-oracle-misses-a-restored-holders-grace`. The hold rightly lapses after its 1.5 s, so this is the oracle's mistake | 64 | 0 |
