@@ -82,3 +82,14 @@ The load was about 70 on 32 cores, and writes waited up to 551 ms even while apa
 - A restart shares only chunks that are equal, not those that nearly are.
 - At 300 million each distinct set is a plain bitmap of 128 MiB. Only fewer sets help there, or parking them on disk.
 - The long turns above need slices.
+
+## On a quiet machine
+
+`twinvol-bench switch --cases merge --rate 2000 --after 2`, with release builds, alternately. All three runs:
+
+| | Peak RSS, MiB | Longest wait at the meeting, ms | at the switch | The merge, s |
+|---|---|---|---|---|
+| Before, a671c2b2 | 1,487; 1,485; 1,487 | 63; 166; 142 | 16; 18; 18 | 10.5; 10.4; 12.4 |
+| After, 218fb709 | 1,373; 1,371; 1,369 | 210; 310; 44 | 17; 15; 17 | 10.0; 10.1; 11.4 |
+
+The merge is no slower. The wait at the meeting may be longer, and three runs cannot say.
