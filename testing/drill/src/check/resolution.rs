@@ -68,8 +68,14 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
         (0..).step_by(SECTORS_PER_BLOCK as usize).take_while(|&s| (s as usize) < images[0].len())
     {
         let block = first as usize..(first + SECTORS_PER_BLOCK) as usize;
-        let wrote =
-            NODES.map(|n| (first..first + SECTORS_PER_BLOCK).any(|s| certainly_wrote(n, s)));
+        let number = first / SECTORS_PER_BLOCK;
+        let wrote = NODES.map(|n| {
+            (first..first + SECTORS_PER_BLOCK).any(|s| certainly_wrote(n, s))
+                && writes.to_block(number).any(|w| {
+                    let is_apart = w.node == n && w.acknowledged.is_some() && w.shared == NEVER;
+                    is_apart && writes.changes(w, number)
+                })
+        });
         NODES.into_iter().filter(|&node| wrote[node]).for_each(|node| written[node].push(first));
         let losers = &images[loser][block.clone()];
         if !merge || wrote[winner] {
