@@ -363,15 +363,13 @@ impl Serialize for BlockSet {
 impl<'de> Deserialize<'de> for BlockSet {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         use serde::de::Error;
-        const CHUNKS: u64 =
-            crate::MAX_VOLUME_BYTES / crate::BLOCK_BYTES as u64 / CHUNK_BLOCKS as u64;
         let mut set = BlockSet::new();
         for bytes in Vec::<&[u8]>::deserialize(deserializer)? {
             let chunk = RoaringBitmap::deserialize_from(bytes).map_err(D::Error::custom)?;
             match (chunk.min().map(|b| b / CHUNK_BLOCKS), chunk.max().map(|b| b / CHUNK_BLOCKS)) {
                 (Some(index), Some(last))
                     if index == last
-                        && u64::from(index) < CHUNKS
+                        && !chunk.contains(u32::MAX)
                         && !set.chunks.contains_key(&index) =>
                 {
                     set.put(index, Arc::new(chunk.into()));

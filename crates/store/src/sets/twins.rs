@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use super::Contents;
+use super::Sets;
 use crate::{BlockSet, Set, VersionId};
 
 /// The twins that a lone write joins.
@@ -16,7 +16,7 @@ pub(super) fn absent(version: VersionId) -> [Set; 2] {
     [Set::Missing(version), Set::Unknown(version)]
 }
 
-impl Contents {
+impl Sets {
     /// `a` sorts before `b`.
     pub(super) fn edit_twins(
         &mut self,
@@ -24,30 +24,30 @@ impl Contents {
         blocks: Range<u32>,
         edit: impl Fn(&mut BlockSet, Range<u32>),
     ) {
-        let mut sets = self.sets.range_mut(a..=b);
+        let mut sets = self.0.range_mut(a..=b);
         match (sets.next(), sets.next_back()) {
             (Some(first), Some(last)) if [*first.0, *last.0] == [a, b] => {
                 BlockSet::edit_both([first.1, last.1], blocks, edit);
             }
             _ => {
-                self.set_mut(a);
-                self.set_mut(b);
+                self.get_mut(a);
+                self.get_mut(b);
                 self.edit_twins([a, b], blocks, edit);
             }
         }
     }
 
     /// Twins are saved and edited by a record each. The second of those makes them equal again.
-    pub(super) fn share_with_twin(&mut self, set: Set, edited: &BlockSet) {
+    pub(super) fn share_with_twin(&mut self, set: Set, edited: &BlockSet, volume: VersionId) {
         let [a, b] = match set {
             Set::Changed(version) => lone(version),
-            Set::Unsent => lone(self.volume()),
+            Set::Unsent => lone(volume),
             Set::Missing(version) | Set::Unknown(version) => absent(version),
             Set::Lost(_) | Set::Staged | Set::GivenBack => return,
         };
-        if let Some(mut second) = self.sets.remove(&b) {
-            second.share_equal_chunks(self.set(a), edited);
-            self.sets.insert(b, second);
+        if let Some(mut second) = self.0.remove(&b) {
+            second.share_equal_chunks(self.get(a), edited);
+            self.0.insert(b, second);
         }
     }
 }
@@ -55,26 +55,25 @@ impl Contents {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{CHUNK_BLOCKS, Mark, Record, SetOp};
+    use crate::{CHUNK_BLOCKS, Mark, SetOp};
 
     #[test]
     fn twins_that_are_loaded_apart_and_then_written_take_the_memory_of_one() {
-        let mut contents = Contents::default();
-        let version = contents.volume();
+        let (mut sets, version) = (Sets::default(), VersionId(0));
         let every = |step| BlockSet::from_iter((0..2 * CHUNK_BLOCKS).step_by(step));
         for set in [lone(version), absent(version)].concat() {
-            contents.apply(&Record::Edit { set, op: SetOp::Union, blocks: every(60) });
+            sets.edit(set, SetOp::Union, &every(60), version);
         }
-        contents.apply(&Record::Zero { version, blocks: every(90), mark: Mark::Alone });
+        every(90).ranges().for_each(|run| sets.mark(version, run, Mark::Alone));
         for (twins, expected) in [
             (lone(version), every(60).union(&every(90))),
             (absent(version), every(60).without(&every(90))),
         ] {
-            let [a, b] = twins.map(|set| contents.set(set));
+            let [a, b] = twins.map(|set| sets.get(set));
             assert_eq!([a, b], [&expected; 2]);
             assert_eq!(BlockSet::bytes_of([a, b]), BlockSet::bytes_of([a]));
         }
-        contents.apply(&Record::Zero { version, blocks: every(60), mark: Mark::Fetched });
-        assert_eq!(absent(version).map(|set| contents.set(set)), [&BlockSet::new(); 2]);
+        every(60).ranges().for_each(|run| sets.mark(version, run, Mark::Fetched));
+        assert_eq!(absent(version).map(|set| sets.get(set)), [&BlockSet::new(); 2]);
     }
 }

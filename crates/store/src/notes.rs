@@ -1,0 +1,32 @@
+//! The owner's own state, which means nothing to the store.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NoteKey;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Notes(BTreeMap<NoteKey, Vec<u8>>);
+
+impl Notes {
+    pub(crate) fn get(&self, key: NoteKey) -> &[u8] {
+        self.0.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn of_kind(&self, kind: u8) -> impl Iterator<Item = &[u8]> {
+        let keys = NoteKey(kind, 0)..=NoteKey(kind, u64::MAX);
+        self.0.range(keys).map(|(_, bytes)| bytes.as_slice())
+    }
+
+    pub(crate) fn put(&mut self, key: NoteKey, bytes: &[u8]) {
+        match bytes {
+            [] => self.0.remove(&key),
+            _ => self.0.insert(key, bytes.to_vec()),
+        };
+    }
+
+    pub(crate) fn append(&mut self, key: NoteKey, bytes: &[u8]) {
+        self.0.entry(key).or_default().extend_from_slice(bytes);
+    }
+}
