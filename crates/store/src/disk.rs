@@ -17,23 +17,39 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-/// The store's files. The driver creates all three, empty, before the store is formatted.
+/// The store's files. The driver creates them, empty, before the store is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum File {
     /// Superblocks, the commit ring and the slots.
     Blocks,
     CheckpointA,
     CheckpointB,
+    Log,
+    Map,
+    /// The slots that `blocks` cannot hold, since a file on ext4 ends short of 16 TiB.
+    MoreBlocks,
 }
 
 impl File {
     pub const ALL: [File; 3] = [File::Blocks, File::CheckpointA, File::CheckpointB];
+    /// Those of a paged store.
+    pub const PAGED: [File; 6] = [
+        File::Blocks,
+        File::CheckpointA,
+        File::CheckpointB,
+        File::Log,
+        File::Map,
+        File::MoreBlocks,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
             File::Blocks => "blocks",
             File::CheckpointA => "checkpoint-a",
             File::CheckpointB => "checkpoint-b",
+            File::Log => "log",
+            File::Map => "map",
+            File::MoreBlocks => "more-blocks",
         }
     }
 }
@@ -44,6 +60,8 @@ pub enum Op {
     Read { file: File, offset: u64, bytes: usize },
     /// Writes `parts` one after the other. May extend the file.
     Write { file: File, offset: u64, parts: Vec<Bytes> },
+    /// The same with `RWF_DSYNC`: this write is durable when it completes. Others need not be.
+    WriteDurably { file: File, offset: u64, parts: Vec<Bytes> },
     /// `fdatasync`.
     Sync { file: File },
     /// `fallocate`: the file covers this range afterwards, and what it held is unchanged. A range of
@@ -51,9 +69,9 @@ pub enum Op {
     Reserve { file: File, offset: u64, bytes: u64 },
     /// Reserves a range inside the file, which may hold data. A driver that cannot does nothing.
     Refill { file: File, offset: u64, bytes: u64 },
-    /// Punches a hole in `blocks`, whose length stays. The range holds nothing that is needed. A
+    /// Punches a hole in a file, whose length stays. The range holds nothing that is needed. A
     /// driver that cannot do it says [`DiskError::NoSpace`].
-    Punch { offset: u64, bytes: u64 },
+    Punch { file: File, offset: u64, bytes: u64 },
 }
 
 /// Names an outstanding [`Op`].

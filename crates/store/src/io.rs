@@ -101,7 +101,7 @@ impl Io {
     fn issue(&mut self, purpose: Purpose, op: Op) {
         match &op {
             Op::Sync { .. } => self.syncs += 1,
-            Op::Write { parts, .. } => {
+            Op::Write { parts, .. } | Op::WriteDurably { parts, .. } => {
                 self.written_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
             }
             Op::Read { .. } | Op::Reserve { .. } | Op::Refill { .. } | Op::Punch { .. } => {}

@@ -48,6 +48,10 @@ impl StoreFiles {
             Op::Write { file, offset, parts } => {
                 self.0[file as usize].write_all_at(&parts.concat(), offset)?
             }
+            Op::WriteDurably { file, offset, parts } => {
+                self.try_run(Op::Write { file, offset, parts })?;
+                self.try_run(Op::Sync { file })?;
+            }
             Op::Sync { file } => self.0[file as usize].sync_data()?,
             Op::Refill { .. } => {}
             Op::Punch { .. } => return Err(std::io::ErrorKind::StorageFull.into()),

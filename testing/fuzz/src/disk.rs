@@ -56,7 +56,8 @@ impl Disk for MemoryDisk {
                 }
                 return Ok(data.into());
             }
-            Op::Write { file, mut offset, parts } => {
+            Op::Write { file, mut offset, parts }
+            | Op::WriteDurably { file, mut offset, parts } => {
                 for part in parts {
                     for block in part.chunks(BLOCK_BYTES) {
                         if block == ZEROS {

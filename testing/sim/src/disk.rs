@@ -48,6 +48,19 @@ struct SimFile {
     holes: BTreeSet<usize>,
 }
 
+impl SimFile {
+    /// Makes only the latest changes durable. No earlier one can then land on the same pages.
+    fn save_since(&mut self, moment: Moment) {
+        let first = self.unsynced.partition_point(|(at, _)| *at <= moment);
+        for (_, change) in self.unsynced.split_off(first) {
+            change.apply(&mut self.durable);
+            if let Change::Page(index, _) = change {
+                self.unsynced.retain(|(_, it)| !matches!(it, Change::Page(at, _) if *at == index));
+            }
+        }
+    }
+}
+
 /// A point in the order in which operations complete.
 pub(crate) type Moment = u64;
 
@@ -159,6 +172,11 @@ impl SimDisk {
                 }
                 grown?;
             }
+            Op::WriteDurably { file, offset, parts } => {
+                let before = self.moment;
+                self.complete(Op::Write { file, offset, parts }, issued)?;
+                self.files[file as usize].save_since(before);
+            }
             Op::Sync { file } => {
                 let file = &mut self.files[file as usize];
                 let covered = file.unsynced.partition_point(|(moment, _)| *moment <= issued);
@@ -168,10 +186,10 @@ impl SimDisk {
             }
             Op::Reserve { file, offset, bytes } => self.grow(file, pages(offset + bytes))?,
             Op::Refill { .. } => unreachable!("this disk reports no holes"),
-            Op::Punch { offset, bytes } => {
+            Op::Punch { file, offset, bytes } => {
                 for index in pages(offset)..pages(offset + bytes) {
-                    self.change(File::Blocks, Change::Page(index, Bytes::from_static(&ZEROS)));
-                    self.files[File::Blocks as usize].holes.insert(index);
+                    self.change(file, Change::Page(index, Bytes::from_static(&ZEROS)));
+                    self.files[file as usize].holes.insert(index);
                 }
             }
         }

@@ -196,7 +196,13 @@ impl Files {
             let file = self.for_job(&job);
             let result = match job.next_call() {
                 Call::Read { offset, into } => file.read_at(into, offset),
-                Call::Write { offset, from } => file.write_at(from, offset),
+                Call::Write { offset, from, flags } if flags.is_empty() => {
+                    file.write_at(from, offset)
+                }
+                Call::Write { offset, from, flags } => {
+                    rustix::io::pwritev2(file, &[io::IoSlice::new(from)], offset, flags)
+                        .map_err(Into::into)
+                }
                 Call::Sync => file.sync_data().map(|()| 0),
                 Call::Allocate { mode, offset, bytes } => {
                     rustix::fs::fallocate(file, mode, offset, bytes).map(|()| 0).map_err(Into::into)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::fs::FallocateFlags;
-use rustix::io::Errno;
+use rustix::io::{Errno, ReadWriteFlags};
 use twinvol_store::disk::{DiskError, File, Op, Outcome};
 use twinvol_store::{BLOCK_BYTES, zeros};
 
@@ -29,7 +29,7 @@ pub(super) struct Job {
 
 enum Action {
     Read { offset: u64, buffer: Buffer },
-    Write { offset: u64, buffer: Buffer },
+    Write { offset: u64, buffer: Buffer, flags: ReadWriteFlags },
     Sync,
     Allocate { mode: FallocateFlags, offset: u64, bytes: u64 },
 }
@@ -37,7 +37,7 @@ enum Action {
 /// The system call that a job needs next.
 pub(super) enum Call<'a> {
     Read { offset: u64, into: &'a mut [u8] },
-    Write { offset: u64, from: &'a [u8] },
+    Write { offset: u64, from: &'a [u8], flags: ReadWriteFlags },
     Sync,
     Allocate { mode: FallocateFlags, offset: u64, bytes: u64 },
 }
@@ -51,18 +51,20 @@ pub(super) enum Progress {
 
 impl Job {
     pub(super) fn new(op: Op, pool: &Pool) -> Job {
+        let mut flags = ReadWriteFlags::empty();
+        flags.set(ReadWriteFlags::DSYNC, matches!(op, Op::WriteDurably { .. }));
         let (file, action) = match op {
             Op::Read { file, offset, bytes } => {
                 (file, Action::Read { offset, buffer: pool.take(bytes) })
             }
-            Op::Write { file, offset, parts } => {
+            Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts } => {
                 let mut buffer = pool.take(parts.iter().map(Bytes::len).sum());
                 let mut filled = 0;
                 for part in parts {
                     buffer.as_mut()[filled..][..part.len()].copy_from_slice(&part);
                     filled += part.len();
                 }
-                (file, Action::Write { offset, buffer })
+                (file, Action::Write { offset, buffer, flags })
             }
             Op::Sync { file } => (file, Action::Sync),
             Op::Reserve { file, offset, bytes } => {
@@ -71,9 +73,9 @@ impl Job {
             Op::Refill { file, offset, bytes } => {
                 (file, Action::Allocate { mode: FallocateFlags::KEEP_SIZE, offset, bytes })
             }
-            Op::Punch { offset, bytes } => {
+            Op::Punch { file, offset, bytes } => {
                 let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-                (File::Blocks, Action::Allocate { mode, offset, bytes })
+                (file, Action::Allocate { mode, offset, bytes })
             }
         };
         Job { file, uses_spare: false, action, done: 0, next_pause: FIRST_PAUSE }
@@ -85,9 +87,11 @@ impl Job {
             Action::Read { offset, buffer } => {
                 Call::Read { offset: *offset + done as u64, into: &mut buffer.as_mut()[done..] }
             }
-            Action::Write { offset, buffer } => {
-                Call::Write { offset: *offset + done as u64, from: &buffer.as_mut()[done..] }
-            }
+            Action::Write { offset, buffer, flags } => Call::Write {
+                offset: *offset + done as u64,
+                from: &buffer.as_mut()[done..],
+                flags: *flags,
+            },
             Action::Sync => Call::Sync,
             &mut Action::Allocate { mode, offset, bytes } => Call::Allocate { mode, offset, bytes },
         }
@@ -197,7 +201,7 @@ mod tests {
         let parts = (1..=3).map(|byte| Bytes::from(vec![byte; 4096])).collect();
         let job = Job::new(Op::Write { file: File::Blocks, offset: 8192, parts }, &Pool::default());
         let Progress::Unfinished(mut job) = job.advance(Ok(4096 + 512)) else { panic!() };
-        let Call::Write { offset, from } = job.next_call() else { panic!() };
+        let Call::Write { offset, from, .. } = job.next_call() else { panic!() };
         assert_eq!((offset, from.len(), from[0]), (12288, 8192, 2));
         assert!(matches!(job.advance(Ok(512)), Progress::Finished(Err(DiskError::NoSpace))));
     }

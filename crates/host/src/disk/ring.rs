@@ -236,9 +236,10 @@ fn entry(files: &Files, job: &mut Job) -> squeue::Entry {
             let length = length(into);
             opcode::Read::new(fd, into.as_mut_ptr(), length).offset(offset).build()
         }
-        Call::Write { offset, from } => {
-            opcode::Write::new(fd, from.as_ptr(), length(from)).offset(offset).build()
-        }
+        Call::Write { offset, from, flags } => opcode::Write::new(fd, from.as_ptr(), length(from))
+            .offset(offset)
+            .rw_flags(flags.bits().cast_signed())
+            .build(),
         Call::Sync => opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build(),
         Call::Allocate { mode, offset, bytes } => {
             opcode::Fallocate::new(fd, bytes).offset(offset).mode(mode.bits().cast_signed()).build()

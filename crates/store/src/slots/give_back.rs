@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Slots;
-use crate::disk::Op;
+use crate::disk::{File, Op};
 use crate::io::{Io, Purpose};
 use crate::{BLOCK_BYTES, Record, Set, SetOp, Ticket, Tuning, offset_of};
 
@@ -64,7 +64,7 @@ impl GiveBack {
         let is_due = durable >= self.commit && !self.is_punching && now >= self.retry_at;
         if let Some(run) = self.runs.front().filter(|_| is_due) {
             let (offset, bytes) = (offset_of(run.start), offset_of(run.end - run.start));
-            io.submit(Purpose::Punch, Op::Punch { offset, bytes });
+            io.submit(Purpose::Punch, Op::Punch { file: File::Blocks, offset, bytes });
             self.is_punching = true;
         }
     }

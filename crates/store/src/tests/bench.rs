@@ -78,13 +78,13 @@ impl Disk for MemoryDisk {
                 found.resize(bytes, 0);
                 return Ok(found.into());
             }
-            Op::Write { file, offset, parts } => {
+            Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts } => {
                 let data = parts.concat();
                 self.cover(file, offset, data.len()).copy_from_slice(&data);
             }
             Op::Reserve { file, offset, bytes } => _ = self.cover(file, offset + bytes, 0),
-            Op::Punch { offset, bytes } => {
-                self.cover(File::Blocks, offset, usize::try_from(bytes).unwrap()).fill(0);
+            Op::Punch { file, offset, bytes } => {
+                self.cover(file, offset, usize::try_from(bytes).unwrap()).fill(0);
             }
             Op::Sync { .. } | Op::Refill { .. } => {}
         }

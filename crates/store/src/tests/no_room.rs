@@ -257,7 +257,7 @@ impl Brimful {
             }
             &Op::Reserve { file, offset, bytes } => (file, blocks(offset, bytes)),
             Op::Punch { .. } if !self.can_punch => return Err(DiskError::NoSpace),
-            &Op::Punch { offset, bytes } => {
+            &Op::Punch { offset, bytes, .. } => {
                 let recovered = crate::recover(&mut self.disk).unwrap();
                 for slot in blocks(offset, bytes) {
                     let recorded = recovered.contents.set(Set::GivenBack);

@@ -43,7 +43,7 @@ impl Disk for MemoryDisk {
             Op::Read { file, offset, bytes } => {
                 return Ok(self.range(file, offset, bytes).to_vec().into());
             }
-            Op::Write { file, offset, parts } => {
+            Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts } => {
                 let data = parts.concat();
                 self.range(file, offset, data.len()).copy_from_slice(&data);
             }
