@@ -17,7 +17,7 @@ One program holds at a time: see [one-writer](../one-writer.md).
 
 ## Tests
 
-Those in `second_writer.rs`, with real clients. The simulator's oracle checks each opening, and a third of its runs with an exclusive volume have rival programs.
+Those in `second_writer.rs`, with real clients, `a_second_nbd_client_with_the_holders_command_line_is_refused` and `a_second_host_with_the_holders_certificate_is_refused_but_a_holder_that_has_moved_is_not`. The simulator's oracle checks each opening, and a third of its runs with an exclusive volume have rival programs.
 
 ## Changed tests
 

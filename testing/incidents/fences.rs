@@ -147,20 +147,37 @@ for _ in sys.stdin:
     connection, outcome = open_volume(); print(outcome, flush=True)
 "#;
 
+fn start_nbd_client(
+    pair: &twinvol_rig::Pair,
+) -> (std::io::PipeWriter, impl Iterator<Item = String> + use<>) {
+    let twinvol_rig::nbd::Address::Unix(path) = &pair.a.settings.nbd else { unreachable!() };
+    let ((input, orders), (answers, output)) = (std::io::pipe().unwrap(), std::io::pipe().unwrap());
+    let mut command = tied_command("/usr/bin/python3");
+    command.args(["-S", "-c", PERSISTENT_NBD_CLIENT]).arg(path).stdin(input).stdout(output);
+    assert!(command.status().unwrap().success());
+    (orders, BufReader::new(answers).lines().map(Result::unwrap))
+}
+
+#[test]
+fn a_second_nbd_client_with_the_holders_command_line_is_refused() {
+    use std::io::Write;
+    let pair = depot().config("access = 'exclusive'\nhold_grace = '1h'").start();
+    let (mut orders, mut answers) = start_nbd_client(&pair);
+    assert_eq!(answers.next().unwrap(), "opened");
+    assert_eq!(start_nbd_client(&pair).1.next().unwrap(), "refused");
+    pair.a.kill();
+    pair.a.start();
+    pair.wait_for("connected");
+    assert_eq!(start_nbd_client(&pair).1.next().unwrap(), "refused");
+    writeln!(orders).unwrap();
+    assert_eq!(answers.next().unwrap(), "opened");
+}
+
 #[test]
 fn an_nbd_client_that_persists_is_fenced_until_its_child_has_ended() {
     use std::io::Write;
     let pair = Servers::start(depot().config("access = 'exclusive'\nhold_grace = '1h'"));
-    let twinvol_rig::nbd::Address::Unix(path) = &pair.a.settings.nbd else { unreachable!() };
-    let start = || {
-        let ((input, orders), (answers, output)) =
-            (std::io::pipe().unwrap(), std::io::pipe().unwrap());
-        let mut command = tied_command("/usr/bin/python3");
-        command.args(["-S", "-c", PERSISTENT_NBD_CLIENT]).arg(path).stdin(input).stdout(output);
-        assert!(command.status().unwrap().success());
-        (orders, BufReader::new(answers).lines().map(Result::unwrap))
-    };
-    let (mut orders, mut answers) = start();
+    let (mut orders, mut answers) = start_nbd_client(&pair);
     assert_eq!(answers.next().unwrap(), "opened");
     pair.b.run("hold", &["--take", "--yes"]).ok();
     Qemu::holding(&pair.b).quit();
@@ -178,7 +195,7 @@ fn an_nbd_client_that_persists_is_fenced_until_its_child_has_ended() {
     // The next mount has the same command line, and needs no operator.
     drop(orders);
     pair.a.wait_until("the fence has ended", twinvol_rig::PATIENCE, |it| it["fenced"] == json!([]));
-    assert_eq!(start().1.next().unwrap(), "opened");
+    assert_eq!(start_nbd_client(&pair).1.next().unwrap(), "opened");
 }
 
 /// ext4, mounted read-only on a device that could be written, with all of its sales in the cache.

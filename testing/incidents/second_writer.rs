@@ -84,14 +84,49 @@ fn the_connections_and_forked_jobs_of_one_program_hold_an_exclusive_volume_toget
     }
 }
 
-/// The test's own client stands for the kernel's, since it asks for no structured replies either.
-#[test]
-fn an_import_is_refused_beside_a_mount_that_is_known_only_by_the_same_address() {
-    let pair = exclusive().cuttable().init();
+/// Returns the address at which b, as another host, reaches a.
+fn start_for_other_hosts(builder: Builder) -> (Pair, Address) {
+    let pair = builder.cuttable().init();
     let address = Address::Tcp(format!("{}:10809", Link::HOSTS[0]));
     pair.a.configure(&format!("nbd = '{address}'\nnbd_insecure = true"));
     pair.start();
     pair.wait_for("connected");
+    (pair, address)
+}
+
+#[test]
+fn another_kind_of_program_does_not_pass_for_a_holder_that_is_away_from_the_same_address() {
+    let (pair, address) = start_for_other_hosts(exclusive());
+    let uri = address.export("");
+    let mut holder = Qemu::attach_with(pair.b.command("qemu-io"), &address);
+    assert!(holder.write(100, 1));
+    let copy = || run(pair.b.command("nbdcopy").args(["/etc/passwd", &uri.to_string()]));
+    copy().refused();
+    assert!(holder.process.pause());
+    pair.a.kill();
+    pair.a.start();
+    pair.wait_for("connected");
+    copy().refused();
+    holder.process.resume();
+    assert!(holder.write(101, 2));
+
+    assert!(holder.process.pause());
+    pair.a.kill();
+    pair.a.configure("hold_grace = '1s'");
+    pair.a.start();
+    pair.wait_for("connected");
+    wait_for_holders(&pair.a, &[]);
+    copy().ok();
+    holder.process.resume();
+    holder.begin_write(100, 9);
+    Qemu::wait_until_fenced_out(&pair.a, Link::HOSTS[1]);
+    holder.assert_write_never_finished();
+}
+
+/// The test's own client stands for the kernel's, since it asks for no structured replies either.
+#[test]
+fn an_import_is_refused_beside_a_mount_that_is_known_only_by_the_same_address() {
+    let (pair, address) = start_for_other_hosts(exclusive());
     let uri = address.export("");
     let connect = || pair.b.connect(&uri, PATIENCE).unwrap();
     let mut mount = [connect(), connect()];

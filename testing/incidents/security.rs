@@ -120,21 +120,12 @@ fn certify(dir: &Path, name: &str, signed_by: Option<&Path>, extensions: &[&str]
     run(openssl.args(extensions.iter().flat_map(|extension| ["-addext", extension]))).ok();
 }
 
-#[test]
-fn nbd_over_tls_admits_only_clients_with_a_certificate_from_the_depots_authority() {
-    let pair = depot().cuttable().init();
-    let [depots, rogue, stranger, anonymous] =
-        ["depot", "rogue", "stranger", "anonymous"].map(|name| pair.scratch().join(name));
-    let host = twinvol_rig::Link::HOSTS[0];
+/// Starts the pair, with TLS on a. Returns the directory of the authority and of one client.
+fn serve_over_tls(pair: &twinvol_rig::Pair) -> std::path::PathBuf {
+    let (depots, host) = (pair.scratch().join("depot"), twinvol_rig::Link::HOSTS[0]);
     certify(&depots, "ca", None, &[]);
     certify(&depots, "server", Some(&depots), &[&format!("subjectAltName=IP:{host}")]);
     certify(&depots, "client", Some(&depots), &[]);
-    certify(&rogue, "ca", None, &[]);
-    certify(&stranger, "client", Some(&rogue), &[]);
-    for dir in [&stranger, &anonymous] {
-        fs::create_dir_all(dir).unwrap();
-        fs::copy(depots.join("ca-cert.pem"), dir.join("ca-cert.pem")).unwrap();
-    }
     pair.a.configure(&format!(
         "nbd = '{host}:10809'\n[nbd_tls]\ncertificate = '{0}/server-cert.pem'\n\
          key = '{0}/server-key.pem'\nclient_ca = '{0}/ca-cert.pem'",
@@ -142,6 +133,22 @@ fn nbd_over_tls_admits_only_clients_with_a_certificate_from_the_depots_authority
     ));
     pair.start();
     pair.wait_for("connected");
+    depots
+}
+
+#[test]
+fn nbd_over_tls_admits_only_clients_with_a_certificate_from_the_depots_authority() {
+    let pair = depot().cuttable().init();
+    let [rogue, stranger, anonymous] =
+        ["rogue", "stranger", "anonymous"].map(|name| pair.scratch().join(name));
+    let host = twinvol_rig::Link::HOSTS[0];
+    let depots = serve_over_tls(&pair);
+    certify(&rogue, "ca", None, &[]);
+    certify(&stranger, "client", Some(&rogue), &[]);
+    for dir in [&stranger, &anonymous] {
+        fs::create_dir_all(dir).unwrap();
+        fs::copy(depots.join("ca-cert.pem"), dir.join("ca-cert.pem")).unwrap();
+    }
 
     let sales = pair.scratch().join("sales");
     fs::write(&sales, vec![7; 4 << 20]).unwrap();
@@ -153,6 +160,29 @@ fn nbd_over_tls_admits_only_clients_with_a_certificate_from_the_depots_authority
     assert_eq!(pair.a.count("client_writes_total"), 0);
     copy_from_afar(&with(&depots)).ok();
     assert!(pair.b.client().read(0, 4 << 20).unwrap() == fs::read(&sales).unwrap());
+}
+
+#[test]
+fn a_second_host_with_the_holders_certificate_is_refused_but_a_holder_that_has_moved_is_not() {
+    let pair = depot().cuttable().config("access = 'exclusive'\nhold_grace = '1h'").init();
+    let (depots, host) = (serve_over_tls(&pair), twinvol_rig::Link::HOSTS[0]);
+    let uri = format!("nbds://{host}/?tls-certificates={}", text(&depots));
+    // The old address stays on the host until the second attempt.
+    let script = format!(
+        "import nbd, os
+def sell():
+    client = nbd.NBD(); client.set_uri_allow_local_file(True); client.connect_uri('{uri}')
+    client.pwrite(b'sale', 0); return client
+def ip(words): assert os.system('ip ' + words + ' dev fibre') == 0
+ip('address add 192.0.2.9/32'); ip('route add {host} src 192.0.2.9')
+holder = [sell(), sell()]
+ip('route del {host}')
+try: sell()
+except nbd.Error: print('refused')
+ip('address del 192.0.2.9/32')
+sell()"
+    );
+    assert_eq!(run(pair.b.command("/usr/bin/python3").args(["-c", &script])).ok(), "refused\n");
 }
 
 #[test]

@@ -117,12 +117,11 @@ impl Connection {
         self.session.as_ref().map(|session| &session.export)
     }
 
-    /// Whether the client has asked for those so far.
-    pub fn has_structured_replies(&self) -> bool {
-        match &self.expecting {
-            Expecting::Handshake(handshake, _) => handshake.structured_replies,
-            _ => self.session.as_ref().is_some_and(|session| session.structured_replies),
-        }
+    /// During [`Event::Opening`]: a bit for each thing that the client has asked for. They differ
+    /// between the kernel's client, QEMU and libnbd.
+    pub fn manner(&self) -> Option<u8> {
+        let Expecting::Handshake(handshake, Some(opening)) = &self.expecting else { return None };
+        Some(handshake.manner(opening))
     }
 
     /// How many requests were handed out and still await their reply.

@@ -66,7 +66,7 @@ pub(crate) struct Handshake {
     tls_started: bool,
     client_flags: Option<u16>,
     options_seen: u32,
-    pub(crate) structured_replies: bool,
+    structured_replies: bool,
     /// Contexts hold only for the export that they were selected on.
     selected: Option<(String, Vec<Context>)>,
 }
@@ -151,6 +151,17 @@ impl Handshake {
             .filter(|flags| flags & !handshake_flag::NO_ZEROES == handshake_flag::FIXED_NEWSTYLE);
         self.client_flags = Some(flags.ok_or(ProtocolError::ClientFlags(sent))?);
         Ok(Step::Continue)
+    }
+
+    /// Nodes save these bits, so each keeps its place.
+    pub(crate) fn manner(&self, opening: &Opening) -> u8 {
+        let has = |context| self.selected.as_ref().is_some_and(|(_, all)| all.contains(&context));
+        let wants = |kind| opening.wanted.as_ref().is_some_and(|all| all.contains(&kind));
+        let bits = [self.structured_replies, opening.wanted.is_some()]
+            .into_iter()
+            .chain([Context::Allocation, Context::Changed].map(has))
+            .chain([info::NAME, info::DESCRIPTION, info::BLOCK_SIZE].map(wants));
+        bits.fold(0, |manner, bit| manner << 1 | u8::from(bit))
     }
 
     fn awaits_tls(&self) -> bool {

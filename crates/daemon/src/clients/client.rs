@@ -72,6 +72,8 @@ pub(super) struct Client {
     pub(super) who: Option<twinvol_mirror::Client>,
     /// The log has said why it may not write.
     pub(super) was_refused: bool,
+    /// See [`moves`](super::moves), which looks into that only once.
+    pub(super) may_have_moved: bool,
     /// Its requests that the node has.
     pub(super) submitted: Load,
     /// How many of those change the volume.
@@ -133,6 +135,7 @@ impl Client {
             is_writable: false,
             who: None,
             was_refused: false,
+            may_have_moved: false,
             submitted: Load::NONE,
             unanswered_writes: 0,
             active: false,
@@ -526,10 +529,9 @@ impl Client {
         self.read_on();
     }
 
-    /// It may ask again, and is then a new client to the node.
-    pub(super) fn refuse(&mut self, now: Duration, reason: &str, new_serial: ClientId) {
+    pub(super) fn refuse(&mut self, now: Duration, reason: &str) {
         self.nbd.refuse(reason);
-        (self.serial, self.export, self.who, self.progressed) = (new_serial, None, None, now);
+        (self.export, self.who, self.progressed) = (None, None, now);
         self.read_on();
     }
 

@@ -14,7 +14,7 @@ use mio::{Interest, Registry};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use twinvol_host::system::process::{self, Process};
 
-use super::names::{find_nbd_client, is_nbd_client_key, parse_process_key};
+use super::names::{is_nbd_client_key, nbd_clients, parse_process_key};
 use crate::token;
 
 /// For a kernel that will not say, and for a process that the node has learnt of from its disk.
@@ -84,7 +84,7 @@ impl Departures {
             return true;
         }
         self.watched.remove(key);
-        let Some(heir) = find_nbd_client(&self.boot_id, key) else { return false };
+        let Some(heir) = nbd_clients(&self.boot_id, key).next() else { return false };
         self.watched.extend(watch(pid_of(&heir), registry).map(|watch| (key.to_owned(), watch)));
         self.heirs.insert(key.to_owned(), heir);
         true

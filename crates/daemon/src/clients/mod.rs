@@ -8,6 +8,7 @@ mod arrivals;
 mod client;
 mod departures;
 mod exports;
+mod moves;
 mod names;
 mod presence;
 mod quota;
@@ -26,12 +27,15 @@ use socket2::Socket;
 use twinvol_admin::report::latency::{Operation, Requests};
 use twinvol_host::log::Throttle;
 use twinvol_host::system::net::{KEEPALIVE, Listener, Stream};
-use twinvol_mirror::{ClientId, Denial, Event, Export, Node, Reply, RequestError, RequestId};
+use twinvol_mirror::{
+    ClientId, Denial, Event, Export, Manner, Node, Reply, RequestError, RequestId,
+};
 use twinvol_nbd::{Command, ReplyTo, Request};
 
 use self::allocation::Allocation;
 use self::client::{Client, Parsed};
 use self::departures::Departures;
+use self::moves::Moves;
 use self::names::Names;
 use self::quota::{Load, Quota};
 use self::refusals::Refusals;
@@ -69,6 +73,7 @@ pub(crate) struct Clients {
     /// Who has gone since the node was last told, and the keys of those that ask for the volume.
     news: Vec<Event>,
     openings: Vec<usize>,
+    moves: Moves,
     names: Names,
     departures: Departures,
     refusals: Refusals,
@@ -108,6 +113,7 @@ impl Clients {
             parsed: Vec::new(),
             news: Vec::new(),
             openings: Vec::new(),
+            moves: Moves::default(),
             names: Names::new(waker)?,
             departures: Departures::default(),
             refusals: Refusals::default(),
@@ -155,7 +161,11 @@ impl Clients {
         let deadline = |listener: &Listener| listener.deadline().min(self.departures.deadline());
         let is_awaited = self.active.iter().any(|&key| self.clients[key].is_awaited_by(node));
         let next_look = if is_awaited { now + ACKNOWLEDGEMENT_INTERVAL } else { Duration::MAX };
-        self.listener.as_ref().map_or(Duration::MAX, deadline).min(next_look)
+        self.listener
+            .as_ref()
+            .map_or(Duration::MAX, deadline)
+            .min(next_look)
+            .min(self.moves.deadline())
     }
 
     /// Reads new requests. [`Self::submit`] must follow.
@@ -190,8 +200,8 @@ impl Clients {
             if let Err(error) = client.receive(now, node, &mut self.quota, scratch, pass_on) {
                 failed.push((key, error));
             } else if client.is_unnamed() && !was_unnamed {
-                let is_structured = client.nbd.has_structured_replies();
-                match self.names.identify((key, client.serial), &client.stream, is_structured) {
+                let manner = Manner(client.nbd.manner().expect("it is opening"));
+                match self.names.identify((key, client.serial), &client.stream, manner) {
                     Ok(who) => who.into_iter().for_each(|who| self.introduce(key, who)),
                     Err(error) => failed.push((key, error)),
                 }
@@ -218,11 +228,19 @@ impl Clients {
             self.activate(key);
             let client = &mut self.clients[key];
             let Err(denial) = &result else { return client.open() };
+            // It may ask again, and is then a new client to the node.
+            self.last_serial += 1;
+            client.serial = self.last_serial;
+            if matches!(denial, Denial::InUse { .. })
+                && self.moves.suspect(now, key, &mut self.clients)
+            {
+                return;
+            }
+            let client = &mut self.clients[key];
             let (who, reason) = (client.who.as_ref().expect("it was named"), denial.to_string());
             self.refusals.log(now, &format!("to open the volume for {}", who.name), &reason);
             self.requests.refused_openings += 1;
-            self.last_serial += 1;
-            client.refuse(now, &reason, self.last_serial);
+            client.refuse(now, &reason);
         }
     }
 
@@ -264,6 +282,7 @@ impl Clients {
                 node.handle(now, Event::ClientEnded { key });
             }
         }
+        self.openings.extend(self.moves.take_due(now, &self.clients));
         // These come after, so that none is refused for the sake of a client that is dead. One that
         // has itself gone in this turn takes no hold.
         for client in self.openings.drain(..).filter_map(|key| self.clients.get(key)) {

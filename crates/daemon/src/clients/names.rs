@@ -7,11 +7,12 @@
 //! cache. Only `/etc/nbdtab` may say so. So every `nbd-client` is known by its command line, which
 //! names its device, and lives as long as any process of that user has that command line.
 //!
-//! Only one *program* may hold a volume. That is a process with the workers that it has forked. Of an
-//! address, all that shows is whether it asks for structured replies. The kernel's client never does,
-//! and QEMU and libnbd do, which tells an import from the mount beside it.
+//! Only one *program* may hold a volume. That is a process with the workers that it has forked. Where
+//! no process can be seen, programs are told apart by their addresses, by their control groups on this
+//! machine, and by the *manner* of their handshakes.
 
 use std::collections::HashMap;
+use std::fmt::Debug;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use socket2::Socket;
 use twinvol_host::system::net::Stream;
 use twinvol_host::system::process::{self, Process, TcpEnd, UnixPeer};
 use twinvol_host::system::queue::{self, Producer};
-use twinvol_mirror::{Client, ClientId, Program};
+use twinvol_mirror::{Client, ClientId, Likeness, Manner, Program};
 
 use super::MAX_CLIENTS;
 
@@ -44,7 +45,7 @@ struct Search {
     ours: SocketAddr,
     /// Its name if no process is found.
     address: Client,
-    is_structured: bool,
+    manner: Manner,
 }
 
 /// Read once, since the event loop must not wait for a disk.
@@ -74,22 +75,20 @@ impl Names {
         &self,
         connection: Connection,
         stream: &Stream,
-        is_structured: bool,
+        manner: Manner,
     ) -> io::Result<Option<Client>> {
         let socket = stream.socket();
         let Some(ours) = socket.local_addr()?.as_socket() else {
-            return self.machine.unix_peer(socket, is_structured).map(Some);
+            return self.machine.unix_peer(socket, manner).map(Some);
         };
         let theirs = socket.peer_addr()?.as_socket().expect("it is a TCP socket");
         let is_local = theirs.ip().to_canonical().is_loopback() || theirs.ip() == ours.ip();
-        let (key, name) = by_address(theirs, stream);
-        let address = without_process(key, name, is_local, is_structured);
+        let address = without_process(by_address(theirs, stream), is_local, theirs.ip(), manner);
         if !is_local {
             return Ok(Some(address));
         }
         // Calling it by its address instead would let a fenced process write.
-        let queued =
-            self.searches.try_send(Search { connection, theirs, ours, address, is_structured });
+        let queued = self.searches.try_send(Search { connection, theirs, ours, address, manner });
         queued.map(|()| None).map_err(|_| io::Error::other("too many are connecting at once"))
     }
 
@@ -110,8 +109,15 @@ fn by_address(address: SocketAddr, stream: &Stream) -> (String, String) {
     }
 }
 
-fn without_process(key: String, name: String, is_local: bool, is_structured: bool) -> Client {
-    let program = Some(Program(format!("{key} {is_structured}")));
+/// `place` is all else that shows of where it runs.
+fn without_process(
+    (key, name): (String, String),
+    is_local: bool,
+    place: impl Debug,
+    manner: Manner,
+) -> Client {
+    let run = format!("{key} {place:?} {manner:?}");
+    let program = Some(Program { run, likeness: Likeness::Alike(manner) });
     Client { key, is_process: false, is_local, name, program }
 }
 
@@ -140,9 +146,9 @@ pub(super) fn is_nbd_client_key(key: &str) -> bool {
     key.split(' ').next() == Some(NBD_CLIENT)
 }
 
-/// One of the processes that such a key stands for. It looks at every process on the machine.
-pub(super) fn find_nbd_client(boot_id: &str, key: &str) -> Option<Process> {
-    Process::all().find(|it| nbd_client_key(boot_id, it).is_some_and(|its| its == key))
+/// The processes that such a key stands for. It looks at every process on the machine.
+pub(super) fn nbd_clients(boot_id: &str, key: &str) -> impl Iterator<Item = Process> {
+    Process::all().filter(move |it| nbd_client_key(boot_id, it).is_some_and(|its| its == key))
 }
 
 impl Machine {
@@ -150,14 +156,23 @@ impl Machine {
         self.users.get(&uid).map_or_else(|| format!("uid {uid}"), |name| format!("user {name}"))
     }
 
-    fn process(&self, pid: u32, process: Option<Process>, uid: u32) -> Client {
+    fn process(&self, pid: u32, process: Option<Process>, uid: u32, manner: Manner) -> Client {
         let command = process.as_ref().map_or("a process", |it| &it.command);
         let by_pid = || process_key(&self.boot_id, pid, process.as_ref().map(|it| it.started));
         let by_command = process.as_ref().and_then(|it| nbd_client_key(&self.boot_id, it));
         let founder = process.as_ref().map(Process::founder);
         let program = founder.map(|it| process_key(&self.boot_id, it.pid, Some(it.started)));
+        let likeness = match by_command.as_ref().zip(process.as_ref()) {
+            // Only the child that it has forked, or the very same process, connects again.
+            Some((key, own)) if !own.is_fork => {
+                let is_older = |it: Process| it.pid != pid && it.started <= own.started;
+                let has_twin = nbd_clients(&self.boot_id, key).any(is_older);
+                if has_twin { Likeness::Twin } else { Likeness::Alike(manner) }
+            }
+            _ => Likeness::Same,
+        };
         Client {
-            program: Some(Program(program.unwrap_or_else(by_pid))),
+            program: Some(Program { run: program.unwrap_or_else(by_pid), likeness }),
             key: by_command.unwrap_or_else(by_pid),
             is_process: true,
             is_local: true,
@@ -167,26 +182,32 @@ impl Machine {
 
     /// Of a process outside this one's namespace, nothing shows when it has ended, or whom it has forked.
     /// So holds and fences go by its user.
-    fn unix_peer(&self, socket: &Socket, is_structured: bool) -> io::Result<Client> {
-        let UnixPeer { pid, uid } = UnixPeer::of(socket)?;
+    fn unix_peer(&self, socket: &Socket, manner: Manner) -> io::Result<Client> {
+        let UnixPeer { pid, uid, gid } = UnixPeer::of(socket)?;
         if let Some(pid) = pid {
-            return Ok(self.process(pid, Process::with(pid), uid));
+            return Ok(self.process(pid, Process::with(pid), uid, manner));
         }
         let name = format!("a process in another namespace ({})", self.user(uid));
-        let client = without_process(format!("uid {uid}"), name, true, is_structured);
-        let program =
-            UnixPeer::serial_number(socket).map(|it| Program(format!("unseen process {it}")));
-        Ok(Client { program: program.or(client.program), ..client })
+        let mut client = without_process((format!("uid {uid}"), name), true, gid, manner);
+        if let Some((program, number)) =
+            client.program.as_mut().zip(UnixPeer::serial_number(socket))
+        {
+            program.run = format!("unseen process {number}");
+        }
+        Ok(client)
     }
 
     fn search(&self, search: Search, last_pid: &mut Option<u32>) -> (Connection, Client) {
-        let Search { connection, theirs, ours, address, is_structured } = search;
+        let Search { connection, theirs, ours, address, manner } = search;
         let Ok(end) = TcpEnd::at(theirs, ours) else { return (connection, address) };
         if let Some(owner) = end.owner(*last_pid) {
-            return (connection, self.process(*last_pid.insert(owner.pid), Some(owner), end.uid));
+            return (
+                connection,
+                self.process(*last_pid.insert(owner.pid), Some(owner), end.uid, manner),
+            );
         }
         let key = format!("{} uid {}", address.key, end.uid);
         let name = format!("{} ({})", address.name, self.user(end.uid));
-        (connection, without_process(key, name, true, is_structured))
+        (connection, without_process((key, name), true, end.control_group, manner))
     }
 }

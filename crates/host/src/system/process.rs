@@ -23,7 +23,7 @@ pub struct Process {
     /// All its threads have ended, and only its parent has yet to notice.
     is_zombie: bool,
     /// It has started no other program since it was forked.
-    is_fork: bool,
+    pub is_fork: bool,
 }
 
 impl Process {
@@ -106,6 +106,7 @@ pub struct UnixPeer {
     /// `None` for a process outside this one's PID namespace.
     pub pid: Option<u32>,
     pub uid: u32,
+    pub gid: u32,
 }
 
 impl UnixPeer {
@@ -114,6 +115,7 @@ impl UnixPeer {
         Ok(UnixPeer {
             pid: Some(peer.pid().cast_unsigned()).filter(|&pid| pid != 0),
             uid: peer.uid(),
+            gid: peer.gid(),
         })
     }
 
@@ -129,6 +131,8 @@ impl UnixPeer {
 /// One end of a TCP connection, in this network namespace.
 pub struct TcpEnd {
     pub uid: u32,
+    /// That of the process which made it, even another user's. It needs Linux 5.8.
+    pub control_group: Option<u64>,
     inode: u32,
 }
 
@@ -176,7 +180,9 @@ impl TcpEnd {
             return Err(io::ErrorKind::NotFound.into());
         }
         let word = |at: usize| u32::from_ne_bytes(*reply[at..].first_chunk().expect("it is there"));
-        Ok(TcpEnd { uid: word(80), inode: word(84) })
+        const INET_DIAG_CGROUP_ID: u16 = 21;
+        let control_group = attribute(&reply[88..], INET_DIAG_CGROUP_ID).map(u64::from_ne_bytes);
+        Ok(TcpEnd { uid: word(80), control_group, inode: word(84) })
     }
 
     /// It may have to look at every open file on the machine, so it is not for the event loop. Only
@@ -199,6 +205,18 @@ impl TcpEnd {
         let is_it =
             |fd| fs::read_link(format!("{files}/{fd}")).is_ok_and(|it| it.as_os_str() == &*name);
         newest_first(&files).into_iter().any(is_it)
+    }
+}
+
+/// One of netlink's, each of which begins with its length and its kind.
+fn attribute<const N: usize>(mut all: &[u8], kind: u16) -> Option<[u8; N]> {
+    loop {
+        let length = usize::from(u16::from_ne_bytes(*all.first_chunk()?));
+        let value = all.get(4..length)?;
+        if all[2..4] == kind.to_ne_bytes() {
+            return value.try_into().ok();
+        }
+        all = all.get(length.next_multiple_of(4)..)?;
     }
 }
 
@@ -279,6 +297,7 @@ mod tests {
         let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let end = TcpEnd::at(client.local_addr().unwrap(), client.peer_addr().unwrap()).unwrap();
         assert_eq!(end.uid, rustix::process::geteuid().as_raw());
+        assert!(end.control_group.is_some());
         let shared = OwnedFd::from(client.try_clone().unwrap());
         let mut child = Command::new("cat").stdin(shared).spawn().unwrap();
         let owner = end.owner(Some(child.id())).map(|process| process.pid);

@@ -19,8 +19,8 @@ use twinvol_history::Tip;
 use super::cache::{Cache, Disk, Served};
 use super::layout::{TELLING_BLOCKS, recognise};
 use crate::api::{
-    Access, Act, Asker, Client, ClientId, ClientInfo, Denial, Effect, Notice, RequestError,
-    ShownClients, plain,
+    Access, Act, Asker, Client, ClientId, ClientInfo, Denial, Effect, Likeness, Manner, Notice,
+    RequestError, ShownClients, plain,
 };
 use crate::change::Change;
 use crate::out::Out;
@@ -32,6 +32,7 @@ use crate::wire::Claim;
 const MOST_KNOWN_BYTES: usize = 20 << 10;
 /// Two full lists, and what goes with them.
 pub(crate) const MOST_DEPOSIT_BYTES: usize = 3 * MOST_KNOWN_BYTES;
+const MOST_MANNERS: usize = 4;
 /// The most that `status` shows, and the peer is told of.
 const MOST_DESCRIBED: usize = 64;
 
@@ -71,10 +72,12 @@ pub(crate) struct Saved {
     cache: Cache,
     /// The peer's version on which a lone holder opened, until this node's own disk serves it.
     opened_on_peer: Tip,
+    /// By key, for the latest holders whose keys others may have too.
+    manners: Vec<(String, Manner)>,
 }
 
 impl crate::versions::Grown for Saved {
-    const ADDED: usize = 1;
+    const ADDED: usize = 2;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -319,7 +322,31 @@ impl Hold {
         }
     }
 
+    /// The manner of the last holder with this client's key, if it was another.
+    fn other_manner(&self, client: &Client) -> Option<Manner> {
+        let (_, last) = self.saved.manners.iter().find(|(key, _)| *key == client.key)?;
+        (client.manner()? != *last).then_some(*last)
+    }
+
+    /// This client takes its key over. Another program that has gone under that key may still come back
+    /// with its cache, and is remembered apart from now on.
+    fn note_manner(&mut self, client: &Client) {
+        let Some(manner) = client.manner() else { return };
+        let gone = self.with_role(Role::Gone).find(|it| it.client.key == client.key).cloned();
+        let gone = gone.filter(|_| !client.is_process).zip(self.other_manner(client));
+        let Saved { clients, manners, .. } = &mut self.saved;
+        clients.retain(|it| it.client.key != client.key_with(manner));
+        if let Some((mut known, its_manner)) = gone {
+            known.client.key = client.key_with(its_manner);
+            clients.push(known);
+        }
+        manners.retain(|(key, _)| *key != client.key);
+        manners.insert(0, (client.key.clone(), manner));
+        manners.truncate(MOST_MANNERS);
+    }
+
     fn enrol(&mut self, id: ClientId) {
+        self.note_manner(&self.connections[&id].client.clone());
         let connection = self.connections.get_mut(&id).expect("the caller saw it");
         let (client, has_written, clients) =
             (&connection.client, connection.has_written, &mut self.saved.clients);
@@ -474,7 +501,7 @@ impl Hold {
         let may_join = self.is_exclusive() && (client.is_process || !is_pinned);
         if !writable {
             Some(Ok(()))
-        } else if self.fenced().any(|it| it.key == client.key) {
+        } else if self.fenced().any(|it| client.has_key(&it.key)) {
             Some(Err(Denial::Fenced))
         } else if let Some(holder) = self.holder_against(now, client) {
             Some(Err(Denial::InUse { client: holder.name.clone() }))
@@ -486,9 +513,15 @@ impl Hold {
     /// One of the holders, unless this client is one of them, or of their program. A holder that is
     /// away counts, or its mount would be written over whenever the daemon restarts.
     fn holder_against(&self, now: Duration, client: &Client) -> Option<&Client> {
-        let may_be_back = client.is_process || !self.is_connected(&client.key);
+        let is_away = !self.is_connected(&client.key);
+        let may_be_back = match client.program.as_ref().map(|it| it.likeness) {
+            None => client.is_process || is_away,
+            Some(Likeness::Same) => true,
+            Some(Likeness::Alike(_)) => is_away && self.other_manner(client).is_none(),
+            Some(Likeness::Twin) => false,
+        };
         let is_its_own = |holder: &Client| {
-            holder.program == client.program || (holder.key == client.key && may_be_back)
+            holder.run() == client.run() || (holder.key == client.key && may_be_back)
         };
         let holds = |known: &&Known| known.away_until.is_none_or(|until| now < until);
         let holders = || self.with_role(Role::Holder).filter(holds).map(|known| &known.client);
@@ -829,10 +862,20 @@ impl Hold {
     /// Of the programs that had the volume open as it turned exclusive, the first to write keeps it.
     /// Returns whether there was another.
     fn oust_rivals(&mut self, versions: &mut Versions, writer: ClientId) -> bool {
-        let program = &self.connections[&writer].client.program;
+        let keeper = self.connections[&writer].client.clone();
+        // One that shares the keeper's key cannot be fenced. It is closed, and then refused.
+        let is_namesake = |_: &_, it: &mut Connection| {
+            let is_other = it.client.manner().is_some() && it.client.run() != keeper.run();
+            it.may_write() && it.client.key == keeper.key && !keeper.is_process && is_other
+        };
+        self.ousted.extend(self.connections.extract_if(.., is_namesake).map(|(id, _)| id));
+        if self.other_manner(&keeper).is_some() {
+            self.note_manner(&keeper);
+            self.save_quietly(versions);
+        }
         let writers = || self.connections.values().filter(|it| it.may_write()).map(|it| &it.client);
         let is_rival =
-            |one: &&Client| writers().all(|it| it.key != one.key || it.program != *program);
+            |one: &&Client| writers().all(|it| it.key != one.key || it.run() != keeper.run());
         let rivals = BTreeMap::from_iter(
             writers().filter(is_rival).map(|it| (it.key.clone(), it.name.clone())),
         );
@@ -970,6 +1013,7 @@ mod golden {
                 was_linked: false,
             },
             opened_on_peer: Tip::default(),
+            manners: Vec::new(),
         };
         crate::golden::assert_unchanged("hold-4.hex", [crate::versions::as_oldest(&saved)]);
     }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use twinvol_mirror::{Client, ClientId, Denial, Event, Node, Program, RequestError};
+use twinvol_mirror::{
+    Client, ClientId, Denial, Event, Likeness, Manner, Node, Program, RequestError,
+};
 
 use super::{CLIENTS, World};
 use crate::Side;
@@ -39,8 +41,9 @@ impl World {
             true => format!("{side}{number}.{}", self.machines[side].programs.ended[number]),
             false => format!("{side}{number}"),
         };
-        let program =
-            Some(Program(if self.setup.has_rivals { key.clone() } else { side.to_string() }));
+        let run = if self.setup.has_rivals { key.clone() } else { side.to_string() };
+        let likeness = if is_process { Likeness::Same } else { Likeness::Alike(Manner(0)) };
+        let program = Some(Program { run, likeness });
         Client { name: key.clone(), key, is_process, is_local: is_process, program }
     }
 
