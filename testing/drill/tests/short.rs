@@ -1,7 +1,7 @@
 //! The short form of `make drill`: all but the long scenarios once, on one pair. Needs root.
 
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use twinvol_rig::build_daemon;
 
@@ -12,5 +12,7 @@ fn every_promise_holds_through_every_scenario() {
         .args(["run", "--brief", "--flaps", "4", "--area-mib", "16", "--twinvol"])
         .arg(build_daemon());
     drill.arg("--evidence").arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join("drill"));
-    assert!(drill.status().unwrap().success());
+    let output = drill.stderr(Stdio::inherit()).output().unwrap();
+    // Last, since the end of a log is what is kept, and the report ends with each breach.
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
