@@ -137,7 +137,14 @@ fn check_overruled_kept(
                 let recent = writes.written_by(sector, value, NEVER) >= Some(write.start);
                 recent && !(unseen && rival)
             };
+            // Where a trim found a hole, a merge takes the other node's write.
+            let gave_way = |sector: u32| {
+                let standing = writes.with_tag(volume[sector as usize]);
+                standing.is_some_and(|it| it.node != node && it.shared > write.start)
+                    && !writes.changes(write, sector / SECTORS_PER_BLOCK)
+            };
             let lost = sectors
+                .filter(|&sector| !gave_way(sector))
                 .find(|&sector| !holds(volume, sector) && !copies.iter().any(|c| holds(c, sector)));
             tally.observe(Promise::CopyKeepsLoser, lost.is_none(), || {
                 format!("sector {lost:?} of {write:?} is in neither the volume nor a copy")

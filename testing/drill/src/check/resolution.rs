@@ -1,6 +1,5 @@
 //! What an operator's decision must make of a round that ended diverged.
 
-use super::floors::Floors;
 use super::timeline::Timeline;
 use super::writes::{Write, Writes};
 use crate::content::SECTORS_PER_BLOCK;
@@ -39,19 +38,18 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
     let writes = Writes::new(round, &timeline);
 
     let alone_from = writes.both_wrote_alone().unwrap_or([NEVER; 2]);
-    let acknowledged =
-        NODES.map(|node| Floors::new(&writes, |w| if w.node == node { w.end } else { NEVER }));
-    let unseen = NODES.map(|node| {
-        let apart = |w: &Write| w.node == node && w.alone_in.is_some() && w.end >= alone_from[node];
-        Floors::new(&writes, |write| if apart(write) { write.end } else { NEVER })
-    });
+    let is_unknown_to_peer = |write: &Write, sector: u32| {
+        let (from, theirs) = (alone_from[write.node], images[peer(write.node)][sector as usize]);
+        write.start > from
+            || (write.alone_in.is_some() && write.end >= from)
+            || writes.written_by(sector, theirs, NEVER) < Some(write.start)
+    };
     let certainly_wrote = |node: Node, sector: u32| {
-        acknowledged[node].at(sector, NEVER).is_some_and(|sent| {
-            let theirs = images[peer(node)][sector as usize];
-            sent > alone_from[node]
-                || unseen[node].at(sector, NEVER).is_some()
-                || writes.written_by(sector, theirs, NEVER) < Some(sent)
-        })
+        let block = sector / SECTORS_PER_BLOCK;
+        let is_own =
+            |w: &&Write| w.node == node && w.acknowledged.is_some() && w.span.contains(&sector);
+        let mut own = writes.to_block(block).filter(is_own);
+        own.any(|write| is_unknown_to_peer(write, sector) && writes.changes(write, block))
     };
     // A node that began outdated differs from its peer in blocks that this round never wrote.
     let began_level = round.opening.outdated.iter().all(Option::is_none);
@@ -68,14 +66,8 @@ pub fn aftermath(round: &Round, winner: Node, merge: bool, copy_made: bool) -> O
         (0..).step_by(SECTORS_PER_BLOCK as usize).take_while(|&s| (s as usize) < images[0].len())
     {
         let block = first as usize..(first + SECTORS_PER_BLOCK) as usize;
-        let number = first / SECTORS_PER_BLOCK;
-        let wrote = NODES.map(|n| {
-            (first..first + SECTORS_PER_BLOCK).any(|s| certainly_wrote(n, s))
-                && writes.to_block(number).any(|w| {
-                    let is_apart = w.node == n && w.acknowledged.is_some() && w.shared == NEVER;
-                    is_apart && writes.changes(w, number)
-                })
-        });
+        let wrote =
+            NODES.map(|n| (first..first + SECTORS_PER_BLOCK).any(|s| certainly_wrote(n, s)));
         NODES.into_iter().filter(|&node| wrote[node]).for_each(|node| written[node].push(first));
         let losers = &images[loser][block.clone()];
         if !merge || wrote[winner] {

@@ -64,6 +64,12 @@ impl Story {
         self.request(node, block, Action::Write(Value(tag)), Outcome::Acknowledged)
     }
 
+    fn trim(self, node: Node, block: u32) -> Self {
+        let mut story = self.write(node, block, Value::ZERO.0);
+        story.round.requests.last_mut().unwrap().is_trim = true;
+        story
+    }
+
     fn read(self, node: Node, block: u32, tag: u32) -> Self {
         self.request(node, block, Action::Read(vec![Value(tag); 8]), Outcome::Acknowledged)
     }
@@ -336,6 +342,31 @@ fn a_merge_keeps_both_sides_and_the_winner_where_they_overlap() {
     let aftermath = aftermath(&diverged, A, true, false).unwrap();
     assert!(aftermath.copy_owed);
     assert_eq!(aftermath.written, [[8, 16], [8, 24]]);
+}
+
+#[test]
+fn a_trim_counts_as_a_write_unless_it_may_have_found_a_hole() {
+    const HOLE: (u32, u32) = (1, Value::ZERO.0);
+    let [over_data, over_a_hole] = [story(), story().trim(A, 1).says(A, State::Connected)]
+        .map(|story| story.then(What::Cut).write(B, 1, 1).trim(A, 1));
+    over_data.clone().level(&[HOLE]).breaks(&[BothWroteDiverges]);
+    over_a_hole.clone().level(&[HOLE]).breaks(&[]);
+
+    let shown = |story: &Story| {
+        let images = [image(&[HOLE, (2, 2)]), image(&[(1, 1)])];
+        let diverged = story.clone().write(A, 2, 2).ends(Ending::Diverged { images }).round;
+        aftermath(&diverged, A, true, false).unwrap().written[A].clone()
+    };
+    assert_eq!((shown(&over_data), shown(&over_a_hole)), (vec![8, 16], vec![16]));
+
+    for (loser, broken) in [(A, CopyKeepsLoser), (B, NothingLost)] {
+        let merged = |story: &Story| {
+            let resolve = What::Resolve { loser: Some(loser), disconnects: false };
+            story.clone().write(A, 2, 2).then(What::Heal).then(resolve).level(&[(1, 1), (2, 2)])
+        };
+        merged(&over_data).breaks(&[broken]);
+        merged(&over_a_hole).breaks(&[]);
+    }
 }
 
 #[test]

@@ -72,20 +72,32 @@ impl<'a> Writes<'a> {
                 end: acknowledged.unwrap_or_else(|| timeline.expiry(request)),
                 shared,
                 alone_in: acknowledged.and_then(|end| timeline.separation_around(start, end)),
-                overruled: round.events.iter().any(|event| {
-                    let lost = matches!(event.what, What::Resolve { loser, .. } if loser.is_none_or(|l| l == node));
-                    lost && start < event.end && shared > event.start
-                }),
+                overruled: false,
             });
         }
-        Writes { round, all, by_tag, zeroings_by_sector, by_block }
+        let mut writes = Writes { round, all, by_tag, zeroings_by_sector, by_block };
+        for index in 0..writes.all.len() {
+            writes.all[index].overruled = writes.may_be_overruled(&writes.all[index]);
+        }
+        writes
+    }
+
+    /// The loser's writes give way. In a merge, so does the winner's trim where it found a hole.
+    fn may_be_overruled(&self, write: &Write) -> bool {
+        self.round.events.iter().any(|event| {
+            let What::Resolve { loser, .. } = event.what else { return false };
+            write.start < event.end
+                && write.shared > event.start
+                && (loser.is_none_or(|it| it == write.node)
+                    || write.blocks().any(|block| !self.changes(write, block)))
+        })
     }
 
     pub(super) fn to_block(&self, block: u32) -> impl Iterator<Item = &Write> {
         self.by_block.get(&block).into_iter().flatten().map(|&index| &self.all[index])
     }
 
-    /// Whether `status` must count `block` for `write`. A trim of a hole changes nothing.
+    /// Whether `block` must count as written by `write`. A trim of a hole changes nothing.
     pub(super) fn changes(&self, write: &Write, block: u32) -> bool {
         if !write.is_trim {
             return true;
@@ -131,7 +143,8 @@ impl<'a> Writes<'a> {
     /// For the first separation in which both nodes acknowledged writes, when each first did.
     pub(super) fn both_wrote_alone(&self) -> Option<[Time; 2]> {
         let mut first: HashMap<usize, [Time; 2]> = HashMap::new();
-        for write in &self.all {
+        let counts = |write: &&Write| write.blocks().any(|block| self.changes(write, block));
+        for write in self.all.iter().filter(counts) {
             if let Some(separation) = write.alone_in {
                 let time = &mut first.entry(separation).or_insert([NEVER; 2])[write.node];
                 *time = write.end.min(*time);
