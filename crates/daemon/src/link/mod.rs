@@ -2,6 +2,7 @@
 //!
 //! Heartbeats, and the judgement that a silent link is cut, are the node's business.
 
+mod delivery;
 mod dialler;
 pub mod frame;
 pub mod key_check;
@@ -25,8 +26,9 @@ use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::settings::HostPort;
 use twinvol_host::log::Throttle;
 use twinvol_host::system::net::{Listener, Stream};
-use twinvol_mirror::{Event, Lane, LinkId, Periods};
+use twinvol_mirror::{Delivery, Event, Lane, LinkId, Periods};
 
+use self::delivery::Deliveries;
 use self::dialler::Dialler;
 use self::frame::{MAX_FRAME_BYTES, Outbox, Received, Signal};
 pub(crate) use self::rendezvous::Wish;
@@ -46,12 +48,15 @@ const STALE_READINESS: Duration = Duration::from_millis(10);
 /// A lost link is redialled at once, unless this many in a row have been this brief.
 const MAX_BRIEF_LINKS: u32 = 3;
 const BRIEF: Duration = Duration::from_millis(100);
+/// A node that drops a link after this much silence has probably found it cut.
+const SILENCE_OF_A_BUSY_LINK: Duration = Duration::from_millis(20);
 
-pub(crate) struct Link {
+pub struct Link {
     rendezvous: Rendezvous,
     live: Option<Live>,
     last_id: LinkId,
     brief_links: u32,
+    deliveries: Deliveries,
     periods: Periods,
     staging: Vec<u8>,
     announcements: Throttle,
@@ -94,6 +99,7 @@ impl Link {
             live: None,
             last_id: 0,
             brief_links: 0,
+            deliveries: Deliveries::default(),
             periods,
             staging: Vec::new(),
             announcements: Throttle::default(),
@@ -144,7 +150,15 @@ impl Link {
         scratch: &mut [u8],
     ) -> Option<Event> {
         let wish = if self.live.is_none() { wish } else { Wish::None };
-        let connection = self.rendezvous.advance(now, wish, registry, scratch)?;
+        let connection = self.rendezvous.advance(now, wish, registry, scratch);
+        // The peer's reset may have been lost in the cut.
+        if let Some(live) = &mut self.live
+            && now > live.last_heard + self.periods.silence_of_a_cut() / 2
+            && self.rendezvous.is_sought_since(live.last_heard)
+        {
+            live.failure.get_or_insert(ErrorKind::ConnectionReset.into());
+        }
+        let connection = connection?;
         if self.brief_links < MAX_BRIEF_LINKS || self.announcements.allows(now) {
             log!("linked with {}", connection.address);
         }
@@ -179,9 +193,15 @@ impl Link {
             if !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) {
                 log!("closing the link: {error}");
             }
+            live.failure = Some(error);
             self.reset(now, id);
             deliver(Event::LinkDown(id));
         }
+    }
+
+    /// Costs a system call.
+    pub fn delivery(&mut self) -> Option<Delivery> {
+        self.deliveries.look(&self.live.as_ref()?.connection.stream)
     }
 
     /// A message for a link that has gone is dropped, as it would have been on the wire.
@@ -216,9 +236,12 @@ impl Link {
         // A goodbye spares the peer a wait.
         let _it_may_be_lost = live
             .send(&mut self.staging, |outbox, staging| outbox.take_control(staging, WRITE_BYTES));
+        self.deliveries.retire(&live.connection.stream);
         live.connection.stream.reset();
         self.brief_links = if now < live.since + BRIEF { self.brief_links + 1 } else { 0 };
-        if now > live.last_heard + self.periods.silence_of_a_cut() {
+        let silence = now.saturating_sub(live.last_heard);
+        let is_left_in_silence = live.failure.is_none() && silence > SILENCE_OF_A_BUSY_LINK;
+        if is_left_in_silence || silence > self.periods.silence_of_a_cut() {
             // All busy pairs behind one switch fall silent in the same millisecond, and the switch
             // may be back already.
             self.rendezvous.dialler.hurry_within(now..now + self.periods.redial());

@@ -3,8 +3,8 @@
 //! Both dial and both listen, so there may be several candidates. On each, once TLS has
 //! authenticated it, the node with the larger key says *ready* as soon as it wants a link. The
 //! node with the smaller key, as soon as it wants one too, *confirms* one that is ready. Both then
-//! close the rest. A candidate that arrives while a node still has a link simply waits, so it
-//! displaces nothing and is there the moment that the link is given up.
+//! close the rest. A candidate that arrives while a node still has a link waits, so it displaces no
+//! link that is heard, and is there the moment that the link is given up.
 //!
 //! *Ready* is not said before the other end's padding has come: see `packets`.
 //!
@@ -22,7 +22,7 @@ use twinvol_admin::tls::Credentials;
 use twinvol_admin::tls::{self, Mismatch};
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::log::Throttle;
-use twinvol_host::system::net::{Listener, Stream};
+use twinvol_host::system::net::{Listener, Stream, retransmit_soon};
 
 use super::dialler::{self, Dialler};
 use super::frame::{Inbox, Received, Signal};
@@ -153,11 +153,13 @@ impl Rendezvous {
     }
 
     pub(super) fn hears_peer(&self, now: Duration) -> bool {
-        let is_peers = |it: &Candidate| {
-            it.stream.tls().is_some_and(|it| matches!(tls::peer_key(it), Ok(Some(_))))
-        };
-        self.candidates.iter().any(is_peers)
+        self.candidates.iter().any(Candidate::is_peers)
             || self.mismatch.as_ref().is_some_and(|(seen, _)| now < *seen + MISMATCH_MEMORY)
+    }
+
+    /// The peer has made a connection since then, which it does only once it has let go of the link.
+    pub(super) fn is_sought_since(&self, then: Duration) -> bool {
+        self.candidates.iter().any(|it| it.began > then && it.is_peers())
     }
 
     pub(super) fn is_called(&self) -> bool {
@@ -269,6 +271,7 @@ impl Rendezvous {
         }
 
         socket.set_tcp_nodelay(true)?;
+        retransmit_soon(&socket);
         socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
         let token = Token(self.next_token);
         self.next_token += 1;
@@ -323,6 +326,10 @@ impl Rendezvous {
 }
 
 impl Candidate {
+    fn is_peers(&self) -> bool {
+        self.stream.tls().is_some_and(|it| matches!(tls::peer_key(it), Ok(Some(_))))
+    }
+
     fn is_small(&self) -> bool {
         packets::are_small(self.stream.socket())
     }

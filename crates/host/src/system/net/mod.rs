@@ -3,6 +3,7 @@
 mod impatient;
 mod listener;
 mod stream;
+mod tcp;
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -19,6 +20,7 @@ use socket2::{Domain, SockAddr, Socket, TcpKeepalive, Type};
 pub use self::impatient::{Impatient, connect_by};
 pub use self::listener::Listener;
 pub use self::stream::Stream;
+pub use self::tcp::{TcpInfo, retransmit_soon};
 
 const BACKLOG: i32 = 1024;
 /// Ends a connection to a machine that has died, in a minute.
