@@ -116,7 +116,7 @@ fn one_direction_of_dialling_is_enough_even_through_a_crowd() {
 }
 
 #[test]
-fn a_restarted_peer_waits_until_the_old_link_is_given_up() {
+fn a_restarted_peer_waits_until_the_old_link_falls_silent() {
     let [one, other] = keys();
     for (key_a, key_b) in [(&one, &other), (&other, &one)] {
         let ((socket_a, at_a), (socket_b, at_b)) = (listener(), listener());
@@ -125,9 +125,12 @@ fn a_restarted_peer_waits_until_the_old_link_is_given_up() {
         link_and_talk(&mut a, &mut old_b);
 
         let mut new_b = End::new(listener().0, at_a, key_b, key_a);
-        run_until([&mut a, &mut new_b], |[_, new_b]| new_b.now > Duration::from_secs(1));
+        while new_b.now < Duration::from_secs(1) {
+            old_b.link.queue(1, Lane::Control, vec!["beat".into()]);
+            [&mut old_b, &mut a, &mut new_b].into_iter().for_each(End::turn);
+        }
         assert_eq!((a.links_made, new_b.links_made), (1, 0));
-        a.link.reset(a.now, a.up.take().unwrap());
+        run_until([&mut a, &mut new_b], |[a, _]| a.links_made == 2);
         link_and_talk(&mut a, &mut new_b);
     }
 }
@@ -202,4 +205,19 @@ fn nobody_waits_for_a_proof_on_a_link_that_has_gone() {
     let done = a.reload(&new, &[&key_b]);
     a.link.reset(a.now, a.up.unwrap());
     done.try_recv().unwrap();
+}
+
+#[test]
+fn the_link_delivers_to_a_peer_that_does_not_run_and_counts_on_over_its_next_link() {
+    let [key_a, key_b] = keys();
+    let (mut a, mut b) = linked(&key_a, &key_b);
+    a.link.queue(1, Lane::Writes, vec![vec![0; 30 << 20].into()]);
+    run_until([&mut a], |[a]| !a.link.live.as_ref().unwrap().has_work());
+    let mut looks = (0..10_000).map(|_| (a.turn(), a.link.delivery().unwrap()).1);
+    let before = looks.find(|it| it.has_arrived).unwrap();
+    assert!(before.acknowledged_bytes > 3 << 20);
+    a.link.reset(a.now, a.up.take().unwrap());
+    assert_eq!(a.link.delivery(), None);
+    link_and_talk(&mut a, &mut b);
+    assert!(a.link.delivery().unwrap().acknowledged_bytes > before.acknowledged_bytes + (2 << 20));
 }
