@@ -5,6 +5,7 @@
 //! on it, and puts its figures in the [`report`]. [`targets`] then judges those.
 
 mod company;
+mod device;
 mod load;
 mod memo_disk;
 mod parts;
@@ -174,6 +175,9 @@ impl Cli {
         }
         if let (Part::Switch(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_switch(&report, &self.subjects()?[0].name);
+        }
+        if let (Part::WritePath(_), Ok(())) = (&self.part, &outcome) {
+            text += &targets::table_for_write_path(&report, &self.subjects()?[0].name);
         }
         print!("{text}");
         std::fs::write(self.out.join("report.md"), text)?;

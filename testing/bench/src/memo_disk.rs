@@ -1,17 +1,15 @@
 //! A disk of its own for a node's directory, so that the kernel counts what the memo sends to it.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use rustix::fs::{major, minor};
+use anyhow::{Result, ensure};
 use twinvol_rig::{Side, run, tied_command};
 
+use crate::device::Sent;
 use crate::yardsticks::prewrite;
 
 const IMAGE_BYTES: u64 = 256 << 20;
-const SECTOR_BYTES: u64 = 512;
 
 /// ext4 on a loop device, over a pre-written file beside the directory. Unmounted when dropped.
 pub(crate) struct MemoDisk {
@@ -37,11 +35,7 @@ impl MemoDisk {
 
     /// The file system's own blocks included.
     pub(crate) fn written_bytes(&self) -> Result<u64> {
-        let device = self.dir.metadata()?.dev();
-        let path = format!("/sys/dev/block/{}:{}/stat", major(device), minor(device));
-        let counters = fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;
-        let sectors = counters.split_whitespace().nth(6).context("no count of written sectors")?;
-        Ok(sectors.parse::<u64>()? * SECTOR_BYTES)
+        Ok(Sent::to_disk_of(&self.dir)?.bytes)
     }
 
     /// Whatever an interrupted run has left mounted in its directory.

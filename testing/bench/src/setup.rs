@@ -75,6 +75,7 @@ pub(crate) fn disk_usage(dir: &Path) -> Result<u64> {
 }
 
 /// One binary under test, and where to run it.
+#[derive(Clone)]
 pub(crate) struct Subject {
     pub name: String,
     pub binary: PathBuf,
@@ -110,6 +111,10 @@ impl Drop for Depot {
 }
 
 impl Subject {
+    pub(crate) fn with_b_in(&self, dir: &Path) -> Subject {
+        Subject { dirs: [self.dirs[0].clone(), dir.to_owned()], ..self.clone() }
+    }
+
     /// `data_bytes` is how much each node is expected to store.
     pub(crate) fn depot(&self, size_bytes: u64, data_bytes: u64) -> Result<Depot> {
         self.start_depot(size_bytes, data_bytes, |_| Ok(None))

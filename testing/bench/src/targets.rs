@@ -4,8 +4,9 @@ use clap::ValueEnum;
 use twinvol_rig::Side;
 
 use crate::parts::peak::Case;
+use crate::parts::write_path::{self, cost, pgbench, turns};
 use crate::parts::{aged, cycle, full, peers, steady, switch};
-use crate::report::{CPU, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number};
+use crate::report::{CORES, CPU, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number};
 
 #[derive(Clone, Copy)]
 enum Bound {
@@ -161,6 +162,40 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
 
 pub(crate) fn table_for_switch(report: &Report, subject: &str) -> String {
     render(subject, &switches(report, subject))
+}
+
+/// Only those of the cases that were run.
+pub(crate) fn table_for_write_path(report: &Report, subject: &str) -> String {
+    // What SPDK 26.09's mirror and Vitastor 3.2.3 did, over what fio did with a job for each copy.
+    const SPDK: f64 = 21_212.0 / 16_310.0;
+    const VITASTOR: f64 = 10_248.0 / 16_310.0;
+    const SPDK_LARGE: f64 = 525.0 / 829.0;
+    let in_turns = [
+        (turns::LEADER, turns::IN_B, AtMost(3.0)),
+        (turns::FOLLOWER, turns::IN_B, AtMost(3.5)),
+        (turns::SEPARATED, turns::IN_B, AtMost(2.5)),
+        (turns::LEADER, cost::FLUSHES, AtMost(4.1)),
+        (turns::EVEN, turns::IN_B99, AtMost(5.0)),
+        (turns::EVEN, CORES, AtMost(1.0)),
+        (turns::SATURATED_APART, turns::OF_DISK, AtLeast(f64::max(2.0 * SPDK, 4.0 * VITASTOR))),
+        (turns::SATURATED_APART, CPU, AtMost(25.0)),
+        (turns::LARGE_APART, turns::OF_DISK, AtLeast(SPDK_LARGE)),
+        (write_path::CROWDED, RATE, AtLeast(200.0)),
+    ];
+    let database = write_path::PHASES
+        .into_iter()
+        .flat_map(|row| [P99, write_path::COMMIT_P99].map(|it| (row, it, AtMost(10_000.0))))
+        // A backlog of a twentieth of a checkpoint.
+        .chain([(write_path::TWICE, P99, AtMost(100_000.0))]);
+    let pgbench = pgbench::CLIENTS.map(|(row, _)| (row, pgbench::OF_NBDKIT, AtLeast(0.9)));
+    let cells = in_turns.into_iter().chain(database).chain(pgbench).map(|(row, measure, bound)| {
+        let name = format!("{row}: {}", measure.name());
+        Target::new(name, report.find(subject, Some(row), measure), Some(bound))
+    });
+    let keys = [(cost::IDLE_CPU, 0.1), (cost::IDLE_THREADS, 6.0)].map(|(measure, most)| {
+        Target::new(measure.name(), report.find(subject, None, measure), Some(AtMost(most)))
+    });
+    render(subject, &Vec::from_iter(cells.chain(keys).filter(|it| it.found.is_some())))
 }
 
 fn switches(report: &Report, subject: &str) -> Vec<Target> {

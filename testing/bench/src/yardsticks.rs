@@ -55,10 +55,20 @@ fn fio_with(options: &[&str], file: &Path, depth: usize, time: Duration) -> Resu
 
 /// What one of two like jobs gets at depth 32, as each node of a pair on one disk does.
 pub(crate) fn fio_beside_twin(files: &[PathBuf; 2], time: Duration) -> Result<(f64, Latency)> {
+    fio_each(files, 4096, 32, time)
+}
+
+/// Like jobs at once, one on each file: what the first gets.
+pub(crate) fn fio_each(
+    files: &[PathBuf],
+    bytes_each: u64,
+    depth: usize,
+    time: Duration,
+) -> Result<(f64, Latency)> {
+    let job = |file| fio_with(&[&format!("--bs={bytes_each}")], file, depth, time);
     thread::scope(|scope| {
-        let twin = scope.spawn(|| fio(&files[1], 32, time));
-        let measured = fio(&files[0], 32, time);
-        twin.join().expect("fio's twin job ran").and(measured)
+        let jobs = Vec::from_iter(files.iter().map(|file| scope.spawn(move || job(file))));
+        Ok(jobs.into_iter().map(twinvol_rig::join).collect::<Result<Vec<_>>>()?[0])
     })
 }
 

@@ -10,10 +10,13 @@ use super::pattern::{BLOCK_BYTES, Job, Tag};
 pub(super) const COMMIT_SHARE: f64 = 0.1;
 /// Reads come on top of the writes: this many for each, between checkpoints.
 const READ_SHARE: f64 = 0.25;
-const CHECKPOINT_EVERY_SECONDS: u64 = 4;
+const CHECKPOINT_EVERY_SECONDS: u64 = 8;
+const CHECKPOINT_SECONDS: Range<u64> = 1..3;
 
 /// Each place has room for the largest page.
 pub(super) const PLACE_BLOCKS: usize = 16;
+/// 2 GiB, so that most writes soon replace a page, and the store ages within a run.
+pub(super) const PAGE_PLACES: u64 = 1 << 15;
 /// The log is a ring of 16 MiB, at the end of the volume.
 pub(super) const LOG_PLACES: u64 = 256;
 const LOG_BYTES: u64 = LOG_PLACES * (PLACE_BLOCKS * BLOCK_BYTES) as u64;
@@ -27,10 +30,16 @@ pub(super) struct Mix {
 }
 
 impl Mix {
-    /// A checkpoint lasts a second, and its pages double the writes.
+    /// A checkpoint's pages double the writes.
     pub(super) fn after(elapsed: Duration) -> Mix {
-        let is_checkpoint = elapsed.as_secs() % CHECKPOINT_EVERY_SECONDS == 1;
+        let is_checkpoint =
+            CHECKPOINT_SECONDS.contains(&(elapsed.as_secs() % CHECKPOINT_EVERY_SECONDS));
         Mix { writes: if is_checkpoint { 2.0 } else { 1.0 } - COMMIT_SHARE }
+    }
+
+    /// Draws whether a request is a checkpoint's. That writes each page once, however busy it is.
+    pub(super) fn draws_checkpoint(self) -> bool {
+        fastrand::f64() * self.requests() < self.writes + COMMIT_SHARE - 1.0
     }
 
     pub(super) fn requests(self) -> f64 {
@@ -49,9 +58,9 @@ impl Pages {
     /// A read of a place that was never written goes to the next that was, since holes cost nothing.
     pub(super) fn draw(&self, block: u64, mix: Mix) -> Job {
         let blocks = match fastrand::u8(..100) {
-            ..70 => 1,
-            70..90 => 2,
-            90..98 => 4,
+            ..60 => 1,
+            60..86 => 2,
+            86..98 => 4,
             _ => PLACE_BLOCKS,
         };
         let is_read = fastrand::f64() * mix.requests() < READ_SHARE;
@@ -131,9 +140,9 @@ mod tests {
     }
 
     #[test]
-    fn a_checkpoint_doubles_the_writes_for_one_second_in_four() {
+    fn a_checkpoint_doubles_the_writes_for_two_seconds_in_eight() {
         let writes = |second| Mix::after(Duration::from_secs(second)).writes + COMMIT_SHARE;
-        assert_eq!([0, 1, 2, 3, 4, 5].map(writes), [1.0, 2.0, 1.0, 1.0, 1.0, 2.0]);
+        assert_eq!([0, 1, 2, 3, 8, 9].map(writes), [1.0, 2.0, 2.0, 1.0, 1.0, 2.0]);
     }
 
     #[test]

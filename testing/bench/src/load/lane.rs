@@ -116,7 +116,10 @@ impl Source<'_> {
     /// Queues nothing if the pattern has ended or the place drawn is in flight: NBD does not order
     /// overlapping requests, so a check could not tell which of two writes should have stayed.
     fn queue(&mut self, due: Duration, to: &mut Outlet) -> Result<bool> {
-        let Some(place) = self.places.next() else {
+        let mix = Mix::after(due - self.began);
+        let is_checkpoint = matches!(self.action, Action::Database) && mix.draws_checkpoint();
+        let place = if is_checkpoint { Some(self.places.any()) } else { self.places.next() };
+        let Some(place) = place else {
             self.quota.left = 0;
             return Ok(false);
         };
@@ -125,7 +128,7 @@ impl Source<'_> {
             Action::Write => Job::write(block, blocks, Tag::fresh()),
             Action::WriteTagged(tag) => Job::write(block, blocks, tag),
             Action::Read => Job { block, blocks, kind: Kind::Read },
-            Action::Database => self.pages.draw(block, Mix::after(due - self.began)),
+            Action::Database => self.pages.draw(block, mix),
         };
         if to.in_flight.lock().contains_key(&job.offset()) {
             return Ok(false);

@@ -15,7 +15,7 @@ use twinvol_rig::nbd::{Client, Uri};
 use twinvol_rig::{Namespace, Node, PATIENCE, join};
 
 pub(crate) use check::check;
-use database::{COMMIT_SHARE, LOG_PLACES, Log, PLACE_BLOCKS, Pages};
+use database::{COMMIT_SHARE, LOG_PLACES, Log, PAGE_PLACES, PLACE_BLOCKS, Pages};
 use lane::{Quota, Sink, Source, Stop};
 use pattern::Places;
 pub(crate) use pattern::{BLOCK_BYTES, Pattern, Tag, scatter};
@@ -130,6 +130,11 @@ impl Spec {
         self.request_bytes as u64
     }
 
+    /// In a closed loop.
+    pub(crate) fn most_in_flight(&self) -> usize {
+        self.connections * if let Pace::InFlight(depth) = self.pace { depth } else { 1 }
+    }
+
     pub(crate) fn at_most(self, most: u64) -> Spec {
         Spec { most, ..self }
     }
@@ -143,7 +148,8 @@ impl Spec {
         let lanes = self.connections + usize::from(self.commits.is_some());
         let clients: Vec<Client> = (0..lanes).map(|_| endpoint.connect()).collect::<Result<_>>()?;
         let places = clients.first().map_or(0, Client::size_bytes) / self.request_bytes as u64;
-        let places = places.saturating_sub(self.commits.map_or(0, |_| LOG_PLACES));
+        let places =
+            self.commits.map_or(places, |_| places.saturating_sub(LOG_PLACES).min(PAGE_PLACES));
         let reach = match &self.pattern {
             Pattern::WorkingSet(range) | Pattern::Scattered(range) if range.end > places => {
                 bail!("the volume is too small for {:?}", self.pattern)
@@ -151,8 +157,7 @@ impl Spec {
             Pattern::WorkingSet(range) => range.end - range.start,
             _ => places,
         };
-        let depth = if let Pace::InFlight(depth) = self.pace { depth } else { 1 };
-        let wanted = (depth * self.connections) as u64;
+        let wanted = self.most_in_flight() as u64;
         ensure!((1..=reach).contains(&wanted), "cannot keep {wanted} requests in flight");
         let stop = Arc::new(Stop::default());
         let (spec, stopped) = (self.clone(), stop.clone());

@@ -40,6 +40,11 @@ impl Places {
         Places { pattern, places, lane, lanes, drawn: 0, rng: Rng::new() }
     }
 
+    /// One of those that [`Pattern::Skewed`] gives this lane, with equal chance.
+    pub(super) fn any(&mut self) -> u64 {
+        scatter(self.random_below(self.places), self.places)
+    }
+
     fn random_below(&mut self, limit: u64) -> u64 {
         self.rng.u64(..limit / self.lanes) * self.lanes + self.lane
     }
