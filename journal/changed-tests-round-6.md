@@ -68,7 +68,7 @@ Every other test and story is still there, and none is ignored.
 | [N211](bugs/N211-a-true-divergence-was-called-false.md) | No bug. A read before the last restore did return the write that the backup lacks. Only the check for needless divergences is loosened |
 | [W3](possible-losses.md) | The two runs hold. A directory that is copied back, after its node left idle, still passes for a moved one. That is a choice too, and the guarantees state it |
 | [W8](bugs/W08-a-cold-backup-passes-for-a-restore.md) | Sound. The two runs are now told apart, and each has a test |
-| W1, [W7](bugs/W07-two-false-losses.md) | They are fixed, apart from N211. Two stated edges have no argument of two runs: N57's 16 generations, and a crash that takes back [N188](bugs/N188-a-loss-outlasts-the-disks-return.md)'s last note |
+| W1, [W7](bugs/W07-two-false-losses.md) | They are fixed, apart from N211. Two stated edges have no argument of two runs: N57's 16 generations, and a crash that takes back [N188](bugs/N188-a-loss-outlasts-the-disks-return.md)'s last note (since fixed) |
 
 ## The known issues
 

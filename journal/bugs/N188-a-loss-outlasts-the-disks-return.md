@@ -14,14 +14,23 @@ A write reaches the replica before the leader's memo names it. So a sound memo l
 
 ## Fix
 
-Only the writes that the peer has confirmed are evidence against its machine. The follower notes those from the start of the feed, with its next commit.
+Before the switch, the leader sends a write only once its memo knows of it. That save runs beside the data's sync. The memo keeps such writes as *sent*, apart from its watermark, and shows them in its hello. So all of a replica is evidence against a machine, and a sound memo explains all of it.
 
-The first fix noted them when the feed ended. That took the story from 16 of 30 seeds to none, but left 7 of 30 if both nodes lost power. Now none is left.
+## What failed
+
+Two earlier fixes counted only the writes that the leader had confirmed, which the follower had to note.
+
+| The note was made | What was left |
+|---|---|
+| When the feed ended | The false loss, with 7 of 30 seeds, if both nodes lost power |
+| With the follower's next commit | A crash took the last note back. A machine that was then restored to within those writes looked like one that was only switched off, and its later sales went unreported |
+
+Waiting for that note before each reply would have closed this too, at one more commit in series.
 
 ## Tests
 
-`a_loss_ends_when_a_disk_that_failed_under_load_comes_back`, `a_loss_ends_when_a_disk_comes_back_that_failed_as_both_nodes_lost_power`, and against the opposite error, `a_crash_does_not_forget_which_writes_of_the_replica_the_peer_had_confirmed`.
+`a_loss_ends_when_a_disk_that_failed_under_load_comes_back` and `a_loss_ends_when_a_disk_comes_back_that_failed_as_both_nodes_lost_power`. Against the opposite error: `a_crash_does_not_forget_which_writes_of_the_replica_the_peer_had_confirmed`, and `a_machine_that_goes_back_by_one_sale_is_reported_though_its_peer_crashed_at_the_reply`, which failed with the second note.
 
 ## Cost
 
-A note of about 25 bytes in the follower's commits, until its switch. A level pair pays nothing. A crash can take the last such note back, so a machine that is then restored to within those last writes looks like one that was only switched off.
+One more save of the leader's memo for each commit, until the switch, and format 6 of the memo. A level pair pays nothing.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! the store's note:   the fields
-//! the driver's copy:  0 | format | the fields | durable commit | later writes, extent | their digests
+//! the driver's copy:  0 | format | the fields | durable commit | later writes, extent | their digests | sent
 //! ```
 
 use serde::Serialize;
@@ -11,7 +11,7 @@ use twinvol_history::Tip;
 
 use crate::memo::{Extent, Memo, Unsent};
 
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 /// Format 1 had no head, and never began with a zero.
 const OLDEST_FORMAT: u8 = 2;
 
@@ -54,6 +54,7 @@ formats! {
     ],
     4 => [unbroken_from],
     5 => [replaced, level_number, unlogged as encoded],
+    6 => [sent],
 }
 
 fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
@@ -88,9 +89,10 @@ pub(crate) fn drivers_copy(
     durable_commit: u64,
     later: Option<(Tip, Extent)>,
     digests: &[Unsent],
+    sent: &Tip,
 ) -> Vec<u8> {
     let mut bytes = [&[0, FORMAT], note].concat();
-    put(&mut bytes, &(durable_commit, later, digests));
+    put(&mut bytes, &(durable_commit, later, digests, sent));
     bytes
 }
 
@@ -111,6 +113,9 @@ impl Memo {
         }
         if !rest.is_empty() {
             memo.unsent.extend(take::<Vec<Unsent>>(rest)?);
+        }
+        if !rest.is_empty() {
+            memo.sent = memo.sent.union(&take(rest)?);
         }
         if !(memo.is_sound() && later.is_sound()) {
             return None;

@@ -32,8 +32,6 @@ pub trait Keeper {
     fn unsent_in(&self, writes: &Tip) -> Vec<Unsent>;
 
     fn replica_tip(&self) -> Option<&Tip>;
-    /// Those of its writes that the peer's memo is known to have named.
-    fn confirmed_in_replica(&self) -> Option<Tip>;
     fn replica_is_whole(&self) -> bool;
     fn missing_in_replica(&self) -> u64;
     /// At most so many of those blocks were written by the peer.

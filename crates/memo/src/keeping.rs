@@ -123,7 +123,7 @@ impl dyn Keeper {
         digests: &[Unsent],
     ) -> Vec<u8> {
         let later = (!later.is_empty()).then(|| (later, self.extent()));
-        crate::format::drivers_copy(note, durable_commit, later, digests)
+        crate::format::drivers_copy(note, durable_commit, later, digests, self.sent())
     }
 
     pub fn has_lost_memo(&self) -> bool {
@@ -245,6 +245,8 @@ impl dyn Keeper {
         runs.drain(..runs.len().saturating_sub(MAX_RUNS));
         self.memo_mut().watermark = self.bounded(&self.memo().watermark);
         self.memo_mut().peers_watermark = self.bounded(&self.memo().peers_watermark);
+        let sent = self.history().lacking(&self.durable_watermark(), self.sent());
+        self.memo_mut().sent = self.bounded(&sent);
         self.memo_mut().has_watermark = !self.keeping().lacks_watermark;
         self.memo_mut().home = self.disk().home;
         let lineage = self.disk().lineage.filter(|_| !self.lacks_watermark());

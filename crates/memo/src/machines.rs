@@ -1,6 +1,6 @@
 //! A whole machine that is new, or restored with its memo, knows nothing of what it has lost. Only its
 //! peer can show that, by writes which the machine is known to have had: the last common version,
-//! and what it has confirmed of the peer's replica of it.
+//! and the peer's replica of it. A write is sent to a replica only once the sender's memo knows of it.
 //!
 //! Both nodes find it from the hellos. The meeting itself ends that evidence, so the peer makes its
 //! finding durable before it gives its standing, and the machine changes its watermark only
@@ -9,7 +9,7 @@
 //! Any node may have sold since it was last heard, so such a machine is always reported. That is a
 //! *possible loss* if this node saw it go: nothing is known to be missing, and this volume is whole.
 
-use twinvol_history::{CopyId, Tip};
+use twinvol_history::{CopyId, Tip, WriteNumber};
 
 use crate::keeper::Keeper;
 use crate::loss::{LossId, LossNews, MAX_LOSSES, NotedLoss, given_up_writes};
@@ -93,6 +93,15 @@ impl dyn Keeper {
         is_due
     }
 
+    /// The same for one write, which must wait for the driver's next copy.
+    pub fn note_sent(&mut self, write: WriteNumber) {
+        self.memo_mut().sent.add(write);
+    }
+
+    pub fn sent(&self) -> &Tip {
+        &self.memo().sent
+    }
+
     /// Names the peer's machine, if it has just been found to be new or a backup.
     pub fn replaced_machine(
         &mut self,
@@ -108,8 +117,7 @@ impl dyn Keeper {
             return Vec::new();
         }
         // A version that it has set aside is not in its watermark, and a new disk lists no copy of it.
-        let confirmed = self.confirmed_in_replica();
-        let had = [self.disk().seen_on_peer].into_iter().chain(&confirmed);
+        let had = [self.disk().seen_on_peer].into_iter().chain(self.replica_tip());
         let had = had.filter(|tip| !self.history().contains(its_noted_copies, tip));
         let had = Vec::from_iter(had.cloned());
         // A machine that has not met this node since they were level is a backup, whatever it once knew.
@@ -117,7 +125,7 @@ impl dyn Keeper {
         self.keeping_mut().has_met_replaced = !replaced.is_empty();
         let replaced = Some(replaced).filter(|_| last_met >= self.memo().level_number);
         // No watermark names a write that was never answered, but the memo's extent has the whole volume.
-        let named = [peer.watermark, &peer.extent.tip, peer.has_seen];
+        let named = [peer.watermark, &peer.extent.tip, peer.sent, peer.has_seen];
         let knows = peer.copies.iter().chain(named).chain(replaced);
         let knows = knows.fold(peer.tip.clone(), |all, it| all.union(it));
         // A loss that this node has heard of is from before the two last met.
@@ -245,7 +253,8 @@ impl dyn Keeper {
 
     /// An operator accepts the volume in place of one that had the watermark.
     pub fn replace_watermark(&mut self) {
-        self.memo_mut().replaced = (self.watermark(), self.memo().peers_number);
+        let sent = std::mem::take(&mut self.memo_mut().sent);
+        self.memo_mut().replaced = (self.watermark().union(&sent), self.memo().peers_number);
         // What a backup shows as in flight may have been acknowledged, and only the old watermark knew.
         self.set_watermark(self.tip().clone());
         assert!(!self.lacks_watermark(), "a volume that has been accepted is not outdated");

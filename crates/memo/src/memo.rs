@@ -95,6 +95,8 @@ pub struct Memo {
     pub(crate) level_number: u64,
     /// The decisions that the audit log still lacks, as the node has encoded them.
     pub(crate) unlogged: Vec<u8>,
+    /// What this node has sent to the peer's replica beyond the watermark, whether or not that was answered.
+    pub(crate) sent: Tip,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -200,6 +202,7 @@ impl Memo {
                     &self.peers_watermark,
                     &self.unbroken_from,
                     &self.replaced.0,
+                    &self.sent,
                 ])
                 .all(Tip::is_sound)
     }

@@ -15,6 +15,8 @@ pub struct PeerView<'a> {
     /// Those of them of which it has every block.
     pub whole_copies: &'a [Tip],
     pub watermark: &'a Tip,
+    /// What it has sent to this node's replica beyond that.
+    pub sent: &'a Tip,
     pub one_disk_blocks: u64,
     pub used_blocks: u64,
     pub extent: &'a Extent,

@@ -52,6 +52,7 @@ impl dyn Keeper {
 
     /// The store's note may be the newer, and yet be from before the last replies.
     pub fn recover_replies(&mut self, copy: &Memo) {
+        self.memo_mut().sent = self.memo().sent.union(&copy.sent);
         let named = &copy.watermark;
         let had =
             Vec::from_iter(named.write_numbers().filter(|&it| self.history().has(self.tip(), it)));

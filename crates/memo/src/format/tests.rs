@@ -91,6 +91,7 @@ fn sample() -> Memo {
         replaced: (tip(100), 106),
         level_number: 107,
         unlogged: postcard::to_stdvec(&unlogged).unwrap(),
+        sent: tip(111),
     }
 }
 
@@ -116,22 +117,24 @@ fn sample_in(format: u8) -> Memo {
             unlogged: Vec::new(),
             ..sample_in(5)
         },
+        5 => Memo { sent: Tip::default(), ..sample_in(6) },
         _ => sample(),
     }
 }
 
 #[test]
-fn the_golden_memo_of_format_5_is_unchanged() {
-    let copy = drivers_copy(&sample().to_bytes(), 7, None, &sample().unsent);
-    assert_eq!(samples("memo-5.hex"), [copy]);
+fn the_golden_memo_of_format_6_is_unchanged() {
+    let copy = drivers_copy(&sample().to_bytes(), 7, None, &sample().unsent, &sample().sent);
+    assert!(samples("memo-6.hex") == [copy.clone()], "it is now {}", hex::encode(copy));
 }
 
 #[test]
-fn the_copies_and_notes_of_formats_3_to_5_are_read_with_every_field() {
-    let after_note = drivers_copy(&[], 7, None, &sample().unsent).len() - 2;
-    for format in 3..=5 {
+fn the_copies_and_notes_of_formats_3_to_6_are_read_with_every_field() {
+    let after_note = postcard::to_stdvec(&(7_u64, None::<()>, sample().unsent)).unwrap();
+    for format in 3..=6 {
         let (copy, mut wanted) = (&samples(&format!("memo-{format}.hex"))[0], sample_in(format));
-        let note = Memo::from_note::<Unlogged>(&copy[2..copy.len() - after_note]).unwrap();
+        let end = copy.windows(after_note.len()).rposition(|it| it == after_note).unwrap();
+        let note = Memo::from_note::<Unlogged>(&copy[2..end]).unwrap();
         assert_eq!(note.to_bytes(), wanted.to_bytes(), "format {format}");
 
         let read = Memo::from_copy::<Unlogged>(copy).unwrap();

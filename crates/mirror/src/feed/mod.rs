@@ -13,9 +13,9 @@
 //!
 //! A diverged pair has a feed each way, and neither follower switches.
 //!
-//! Until the switch, the leader sends a write only once it is durable there. So a replica is never
-//! ahead of its source, and a crash of the source leaves nothing in it to account for. After the
-//! switch both disks work at once. Each node says when its disk has a write, then saves its memo, and
+//! Until the switch, the leader sends a write only once it is durable there, and its memo knows of it. So a
+//! replica is never ahead of its source, and a crash of the source leaves nothing in it to account for. After
+//! the switch both disks work at once. Each node says when its disk has a write, then saves its memo, and
 //! then confirms the write. The reply waits for both memos.
 
 mod inbound;

@@ -46,6 +46,7 @@ fn hello() -> Hello {
             has_seen: tip(40),
             misses: tip(46),
             losses: losses(),
+            sent: tip(111),
         },
         retries: RetriesPart {
             made_again: Some((generation(38).id, vec![39])),

@@ -41,6 +41,10 @@ pub(super) struct MemoPart {
     pub(super) misses: Tip,
     #[n(11)]
     pub(super) losses: Losses,
+    /// What it has sent to the receiver's replica, beyond its watermark.
+    #[n(12)]
+    #[cbor(default)]
+    pub(super) sent: Tip,
 }
 
 impl MemoPart {
@@ -62,6 +66,7 @@ impl MemoPart {
             has_seen: versions.seen_on_peer().clone(),
             misses: versions.memo().missed_writes(),
             losses: versions.memo().loss_news().into(),
+            sent: versions.memo().sent().clone(),
         }
     }
 

@@ -90,10 +90,6 @@ impl Keeper for Versions {
         self.replica_tip()
     }
 
-    fn confirmed_in_replica(&self) -> Option<Tip> {
-        self.confirmed_in_replica()
-    }
-
     fn replica_is_whole(&self) -> bool {
         self.replica_is_whole()
     }

@@ -1,14 +1,14 @@
 //! Where the memo meets what it cannot see: the store, the audit log and the pins.
 
 use bytes::Bytes;
-use twinvol_history::{GenerationId, Tip, WriteNumber};
+use twinvol_history::{Tip, WriteNumber};
 use twinvol_memo::{Keeper, Memo, PeerView};
 use twinvol_store::{Record, Ticket};
 
 use super::catalogue::Listing;
 use super::found::{memo_in_copy, memo_in_store};
 use super::keeper::acceptance;
-use super::notes::{self, MEMO, UNCONFIRMED};
+use super::notes::{self, MEMO};
 use super::state::Versions;
 use crate::api::{Act, Asker, CopyId, Notice};
 
@@ -146,28 +146,5 @@ impl Versions {
         let ours = its_copies.filter(|it| it.node == us);
         self.memo_mut()
             .find_if_restored(peer, ours.filter_map(|it| Some((it.id, it.tip.as_ref()?))))
-    }
-
-    /// The peer has confirmed so many writes of each generation of its feed. A crash that takes this
-    /// note back only leaves less evidence.
-    pub(crate) fn note_confirmed(&mut self, counts: [(GenerationId, u64); 2]) {
-        let first =
-            counts.map(|(generation, writes)| WriteNumber { generation, count: writes + 1 });
-        let bytes = notes::encode(&Tip::from_iter(first));
-        self.store.log_lazily(Record::Note { key: UNCONFIRMED, bytes });
-    }
-
-    /// A write reaches the replica before the peer's memo names it. A memo that lacks one which was still
-    /// in flight has forgotten nothing.
-    pub(super) fn confirmed_in_replica(&self) -> Option<Tip> {
-        let replica = self.progress.replica.as_ref()?;
-        let first: Tip = notes::load_or_default(self.contents(), UNCONFIRMED).unwrap_or_default();
-        let confirmed = |last: WriteNumber| match first.count_of(last.generation) {
-            0 => Some(last),
-            1 => None,
-            first => Some(WriteNumber { count: last.count.min(first - 1), ..last }),
-        };
-        let all = self.history.unfolded(&replica.tip);
-        Some(self.history.shortened(&all.write_numbers().filter_map(confirmed).collect()))
     }
 }

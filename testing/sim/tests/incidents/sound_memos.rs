@@ -119,3 +119,22 @@ fn a_crash_does_not_forget_which_writes_of_the_replica_the_peer_had_confirmed() 
     pair.run_for(millis(3000));
     assert_eq!(pair.status(B).losses.len(), 1);
 }
+
+#[test]
+fn a_machine_that_goes_back_by_one_sale_is_reported_though_its_peer_crashed_at_the_reply() {
+    for seed in 0..5 {
+        let mut pair = filled_pair(seed);
+        pair.split_writing(A, &[3], &[4]);
+        heal_until_both_versions_are_whole(&mut pair);
+        pair.run_for(millis(1500));
+        let backup = pair.back_up(A);
+        pair.write(A, 6);
+        pair.lose_power_and_all_in_flight(B);
+        pair.write(A, 7);
+        pair.set_memo_goes_too(true);
+        pair.restore(&backup);
+        Side::BOTH.into_iter().for_each(|side| pair.start(side));
+        pair.run_for(millis(3000));
+        assert_eq!(pair.status(B).losses.len(), 1, "seed {seed}");
+    }
+}
