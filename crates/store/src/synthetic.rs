@@ -10,7 +10,7 @@ use crate::block_map::BlockMap;
 use crate::contents::Head;
 use crate::disk::{Disk, File, Op};
 use crate::format::{self, Checkpoint, Part, Position, Superblock};
-use crate::log::recovery::run_all;
+use crate::opening::run_all;
 use crate::{
     BLOCK_BYTES, BlockSet, Contents, Entry, Mark, OpenError, Record, Recovered, Set, SetOp, Slot,
     Tuning, VersionId, checksum, offset_of, zeros,

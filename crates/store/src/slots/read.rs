@@ -8,10 +8,7 @@ use bytes::Bytes;
 use crate::disk::{Disk, File, Op, Outcome};
 use crate::io::{Io, Purpose};
 use crate::log::commit::Commits;
-use crate::{BLOCK_BYTES, Entry, Slot, checksum};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ReadId(u64);
+use crate::{BLOCK_BYTES, Entry, ReadId, Slot, checksum};
 
 #[derive(Clone, Debug)]
 #[non_exhaustive]

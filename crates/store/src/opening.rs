@@ -1,0 +1,182 @@
+//! What a start does alike for every format: finding the superblock, and reading a checkpoint's frames.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+
+use crate::disk::{Disk, DiskError, File, Op};
+use crate::format::{self, MAX_COUNT, RING_START, SUPERBLOCK_SEED, Superblock, VERSION};
+use crate::{BLOCK_BYTES, MAX_VOLUME_BYTES, offset_of};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("cannot use the store: {0}; check the disk")]
+    Disk(#[from] DiskError),
+    #[error("the store is intact, but has format {}, and this program reads format {VERSION}; {}", .0, remedy(*.0))]
+    Version(u32),
+    #[error(
+        "the store's {0} is damaged; keep these files, since they may hold writes that the other \
+         node lacks, and start this node with an empty data directory to refill it"
+    )]
+    Damaged(&'static str),
+    #[error(
+        "the file `blocks` lacks some of its data, so a copy or a restore of it did not finish; \
+         repeat that, or keep these files for `twinvol export --zero-unreadable` and start this node \
+         with an empty data directory to refill it"
+    )]
+    CutShort,
+    #[error("a volume's size must be a multiple of 4 KiB, from 4 KiB to 8 TiB")]
+    Size,
+    #[error(
+        "the store is intact, but uses something that this program does not know; upgrade twinvol"
+    )]
+    Newer,
+    #[error(
+        "converting the store to the new format takes {} MiB of free space on its disk; nothing was \
+         changed, so make that room, or put the older twinvol back", .0.div_ceil(1 << 20)
+    )]
+    NoRoomToConvert(u64),
+}
+
+fn remedy(format: u32) -> &'static str {
+    if format > VERSION {
+        "upgrade twinvol"
+    } else {
+        "nothing was changed, so put the older twinvol back, which runs it as before; to upgrade, \
+         move the data with its `twinvol export`, as the guide says under \"Upgrading\""
+    }
+}
+
+/// Puts right one block of the log or the checkpoint.
+pub(crate) struct Mend {
+    pub(crate) file: File,
+    pub(crate) offset: u64,
+    pub(crate) block: Bytes,
+    /// No crash explains it.
+    pub(crate) is_damage: bool,
+}
+
+impl Mend {
+    /// Returns how many blocks were damaged, and how many of those are sound again.
+    pub(crate) fn make_all(mends: Vec<Mend>, disk: &mut dyn Disk) -> [u64; 2] {
+        let [mut damaged, mut mended] = [0; 2];
+        for Mend { file, offset, block, is_damage } in mends {
+            // One that fails leaves its block as damaged as it was.
+            let is_mended = disk.run(Op::Write { file, offset, parts: vec![block] }).is_ok()
+                && (file == File::Blocks || disk.run(Op::Sync { file }).is_ok());
+            damaged += u64::from(is_damage);
+            mended += u64::from(is_damage && is_mended);
+        }
+        [damaged, mended]
+    }
+}
+
+/// One bad sector fails a whole read. Zeros stand in for each block that has one, and are listed
+/// by where they start. More than a few mean that the disk is failing.
+pub(crate) fn read_around(
+    disk: &mut dyn Disk,
+    file: File,
+    offset: u64,
+    bytes: usize,
+) -> Result<(Bytes, Vec<(usize, DiskError)>), DiskError> {
+    const MAX_UNREADABLE: usize = 16;
+    let (mut found, mut unreadable) = (Vec::new(), Vec::new());
+    if let Ok(whole) = disk.run(Op::Read { file, offset, bytes }) {
+        return Ok((whole, unreadable));
+    }
+    for at in (0..bytes).step_by(BLOCK_BYTES) {
+        match disk.run(Op::Read { file, offset: offset + at as u64, bytes: BLOCK_BYTES }) {
+            Ok(block) => found.extend_from_slice(&block),
+            Err(error) if unreadable.len() == MAX_UNREADABLE => return Err(error),
+            Err(error) => unreadable.push((at, error)),
+        }
+        found.resize(at + BLOCK_BYTES, 0);
+    }
+    Ok((found.into(), unreadable))
+}
+
+pub(crate) fn run_all(
+    disk: &mut dyn Disk,
+    steps: impl IntoIterator<Item = Op>,
+) -> Result<(), OpenError> {
+    Ok(steps.into_iter().try_for_each(|op| disk.run(op).map(drop))?)
+}
+
+/// The newest intact one, which copy that is, and whether the other is damaged.
+pub(crate) fn read_superblock(
+    disk: &mut dyn Disk,
+    formats: RangeInclusive<u32>,
+) -> Result<(Superblock, u32, bool), OpenError> {
+    const MAX_RING_BLOCKS: u32 = 1 << 14;
+    let mut newest: Option<(Superblock, u32)> = None;
+    let (mut error, mut any_damaged) = (OpenError::Damaged("superblock"), false);
+    for copy in 0..RING_START {
+        let read =
+            disk.run(Op::Read { file: File::Blocks, offset: offset_of(copy), bytes: BLOCK_BYTES });
+        let bytes = read.unwrap_or_else(|cause| {
+            error = cause.into();
+            Bytes::new()
+        });
+        match format::unframe::<u32>(SUPERBLOCK_SEED, &bytes) {
+            Some((version, ..)) if formats.contains(&version) => {}
+            None => any_damaged = true,
+            Some((version, ..)) => return Err(OpenError::Version(version)),
+        }
+        if let Some((found, ..)) = format::unframe::<Superblock>(SUPERBLOCK_SEED, &bytes)
+            && (1..=MAX_RING_BLOCKS).contains(&found.ring_blocks)
+            && (found.version > VERSION || offset_of(found.volume_blocks) <= MAX_VOLUME_BYTES)
+            && found.checkpoint.dump_bytes <= found.checkpoint.bytes
+            && (found.revision | found.checkpoint.number | found.checkpoint.through.block)
+                < MAX_COUNT
+            && newest.as_ref().is_none_or(|(other, _)| found.revision > other.revision)
+        {
+            newest = Some((found, copy));
+        }
+    }
+    newest.map(|(found, copy)| (found, copy, any_damaged)).ok_or(error)
+}
+
+/// Hands the payload of each frame to `load`.
+pub(crate) fn read_checkpoint(
+    disk: &mut dyn Disk,
+    superblock: &Superblock,
+    mends: &mut Vec<Mend>,
+    mut load: impl FnMut(&[u8]) -> Result<(), OpenError>,
+) -> Result<(), OpenError> {
+    // Small enough for the daemon to reuse its buffers.
+    const READ_BYTES: usize = 4 << 20;
+    const MAX_MENDED_BYTES: usize = 32 << 20;
+    const DAMAGED: OpenError = OpenError::Damaged("checkpoint");
+    let (checkpoint, file) = (superblock.checkpoint, superblock.checkpoint.file());
+    if checkpoint.bytes > disk.length(file)? || !checkpoint.bytes.is_multiple_of(BLOCK_BYTES as u64)
+    {
+        return Err(DAMAGED);
+    }
+    let (mut offset, mut ahead) = (0, Bytes::new());
+    while offset < checkpoint.bytes {
+        let left = usize::try_from(checkpoint.bytes - offset).map_err(|_| DAMAGED)?;
+        let needed = if ahead.is_empty() { Some(BLOCK_BYTES) } else { format::frame_bytes(&ahead) };
+        let needed = needed.filter(|&needed| needed <= left).unwrap_or(0);
+        if ahead.len() < needed {
+            ahead = read_around(disk, file, offset, needed.max(READ_BYTES).min(left))?.0;
+            continue;
+        }
+        let (seed, mut frame) =
+            (checkpoint.seed(superblock.store_id, offset), ahead.split_to(needed));
+        let (mut found, mut as_read) = (format::unframe(seed, &frame), frame.clone());
+        if found.is_none() {
+            let (around, unreadable) = read_around(disk, file, offset, MAX_MENDED_BYTES.min(left))?;
+            let is_right = |frame: &[u8]| format::unframe::<()>(seed, frame).is_some();
+            let error = unreadable.into_iter().next().map_or(DAMAGED, |(_, error)| error.into());
+            frame = format::mend(&around, is_right).ok_or(error)?;
+            (found, as_read, ahead) = (format::unframe(seed, &frame), around, Bytes::new());
+        }
+        for (at, block) in format::flaws(&as_read, &frame) {
+            mends.push(Mend { file, offset: offset + at as u64, block, is_damage: true });
+        }
+        let ((), payload, _) = found.ok_or(DAMAGED)?;
+        load(payload)?;
+        offset += frame.len() as u64;
+    }
+    Ok(())
+}
