@@ -69,7 +69,13 @@ impl Dialler {
     }
 
     pub(super) fn is_peer(&self, address: SocketAddr) -> bool {
-        self.addresses.iter().any(|peer| peer.ip().to_canonical() == address.ip().to_canonical())
+        self.door_of(address).is_some()
+    }
+
+    /// Where the peer listens on that host.
+    pub(super) fn door_of(&self, address: SocketAddr) -> Option<SocketAddr> {
+        let host = address.ip().to_canonical();
+        self.addresses.iter().copied().find(|peer| peer.ip().to_canonical() == host)
     }
 
     /// Starts a connection, if one is due. Each has a socket of its own, so none has to wait for

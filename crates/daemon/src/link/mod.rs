@@ -7,6 +7,7 @@ mod dialler;
 pub mod frame;
 pub mod key_check;
 mod key_proof;
+mod knock;
 mod packets;
 mod rendezvous;
 #[cfg(test)]
@@ -201,7 +202,8 @@ impl Link {
 
     /// Costs a system call.
     pub fn delivery(&mut self) -> Option<Delivery> {
-        self.deliveries.look(&self.live.as_ref()?.connection.stream)
+        let Chosen { stream, address, .. } = &self.live.as_ref()?.connection;
+        self.deliveries.look(stream, self.rendezvous.dialler.door_of(*address))
     }
 
     /// A message for a link that has gone is dropped, as it would have been on the wire.
