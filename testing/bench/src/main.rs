@@ -23,7 +23,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 
-use parts::{Through, Traffic, aged, cycle, full, large, peak, peers, steady, switch, write_path};
+use parts::{
+    Through, Traffic, aged, cycle, full, large, peak, peers, stall, steady, switch, write_path,
+};
 use report::Report;
 use setup::Subject;
 
@@ -73,6 +75,10 @@ enum Part {
     Peers(peers::Args),
     /// Writes and reads of a filled and overwritten store, against fio and qemu-nbd
     Aged(aged::Args),
+    /// How long writes wait through each fault, and how many are then on one disk
+    Stall(stall::Args),
+    /// A sound pair that is saturated, resyncing or crowded, counting false splits
+    Soak(stall::soak::Args),
     /// A long heavy load, counting false splits
     Steady(steady::Args),
     /// 18 million changed blocks on one side, then on both
@@ -132,6 +138,8 @@ impl Cli {
                 self.each("aged", |s| aged::run(args, s, report))?;
                 aged::run_qemu(args, &self.dir, report)
             }
+            Part::Stall(args) => self.each("stall", |s| stall::run(args, s, report)),
+            Part::Soak(args) => self.each("soak", |s| stall::soak::run(args, s, report)),
             Part::Steady(args) => self.each("steady", |s| steady::run(args, s, report)),
             Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
             Part::Large(args) => self.each("large", |s| large::run(args, s, report)),
@@ -154,6 +162,8 @@ impl Cli {
                     Part::Steady(steady::Args { minutes, ..defaults()? }),
                     Part::Full(full::Args { blocks: 1_000_000, real: 400_000, ..defaults()? }),
                     Part::Switch(defaults()?),
+                    Part::Stall(defaults::<stall::Args>()?.brief()),
+                    Part::Soak(stall::soak::Args { seconds: minutes / 3, ..defaults()? }),
                 ];
                 rest.iter().try_for_each(|part| self.run(part, report))
             }
@@ -178,6 +188,9 @@ impl Cli {
         }
         if let (Part::WritePath(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_write_path(&report, &self.subjects()?[0].name);
+        }
+        if let (Part::Stall(_) | Part::Soak(_), Ok(())) = (&self.part, &outcome) {
+            text += &targets::table_for_stalls(&report, &self.subjects()?[0].name);
         }
         print!("{text}");
         std::fs::write(self.out.join("report.md"), text)?;

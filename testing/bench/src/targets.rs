@@ -4,8 +4,9 @@ use clap::ValueEnum;
 use twinvol_rig::Side;
 
 use crate::parts::peak::Case;
+use crate::parts::stall::soak;
 use crate::parts::write_path::{self, cost, pgbench, turns};
-use crate::parts::{aged, cycle, full, peers, steady, switch};
+use crate::parts::{aged, cycle, full, peers, stall, steady, switch};
 use crate::report::{CORES, CPU, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number};
 
 #[derive(Clone, Copy)]
@@ -157,6 +158,7 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
         },
     ]);
     targets.extend(switches(report, subject));
+    targets.extend(stalls(report, subject));
     render(subject, &targets)
 }
 
@@ -211,6 +213,32 @@ fn switches(report: &Report, subject: &str) -> Vec<Target> {
     let holds = switch::Case::value_variants().iter();
     let holds = holds.map(|case| target(*case, "holds writes, ms", switch::HOLD, 20.0));
     holds.chain([target(switch::Case::Resolve, "moves data, MiB", switch::MOVED, 0.0)]).collect()
+}
+
+/// Of the cases that were run.
+pub(crate) fn table_for_stalls(report: &Report, subject: &str) -> String {
+    let mut targets = stalls(report, subject);
+    targets.retain(|target| target.found.is_some());
+    render(subject, &targets)
+}
+
+/// Each is the worst of either node and either timer.
+fn stalls(report: &Report, subject: &str) -> Vec<Target> {
+    let target = |row: &str, measure: Measure, limit| {
+        let bound = if let Measure::Lower(_) = measure { AtMost(limit) } else { AtLeast(limit) };
+        let found = report.find(subject, Some(row), measure);
+        Target::new(format!("{row}: {}", measure.name()), found, Some(bound))
+    };
+    let faults = stall::Case::value_variants().iter().flat_map(|case| {
+        case.bounds().into_iter().map(|(measure, limit)| target(&stall::name(case), measure, limit))
+    });
+    let soaks = soak::Case::value_variants().iter().map(stall::name).map(|row| {
+        let seconds = report.find(subject, Some(&row), soak::SECONDS).map(|it| it.worst);
+        let seconds = seconds.filter(|seconds| *seconds < soak::FULL_SECONDS);
+        let short_of = seconds.map(|it| format!("only {it} of {} s", soak::FULL_SECONDS));
+        Target { short_of, ..target(&row, soak::FALSE_SPLITS, 0.0) }
+    });
+    faults.chain(soaks).collect()
 }
 
 fn render(subject: &str, targets: &[Target]) -> String {

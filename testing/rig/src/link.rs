@@ -15,6 +15,7 @@ use nix::sched::{CloneFlags, setns, unshare};
 use crate::{Side, join, run, tied_command};
 
 const DEVICE: &str = "fibre";
+const LAN: &str = "lan";
 
 #[derive(Clone, Debug)]
 pub struct Namespace(Arc<File>);
@@ -66,18 +67,41 @@ pub struct Link {
 impl Link {
     /// Each side's address on the link.
     pub const HOSTS: [&str; 2] = ["192.0.2.1", "192.0.2.2"];
+    /// The same on the second path, if there is one.
+    pub const LAN_HOSTS: [&str; 2] = ["198.51.100.1", "198.51.100.2"];
 
     #[expect(clippy::new_without_default, reason = "it needs root, and runs programs")]
     pub fn new() -> Link {
-        let rooms = [Namespace::new(), Namespace::new()];
-        let far = rooms[1].path();
-        rooms[0].ip(&format!("link add {DEVICE} type veth peer name {DEVICE} netns {far}"));
-        for (room, host) in rooms.iter().zip(Link::HOSTS) {
-            room.ip("link set lo up");
-            room.ip(&format!("address add {host}/24 dev {DEVICE}"));
-            room.ip(&format!("link set {DEVICE} up"));
+        let link = Link { rooms: [Namespace::new(), Namespace::new()] };
+        link.rooms.iter().for_each(|room| room.ip("link set lo up"));
+        link.lay(DEVICE, Link::HOSTS);
+        link
+    }
+
+    /// A second path between the rooms. Only the faults that name it touch it.
+    pub fn add_lan(&self) {
+        self.lay(LAN, Link::LAN_HOSTS);
+    }
+
+    fn lay(&self, device: &str, hosts: [&str; 2]) {
+        let far = self.rooms[1].path();
+        self.rooms[0].ip(&format!("link add {device} type veth peer name {device} netns {far}"));
+        for (room, host) in self.rooms.iter().zip(hosts) {
+            room.ip(&format!("address add {host}/24 dev {device}"));
+            room.ip(&format!("link set {device} up"));
         }
-        Link { rooms }
+    }
+
+    /// As a wire does. Otherwise many packets cross as one, and are lost as one.
+    pub fn carry_single_packets(&self) {
+        self.rooms.iter().for_each(|room| room.ip(&format!("link set {DEVICE} gso_max_segs 1")));
+    }
+
+    /// TCP waits 200 ms before it repeats a packet, whatever a socket asks for.
+    pub fn retransmit_late(&self) {
+        for (room, far) in self.rooms.iter().zip(Link::HOSTS.iter().rev()) {
+            room.ip(&format!("route add {far} dev {DEVICE} rto_min 200ms"));
+        }
     }
 
     pub fn namespace(&self, side: Side) -> &Namespace {
@@ -87,6 +111,14 @@ impl Link {
     /// Silently drops everything, both ways.
     pub fn cut(&self) {
         self.filter(["drop"; 2]);
+    }
+
+    pub fn cut_lan(&self) {
+        self.filter_on(LAN, ["drop"; 2]);
+    }
+
+    pub fn cut_with_lan(&self) {
+        self.filter_on(&format!("{{ {DEVICE}, {LAN} }}"), ["drop"; 2]);
     }
 
     /// Drops what `sender` sends. It still hears the other side.
@@ -109,8 +141,7 @@ impl Link {
 
     /// Each side drops the arriving packets that have more bytes, as a switch with a small MTU does.
     pub fn drop_packets_over(&self, limits: [u32; 2]) {
-        // Or many packets would cross as one.
-        self.rooms.iter().for_each(|room| room.ip(&format!("link set {DEVICE} gso_max_segs 1")));
+        self.carry_single_packets();
         let [a, b] = limits.map(|bytes| format!("meta length > {bytes} drop"));
         self.filter([&a, &b]);
     }
@@ -119,15 +150,19 @@ impl Link {
         self.filter(["accept"; 2]);
     }
 
-    /// Packets are dropped on arrival: a drop on the way out would be reported to the sender.
     fn filter(&self, rules: [&str; 2]) {
+        self.filter_on(DEVICE, rules);
+    }
+
+    /// Packets are dropped on arrival: a drop on the way out would be reported to the sender.
+    fn filter_on(&self, devices: &str, rules: [&str; 2]) {
         thread::scope(|scope| {
             for (room, rule) in self.rooms.iter().zip(rules) {
                 let script = format!(
                     "add table inet rig; \
                      add chain inet rig arriving {{ type filter hook input priority 0; }}; \
                      flush chain inet rig arriving; \
-                     add rule inet rig arriving iifname {DEVICE} {rule}"
+                     add rule inet rig arriving iifname {devices} {rule}"
                 );
                 scope.spawn(move || run(room.command("nft").arg(script)).ok());
             }

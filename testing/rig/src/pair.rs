@@ -38,6 +38,7 @@ pub struct Builder {
     binary: PathBuf,
     size_bytes: u64,
     cuttable: bool,
+    has_lan: bool,
     nbd_over_tcp: bool,
     http: bool,
     dirs: [Option<PathBuf>; 2],
@@ -54,6 +55,11 @@ impl Builder {
     /// Without this the nodes talk over loopback.
     pub fn cuttable(self) -> Builder {
         Builder { cuttable: true, ..self }
+    }
+
+    /// Cuttable, with a LAN as its second path.
+    pub fn two_paths(self) -> Builder {
+        Builder { has_lan: true, ..self.cuttable() }
     }
 
     /// Serves NBD on each node's loopback instead of a Unix socket.
@@ -116,6 +122,13 @@ impl Builder {
             })
         });
         let keys = [a.init(), b.init()];
+        if let Some(link) = link.as_ref().filter(|_| self.has_lan) {
+            link.add_lan();
+            let [at_a, at_b] =
+                [0, 1].map(|at| format!("['{}', '{}:7788']", listen[at], Link::LAN_HOSTS[at]));
+            a.configure(&format!("listen = {at_a}\npeer = {at_b}"));
+            b.configure(&format!("listen = {at_b}\npeer = {at_a}"));
+        }
         a.trust(&keys[1]);
         b.trust(&keys[0]);
         Pair { a, b, keys, link, scratch }
@@ -148,6 +161,7 @@ impl Pair {
             binary: binary.into(),
             size_bytes: 1 << 30,
             cuttable: false,
+            has_lan: false,
             nbd_over_tcp: false,
             http: false,
             dirs: [None, None],

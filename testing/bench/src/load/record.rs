@@ -191,6 +191,12 @@ impl Timings {
         reaching.map(|(_, wait)| wait).max().unwrap_or_default()
     }
 
+    pub(crate) fn answered_in(&self, window: Range<Duration>) -> usize {
+        let wait = |sample: &Sample| Duration::from_micros(sample.latency_micros.into());
+        let earlier = self.due_in(Duration::ZERO..window.end);
+        earlier.filter(|(due, sample)| window.contains(&(*due + wait(sample)))).count()
+    }
+
     pub(crate) fn overall(&self) -> Latency {
         self.latency(self.span())
     }
