@@ -63,12 +63,12 @@ Every other test and story is still there, and none is ignored.
 
 | | Verdict |
 |---|---|
-| [R9](bugs/R09-reused-write-numbers.md) | No bounded record tells the two runs apart. But silence in both is a choice. Its reason was that an alarm stops a sound node, and a possible loss no longer does, so it is worth weighing again |
+| [R9](bugs/R09-reused-write-numbers.md) | No bounded record tells the two runs apart. But silence in both is a choice. Its reason was that an alarm stops a sound node, and a possible loss no longer does, so both are now reported as one |
 | [N164](bugs/N164-a-needless-partial-copy.md) | No bug. A test shows a sale that only the partial copy keeps |
 | [N211](bugs/N211-a-true-divergence-was-called-false.md) | No bug. A read before the last restore did return the write that the backup lacks. Only the check for needless divergences is loosened |
 | [W3](possible-losses.md) | The two runs hold. A directory that is copied back, after its node left idle, still passes for a moved one. That is a choice too, and the guarantees state it |
 | [W8](bugs/W08-a-cold-backup-passes-for-a-restore.md) | Sound. The two runs are now told apart, and each has a test |
-| W1, [W7](bugs/W07-two-false-losses.md) | They are fixed, apart from N211. Two stated edges have no argument of two runs: N57's 16 generations, and a crash that takes back [N188](bugs/N188-a-loss-outlasts-the-disks-return.md)'s last note (since fixed) |
+| W1, [W7](bugs/W07-two-false-losses.md) | They are fixed, apart from N211. Two stated edges have no argument of two runs: N57's 16 generations, which [now has one](bugs/N57-a-false-loss-of-a-write-that-was-heard-of.md#what-is-left-two-runs), and a crash that takes back [N188](bugs/N188-a-loss-outlasts-the-disks-return.md)'s last note (since fixed) |
 
 ## The known issues
 

@@ -4,6 +4,7 @@
 use twinvol_history::{Tip, WriteNumber};
 
 use crate::keeper::Keeper;
+use crate::loss::{LossId, MAX_LOSSES};
 use crate::memo::{Digest, Unsent};
 
 /// The peer writes in two lone generations at most, and its second life in one of its last.
@@ -57,6 +58,16 @@ impl dyn Keeper {
     pub fn miss(&mut self, unsent: &Unsent) {
         let writes = self.memo().watermark.write_numbers().chain([unsent.renamed()]);
         self.set_watermark_on_peer(writes.collect());
+    }
+
+    /// The disk has some write under this number, and has kept nothing that shows which. Either the memo is
+    /// only old, or both machines have gone back and it is of the life that they abandoned.
+    pub fn may_miss(&mut self, write: WriteNumber, digest: Digest) {
+        let report = LossId::of_report(LossId::of_write(write), u32::from_le_bytes(digest));
+        // In a full list it would come to stand for a loss that is certain.
+        let id =
+            if self.memo().losses.len() < MAX_LOSSES { report.only_possible() } else { report };
+        self.record(Tip::default(), Some(id), self.loss(self.disk().node, None));
     }
 
     /// The peer's disk has the writes that are `found`, and others under the numbers of those `missed`.

@@ -113,8 +113,9 @@ impl Versions {
     /// A `note` that is durable, with the writes that were acknowledged `later`.
     pub(super) fn drivers_copy(&mut self, note: &[u8], later: Tip) -> Bytes {
         let unsent = self.unsent_in(&later);
-        self.pin_for_memo(&unsent);
-        self.memo().drivers_copy(note, self.store.durable_commit(), later, &unsent).into()
+        let copy = self.memo().drivers_copy(note, self.store.durable_commit(), later, &unsent);
+        self.pin_for_save(unsent);
+        copy.into()
     }
 
     pub(crate) fn accept_lost_memo(&mut self, asker: Option<Asker>) {

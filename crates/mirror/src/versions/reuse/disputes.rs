@@ -7,7 +7,7 @@
 //!
 //! The memo keeps a digest with its watermark and with the peer's, so that the same holds for writes that have gone with a disk.
 //! A lone write that a memo names is missed, unless the disk that has its number *vouches* for it, by a
-//! trail or a [pin](super::pins).
+//! trail or a [pin](super::pins). A mirrored one that its own disk cannot judge is a possible loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -115,7 +115,7 @@ impl Versions {
         self.history.get(write.generation).is_some_and(|it| it.node.is_some())
     }
 
-    /// Of a write that this disk has by its number. Only lone ones have pins, and a generation's first needs none.
+    /// Of a write that this disk has by its number. Only lone ones are sure to have pins, and a generation's first needs none.
     fn vouches(&self, write: WriteNumber, digest: Digest) -> Option<bool> {
         (self.is_lone(write) && write.count > 1)
             .then(|| self.trails.vouches(self.contents(), write, digest))
@@ -124,7 +124,9 @@ impl Versions {
     /// The peer is asked about these at each meeting, before this disk can fetch anything under their numbers.
     pub(crate) fn pin_before_fetching(&mut self, named: &[Unsent]) {
         for it in named.iter().filter(|it| it.write.count > 1) {
-            if let Some(digest) = it.digest.filter(|_| self.is_lone(it.write)) {
+            if let Some(digest) =
+                it.digest.filter(|_| self.history.get(it.write.generation).is_some())
+            {
                 self.trails.pin_before_fetching(self.store.contents(), it.write, digest);
             }
         }
@@ -389,13 +391,33 @@ impl Versions {
     /// the first, so later ones must not push those out.
     pub(crate) fn pin_for_memo(&mut self, named: &[Unsent]) {
         self.trails.are_memos_pins_due |= self.durability().memo_is_late();
-        if self.durability().outstanding_saves() >= self.config.pins_in_list as u64 / 4 {
+        if self.has_too_many_saves() {
             return;
         }
         for &Unsent { write, .. } in named {
-            if let Some(digest) = self.trails.digest(write).filter(|_| self.is_lone(write)) {
-                self.trails.pin_for_memo(write, digest);
+            if let Some(digest) = self.trails.digest(write) {
+                self.keep_for_memo(write, digest);
             }
+        }
+    }
+
+    /// The same for what a save names beyond its note.
+    pub(crate) fn pin_for_save(&mut self, named: Vec<Unsent>) {
+        self.pin_for_memo(&named);
+        if !self.has_too_many_saves() {
+            let outstanding = self.durability().outstanding_saves();
+            self.trails.named.saving(named, outstanding);
+        }
+    }
+
+    fn has_too_many_saves(&self) -> bool {
+        self.durability().outstanding_saves() >= self.config.pins_in_list as u64 / 4
+    }
+
+    fn keep_for_memo(&mut self, write: WriteNumber, digest: Digest) {
+        match self.is_lone(write) {
+            true => self.trails.pin_for_memo(write, digest),
+            false => self.trails.named.add(write, digest),
         }
     }
 
@@ -411,8 +433,11 @@ impl Versions {
             match is_on(it, self.trails.get(write.generation)).or_else(|| is_due.then(by_pins)?) {
                 Some(false) => self.memo_mut().miss(it),
                 // The memo's disk may go on failing.
-                Some(true) if self.is_lone(write) => self.trails.pin_for_memo(write, digest),
-                Some(true) | None => {}
+                Some(true) => self.keep_for_memo(write, digest),
+                None if is_due && !self.trails.vouches(self.contents(), write, digest) => {
+                    self.memo_mut().may_miss(write, digest)
+                }
+                None => {}
             }
         }
     }

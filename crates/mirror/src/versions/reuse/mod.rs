@@ -2,6 +2,7 @@
 //! `pins` keep the digests of writes, and `disputes` compares them.
 
 mod disputes;
+mod named;
 mod pins;
 mod trails;
 

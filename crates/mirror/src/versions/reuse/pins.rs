@@ -1,4 +1,4 @@
-//! *Pins*: the digests of the lone writes that the memo or the peer may name, however far their
+//! *Pins*: the digests of the writes that the memo or the peer may name, however far their
 //! [trails](super::trails) have moved on. With them one life can always show that such a write is its own.
 //!
 //! The highest pin of a generation is a note of its own, and stays for as long as the history has that

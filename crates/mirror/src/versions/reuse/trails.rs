@@ -10,6 +10,7 @@ use twinvol_history::{GenerationId, History, Tip, WriteNumber};
 use twinvol_memo::Digest;
 use twinvol_store::{Contents, NoteKey, OpenError, Record, Store};
 
+use super::named::Named;
 use super::pins::{MAX_REPEATED, Pins};
 use crate::change::chained;
 use crate::versions::notes::{
@@ -82,6 +83,7 @@ pub(crate) struct Trails {
     unsaved: BTreeMap<GenerationId, Vec<u8>>,
     for_memo: Pins,
     for_peer: Pins,
+    pub(super) named: Named,
     /// The peer may be told of any lone write, as soon as that is durable.
     pub(crate) is_linked: bool,
     /// Since the last flush, so the pins must go into this commit.
@@ -117,6 +119,7 @@ impl Trails {
             unsaved: BTreeMap::new(),
             for_memo: Pins::new(MEMOS_HIGHEST_PINS, MEMOS_PINS, pins_in_list),
             for_peer: Pins::new(PEERS_HIGHEST_PINS, PEERS_PINS, pins_in_list),
+            named: Named::default(),
             is_linked: false,
             has_changed: false,
             are_memos_pins_due: false,
@@ -154,7 +157,7 @@ impl Trails {
         self.get(write.generation).filter(|it| it.is_lone)?.digest(write.count)
     }
 
-    /// Whether this disk can show that the lone write which it has under that number is this very one.
+    /// Whether this disk can show that the write which it has under that number is this very one.
     pub(crate) fn vouches(&self, contents: &Contents, write: WriteNumber, digest: Digest) -> bool {
         match self.digest(write) {
             Some(ours) => ours == digest,
@@ -296,15 +299,28 @@ impl Trails {
     pub(crate) fn remove(&mut self, store: &mut Store, generation: GenerationId) {
         self.unsaved.remove(&generation);
         self.all.remove(&generation);
+        self.pin_what_has_left(generation);
         if !store.contents().note(key(generation)).is_empty() {
             store.log_lazily(Record::Note { key: key(generation), bytes: Default::default() });
         }
     }
 
+    /// Pins the mirrored writes that the memo may name, and that their trail no longer has.
+    fn pin_what_has_left(&mut self, generation: GenerationId) {
+        let first = self.get(generation).map_or(u64::MAX, |trail| trail.first);
+        for (write, digest) in self.named.take_before(WriteNumber { generation, count: first }) {
+            self.for_memo.add(write, digest);
+            (self.has_changed, self.are_memos_pins_due) = (true, true);
+        }
+    }
+
     pub(crate) fn flush(&mut self, store: &mut Store, history: &History) {
-        if !std::mem::take(&mut self.has_changed) {
+        if !self.has_changed {
             return;
         }
+        let mut unsaved = std::mem::take(&mut self.unsaved);
+        unsaved.keys().for_each(|&generation| self.pin_what_has_left(generation));
+        self.has_changed = false;
         if std::mem::take(&mut self.are_memos_pins_due) {
             self.for_memo.flush(store, history);
         }
@@ -313,7 +329,7 @@ impl Trails {
             let bytes = if self.is_linked { notes::encode(&true) } else { Default::default() };
             store.log_lazily(Record::Note { key: LINKED, bytes });
         }
-        while let Some((generation, bytes)) = self.unsaved.pop_first() {
+        while let Some((generation, bytes)) = unsaved.pop_first() {
             let key = key(generation);
             let is_long = store.contents().note(key).len() > 2 * MAX_DIGESTS * size_of::<Digest>();
             store.log_lazily(match is_long {
@@ -321,5 +337,6 @@ impl Trails {
                 false => Record::Append { key, bytes: bytes.into() },
             });
         }
+        self.unsaved = unsaved;
     }
 }
