@@ -932,6 +932,34 @@ fn nor_does_a_crash_beside_a_memo_that_failed_long_ago() {
     pair.power_cycle(B);
     assert!(!has_problem(&pair, B, Problem::OldDisk), "its own life is taken for another");
     ends_level_without_a_loss(&mut pair);
+    assert_eq!(possible_losses(&pair), [0, 0]);
+}
+
+fn possible_losses(pair: &Pair) -> [usize; 2] {
+    Side::BOTH.map(|side| pair.status(side).possible_losses.len())
+}
+
+/// The trail is crowded out, or goes with its disk, before the crash.
+#[test]
+fn a_failed_memo_is_no_possible_loss_after_many_sessions_or_beside_a_new_disk() {
+    for (side, has_new_disk) in [(A, false), (B, false), (A, true), (B, true)] {
+        let mut pair = filled_pair(5);
+        (1..4).for_each(|block| _ = pair.write(B, block));
+        pair.run_for(millis(1500));
+        pair.fail_memo(side, true);
+        if has_new_disk {
+            pair.set_memo_goes_too(false);
+            pair.empty_disk(side);
+            pair.start(side);
+        }
+        for _ in 0..12 {
+            pair.heal_until(State::Connected);
+            sell_on(&mut pair, 3);
+            pair.power_cycle(side);
+        }
+        ends_level_without_a_loss(&mut pair);
+        assert_eq!(possible_losses(&pair), [0, 0], "{side} {has_new_disk}");
+    }
 }
 
 #[test]
@@ -939,15 +967,23 @@ fn mirrored_sales_of_an_abandoned_life_are_missed_when_its_memo_comes_back() {
     reports_a_loss(&mut mirrored_far_beyond_a_memo(true, 9));
 }
 
-/// The limit of R9: no bounded record tells this run from the one in which no machine goes back.
-/// An alarm here would also stop the sound node of the two tests above that raise none.
+/// No bounded record tells the two runs apart, so both get the answer that is true of both.
 #[test]
-fn a_mirrored_life_that_went_far_beyond_the_memo_passes_for_the_memos_own() {
-    let mut pair = mirrored_far_beyond_a_memo(true, 4200);
-    pair.heal_link();
-    pair.run_for(millis(3000));
-    for side in [A, B] {
-        assert_eq!((pair.status(side).state, pair.status(side).losses), (State::Connected, vec![]));
+fn a_memo_that_comes_back_far_behind_mirrored_sales_is_a_possible_loss_in_either_life() {
+    for is_restored in [true, false] {
+        let mut pair = mirrored_far_beyond_a_memo(is_restored, 4200);
+        pair.heal_link();
+        pair.run_for(millis(3000));
+        for status in Side::BOTH.map(|side| pair.status(side)) {
+            assert_eq!((status.state, status.losses), (State::Connected, vec![]));
+        }
+        assert_eq!(possible_losses(&pair), [1, 1]);
+        pair.write(B, 1);
+        pair.command(A, Command::Accept).unwrap();
+        pair.run_for(millis(1500));
+        pair.power_cycle(B);
+        ends_level_without_a_loss(&mut pair);
+        assert_eq!(possible_losses(&pair), [0, 0]);
     }
 }
 
