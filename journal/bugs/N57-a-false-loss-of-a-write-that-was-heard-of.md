@@ -15,7 +15,22 @@ A node watches the peer's stamp from a meeting on. If no feed followed, the peer
 
 The history also spares what the peer may be watching: what its last hello missed, and each stamp that this node may have told it since. Of more than 16 such stamps it keeps the oldest 8 and the newest 8.
 
-A watcher that has saved only one of those in between can still raise this false alarm, after 16 links that came to nothing and a whole history more. The bytes are then those of a peer that was restored to before that write and has gone on as long, which must be reported.
+## What is left: two runs
+
+`A` sells in a new generation before each of 21 links. Its hello arrives only on the 11th, and `B`'s on none. `A` then begins a whole history of further generations, and the two meet.
+
+1. Nothing else happens. `A`'s volume has the 11th sale.
+2. Straight after the 11th link, `A`'s machine is restored to before that sale. It is lost, and only `B`'s memo knows of it.
+
+`B` has the same bytes in both. `A` has the same history and memo, but for random IDs: neither names the 11th generation. Its volume may be the same too, since later sales can overwrite that block.
+`A` cannot know which hello arrived, and each ID is drawn at random. So to judge them all it would need some bits for each link, without end. Any bound has this edge, and a larger one only moves it.
+
+Both runs report a loss, which one `accept` ends. `a_heard_of_sale_that_went_with_a_restore_is_reported_after_the_history_has_turned_over` has the second, and `a_heard_of_sale_that_its_seller_has_only_forgotten_is_reported_too` the first.
+
+Two other answers were weighed, and not built.
+
+- A possible loss, whenever the history is too short to show that a write is lacked. That would also soften the report of every real loss that is found so late, and let backups replace the image that has the sale.
+- A node with a full list could hold its hello back until the peer has said what it watches. That avoids the two runs. But both lists can be full, so it needs a message before the hellos, from a peer whose identity has not been checked yet.
 
 ## Tests
 

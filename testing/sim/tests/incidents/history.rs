@@ -251,6 +251,51 @@ fn a_sale_that_was_told_to_a_peer_without_a_disk_does_not_come_to_pass_for_lost(
     }
 }
 
+/// `B` hears of one sale among many that were offered to it in vain, and `A`'s history then turns over.
+fn heard_of_one_sale_among_many(goes_back: bool) -> Pair {
+    let (mut setup, remembered) = (Setup::new(8, Layout::dense(32)), 3 * REMEMBERED);
+    setup.config.history_generations = remembered;
+    let mut pair = filled_with(setup);
+    let sell_and_greet = |pair: &mut Pair, block, deaf: &[Side]| {
+        pair.separate();
+        pair.power_cycle(A);
+        pair.write(A, block);
+        pair.heal_until_dialled();
+        deaf.iter().for_each(|&side| pair.block_towards(side, true));
+        pair.run_for(millis(1500));
+        pair.separate();
+    };
+    (0..10).for_each(|_| sell_and_greet(&mut pair, 7, &[A, B]));
+    let backup = pair.back_up(A);
+    sell_and_greet(&mut pair, 8, &[A]);
+    if goes_back {
+        pair.set_memo_goes_too(true);
+        pair.restore(&backup);
+        pair.start(A);
+    }
+    (0..10).for_each(|_| sell_and_greet(&mut pair, 7, &[A, B]));
+    for _ in 0..2 * remembered {
+        pair.power_cycle(A);
+        pair.write(A, 9);
+    }
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(1500));
+    pair
+}
+
+#[test]
+fn a_heard_of_sale_that_went_with_a_restore_is_reported_after_the_history_has_turned_over() {
+    let pair = heard_of_one_sale_among_many(true);
+    assert_eq!(Side::BOTH.map(|side| pair.status(side).losses.len()), [1, 1]);
+}
+
+/// A limit. To tell this run from the one above for every such sale, `A` would have to remember them all.
+#[test]
+#[should_panic(expected = "reports a loss, but nobody replaced a disk")]
+fn a_heard_of_sale_that_its_seller_has_only_forgotten_is_reported_too() {
+    heard_of_one_sale_among_many(false);
+}
+
 #[track_caller]
 fn assert_no_loss_once_the_history_has_turned_over(pair: &mut Pair) {
     for _ in 0..2 * REMEMBERED {
