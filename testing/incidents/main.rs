@@ -50,6 +50,7 @@ mod openings;
 mod package;
 mod page_cache;
 mod pages;
+mod paths;
 mod power;
 mod prometheus;
 mod promotions;

@@ -120,3 +120,33 @@ fn the_standby_waits_for_a_daemon_that_was_stopped_and_not_for_one_that_has_died
     await_state(&pair.b, "serving");
     assert_critical(&pair.b, "UNPLANNED_TAKEOVER");
 }
+
+#[test]
+fn the_standby_counts_down_only_once_every_path_is_silent() {
+    let pair = depot().two_paths().start();
+    let _on_a = StandIn::on(&pair.a, 600);
+    await_state(&pair.a, "serving");
+    let _on_b = StandIn::on(&pair.b, 601);
+    await_finding(&pair.a, "differ in");
+    pair.link().cut();
+    pair.b.wait_until("it stands by on one path", PATIENCE, |it| {
+        it["findings"].to_string().contains("PATH_DOWN")
+            && it["service"]["starts_in_seconds"].is_null()
+    });
+    pair.link().cut_with_lan();
+    pair.b.wait_until("it counts down", PATIENCE, |it| it["service"]["starts_in_seconds"].is_u64());
+}
+
+#[test]
+fn a_service_needs_no_choice_of_takeover_if_the_pair_has_a_second_path() {
+    // With NBD over TCP, the next check ends the command before it changes this machine.
+    for (depot, reason) in
+        [(depot(), "cannot tell a long cut"), (depot().two_paths(), "unix socket")]
+    {
+        let pair = depot.nbd_over_tcp().init();
+        let mut set = pair.a.command(BINARY);
+        set.args(["service", "set", text(&pair.a.settings.dir), "--mount"])
+            .arg(pair.scratch().join("m"));
+        assert_mentions(&twinvol_rig::run(&mut set).refused(), reason);
+    }
+}

@@ -531,8 +531,8 @@ impl EventLoop {
                 log!("reloaded the keys");
                 self.link.set_credentials(credentials, answer);
             }
-            Call::Listen(socket) => {
-                if let Err(error) = self.link.listen(socket, self.poll.registry()) {
+            Call::Listen(place, socket) => {
+                if let Err(error) = self.link.listen(place, socket, self.poll.registry()) {
                     log!(
                         "WARNING: cannot listen for the other node, and can only dial it: {error}"
                     );
@@ -711,6 +711,7 @@ impl EventLoop {
             .chain(self.service.findings())
             .collect();
         findings.extend(self.link.problem(now).map(|it| health::LINK_REFUSED.finding(it)));
+        findings.extend(self.link.missed_paths().map(|it| health::PATH_DOWN.finding(it)));
         findings.extend(self.link.small_packets().map(|it| health::SMALL_PACKETS.finding(it)));
         findings.extend(self.observers.findings(now));
         if self.is_displaced && !self.disk.is_given_up() {
@@ -728,6 +729,7 @@ impl EventLoop {
             read_only_uri: self.settings.read_only_uri(),
             backup_uri: self.settings.backup_uri(),
             dial_error: self.link.dial_error(),
+            paths: self.link.paths(),
             resync_bytes_per_second: self.resync_rate.bytes_per_second,
             copies,
             copy_ages_seconds: self

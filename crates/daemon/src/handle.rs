@@ -42,8 +42,8 @@ pub(super) enum Call {
     Command(Command, Option<Asker>, Sender<Result<Answer, Refusal>>),
     Request(Request, Sender<Result<Reply, RequestError>>),
     SetCredentials(Credentials, Sender<()>),
-    /// The link's port has been opened.
-    Listen(Socket),
+    /// The link's port at this place in `listen` has been opened.
+    Listen(usize, Socket),
     ListenForClients(Socket, Sender<std::io::Result<()>>),
     /// The answer waits until the disk has shown whether it works.
     MayAttach(Sender<bool>),

@@ -253,10 +253,12 @@ fn take_lock(directory: &Directory, settings: &Settings) -> Result<Lock> {
 }
 
 fn open_ports(settings: &Settings, handle: &Handle, roster: &Roster) -> io::Result<()> {
-    let node = handle.clone();
-    handle.ports.open_link(&settings.listen, &settings.peer, move |socket| {
-        node.tell(Call::Listen(socket));
-    })?;
+    for (place, address) in settings.listen.iter().enumerate() {
+        let (node, peer) = (handle.clone(), settings.peer.get(place).unwrap_or(&settings.peer[0]));
+        handle
+            .ports
+            .open_link(address, peer, move |socket| node.tell(Call::Listen(place, socket)))?;
+    }
     if let Some(address) = &settings.http {
         let node = handle.clone();
         handle.ports.open(address, "http", |socket| http::start(socket, node))?;

@@ -26,9 +26,9 @@ const LINK: &str = "listen";
 pub(super) const NBD: &str = "nbd";
 pub(super) const CONTROL: &str = "control";
 
-/// Why each port is not open yet, by the name of its setting.
+/// Why each port is not open yet, by the name of its socket, or by [`port_name`].
 #[derive(Clone, Default)]
-pub(super) struct Ports(Arc<Mutex<BTreeMap<&'static str, String>>>);
+pub(super) struct Ports(Arc<Mutex<BTreeMap<String, String>>>);
 
 /// May block.
 pub(super) fn listen(address: &HostPort, setting: &str) -> Result<Socket> {
@@ -40,6 +40,10 @@ fn cannot_listen(address: &HostPort, setting: &str) -> String {
     format!("cannot listen on {address}; free it, or change `{setting}` in twinvol.toml")
 }
 
+fn port_name(address: &HostPort, setting: &str) -> String {
+    format!("{setting} {address}")
+}
+
 impl Ports {
     /// Gives the socket to `serve`: at once if it can, and otherwise from a thread that keeps trying.
     pub(super) fn open(
@@ -48,9 +52,10 @@ impl Ports {
         setting: &'static str,
         serve: impl FnOnce(Socket) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
+        let name = port_name(address, setting);
         match address.literal().map(|_| listen(address, setting)) {
             Some(Ok(socket)) => return serve(socket),
-            Some(Err(error)) => self.note(setting, &error),
+            Some(Err(error)) => self.note(&name, &error),
             None => {}
         }
         let (ports, address) = (self.clone(), address.clone());
@@ -58,18 +63,18 @@ impl Ports {
             let socket = loop {
                 match listen(&address, setting) {
                     Ok(socket) => break socket,
-                    Err(error) => ports.note(setting, &error),
+                    Err(error) => ports.note(&name, &error),
                 }
                 thread::sleep(RETRY);
             };
             match serve(socket) {
-                Ok(()) if ports.closed().remove(setting).is_some() => {
+                Ok(()) if ports.closed().remove(&name).is_some() => {
                     log!("listening on {address}")
                 }
                 Ok(()) => {}
                 Err(error) => {
                     let advice = format!("cannot serve {address}; restart this node");
-                    ports.note(setting, &anyhow::Error::from(error).context(advice));
+                    ports.note(&name, &anyhow::Error::from(error).context(advice));
                 }
             }
         };
@@ -89,13 +94,13 @@ impl Ports {
                 Ok(())
             });
         }
-        let ports = self.clone();
+        let (ports, name) = (self.clone(), port_name(address, LINK));
         let mut port = NamedPort { name: address.clone(), peer: peer.clone(), bound: None };
         let follow = move || loop {
             let outcome = port.follow(&serve);
             match &outcome {
-                Ok(()) => drop(ports.closed().remove(LINK)),
-                Err(error) => ports.note(LINK, error),
+                Ok(()) => drop(ports.closed().remove(&name)),
+                Err(error) => ports.note(&name, error),
             }
             thread::sleep(if outcome.is_ok() { FOLLOW } else { RETRY });
         };
@@ -138,14 +143,14 @@ impl Ports {
         clients.into_iter().chain(others)
     }
 
-    fn note(&self, setting: &'static str, error: &anyhow::Error) {
+    fn note(&self, name: &str, error: &anyhow::Error) {
         let reason = format!("{error} ({})", error.root_cause());
-        if self.closed().insert(setting, reason.clone()).is_none() {
+        if self.closed().insert(name.to_owned(), reason.clone()).is_none() {
             log!("WARNING: {reason}; going on without it, and trying again");
         }
     }
 
-    fn closed(&self) -> MutexGuard<'_, BTreeMap<&'static str, String>> {
+    fn closed(&self) -> MutexGuard<'_, BTreeMap<String, String>> {
         self.0.lock().expect("nothing panics with it")
     }
 }

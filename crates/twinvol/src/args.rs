@@ -27,12 +27,12 @@ pub(super) struct Init {
     /// The volume's size, like 4TiB; disk space is taken only as it is written
     #[arg(long, value_parser = volume_size)]
     pub(super) size: Size,
-    /// Where this node listens for the other
-    #[arg(long, value_name = "HOST:PORT")]
-    pub(super) listen: HostPort,
-    /// Where the other node listens
-    #[arg(long, value_name = "HOST:PORT")]
-    pub(super) peer: HostPort,
+    /// Where this node listens for the other; may be repeated
+    #[arg(long, value_name = "HOST:PORT", required = true)]
+    pub(super) listen: Vec<HostPort>,
+    /// Where the other node listens; repeat it for a second path, the better one first
+    #[arg(long, value_name = "HOST:PORT", required = true)]
+    pub(super) peer: Vec<HostPort>,
     /// Where clients connect; beyond loopback this needs TLS or --nbd-insecure
     #[arg(long, value_name = "HOST:PORT|unix:PATH")]
     pub(super) nbd: NbdAddress,

@@ -9,6 +9,7 @@ use twinvol_admin::report::summary::ONE_DISK;
 use twinvol_daemon::clients;
 use twinvol_daemon::link::key_check;
 use twinvol_host::directory::Directory;
+use twinvol_host::directory::addresses::Addresses;
 use twinvol_host::directory::keys::{PublicKey, SecretKey};
 use twinvol_host::directory::operators::check_operators;
 use twinvol_host::directory::settings::{NbdAddress, NbdTls, Settings};
@@ -29,8 +30,8 @@ pub(super) fn init(args: Init) -> Result<()> {
         volume: args.volume,
         node: args.node,
         size: args.size,
-        listen: args.listen,
-        peer: args.peer,
+        listen: Addresses::new(args.listen).context("--listen")?,
+        peer: Addresses::new(args.peer).context("--peer")?,
         nbd: match args.nbd {
             NbdAddress::Unix(path) => NbdAddress::Unix(absolute(path)?),
             tcp @ NbdAddress::Tcp(_) => tcp,

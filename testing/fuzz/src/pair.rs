@@ -265,6 +265,7 @@ impl Pair {
                 read_only_uri: String::new(),
                 backup_uri: String::new(),
                 dial_error: None,
+                paths: Vec::new(),
                 resync_bytes_per_second: Some(1),
                 copies: Vec::new(),
                 health: Default::default(),

@@ -124,6 +124,12 @@ pub fn render(report: &Report) -> String {
         let level = check.severity.name().to_lowercase();
         page.sample("", &[("id", check.id), ("level", &level)], u8::from(applies));
     }
+    page.family("path_up", "gauge", "Whether each path works, by its place in `peer`");
+    for (place, path) in (1..).zip(&report.paths) {
+        page.sample("", &[("path", &place.to_string())], u8::from(path.up));
+    }
+    page.family("path_in_use", "gauge", "The place of the path that this node sends on, or 0");
+    page.sample("", &[], report.paths.iter().position(|it| it.in_use).map_or(0, |at| at + 1));
 
     let now = units::unix_time().as_secs();
     for (name, value, help) in gauges(report, now).into_iter().chain(space(report)) {

@@ -101,6 +101,7 @@ checks! {
     SPACE_LOW: Warn,
     NO_RESERVE: Warn,
     NOT_LISTENING: Warn,
+    PATH_DOWN: Warn,
     SMALL_PACKETS: Warn,
     CERTIFICATE_DUE: Warn,
     MEMO_LATE: Warn,

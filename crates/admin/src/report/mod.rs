@@ -39,6 +39,9 @@ pub struct Report {
     pub backup_uri: String,
     /// Why the last attempt to reach the other node failed.
     pub dial_error: Option<String>,
+    /// One for each address in `peer`.
+    #[serde(default)]
+    pub paths: Vec<PathReport>,
     pub resync_bytes_per_second: Option<u64>,
     pub copies: Vec<CopyReport>,
     /// By id: for how long this node has listed each, by its own clock.
@@ -66,6 +69,14 @@ pub struct Report {
     pub requests: Requests,
     #[serde(skip)]
     pub syncs: Histogram,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathReport {
+    pub address: String,
+    pub up: bool,
+    /// This node sends on it.
+    pub in_use: bool,
 }
 
 impl Report {

@@ -145,6 +145,14 @@ pub fn render(report: &Report) -> String {
         (false, None) => row("peer", &format!("{peer}, no link")),
         (false, Some(error)) => row("peer", &wrap(&format!("{peer}, no link ({error})"))),
     }
+    if report.paths.len() > 1 {
+        let lines = report.paths.iter().map(|path| match (path.up, path.in_use) {
+            (false, _) => format!("{}, down", path.address),
+            (true, false) => format!("{}, standing by", path.address),
+            (true, true) => format!("{}, in use", path.address),
+        });
+        row("paths", &Vec::from_iter(lines).join("\n"));
+    }
     if let Some(version) = status.peer_version.as_ref().filter(|it| **it != report.version) {
         let verb = if status.linked { "runs" } else { "last ran" };
         row("version", &format!("{}; the other node {verb} twinvol {version}", report.version));

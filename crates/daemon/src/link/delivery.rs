@@ -2,24 +2,38 @@
 
 use std::net::SocketAddr;
 
-use twinvol_host::system::net::{Stream, TcpInfo};
+use mio::Token;
+use twinvol_host::system::net::TcpInfo;
 use twinvol_mirror::Delivery;
 
+use super::connection::Connection;
 use super::knock::Knocker;
 
 #[derive(Default)]
 pub(super) struct Deliveries {
     /// All that the socket had been given when it was last seen to deliver.
     awaited_bytes: u64,
-    /// The counts of the connections that have gone.
+    /// The connection in use, and its counts when it was first looked at as that.
+    watched: Option<(Token, TcpInfo)>,
+    /// The sums until then, and at the last look.
     earlier: Delivery,
+    latest: Delivery,
     knocker: Knocker,
 }
 
 impl Deliveries {
-    /// `door` is where the peer listens, at the other end of that stream.
-    pub(super) fn look(&mut self, stream: &Stream, door: Option<SocketAddr>) -> Option<Delivery> {
+    /// `door` is where the peer listens, at the other end of that connection.
+    pub(super) fn look(
+        &mut self,
+        in_use: &Connection,
+        door: Option<SocketAddr>,
+    ) -> Option<Delivery> {
+        let stream = &in_use.stream;
         let tcp = TcpInfo::of(stream.socket()).ok()?;
+        if self.watched.is_some_and(|(token, _)| token != in_use.token) {
+            *self = Deliveries { earlier: self.latest, ..Deliveries::default() };
+        }
+        let (_, first) = *self.watched.get_or_insert((in_use.token, tcp));
         let has_arrived =
             tcp.is_shut || (stream.is_writable() && tcp.acknowledged_bytes >= self.awaited_bytes);
         if has_arrived {
@@ -27,16 +41,14 @@ impl Deliveries {
         }
         let arrived_bytes = tcp.acknowledged_bytes + tcp.scattered_bytes;
         let answered = self.knocker.look(tcp, has_arrived, door);
-        Some(Delivery {
+        let lost_packets = answered.unwrap_or(tcp).lost_packets.saturating_sub(first.lost_packets);
+        self.latest = Delivery {
             has_arrived: has_arrived || answered.is_some(),
-            lost_packets: self.earlier.lost_packets + answered.unwrap_or(tcp).lost_packets,
-            acknowledged_bytes: self.earlier.acknowledged_bytes + arrived_bytes,
+            lost_packets: self.earlier.lost_packets + lost_packets,
+            acknowledged_bytes: self.earlier.acknowledged_bytes + arrived_bytes
+                - first.acknowledged_bytes,
             round_trip: tcp.least_round_trip,
-        })
-    }
-
-    pub(super) fn retire(&mut self, stream: &Stream) {
-        let earlier = self.look(stream, None).unwrap_or(self.earlier);
-        *self = Deliveries { earlier, ..Deliveries::default() };
+        };
+        Some(self.latest)
     }
 }

@@ -19,6 +19,10 @@ const INTERVAL_MS: Range<u64> = 100..250;
 /// The longest stays well under the time for which a starting peer looks for this node.
 const PATIENT_INTERVAL_MS: Range<u64> = 200..700;
 const EAGER_DIALS: u32 = 12;
+/// A peer that has not left the link yet holds its writes meanwhile, and a blip must be over for it
+/// before it gives up.
+const QUICK_INTERVAL_MS: Range<u64> = 50..120;
+const QUICK_DIALS: u32 = 10;
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Dialler {
@@ -57,14 +61,23 @@ impl Dialler {
         (self.due, self.eager_dials_left) = (Duration::ZERO, EAGER_DIALS);
     }
 
-    /// Like [`Self::hurry`], but begins at a random moment of `spell`.
+    /// Like [`Self::hurry`], but begins at a random moment of `spell`, and is quicker at first.
     pub(super) fn hurry_within(&mut self, spell: Range<Duration>) {
-        self.hurry();
+        self.eager_dials_left = QUICK_DIALS + EAGER_DIALS;
         self.due = spell.start + (spell.end - spell.start).mul_f64(fastrand::f64());
     }
 
+    /// Like [`Self::hurry`], but the next dial stays when it is due.
+    pub(super) fn be_eager(&mut self) {
+        self.eager_dials_left = EAGER_DIALS;
+    }
+
     pub(super) fn wait(&mut self, now: Duration) {
-        let interval = if self.eager_dials_left > 0 { INTERVAL_MS } else { PATIENT_INTERVAL_MS };
+        let interval = match self.eager_dials_left {
+            0 => PATIENT_INTERVAL_MS,
+            1..=EAGER_DIALS => INTERVAL_MS,
+            _ => QUICK_INTERVAL_MS,
+        };
         self.due = now + Duration::from_millis(fastrand::u64(interval));
     }
 

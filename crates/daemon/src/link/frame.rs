@@ -39,6 +39,14 @@ impl Signal {
     }
 }
 
+/// A short message, for a connection that has no outbox yet.
+pub(super) fn whole(message: &[u8]) -> Vec<u8> {
+    let (mut outbox, mut frames) = (Outbox::default(), Vec::new());
+    outbox.push(Lane::Control, vec![Bytes::copy_from_slice(message)]);
+    outbox.take(&mut frames, usize::MAX);
+    frames
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Received {
     Signal(Signal),

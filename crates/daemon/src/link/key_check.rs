@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow, ensure};
 use twinvol_admin::tls::Credentials;
 use twinvol_admin::tls::{KEY_CHECK, Mismatch};
 use twinvol_host::directory::keys::SecretKey;
-use twinvol_host::directory::settings::Settings;
+use twinvol_host::directory::settings::{HostPort, Settings};
 use twinvol_host::system::net::{Impatient, connect_by};
 
 use super::frame::Signal;
@@ -21,7 +21,11 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Succeeds only if the peer has accepted `key`. It blocks, so it is not for the event loop.
 pub fn ask_peer(settings: &Settings, key: &SecretKey) -> Result<()> {
     let peer = &settings.peer;
-    let (addresses, deadline) = (peer.resolve()?, Instant::now() + PATIENCE);
+    let mut addresses = Vec::from_iter(peer.iter().flat_map(HostPort::resolve).flatten());
+    if addresses.is_empty() {
+        addresses = peer[0].resolve()?;
+    }
+    let deadline = Instant::now() + PATIENCE;
     let socket = connect_by(&addresses, deadline)
         .map_err(|error| anyhow!("the other node cannot be reached at {peer} ({error})"))?;
     let credentials = Credentials::speaking(KEY_CHECK, key, &settings.trusted_keys)?;

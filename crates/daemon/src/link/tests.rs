@@ -30,13 +30,25 @@ fn keys() -> [SecretKey; 2] {
 
 impl End {
     fn new(listener: Socket, peer: SocketAddr, key: &SecretKey, trusted: &SecretKey) -> End {
+        End::with_paths([listener], &[peer], key, trusted)
+    }
+
+    fn with_paths<const N: usize>(
+        listeners: [Socket; N],
+        peer: &[SocketAddr],
+        key: &SecretKey,
+        trusted: &SecretKey,
+    ) -> End {
+        let peer = peer.iter().map(|it| it.to_string().parse().unwrap());
         let poll = Poll::new().unwrap();
         let waker = Arc::new(Waker::new(poll.registry(), token::WAKER).unwrap());
         let credentials = Credentials::new(key, &[trusted.public()]).unwrap();
         let (peer, periods) =
-            (peer.to_string().parse().unwrap(), twinvol_mirror::Config::default().periods());
+            (Addresses::new(peer.collect()).unwrap(), twinvol_mirror::Config::default().periods());
         let mut link = Link::new(&peer, credentials, periods, waker).unwrap();
-        link.listen(listener, poll.registry()).unwrap();
+        for (place, listener) in listeners.into_iter().enumerate() {
+            link.listen(place, listener, poll.registry()).unwrap();
+        }
         End { poll, link, now: Duration::ZERO, up: None, links_made: 0, messages: Vec::new() }
     }
 
@@ -49,6 +61,17 @@ impl End {
 
     fn live(&mut self) -> &mut Live {
         self.link.live.as_mut().unwrap()
+    }
+
+    fn tls(&mut self) -> &rustls::Connection {
+        self.live().in_use().unwrap().tls()
+    }
+
+    /// Those of the paths that are up.
+    fn tokens(&self) -> Vec<mio::Token> {
+        let Some(live) = &self.link.live else { return Vec::new() };
+        let up = live.connections.iter().enumerate().filter(|(path, _)| live.is_up(*path));
+        up.map(|(_, connection)| connection.as_ref().unwrap().token).collect()
     }
 
     fn turn(&mut self) {
@@ -188,10 +211,10 @@ fn a_thief_gains_nothing_by_proving_a_key_of_its_own() {
 fn a_proof_from_another_connection_or_from_the_other_end_is_false() {
     let ([old, new], [key_b, _]) = (keys(), keys());
     let ((mut a, mut b), (mut thief, mut other_b)) = (linked(&old, &key_b), linked(&old, &key_b));
-    let proof = key_proof::make(a.live().tls(), &new);
-    assert_eq!(key_proof::check(b.live().tls(), &proof).unwrap(), new.public());
+    let proof = key_proof::make(a.tls(), &new);
+    assert_eq!(key_proof::check(b.tls(), &proof).unwrap(), new.public());
     for end in [&mut a, &mut thief, &mut other_b] {
-        assert!(key_proof::check(end.live().tls(), &proof).is_err());
+        assert!(key_proof::check(end.tls(), &proof).is_err());
     }
     other_b.reload(&key_b, &[&old, &new]);
     thief.live().outbox.push_key_proof(proof);
@@ -212,7 +235,7 @@ fn the_link_delivers_to_a_peer_that_does_not_run_and_counts_on_over_its_next_lin
     let [key_a, key_b] = keys();
     let (mut a, mut b) = linked(&key_a, &key_b);
     a.link.queue(1, Lane::Writes, vec![vec![0; 30 << 20].into()]);
-    run_until([&mut a], |[a]| !a.link.live.as_ref().unwrap().has_work());
+    run_until([&mut a], |[a]| a.link.deadline(Wish::None) > a.now);
     let mut looks = (0..10_000).map(|_| (a.turn(), a.link.delivery().unwrap()).1);
     let before = looks.find(|it| it.has_arrived).unwrap();
     assert!(before.acknowledged_bytes > 3 << 20);
@@ -220,4 +243,76 @@ fn the_link_delivers_to_a_peer_that_does_not_run_and_counts_on_over_its_next_lin
     assert_eq!(a.link.delivery(), None);
     link_and_talk(&mut a, &mut b);
     assert!(a.link.delivery().unwrap().acknowledged_bytes > before.acknowledged_bytes + (2 << 20));
+}
+
+/// Each listens on two ports, and `b` knows so many of `a`'s.
+fn linked_twice(key_a: &SecretKey, key_b: &SecretKey, known: usize) -> (End, End) {
+    let [(a0, at_a0), (a1, at_a1), (b0, at_b0), (b1, at_b1)] = [(); 4].map(|()| listener());
+    let mut a = End::with_paths([a0, a1], &[at_b0, at_b1], key_a, key_b);
+    let mut b = End::with_paths([b0, b1], &[at_a0, at_a1][..known], key_b, key_a);
+    run_until([&mut a, &mut b], |ends| ends.iter().all(|end| end.tokens().len() == 2));
+    (a, b)
+}
+
+#[test]
+fn messages_arrive_once_and_in_order_while_connections_of_two_paths_are_reset_in_turn() {
+    for known in [1, 2] {
+        let ([key_a, key_b], mut rng) = (keys(), fastrand::Rng::with_seed(known as u64));
+        let ((mut a, mut b), mut sent) = (linked_twice(&key_a, &key_b, known), Vec::new());
+        for round in 0..20 {
+            for _ in 0..5 {
+                let mut message = vec![0; rng.usize(..200_000)];
+                rng.fill(&mut message);
+                sent.push(Bytes::from(message));
+                for end in [&mut a, &mut b] {
+                    end.link.queue(1, Lane::Writes, vec![sent[sent.len() - 1].clone()]);
+                }
+            }
+            a.turn();
+            let old = [a.tokens(), b.tokens()];
+            let end = if rng.bool() { &mut a } else { &mut b };
+            let failure = Some(ErrorKind::ConnectionReset.into());
+            end.live().connections[round % 2].as_mut().unwrap().failure = failure;
+            run_until([&mut a, &mut b], |ends| {
+                ends.iter()
+                    .zip(&old)
+                    .all(|(end, old)| end.tokens().len() == 2 && end.tokens() != *old)
+            });
+        }
+        run_until([&mut a, &mut b], |ends| ends.iter().all(|end| end.messages.len() >= sent.len()));
+        assert!(a.messages == sent && b.messages == sent);
+        assert_eq!((a.links_made, b.links_made), (1, 1));
+    }
+}
+
+#[test]
+fn both_paths_move_to_a_new_key_and_both_end_when_it_is_untrusted() {
+    let ([old, new], [key_b, _]) = (keys(), keys());
+    let (mut a, mut b) = linked_twice(&old, &key_b, 2);
+    let tokens = b.tokens();
+    b.reload(&key_b, &[&old, &new]);
+    let done = a.reload(&new, &[&key_b]);
+    run_until([&mut a, &mut b], |_| done.try_recv().is_ok());
+    b.reload(&key_b, &[&new]);
+    link_and_talk(&mut a, &mut b);
+    assert_eq!(b.tokens(), tokens);
+
+    b.reload(&key_b, &[&old]);
+    b.turn();
+    assert_eq!(b.up, None);
+}
+
+#[test]
+fn a_trusted_connection_that_cannot_name_the_link_does_not_join_it() {
+    let [key_a, key_b] = keys();
+    let (mut a, mut b) = linked_twice(&key_a, &key_b, 1);
+    a.live().name[0] ^= 1;
+    a.live().connections[1].as_mut().unwrap().failure = Some(ErrorKind::ConnectionReset.into());
+    run_until([&mut a, &mut b], |[_, b]| b.tokens().len() == 1);
+    for joined in [2, 1, 2, 1] {
+        run_until([&mut a, &mut b], |[a, b]| {
+            assert_eq!(b.tokens().len(), 1);
+            a.tokens().len() == joined
+        });
+    }
 }

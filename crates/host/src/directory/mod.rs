@@ -14,8 +14,10 @@
 //! ballast        on XFS, room for a start to make its sockets on a full disk
 //! ```
 
+pub mod addresses;
 pub mod ballast;
 mod devices;
+mod host_port;
 pub mod keys;
 pub mod memo;
 mod mount;

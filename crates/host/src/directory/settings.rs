@@ -1,7 +1,7 @@
 //! `twinvol.toml`. An unknown key is an error, so that a misspelt one cannot go unnoticed.
 
 use std::fmt;
-use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -11,6 +11,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use serde::{Deserialize, Serialize};
 use twinvol_mirror::{Access, Config, CopyId, Identity, MAX_VOLUME_BYTES};
 
+use super::addresses::Addresses;
+pub use super::host_port::HostPort;
 use super::keys::PublicKey;
 pub use super::names::check_name;
 use super::operators::{Operator, check_operators};
@@ -29,8 +31,8 @@ pub struct Settings {
     pub volume: String,
     pub node: String,
     pub size: Size,
-    pub listen: HostPort,
-    pub peer: HostPort,
+    pub listen: Addresses,
+    pub peer: Addresses,
     pub nbd: NbdAddress,
     /// Allows plain NBD beyond loopback, which serves clients that have no TLS; any gain in speed
     /// was not measured. It is off because whoever reaches the port can then overwrite the volume.
@@ -178,11 +180,7 @@ impl Settings {
             "names that start with {COPY_EXPORT_PREFIX:?} are for divergence copies; give the \
              volume another"
         );
-        ensure!(
-            self.listen != self.peer,
-            "listen and peer are both {}; peer is where the other node listens",
-            self.peer
-        );
+        self.listen.check_beside(&self.peer)?;
         check_operators(&self.operators, &self.trusted_keys)?;
         let hour = Duration::from_secs(3600);
         for (name, value, least) in [
@@ -343,61 +341,6 @@ impl fmt::Display for Reserve {
             Reserve::Size(size) => size.fmt(f),
             Reserve::Percent(percent) => write!(f, "{percent}%"),
         }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct HostPort(String);
-
-impl HostPort {
-    /// The address, if it needs no name lookup.
-    pub fn literal(&self) -> Option<SocketAddr> {
-        self.0.parse().ok()
-    }
-
-    /// May block. Never empty.
-    pub fn resolve(&self) -> Result<Vec<SocketAddr>> {
-        let failed = || format!("cannot look up {self}; check the name, or use an IP address");
-        let found = match on_interface(&self.0) {
-            Some(host_and_port) => host_and_port.to_socket_addrs(),
-            None => self.0.to_socket_addrs(),
-        };
-        let addresses: Vec<_> = found.with_context(failed)?.collect();
-        ensure!(!addresses.is_empty(), failed());
-        Ok(addresses)
-    }
-}
-
-/// The host and port of an address like `[fe80::2%eth0]:7788`.
-fn on_interface(text: &str) -> Option<(&str, u16)> {
-    let (host, port) = text.strip_prefix('[')?.split_once("]:")?;
-    let (address, interface) = host.split_once('%')?;
-    let is_link_local = address.parse::<Ipv6Addr>().ok()?.is_unicast_link_local();
-    (is_link_local && is_name(interface)).then_some((host, port.parse().ok()?))
-}
-
-fn is_name(text: &str) -> bool {
-    !text.is_empty() && !text.contains([':', '/', ' '])
-}
-
-impl FromStr for HostPort {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let is_address = text.parse::<SocketAddr>().is_ok() || on_interface(text).is_some();
-        let valid = text.rsplit_once(':').is_some_and(|(host, port)| {
-            port.parse::<u16>().is_ok() && (is_name(host) || is_address)
-        });
-        valid.then(|| HostPort(text.to_owned())).ok_or_else(|| {
-            format!("{text:?} is not HOST:PORT; write it like 10.0.0.1:7700 or [fd00::1]:7700")
-        })
-    }
-}
-
-impl fmt::Display for HostPort {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
     }
 }
 

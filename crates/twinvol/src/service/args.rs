@@ -67,7 +67,7 @@ pub(crate) struct Set {
     /// An IPv4 address that goes with the service, like 192.0.2.10/24; the standby waits while it answers
     #[arg(long, value_name = "CIDR")]
     pub(super) address: Option<Address>,
-    /// The silence after which the standby starts [default: 30s with --address, 5s with --fence]
+    /// The silence after which the standby starts [default: 30s with --address or a second path, 5s with --fence]
     #[arg(long, value_name = "TIME|never", value_parser = wait)]
     pub(super) takeover: Option<Wait>,
     /// After a boot, how long the node that served last waits for the other; a standby waits ten times that

@@ -61,18 +61,20 @@ fn status(directory: &Directory, json: bool) -> Result<()> {
 }
 
 fn set(args: Set) -> Result<()> {
+    let (directory, name) = name_for_root(&args.node.directory())?;
+    let node = directory.settings()?;
     let Wait(takeover_seconds) = match args.takeover {
         Some(wait) => wait,
         None if args.fence.is_some() => Wait(Some(FENCED_TAKEOVER_SECONDS)),
-        None if args.address.is_some() => Wait(Some(TAKEOVER_SECONDS)),
+        None if args.address.is_some() || node.peer.has_several_hosts() => {
+            Wait(Some(TAKEOVER_SECONDS))
+        }
         None => bail!(
-            "with no --address and no --fence, the standby cannot tell a long cut from a dead node, \
-             and a takeover in a cut makes both nodes sell; give one of those, or choose with \
-             `--takeover 30s` or `--takeover never`"
+            "with no --address, no --fence and no second path in `peer`, the standby cannot tell a \
+             long cut from a dead node, and a takeover in a cut makes both nodes sell; give one of \
+             those, or choose with `--takeover 30s` or `--takeover never`"
         ),
     };
-    let (directory, name) = name_for_root(&args.node.directory())?;
-    let node = directory.settings()?;
     let (NbdAddress::Unix(socket), None) = (node.nbd, node.nbd_tls) else {
         bail!(
             "a service needs the volume on a Unix socket; set `nbd = \"unix:PATH\"`, without TLS"

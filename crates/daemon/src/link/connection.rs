@@ -1,0 +1,80 @@
+//! An authenticated connection that both nodes have chosen, as the link or as one path of it.
+
+use std::io;
+use std::net::SocketAddr;
+
+use mio::Token;
+use twinvol_host::directory::keys::PublicKey;
+use twinvol_host::system::net::Stream;
+
+use super::frame::Inbox;
+
+/// Names a link. Only the two ends of its first connection can work it out.
+pub(super) type LinkName = [u8; 32];
+
+pub(super) struct Connection {
+    pub(super) token: Token,
+    pub(super) stream: Stream,
+    pub(super) inbox: Inbox,
+    pub(super) address: SocketAddr,
+    pub(super) peer_key: PublicKey,
+    /// A new key that the peer has proved on this connection, until it is trusted here.
+    pub(super) next_peer_key: Option<PublicKey>,
+    /// Found while sending; reported after what had already arrived.
+    pub(super) failure: Option<io::Error>,
+}
+
+impl Connection {
+    pub(super) fn tls(&self) -> &rustls::Connection {
+        self.stream.tls().expect("a link has TLS")
+    }
+
+    pub(super) fn link_name(&self) -> LinkName {
+        let name = self.tls().export_keying_material([0; _], b"EXPORTER-twinvol-link", None);
+        name.expect("a link's handshake is over")
+    }
+
+    /// A connection counts as one key's: the last that was both proved on it and trusted here.
+    pub(super) fn review_peer_key(&mut self, trusted: &[PublicKey]) {
+        if let Some(key) = self.next_peer_key.take_if(|key| trusted.contains(key)) {
+            log!("the other node now uses the key {key}");
+            self.peer_key = key;
+        }
+        if !trusted.contains(&self.peer_key) {
+            self.failure = Some(io::Error::other("its key is no longer trusted"));
+        }
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        self.failure.is_some()
+            || self.stream.is_readable()
+            || !self.inbox.is_empty()
+            || (self.stream.is_writable() && self.stream.has_backlog())
+    }
+
+    /// Reads once. Returns whether anything has arrived.
+    pub(super) fn read(&mut self, scratch: &mut [u8]) -> bool {
+        let Connection { stream, inbox, failure, .. } = self;
+        let outcome = stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other));
+        let has_read = outcome.map_err(|error| failure.get_or_insert(error)).is_ok_and(|it| it > 0);
+        has_read || !inbox.is_empty()
+    }
+
+    /// Frames are cut and encrypted only when the socket has room, so that a more urgent message
+    /// can still get ahead of the rest.
+    pub(super) fn send(&mut self, staging: &mut Vec<u8>, take: impl FnOnce(&mut Vec<u8>)) {
+        let send = || {
+            if self.stream.flush()? {
+                staging.clear();
+                take(staging);
+                if self.stream.send(&mut &staging[..])? < staging.len() {
+                    return Err(io::Error::other("TLS took only part of a frame"));
+                }
+            }
+            Ok(())
+        };
+        if self.failure.is_none() {
+            self.failure = send().err();
+        }
+    }
+}
