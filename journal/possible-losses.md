@@ -17,7 +17,15 @@ These were weighed by reasoning. Only the last was built.
 
 In one run a standby is stopped and rebuilt. In the other it is stopped, the fibre is cut, and it is started, sells, and is destroyed and rebuilt. The survivor gets the same bytes in both, and the second has lost sales. Whoever rebuilds a server is there to answer the question, and an auditor later is not.
 
-Copied files are weaker evidence, and the runbook promises that they can be moved without a report. So beside a node that has run ever since, copied data passes, and so does a copied memo if its node had no client and closed the link. The two runs above apply to that too, with a backup that has all that the two shared. The guarantees state that limit.
+Copied files at first passed beside a node that had run ever since: the data always, and the memo if its node had left idle. That kept the runbook's promise of a move without a report, and it hid sales.
+
+| Copied | In one run | In the other |
+|---|---|---|
+| The directory | A standby stops, and its files are moved | It stops, is backed up, sells in a cut, and is copied back |
+| Only the data | The same, with the data | The same, but a snapshot takes the memo's disk back, which leaves no trace |
+
+Both disks and the link carry the same bytes in each pair. So no copy has a proof that nothing was sold, and every one is reported. A memo that is ahead of its data is no proof either: it may be a later snapshot. That took a rule and a kind of parting out.
+A new, empty data disk beside a memo that shows no sign of a copy is not reported. If that memo was rolled back unseen, it is the stated limit of snapshots.
 
 ## How to report it
 

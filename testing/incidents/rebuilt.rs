@@ -63,6 +63,37 @@ fn a_server_that_is_copied_back_from_the_middle_of_a_cut_is_a_possible_loss() {
     pair.nodes().iter().for_each(|node| assert_critical(node, "WRITES_MAY_BE_LOST"));
 }
 
+/// Moving its files would have left the same. A snapshot of the memo's disk leaves no trace at all.
+#[test]
+fn a_standby_that_left_idle_sold_in_a_cut_and_was_copied_back_is_a_possible_loss() {
+    for memo_is_copied in [true, false] {
+        let pair = depot().cuttable().config("peer_search = '100ms'").start();
+        let mut sales = Record::written(&pair.a, 0..10);
+        let backup = pair.scratch().join("backup");
+        pair.b.stop();
+        pair.a.wait_for("separated");
+        copy_dir(&pair.b.settings.dir, &backup);
+        pair.link().cut();
+        pair.b.start();
+        Record::written(&pair.b, 10..20);
+        if memo_is_copied {
+            restore(&pair.b, &backup);
+        } else {
+            pair.b.kill();
+            roll_back_memo(&pair.b, &backup.join("memo"));
+            std::fs::remove_dir_all(data_dir(&pair.b)).unwrap();
+            copy_dir(&backup.join("data"), &data_dir(&pair.b));
+            pair.b.start();
+        }
+        pair.link().heal();
+        pair.assert_level(&sales);
+        pair.nodes().iter().for_each(|node| assert_critical(node, "WRITES_MAY_BE_LOST"));
+        sales.write(&pair.a, 20..30);
+        pair.a.run("accept", &["--yes"]).ok();
+        assert_healthy(&pair);
+    }
+}
+
 /// `b` is killed under load until a write has reached only `a`, which no reply and no watermark names.
 #[test]
 fn a_write_that_was_in_flight_at_a_crash_does_not_make_a_new_data_disk_a_loss() {

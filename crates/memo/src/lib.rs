@@ -36,6 +36,5 @@ mod watermark;
 pub use self::format::foreign_format;
 pub use self::keeper::{Disk, Keeper, Keeping, Report};
 pub use self::loss::{Loss, LossId, LossNews, NotedLoss, WriteOff};
-pub use self::machines::MachineNames;
 pub use self::memo::{Commit, Digest, Extent, MAX_RELEASED, Memo, NotedCopy, Unsent};
 pub use self::peer::{Parting, PeerView};

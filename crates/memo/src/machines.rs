@@ -6,8 +6,9 @@
 //! finding durable before it gives its standing, and the machine changes its watermark only
 //! after that.
 //!
-//! Any node may have sold since it was last heard, so such a machine is always reported. That is a
-//! *possible loss* if this node saw it go: nothing is known to be missing, and this volume is whole.
+//! Any node may have sold since it was last heard, so such a machine is always reported. So is one with
+//! copied files, since nothing tells a move from a restore. That is a *possible loss* if this node saw it
+//! go: nothing is known to be missing, and this volume is whole.
 
 use twinvol_history::{CopyId, Tip, WriteNumber};
 
@@ -18,16 +19,6 @@ use crate::peer::{Parting, PeerView};
 /// A machine that has been level with its peer since can go back anew, though nothing was written.
 fn name(disk_id: u64, peers_level_unix_seconds: Option<u64>) -> u64 {
     disk_id.wrapping_add(peers_level_unix_seconds.unwrap_or(0))
-}
-
-/// The names that a meeting has found for the peer's machine.
-pub struct MachineNames {
-    /// It is new, or lacks writes that it had.
-    pub replaced: Vec<LossId>,
-    /// Its store's files are copies. Its own memo would miss whatever those lack.
-    pub copied_data: Option<LossId>,
-    /// So is its memo's file, which may only have been moved.
-    pub copied_memo: Option<LossId>,
 }
 
 impl dyn Keeper {
@@ -144,19 +135,16 @@ impl dyn Keeper {
     pub fn meet_replaced_machine(
         &mut self,
         node: &str,
-        MachineNames { replaced: mut names, copied_data, copied_memo }: MachineNames,
+        mut names: Vec<LossId>,
         was_down: bool,
         known: &[NotedLoss],
         its_open: &[NotedLoss],
     ) -> bool {
         let (before, parting) = (self.memo().losses.len(), self.parting());
-        let has_own_memo = copied_memo.is_none() || parting == Parting::PeerLeftIdle;
-        let is_moved = names.is_empty() && has_own_memo && !was_down;
-        names.extend(copied_data.into_iter().chain(copied_memo));
         // The peer may show a report from a meeting that this node has forgotten.
         let is_shown = |name| its_open.iter().filter_map(|it| it.other).any(|id| id.is_about(name));
         names.retain(|&name| !self.has_judged(name) && !is_shown(name));
-        if !names.is_empty() && !is_moved {
+        if !names.is_empty() {
             let report = LossId::of_report(names.remove(0), self.random_u32());
             let is_backup = self.is_suspect() || self.disk().was_restored;
             let saw_it_go = !was_down || (parting != Parting::Unseen && !is_backup);

@@ -54,6 +54,4 @@ pub enum Parting {
     Unseen,
     /// This node saw the peer go, and had all of its writes then.
     PeerLost,
-    /// The same, and the peer had no client and closed the link, as it does before its files are moved.
-    PeerLeftIdle,
 }

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::versions::{LossId, MachineNames, Versions};
+use crate::versions::{LossId, Versions};
 
 #[derive(Debug, Encode, Decode)]
 #[cbor(map)]
@@ -32,8 +32,8 @@ impl MachinePart {
         &self,
         versions: &Versions,
         disk_id: u64,
-        replaced: Vec<LossId>,
-    ) -> MachineNames {
+        mut replaced: Vec<LossId>,
+    ) -> Vec<LossId> {
         // Copied files may be a whole machine's backup, whatever writes they have. An empty disk
         // vouches for nothing, so beside that they need an `accept` anyway.
         let moved_to = self.moved_to.filter(|_| !versions.ledger().empty);
@@ -41,10 +41,8 @@ impl MachinePart {
         let memo_born = self.memo_born.filter(|&born| {
             versions.memo().had_volume() && !versions.memo().has_met_peer_since(born)
         });
-        MachineNames {
-            replaced,
-            copied_data: moved_to.map(|home| LossId::of_machine(home ^ disk_id)),
-            copied_memo: memo_born.map(LossId::of_machine),
-        }
+        replaced.extend(moved_to.map(|home| LossId::of_machine(home ^ disk_id)));
+        replaced.extend(memo_born.map(LossId::of_machine));
+        replaced
     }
 }
