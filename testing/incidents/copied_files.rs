@@ -79,6 +79,8 @@ fn a_copy_that_lacks_a_few_blocks_gets_them_from_the_peer_unasked() {
             .for_each(|offset| file.write_all_at(&[0xdd; 4096], offset).unwrap());
     }
     pair.b.start();
+    assert_critical(&pair.a, "WRITES_MAY_BE_LOST");
+    pair.a.run("accept", &["--yes"]).ok();
     assert_whole_once_it_says_so(&pair, &record);
     assert_eq!(pair.b.count("repaired_blocks_total"), 4);
 }

@@ -105,6 +105,7 @@ fn counting_lone_writes<T>(
 
 fn put_back(stage: &Stage, node: Node, backup: Platter, by_copying: bool) -> Result<()> {
     stage.depot.disks[node].restore(backup)?;
+    stage.has_restored.set(true);
     stage.depot.expected_logs().rolled_back(node);
     if by_copying {
         stage.reach("backups restored by copying");

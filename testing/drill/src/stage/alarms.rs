@@ -47,7 +47,8 @@ impl Stage<'_> {
         let resolved = round.events.iter().any(|event| matches!(event.what, What::Resolve { .. }));
         let merged = self.depot.merges_by_itself;
         let everyday = state == State::Connected && !(resolved || merged || round.befell_a_disk());
-        let was_replaced = round.opening.disk_replaced || round.went_back();
+        let was_replaced =
+            round.opening.disk_replaced || round.went_back() || self.has_restored.get();
         drop(round);
         for node in NODES {
             let losses = self.losses(node).unwrap_or_default();
@@ -66,9 +67,24 @@ impl Stage<'_> {
         Ok(())
     }
 
+    /// Copied files may be a backup, so both nodes must report a possible loss, and no other.
+    pub(super) fn accept_move(&self, node: Node) -> Result<()> {
+        self.insist(Promise::ReportsLoss, "both nodes to report the copied files", || {
+            NODES.iter().all(|&node| self.reports_possible_loss(node)).then_some(())
+        })?;
+        let losses = NODES.map(|node| self.losses(node).unwrap_or_default()).concat();
+        self.recorder.inspect(Promise::NoFalseLoss, losses.is_empty(), || {
+            format!("a move of node {node}'s data is reported as {losses:?}")
+        });
+        self.check_possible_losses(node, true)
+    }
+
+    fn reports_possible_loss(&self, node: Node) -> bool {
+        self.findings(node).is_some_and(|it| it.contains("WRITES_MAY_BE_LOST"))
+    }
+
     fn check_possible_losses(&self, node: Node, was_replaced: bool) -> Result<()> {
-        let reports =
-            |node| self.findings(node).is_some_and(|it| it.contains("WRITES_MAY_BE_LOST"));
+        let reports = |node| self.reports_possible_loss(node);
         if !reports(node) {
             return Ok(());
         }

@@ -109,7 +109,8 @@ impl Stage<'_> {
         self.kill(node)?;
         self.depot.move_data(node, to_own_disk)?;
         self.start_and_await(node)?;
-        self.await_state(node, &[State::Connected]).map(drop)
+        self.await_state(node, &[State::Connected])?;
+        self.accept_move(node)
     }
 
     /// After [`Self::move_data`].

@@ -58,6 +58,8 @@ pub(crate) struct Stage<'a> {
     pub(crate) reached: RefCell<Tally>,
     conditions: [Cell<Condition>; 2],
     link_whole: Cell<bool>,
+    /// A whole server has been put back from a backup in this round.
+    pub(crate) has_restored: Cell<bool>,
     /// A resync has been slowed or paused.
     paced: Cell<bool>,
 }
@@ -81,7 +83,8 @@ impl<'a> Stage<'a> {
     pub(crate) fn new(depot: &'a Depot, recorder: &'a Recorder, load: &'a Load, rng: Rng) -> Self {
         let (rng, link_whole) = (RefCell::new(rng), Cell::new(true));
         let (reached, conditions, paced) = Default::default();
-        Stage { depot, recorder, load, rng, reached, conditions, link_whole, paced }
+        let has_restored = Cell::new(false);
+        Stage { depot, recorder, load, rng, reached, conditions, link_whole, has_restored, paced }
     }
 
     pub(crate) fn below(&self, bound: usize) -> usize {

@@ -77,7 +77,7 @@ fn a_standby_that_left_idle_may_have_come_back_in_a_cut_and_sold() {
 }
 
 #[test]
-fn a_new_or_restored_data_disk_beside_its_own_memo_is_no_possible_loss() {
+fn copied_data_beside_its_own_memo_is_a_possible_loss_and_a_new_data_disk_is_not() {
     for is_new in [true, false] {
         let mut pair = filled_pair(4);
         let backup = pair.back_up(A);
@@ -90,6 +90,10 @@ fn a_new_or_restored_data_disk_beside_its_own_memo_is_no_possible_loss() {
             pair.restore_by_copying(&backup)
         }
         rejoin(&mut pair);
+        if !is_new {
+            assert_reported(&pair, A);
+            accept_on(&mut pair, B);
+        }
         assert!(Side::BOTH.iter().all(|&it| pair.status(it).problems.is_empty()));
     }
 }
