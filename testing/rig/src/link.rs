@@ -97,10 +97,10 @@ impl Link {
         self.rooms.iter().for_each(|room| room.ip(&format!("link set {DEVICE} gso_max_segs 1")));
     }
 
-    /// TCP waits 200 ms before it repeats a packet, whatever a socket asks for.
-    pub fn retransmit_late(&self) {
+    /// Gives the fibre's routes these options of `ip route`, which overrule a socket's own.
+    pub fn route_with(&self, options: &str) {
         for (room, far) in self.rooms.iter().zip(Link::HOSTS.iter().rev()) {
-            room.ip(&format!("route add {far} dev {DEVICE} rto_min 200ms"));
+            room.ip(&format!("route replace {far} dev {DEVICE} {options}"));
         }
     }
 

@@ -75,7 +75,14 @@ impl Case {
             OwnDiskHangs => Some(writer),
             _ => None,
         };
-        Layout { has_long_timer, has_two_paths: matches!(self, PathCut | PathFlaps), faulty_disk }
+        let has_single_packets =
+            matches!(self, Loss1 | Loss5 | Loss20 | Trickle | Narrow | Random | TwoWritersLoss);
+        Layout {
+            has_long_timer,
+            has_single_packets,
+            has_two_paths: matches!(self, PathCut | PathFlaps),
+            faulty_disk,
+        }
     }
 
     /// Returns once the fault has ended.

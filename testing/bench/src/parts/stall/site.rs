@@ -1,4 +1,4 @@
-//! A pair on a link with real packets, and perhaps a second path or a disk that can hang.
+//! A pair, perhaps with a second path or a disk that can hang.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -22,6 +22,8 @@ const SETTLING: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy, Default)]
 pub(super) struct Layout {
     pub has_long_timer: bool,
+    /// The nodes then do the work of a network card, so this is only for faults that count packets.
+    pub has_single_packets: bool,
     pub has_two_paths: bool,
     pub faulty_disk: Option<Side>,
 }
@@ -43,10 +45,12 @@ impl Site {
         builder = if layout.has_two_paths { builder.two_paths() } else { builder.cuttable() };
         builder = Side::BOTH.into_iter().fold(builder, |it, side| it.dir(side, home(side)));
         let pair = subject.config.iter().fold(builder, |it, toml| it.config(toml)).init();
-        pair.link().carry_single_packets();
-        if layout.has_long_timer {
-            pair.link().retransmit_late();
+        if layout.has_single_packets {
+            pair.link().carry_single_packets();
         }
+        // Debian's congestion control, whatever this machine has.
+        let timer = if layout.has_long_timer { " rto_min 200ms" } else { "" };
+        pair.link().route_with(&format!("congctl cubic{timer}"));
         pair.start();
         pair.wait_for("connected");
         Ok(Site { pair, disk, _dirs: dirs })
