@@ -74,6 +74,8 @@ pub(super) struct Holds {
     /// When each last had a write under way, and when the node last ran.
     wrote_at: BTreeMap<String, Tick>,
     observed_at: Tick,
+    /// When the node last called the volume shared, although its client had tried to format it.
+    unformatted_at: Tick,
     /// All that have ever asked to write. Each has surely seen these of the writes since this tick.
     askers: BTreeMap<String, (Tick, Pieces)>,
     /// They have held through the peer since the pair was last level.
@@ -270,7 +272,8 @@ impl Oracle {
     fn begin_early_caches(&mut self, side: Side) {
         // If one of them did that, it has seen the volume until now.
         let format = self.holds[side.peer()].format.filter(|_| self.holds[side].format.is_none());
-        let until = format.map_or(self.tick, |format| self.writes[format].began);
+        let unformatted_at = self.holds[side.peer()].unformatted_at;
+        let until = format.map_or(self.tick, |it| self.writes[it].began.max(unformatted_at));
         let before = self.writes.since(0).filter(|it| it.began < until || it.side == side);
         let knows = Pieces::from_iter(before.flat_map(|write| write.pieces()));
         let holds = &mut self.holds[side];
@@ -555,6 +558,10 @@ impl Oracle {
         self.holds[side].is_formatted |= self.nodes[side].claims.connected
             && self.has_format(side, &self.nodes[side].disk.volume.has);
         self.check_access(side, status.access);
+        let is_over = |format: WriteId| self.writes[format].awaited_until < self.tick;
+        if status.access != Access::Exclusive && self.holds[side].format.is_some_and(is_over) {
+            self.holds[side].unformatted_at = self.tick;
+        }
         self.holds[side].shared.set(status.access != Access::Exclusive, self.tick);
         let writers = self.nodes[side].requests.values().filter(|it| it.write.is_some());
         let writers =
