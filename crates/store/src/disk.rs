@@ -8,7 +8,8 @@
 //! - Any write, sync or reservation may fail for lack of space. Part of such a write may have been
 //!   made, and such a sync may have dropped any write that no earlier sync covered.
 //! - Two syncs of `blocks` may run together, never more. Neither succeeds if a write that it covers
-//!   was dropped, unless the store was told of a failed sync first.
+//!   was dropped, unless the store was told of a failed sync first. The same goes for up to
+//!   [`LOG_WRITERS`] syncs and durable writes of `log`.
 //!
 //! Every offset and length is a multiple of [`BLOCK_BYTES`](crate::BLOCK_BYTES), so direct I/O
 //! works. Aligning memory is the driver's business.
@@ -16,9 +17,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub const LOG_WRITERS: usize = 4;
 
 /// The store's files. The driver creates them, empty, before the store is formatted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum File {
     /// Superblocks, the commit ring and the slots.
     Blocks,

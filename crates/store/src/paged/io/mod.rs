@@ -1,0 +1,211 @@
+//! Outstanding disk operations, whom each is for, and trying again those that found no room.
+//!
+//! Linux reports a page that it could not write once to each open of the file. So the operations that
+//! sync a file take turns, but for the log's, of which the driver keeps [`LOG_WRITERS`] apart.
+
+pub(crate) mod gather;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::gather::{Gather, Span};
+use super::entry::Address;
+use crate::disk::{DiskError, File, LOG_WRITERS, Op, OpId, Outcome};
+use crate::{ReadId, Ticket};
+
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct VisitId(pub(crate) u64);
+
+/// Whom some blocks are read for.
+#[derive(Clone, Copy)]
+pub(crate) enum Reader {
+    Owner(ReadId),
+    Repair(ReadId),
+    Cache(u64),
+    Segments(VisitId),
+    /// The visit's piece with this index.
+    Move(VisitId, usize),
+}
+
+/// Whom any other operation is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Writer {
+    Commit(Ticket),
+    Update,
+    Dump,
+    Space(File),
+    Visit(VisitId),
+    Repair(ReadId),
+}
+
+pub(crate) enum Done {
+    Read(Reader, Vec<Outcome>),
+    Other(Writer, Result<(), DiskError>),
+}
+
+struct Order {
+    writer: Writer,
+    op: Op,
+    /// It is made again until there is room for it.
+    insists: bool,
+}
+
+enum Outstanding {
+    Read(u64, Span),
+    Other(Order),
+}
+
+#[derive(Default)]
+pub(crate) struct Io {
+    issued: u64,
+    outstanding: BTreeMap<OpId, Outstanding>,
+    pub(crate) ready: Vec<(OpId, Op)>,
+    gathers: BTreeMap<u64, (Reader, Gather)>,
+    /// For each file, how many operations are syncing it, and those that wait for their turn.
+    syncing: [(usize, VecDeque<Order>); File::PAGED.len()],
+    /// Each until the time of its next attempt.
+    refused: VecDeque<(Duration, Order)>,
+    /// Whose insistent operations have found no room, since there last was none left to try again.
+    held: Vec<Writer>,
+    /// Counts each file's syncs that found no room. Each may have dropped anybody's writes to it.
+    refused_syncs: [u64; File::PAGED.len()],
+    pub(crate) syncs: u64,
+    pub(crate) written_bytes: u64,
+}
+
+fn synced_by(op: &Op) -> Option<File> {
+    match *op {
+        Op::Sync { file } | Op::WriteDurably { file, .. } => Some(file),
+        _ => None,
+    }
+}
+
+pub(crate) fn write_durably(to: Address, parts: Vec<Bytes>) -> Op {
+    Op::WriteDurably { file: to.file, offset: to.offset(), parts }
+}
+
+impl Io {
+    pub(crate) fn submit(&mut self, writer: Writer, op: Op) {
+        self.order(Order { writer, op, insists: false });
+    }
+
+    /// For a write that cannot be given up. If it finds no room, its owner only sees a slow disk.
+    pub(crate) fn insist(&mut self, writer: Writer, op: Op) {
+        self.order(Order { writer, op, insists: true });
+    }
+
+    fn order(&mut self, order: Order) {
+        if let Some(file) = synced_by(&order.op) {
+            let (running, waiting) = &mut self.syncing[file as usize];
+            if *running == if file == File::Log { LOG_WRITERS } else { 1 } {
+                return waiting.push_back(order);
+            }
+            *running += 1;
+            self.syncs += 1;
+        }
+        if let Op::Write { parts, .. } | Op::WriteDurably { parts, .. } = &order.op {
+            self.written_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
+        }
+        self.issue(order.op.clone(), Outstanding::Other(order));
+    }
+
+    fn issue(&mut self, op: Op, outstanding: Outstanding) {
+        self.issued += 1;
+        self.outstanding.insert(OpId(self.issued), outstanding);
+        self.ready.push((OpId(self.issued), op));
+    }
+
+    /// Reads some blocks, at least one. Returns how many operations that takes.
+    pub(crate) fn gather(&mut self, reader: Reader, addresses: Vec<Address>) -> usize {
+        assert!(!addresses.is_empty(), "nothing would announce its end");
+        let ((gather, spans), id) = (Gather::plan(addresses), self.issued);
+        let count = spans.len();
+        spans.into_iter().for_each(|it| self.issue(gather.op(&it), Outstanding::Read(id, it)));
+        self.gathers.insert(id, (reader, gather));
+        count
+    }
+
+    /// `None` if its owner has nothing to hear yet.
+    pub(crate) fn complete(&mut self, now: Duration, id: OpId, outcome: Outcome) -> Option<Done> {
+        match self.outstanding.remove(&id).expect("the driver completes each operation once") {
+            Outstanding::Read(id, span) => {
+                let (_, gather) = self.gathers.get_mut(&id).expect("it has a span left");
+                if let Some(span) = gather.take(span, outcome) {
+                    let op = gather.op(&span);
+                    self.issue(op, Outstanding::Read(id, span));
+                } else if gather.is_done() {
+                    return self
+                        .gathers
+                        .remove(&id)
+                        .map(|(reader, it)| Done::Read(reader, it.found));
+                }
+                None
+            }
+            Outstanding::Other(order) => self.end(now, order, outcome.map(drop)),
+        }
+    }
+
+    fn end(&mut self, now: Duration, order: Order, result: Result<(), DiskError>) -> Option<Done> {
+        let is_refused = result == Err(DiskError::NoSpace);
+        if let Some(file) = synced_by(&order.op) {
+            self.refused_syncs[file as usize] += u64::from(is_refused);
+            let (running, waiting) = &mut self.syncing[file as usize];
+            *running -= 1;
+            waiting.pop_front().into_iter().for_each(|next| self.order(next));
+        }
+        let kind = std::mem::discriminant(&order.writer);
+        let is_alike = |it: &Writer| std::mem::discriminant(it) == kind;
+        if is_refused && order.insists {
+            self.held.retain(|it| !is_alike(it));
+            self.held.push(order.writer);
+            self.refused.push_back((now + RETRY_AFTER, order));
+            return None;
+        }
+        if !self.held.is_empty() && !self.refused.iter().any(|(_, it)| is_alike(&it.writer)) {
+            self.held.retain(|it| !is_alike(it));
+        }
+        Some(Done::Other(order.writer, result))
+    }
+
+    /// The store has failed, so only reads go on.
+    pub(crate) fn stop_writing(&mut self) {
+        self.syncing.iter_mut().for_each(|(_, waiting)| waiting.clear());
+        self.ready.retain(|(_, op)| matches!(op, Op::Read { .. }));
+    }
+
+    pub(crate) fn poll(&mut self, now: Duration) {
+        while let Some((_, order)) = self.refused.pop_front_if(|(due, _)| now >= *due) {
+            self.order(order);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.refused.front().map(|(due, _)| *due)
+    }
+
+    /// A sync covers a write only if this is the same after the one as before the other.
+    pub(crate) fn refused_syncs(&self, files: &[File]) -> u64 {
+        files.iter().map(|&file| self.refused_syncs[file as usize]).sum()
+    }
+
+    pub(crate) fn is_read(&self, id: OpId) -> bool {
+        matches!(self.outstanding.get(&id), Some(Outstanding::Read(..)))
+    }
+
+    pub(crate) fn is_reading(&self) -> bool {
+        !self.gathers.is_empty()
+    }
+
+    pub(crate) fn is_busy(&self) -> bool {
+        !self.outstanding.is_empty()
+    }
+
+    /// Those who wait for a write that has found no room.
+    pub(crate) fn held(&self) -> &[Writer] {
+        &self.held
+    }
+}

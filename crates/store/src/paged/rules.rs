@@ -1,0 +1,35 @@
+//! The rules that safety rests on. The tests break each in turn, to show that they notice.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rule {
+    /// A visit applies only commits that are vouched for, with the versions of that moment. So what it
+    /// overwrites is dead in every state that a start can find, and the log still has the new data.
+    SweepOnlyWhatIsVouchedFor,
+    /// `Swept` is logged once all that the visit wrote is synced. Until then a crash repeats the visit.
+    SyncBeforeSwept,
+    /// A sync that found no room may have dropped any write, so visits under way make theirs again.
+    WriteAgainAfterRefusedSync,
+    /// Slots, cells and zones are used again once the record that freed them is vouched for.
+    ReuseOnlyWhatIsVouchedFor,
+    /// A zone is used again only when a checkpoint has its records.
+    ReuseOnlyWhatIsJournaled,
+    OverwriteOnlyAfterReads,
+    ReuseOnlyAfterReads,
+    /// No block is repaired while a visit may be moving it.
+    RepairBetweenVisits,
+}
+
+#[cfg(test)]
+thread_local!(pub(crate) static BROKEN: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) });
+
+impl Rule {
+    #[cfg(not(test))]
+    pub(crate) const fn is_broken(self) -> bool {
+        false
+    }
+
+    #[cfg(test)]
+    pub(crate) fn is_broken(self) -> bool {
+        BROKEN.get() == Some(self)
+    }
+}

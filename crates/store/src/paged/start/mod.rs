@@ -1,0 +1,207 @@
+//! Reading a store back after a stop or a crash. That takes the checkpoint and the end of the log, and
+//! of the map only a sample.
+//!
+//! | What is wrong | Vouched for | Not vouched for |
+//! |---|---|---|
+//! | One block of a frame | Made again from the parity, and reported | Made again |
+//! | More of a commit's frame | Refuse to open | A torn tail: dropped with all after it |
+//! | A commit's data | Found when read, and repaired | A torn tail, unless [`recover_through`] knows better |
+//! | More of a checkpoint's, or both superblocks | Refuse to open | (never named until synced) |
+//! | One block of a cell | Made again when it is read or scrubbed | (the same) |
+//! | More of a cell | The store fails when it needs those pages | (the same) |
+
+pub(super) mod build;
+mod check;
+pub(super) mod convert;
+#[cfg(feature = "synthetic")]
+pub(super) mod forge;
+mod tail;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use self::build::VERSION;
+use super::contents::Contents;
+use super::entry::{Address, SLOT_FILES, narrow};
+use super::io::write_durably;
+use super::log::checkpoint::Checkpoints;
+use super::log::dump::{self, DAMAGED_LOG};
+use super::log::layout::{Commit, HEAD_BLOCKS};
+use super::map::block::Block;
+use super::store::{Flaws, Store};
+use crate::disk::{Disk, File, Op};
+use crate::format::Position;
+use crate::opening::{Mend, read_checkpoint, read_superblock, run_all};
+use crate::{OpenError, Tuning, offset_of, zeros};
+
+/// A store as it was found. Nothing has been written to it yet.
+pub struct Recovered {
+    pub contents: Contents,
+    /// Commits replayed from the log, those dropped from its end, and those that [`Self::put_back`] added.
+    pub commits: u64,
+    pub torn_commits: u64,
+    pub put_back: u64,
+    /// Blocks of the last commits that lack their data. Those commits are kept all the same.
+    pub damaged: Vec<Block>,
+    /// The files may be copies, which [`Self::start`] reads in full before it believes them.
+    pub is_copied: bool,
+    checkpoints: Checkpoints,
+    /// The copy of the superblock that was read, and whether the other is damaged.
+    good_copy: u32,
+    lacks_superblock: bool,
+    end: Position,
+    mends: Vec<Mend>,
+    /// The blocks of the commits that were put back.
+    unwritten: BTreeMap<Address, Bytes>,
+}
+
+pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
+    recover_through(disk, None)
+}
+
+/// `durable` is what [`Store::durable_commit`] once said. If the log has that commit, then no data
+/// up to there is torn, and what is wrong with it costs only those blocks.
+pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Recovered, OpenError> {
+    let (superblock, good_copy, lacks_superblock) =
+        read_superblock(disk, crate::format::OLDEST_VERSION..=VERSION)?;
+    if superblock.version != VERSION {
+        return Err(OpenError::Version(superblock.version));
+    }
+    let (mut contents, mut mends) = (None, Vec::new());
+    read_checkpoint(disk, &superblock, &mut mends, |body| dump::load(&mut contents, body))?;
+    let mut recovered = Recovered {
+        contents: contents.ok_or(OpenError::Damaged("checkpoint"))?,
+        commits: 0,
+        torn_commits: 0,
+        put_back: 0,
+        damaged: Vec::new(),
+        is_copied: false,
+        end: superblock.checkpoint.through,
+        checkpoints: Checkpoints::new(superblock),
+        good_copy,
+        lacks_superblock,
+        mends,
+        unwritten: BTreeMap::new(),
+    };
+    recovered.replay_tail(disk, durable)?;
+    Ok(recovered)
+}
+
+impl Recovered {
+    pub fn volume_blocks(&self) -> u32 {
+        self.contents.volume_blocks
+    }
+
+    fn replay_tail(&mut self, disk: &mut dyn Disk, durable: Option<u64>) -> Result<(), OpenError> {
+        let tail =
+            tail::read(disk, self.contents.recent.zones.clone(), &self.checkpoints.superblock)?;
+        let named = tail.commits.iter().find(|it| Some(it.end.hash) == durable);
+        let (durable_until, intact) =
+            (named.map_or(0, |it| it.end.block), tail.commits.len() as u64);
+        for found in tail.commits {
+            let (is_vouched_for, is_durable) =
+                (self.end.block < tail.synced, self.end.block < durable_until);
+            if found.may_be_torn && !is_vouched_for && !is_durable {
+                break;
+            }
+            self.take(&found.commit, found.end)?;
+            self.commits += 1;
+            if is_durable && !is_vouched_for {
+                self.damaged.extend(Block::all(found.damaged));
+            }
+            let judge =
+                |it: Mend| Mend { is_damage: it.is_damage || is_vouched_for || is_durable, ..it };
+            self.mends.extend(found.mends.into_iter().map(judge));
+        }
+        self.torn_commits = intact + tail.strays - self.commits;
+        let has_next_head = self.next_head().count() as u64 == HEAD_BLOCKS;
+        if self.end.block >= tail.synced && has_next_head { Ok(()) } else { Err(DAMAGED_LOG) }
+    }
+
+    fn take(&mut self, commit: &Commit, end: Position) -> Result<(), OpenError> {
+        self.contents.recent.zones.extend(&commit.zones);
+        dump::replay(&mut self.contents, self.end.block, &dump::decode(&commit.changes)?)?;
+        self.checkpoints.add(commit);
+        self.end = end;
+        Ok(())
+    }
+
+    fn next_head(&self) -> impl Iterator<Item = Address> + '_ {
+        (self.end.block..self.end.block + HEAD_BLOCKS)
+            .filter_map(|it| self.contents.recent.zones.address(it))
+    }
+
+    /// Takes those of the commits from [`Store::hand_out`] that continue this very log, and ignores the
+    /// rest. [`Self::start`] writes them.
+    pub fn put_back(&mut self, carried: &[Bytes]) -> Result<(), OpenError> {
+        let store_id = self.checkpoints.superblock.store_id;
+        let decoded =
+            carried.iter().filter_map(|it| postcard::from_bytes::<(u64, Commit)>(it).ok());
+        let ours = Vec::from_iter(decoded.filter(|it| it.0 == store_id).map(|it| it.1));
+        while let Some(commit) = ours.iter().find(|it| it.chain.start == self.end) {
+            let (zones, through) = (&self.contents.recent.zones, self.checkpoints.through());
+            // On an older copy of the disk, the checkpoint may not have let go of its zones yet.
+            if zones.since(through).any(|zone| commit.zones.contains(&zone)) {
+                break;
+            }
+            let ((blocks, end), start) = (commit.lay_out(store_id), self.end.block);
+            self.take(commit, end)?;
+            let addresses =
+                (start..end.block).map_while(|it| self.contents.recent.zones.address(it));
+            self.unwritten.extend(addresses.zip(blocks));
+            self.put_back += 1;
+        }
+        Ok(())
+    }
+
+    pub fn start(mut self, disk: &mut dyn Disk, tuning: Tuning) -> Result<Store, OpenError> {
+        check::lengths(disk, &self.contents)?;
+        for (address, block) in std::mem::take(&mut self.unwritten) {
+            disk.run(Op::Write {
+                file: address.file,
+                offset: address.offset(),
+                parts: vec![block],
+            })?;
+        }
+        let mut data = check::missing_data(disk, &self.contents, self.is_copied)?;
+        data.append(&mut self.damaged);
+        // What lies there has been judged torn, and must not be taken for a commit by a later start.
+        run_all(disk, self.next_head().map(|it| write_durably(it, zeros(1).collect())))?;
+        let [damaged_metadata, mended_metadata] =
+            Mend::make_all(self.mends, disk).map(|it| it + u64::from(self.lacks_superblock));
+        // A killed process may have left intact commits unsynced. They count from now on, and must be
+        // vouched for before anything that they freed is used again. Nor may its other writes land late.
+        run_all(disk, File::PAGED.map(|file| Op::Sync { file }))?;
+        self.checkpoints.superblock.synced = self.end.block;
+        run_all(disk, self.checkpoints.superblock.rewrite_durably(self.good_copy))?;
+
+        let Recovered { mut contents, checkpoints, end, .. } = self;
+        contents.recent.bucket_changes = tuning.paging.bucket_changes;
+        contents.recent.zones.end_replay(checkpoints.through(), &contents.reserved[File::Log]);
+        let flaws = Flaws { damaged_metadata, mended_metadata, data: data.clone() };
+        let mut store = Store::new(tuning, contents, checkpoints, end, flaws);
+        for block in data {
+            store.cache.load_now(disk, &store.contents, block.number);
+            store.cache.pin(&block.pin);
+        }
+        refill(disk, &mut store);
+        Ok(store)
+    }
+}
+
+/// Has the store reserve again the holes in what it may write to.
+fn refill(disk: &mut dyn Disk, store: &mut Store) {
+    for file in File::PAGED {
+        let Contents { free, reserved, .. } = &store.contents;
+        let writable = if SLOT_FILES.contains(&file) { &free[file] } else { &reserved[file] };
+        let unit = offset_of(store.contents.geometry().unit_blocks(file));
+        for hole in disk.holes(file) {
+            for run in
+                writable.within(narrow(hole.start / unit)..narrow(hole.end.div_ceil(unit))).ranges()
+            {
+                store.space.refill(file, u64::from(run.start) * unit..u64::from(run.end) * unit);
+            }
+        }
+    }
+}

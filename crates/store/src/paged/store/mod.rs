@@ -1,0 +1,309 @@
+//! A running store: its parts, and what its owner can ask of it.
+
+mod driving;
+mod room;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::contents::Contents;
+use super::contents::change::{Change, Written};
+use super::entry::{Entry, Source};
+use super::io::Io;
+use super::log::checkpoint::Checkpoints;
+use super::log::commit::Commits;
+use super::map::Map;
+use super::map::block::Block;
+use super::map::cache::Cache;
+use super::reads::Reads;
+use super::repairs::Repairs;
+use super::space::Space;
+use super::sweep::Sweep;
+use crate::disk::DiskError;
+use crate::format::{self, Position};
+use crate::{
+    BLOCK_BYTES, BlockSet, Mark, ReadId, Record, Ticket, Totals, Tuning, VersionId, checksum,
+};
+
+/// What a start found wrong, and did not refuse, and what has been found in the map since.
+#[derive(Default)]
+pub struct Flaws {
+    /// Blocks that hold no data, and how many of them are sound again.
+    pub damaged_metadata: u64,
+    pub mended_metadata: u64,
+    /// Blocks that do not have their data, and that no version was known to have lost.
+    pub data: Vec<Block>,
+}
+
+/// What is known of the room for writes.
+#[derive(Default)]
+struct Demand {
+    /// The most blocks that a write has waited for since the last poll.
+    wanted: u64,
+    /// The last such wish, while growth is refused. To forget it would be to say that there is room,
+    /// and a node would rejoin its peer for ever, only to be refused the same batch.
+    unmet: u64,
+    /// A write was waiting at the last poll.
+    is_waiting: bool,
+    /// The open batch is due, and the log has no room for it.
+    lacks_zones: bool,
+    /// Growth is refused, and the sweep has made what room it can.
+    is_short: bool,
+    /// See [`Store::disk_has_room_for`].
+    obtainable_blocks: Option<u64>,
+    /// A sync of the sweep's has found no room since a visit last ended.
+    is_sweep_refused: bool,
+}
+
+pub struct Store {
+    tuning: Tuning,
+    pub(super) contents: Contents,
+    pub(super) commits: Commits,
+    checkpoints: Checkpoints,
+    pub(super) space: Space,
+    pub(super) sweep: Sweep,
+    pub(super) cache: Cache,
+    reads: Reads,
+    repairs: Repairs,
+    io: Io,
+    demand: Demand,
+    /// Once set, nothing more is written and nothing more becomes durable: after a failed sync, a
+    /// successful one says nothing about the pages that the first one lost.
+    failure: Option<DiskError>,
+    flaws: Flaws,
+    /// See [`Commits::logged`]. This leaves out what the store has logged for itself.
+    owner_logged: u64,
+    last_commit: Duration,
+    /// The last poll has changed something that the next, or the owner, may act on.
+    has_news: bool,
+    has_put_off_sweep: bool,
+    /// When commits, and reads, last made progress or began to wait. `MAX` while there are none.
+    commits_moved: Duration,
+    reads_moved: Duration,
+}
+
+impl Store {
+    pub(super) fn new(
+        tuning: Tuning,
+        contents: Contents,
+        checkpoints: Checkpoints,
+        end: Position,
+        flaws: Flaws,
+    ) -> Store {
+        let superblock = &checkpoints.superblock;
+        let seed = superblock.store_id ^ superblock.revision.rotate_left(32) ^ end.hash;
+        let scrub_from = super::entry::narrow(seed % u64::from(contents.volume_blocks.max(1)));
+        Store {
+            commits: Commits::new(end, contents.versions.clone(), superblock.revision),
+            space: Space::new(&contents),
+            sweep: Sweep::new(&contents, seed),
+            cache: Cache::new(scrub_from),
+            tuning,
+            contents,
+            checkpoints,
+            reads: Reads::default(),
+            repairs: Repairs::default(),
+            io: Io::default(),
+            demand: Demand::default(),
+            failure: None,
+            flaws,
+            owner_logged: 0,
+            last_commit: Duration::ZERO,
+            has_news: false,
+            has_put_off_sweep: false,
+            commits_moved: Duration::MAX,
+            reads_moved: Duration::MAX,
+        }
+    }
+
+    pub fn flaws(&self) -> &Flaws {
+        &self.flaws
+    }
+
+    /// Includes what is logged but not yet durable.
+    pub fn contents(&self) -> &Contents {
+        &self.contents
+    }
+
+    pub fn map(&self) -> Map<'_> {
+        let Store { contents, cache, commits, .. } = self;
+        Map { contents, cache, written: commits.durable_end.block }
+    }
+
+    /// Writes one block, for which there is [`Room`](crate::Room). Zeros become a hole.
+    pub fn write(&mut self, version: VersionId, block: u32, data: Bytes, mark: Mark) {
+        if crate::is_zero(&data) {
+            return self.log(Record::Zero { version, blocks: (block..block + 1).into(), mark });
+        }
+        self.write_to_slot(version, block, data, mark);
+    }
+
+    /// The same, but zeros take their space too.
+    pub fn write_to_slot(&mut self, version: VersionId, block: u32, data: Bytes, mark: Mark) {
+        let written = Written { version, block, checksum: checksum(block, &data) };
+        self.put(&Change::Put(written, mark), data);
+        self.commits.open.client_blocks += usize::from(mark != Mark::Fetched);
+    }
+
+    /// Records a block of which only the checksum is known. It then is like any damaged block: reads
+    /// find that it is, and [`Self::repair`] can mend it. There is [`Room`](crate::Room) for it.
+    pub fn write_lost(&mut self, version: VersionId, block: u32, checksum: u32) {
+        self.put(&Change::PutLost(Written { version, block, checksum }), Bytes::from_static(&LOST));
+    }
+
+    fn put(&mut self, change: &Change, data: Bytes) {
+        assert_eq!(data.len(), BLOCK_BYTES);
+        self.change(change);
+        self.commits.open.data.push(data);
+        self.sweep.hear(self.commits.logged, false);
+        self.sweep.pace.wrote_block();
+        self.demand_commit();
+    }
+
+    /// Applies a record at once. It is durable once [`Self::durable`] reaches [`Self::ticket`].
+    pub fn log(&mut self, record: Record) {
+        self.log_lazily(record);
+        self.demand_commit();
+    }
+
+    /// Something will wait for the open batch, so [`Self::ticket`] covers whatever joins it before
+    /// the next poll.
+    pub fn demand_commit(&mut self) {
+        self.commits.open.urgent = true;
+        (self.commits.logged, self.owner_logged) =
+            (self.commits.end.block + 1, self.commits.end.block + 1);
+    }
+
+    /// The same for a record that nothing waits for. It rides along with the next commit.
+    pub fn log_lazily(&mut self, record: Record) {
+        let frees = matches!(
+            record,
+            Record::Zero { .. } | Record::Share { .. } | Record::Drop(_) | Record::Clear
+        );
+        self.change(&Change::Owners(record));
+        self.owner_logged = self.commits.logged;
+        if frees {
+            self.sweep.hear(self.commits.logged, true);
+        }
+    }
+
+    fn change(&mut self, change: &Change) {
+        assert!(self.contents.accepts(change), "{change:?} names something that it may not");
+        self.contents.apply(change, &mut self.commits.add(change));
+    }
+
+    /// See [`Record::Branch`].
+    pub fn branch(&mut self, from: VersionId) -> VersionId {
+        self.log(Record::Branch(from));
+        self.contents.versions.newest
+    }
+
+    /// See [`Record::Excerpt`].
+    pub fn excerpt(&mut self, from: VersionId, blocks: BlockSet) -> VersionId {
+        self.log(Record::Excerpt { from, blocks });
+        self.contents.versions.newest
+    }
+
+    /// Every version has so many blocks from now on, no fewer than before. The new ones are zeros.
+    pub fn grow(&mut self, volume_blocks: u32) {
+        self.change(&Change::Grown(volume_blocks));
+        self.demand_commit();
+    }
+
+    /// Reads entries that [`Self::map`] has given since the last poll. Later writes do not affect the
+    /// result, which comes from [`Self::finished_reads`] in the order of the blocks' numbers.
+    pub fn read(&mut self, entries: Vec<(u32, Entry)>) -> ReadId {
+        self.reads.start(entries, &self.contents, &self.commits, &mut self.cache, &mut self.io)
+    }
+
+    /// An entry's data, if it is so new that it is still in memory.
+    pub fn unwritten_data(&self, entry: Entry) -> Option<Bytes> {
+        let Source::Unwritten(position) = entry.source else { return None };
+        self.commits.unwritten(position).filter(|it| it.as_ptr() != LOST.as_ptr()).cloned()
+    }
+
+    /// Rewrites a damaged block in place, which mends every version that has it. It finishes like a
+    /// read of nothing. Returns `None` if the data is not that block's.
+    pub fn repair(&mut self, block: u32, sum: u32, data: Bytes) -> Option<ReadId> {
+        let fits = data.len() == BLOCK_BYTES && checksum(block, &data) == sum;
+        let id = (fits && self.failure.is_none()).then(|| self.reads.take_id())?;
+        self.repairs.add(id, block, sum, data);
+        Some(id)
+    }
+
+    pub fn finished_reads(&mut self) -> Vec<(ReadId, Vec<Block>)> {
+        std::mem::take(&mut self.reads.finished)
+    }
+
+    pub fn has_finished_reads(&self) -> bool {
+        !self.reads.finished.is_empty()
+    }
+
+    /// Covers everything logged so far.
+    pub fn ticket(&self) -> Ticket {
+        self.commits.ticket()
+    }
+
+    /// The last commit that was sent to the disk.
+    pub fn closed(&self) -> Ticket {
+        self.commits.closed
+    }
+
+    pub fn durable(&self) -> Ticket {
+        self.commits.durable
+    }
+
+    /// The commit that the last poll closed, for [`Recovered::put_back`](super::Recovered::put_back).
+    pub fn hand_out(&self, most_bytes: usize) -> Option<(Ticket, Bytes)> {
+        let commit = self.commits.portable()?;
+        let mut bytes = Vec::new();
+        if commit.changes.len() + commit.data.len() * BLOCK_BYTES <= most_bytes {
+            format::encode(&(self.checkpoints.superblock.store_id, commit), &mut bytes);
+        }
+        (1..=most_bytes).contains(&bytes.len()).then(|| (self.closed(), bytes.into()))
+    }
+
+    /// Names the last durable commit, for [`recover_through`](super::recover_through).
+    pub fn durable_commit(&self) -> u64 {
+        self.commits.durable_end.hash
+    }
+
+    /// Whether this is the same store as `old`, opened again with every commit that was durable there.
+    pub fn continues(&self, old: &Store) -> bool {
+        self.checkpoints.superblock.store_id == old.checkpoints.superblock.store_id
+            && self.commits.durable_end.block >= old.commits.durable_end.block
+    }
+
+    pub fn failure(&self) -> Option<&DiskError> {
+        self.failure.as_ref()
+    }
+
+    /// For how long the disk has had work and completed none of it.
+    pub fn stalled_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.commits_moved.min(self.reads_moved))
+    }
+
+    /// The process was not running, so the wait so far says nothing about the disk.
+    pub fn excuse_stall(&mut self) {
+        (self.commits_moved, self.reads_moved) = (Duration::MAX, Duration::MAX);
+    }
+
+    /// All that the owner has asked for is done, durable and vouched for. The sweep may be cut off at
+    /// any moment, so it does not count.
+    pub fn is_at_rest(&self) -> bool {
+        self.checkpoints.superblock.synced >= self.owner_logged
+            && self.commits.in_flight() == 0
+            && !self.checkpoints.is_updating()
+            && self.reads.is_idle()
+            && self.repairs.is_idle()
+    }
+
+    pub fn totals(&self) -> Totals {
+        let Io { syncs, written_bytes, .. } = self.io;
+        Totals { syncs, written_bytes, dumps: self.checkpoints.dumps_made }
+    }
+}
+
+/// Keeps a lost block's place in the log.
+static LOST: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];

@@ -1,0 +1,371 @@
+//! The *sweep* goes round the map, and merges the recent changes into it. This chooses what to visit.
+//!
+//! | What is visited | When |
+//! |---|---|
+//! | A segment with a damaged block | At once |
+//! | One with trims, shares, dropped versions or blocks away from a free home | In a pass soon after those |
+//! | One with any change | When the cursor comes by, as `pace` has it |
+
+mod merge;
+mod output;
+pub(crate) mod pace;
+pub(crate) mod visit;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use twox_hash::XxHash3_64;
+
+use self::output::Output;
+use self::pace::{LEAST_DEPTH, MOST_DEPTH, Pace};
+use self::visit::{Ended, Stage, Visit};
+use super::contents::Contents;
+use super::contents::directory::Segment;
+use super::entry::overlap;
+use super::io::{Io, Reader, VisitId};
+use super::log::commit::{Commits, Cut};
+use super::map::cache::Cache;
+use super::reads::Reads;
+use super::repairs::Repairs;
+use super::rules::Rule;
+use super::space::Space;
+use super::tuning::Paging;
+use crate::ReadId;
+use crate::disk::{DiskError, File, Outcome};
+
+pub(crate) const MOST_VISITS: usize = 4;
+const MOST_JOINED: usize = 8;
+/// How many segments one poll may look at and pass over.
+const MOST_PASSED: usize = 64;
+/// What one poll merges for each operation that may run: about 20 us at the least depth.
+const ROWS_PER_DEPTH: usize = 1024 / LEAST_DEPTH;
+
+/// The rest of the store.
+pub(crate) struct Parts<'a> {
+    pub(crate) now: Duration,
+    pub(crate) paging: &'a Paging,
+    pub(crate) contents: &'a Contents,
+    pub(crate) commits: &'a Commits,
+    pub(crate) reads: &'a Reads,
+    pub(crate) repairs: &'a Repairs,
+    pub(crate) cache: &'a Cache,
+    pub(crate) space: &'a mut Space,
+    pub(crate) io: &'a mut Io,
+}
+
+impl Parts<'_> {
+    fn cut(&self) -> &Cut {
+        let durable = self.commits.unvouched.back();
+        durable
+            .filter(|_| Rule::SweepOnlyWhatIsVouchedFor.is_broken())
+            .unwrap_or(&self.commits.vouched)
+    }
+
+    fn is_untidy(&self, segment: &Segment) -> bool {
+        segment.has_vacancies
+            || (!segment.own_items.is_empty() && segment.age.drops < self.cut().versions.drops)
+            || (self.contents.recent.counts.runs > 0
+                && self.contents.recent.has_runs_before(self.cut().at, segment.blocks.clone()))
+    }
+}
+
+/// Passes over the whole map, which free what trims and drops have left behind.
+#[derive(Default)]
+struct Tidying {
+    /// One is called for, once this position is vouched for.
+    wanted: Option<u64>,
+    due: Option<Duration>,
+    cursor: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Sweep {
+    pub(crate) pace: Pace,
+    /// Writes wait for what the sweep can free.
+    pub(crate) is_awaited: bool,
+    visits: BTreeMap<VisitId, Visit>,
+    begun: u64,
+    cursor: u32,
+    /// The rest of a visit that ended early.
+    unfinished: Option<u32>,
+    tidying: Tidying,
+    /// How many segments in a row the cursor could do nothing for.
+    passed: u64,
+    /// That may be otherwise once this position is vouched for.
+    news: Option<u64>,
+    /// Makes the seeds of new segments.
+    seed: u64,
+    /// The most cells that a visit has had to do without.
+    lacking_cells: u64,
+    has_chores: bool,
+    pub(crate) visits_made: u64,
+}
+
+impl Sweep {
+    /// It goes on where the oldest change is.
+    pub(crate) fn new(contents: &Contents, seed: u64) -> Sweep {
+        let recent = &contents.recent;
+        let puts = recent.steps(0..u32::MAX).flat_map(|(step, _)| &step.puts);
+        let cursor = puts.min_by_key(|it| it.position(recent.latest)).map_or(0, |it| it.block);
+        Sweep {
+            cursor,
+            seed,
+            tidying: Tidying { wanted: Some(0), ..Tidying::default() },
+            ..Sweep::default()
+        }
+    }
+
+    /// Something has been logged that a visit could merge. `is_untidy`: that would free space.
+    pub(crate) fn hear(&mut self, logged: u64, is_untidy: bool) {
+        self.news = Some(logged);
+        if is_untidy {
+            self.tidying.wanted = Some(logged);
+        }
+    }
+
+    pub(crate) fn has(&self, block: u32) -> bool {
+        self.visits.values().any(|it| it.blocks.contains(&block))
+    }
+
+    pub(crate) fn is_hurried(&self) -> bool {
+        self.is_awaited || self.pace.is_pressed()
+    }
+
+    pub(crate) fn is_moving(&self) -> bool {
+        self.outputs().any(Output::is_moving)
+    }
+
+    /// Only a hurried sweep finds that out.
+    pub(crate) fn has_done_all_it_can(&self, contents: &Contents) -> bool {
+        self.visits.is_empty() && self.news.is_none() && self.passed >= contents.directory.len()
+    }
+
+    pub(crate) fn cells_wanted(&self) -> u64 {
+        self.visits.values().map(Visit::cells_wanted).sum::<u64>().max(self.lacking_cells)
+    }
+
+    fn outputs(&self) -> impl Iterator<Item = &Output> {
+        self.visits.values().filter_map(Visit::output)
+    }
+
+    fn depth(&self) -> usize {
+        if self.is_awaited { MOST_DEPTH } else { self.pace.depth() }
+    }
+
+    /// How many operations may begin. They begin in lots, each of which costs the driver one call.
+    fn allowed(&self) -> usize {
+        let running: usize = self.outputs().map(|it| it.running).sum();
+        if running > self.depth() / 2 { 0 } else { self.depth() - running }
+    }
+
+    /// Does one short slice of work. The caller logs the end of a visit.
+    pub(crate) fn poll(&mut self, parts: &mut Parts) -> Result<Option<Ended>, DiskError> {
+        self.has_chores = false;
+        if self.lacking_cells > 0 && parts.space.available(File::Map) >= self.lacking_cells {
+            self.lacking_cells = 0;
+            self.hear(parts.commits.logged, true);
+        }
+        if self.news.is_some() {
+            self.passed = 0;
+            self.news.take_if(|logged| *logged <= parts.commits.vouched.at);
+        }
+        self.choose(parts);
+        let rows = self.depth() * ROWS_PER_DEPTH;
+        if let Some(visit) = self.visits.values_mut().find(|it| matches!(it.stage, Stage::Merging))
+        {
+            visit.merge(rows, parts.contents, parts.space, parts.paging)?;
+        }
+        self.place(parts);
+        Ok(self.write(parts))
+    }
+
+    fn choose(&mut self, parts: &mut Parts) {
+        let directory = &parts.contents.directory;
+        for &block in parts.cache.damaged.iter().take(MOST_VISITS) {
+            self.begin(directory.segment_of(block), parts);
+        }
+        if self.unfinished.is_some_and(|it| self.begin(directory.segment_of(it), parts).is_some()) {
+            self.unfinished = None;
+        }
+        self.move_cursor(parts);
+        self.tidy(parts);
+    }
+
+    fn move_cursor(&mut self, parts: &mut Parts) {
+        let Contents { directory, recent, .. } = parts.contents;
+        for _ in 0..MOST_PASSED {
+            if self.pace.credit < 1.0 && !(self.is_hurried() && self.passed < directory.len()) {
+                return;
+            }
+            let segment = directory.segment_of(self.cursor);
+            if !self.may_begin(segment, parts) {
+                return;
+            }
+            let is_due = recent.has_puts_before(parts.cut().at, segment.blocks.clone())
+                || parts.is_untidy(segment);
+            let end = is_due.then(|| self.begin(segment, parts)).flatten();
+            self.cursor = end.unwrap_or(segment.blocks.end) % u32::MAX;
+            (self.passed, self.pace.credit) = (self.passed + 1, (self.pace.credit - 1.0).max(0.0));
+        }
+        // With news on their way, it would go round and round until they came.
+        self.has_chores |= self.news.is_none() || self.pace.credit >= 1.0;
+    }
+
+    fn tidy(&mut self, parts: &mut Parts) {
+        let it = &mut self.tidying;
+        if let Some(logged) = it.wanted.filter(|_| it.cursor.is_none())
+            && (parts.now >= *it.due.get_or_insert(parts.now + parts.paging.tidy_after)
+                || (self.is_awaited && logged <= parts.commits.vouched.at))
+        {
+            (it.cursor, it.due) = (Some(0), None);
+            it.wanted.take_if(|_| logged <= parts.commits.vouched.at);
+        }
+        for _ in 0..MOST_PASSED {
+            let Some(segment) =
+                self.tidying.cursor.map(|it| parts.contents.directory.segment_of(it))
+            else {
+                return;
+            };
+            if !self.may_begin(segment, parts) {
+                return;
+            }
+            let is_due = parts.is_untidy(segment) || self.neighbours(segment, parts).len() > 1;
+            let end = is_due.then(|| self.begin(segment, parts)).flatten();
+            self.tidying.cursor =
+                Some(end.unwrap_or(segment.blocks.end)).filter(|&it| it < u32::MAX);
+        }
+        self.has_chores = true;
+    }
+
+    fn is_free(&self, segment: &Segment, parts: &Parts) -> bool {
+        self.visits.values().all(|it| overlap(&it.blocks, &segment.blocks).is_empty())
+            && !parts.repairs.any_within(&segment.blocks)
+    }
+
+    fn may_begin(&self, segment: &Segment, parts: &Parts) -> bool {
+        self.visits.len() < MOST_VISITS
+            && parts.space.retired() < 4 * MOST_VISITS
+            && self.is_free(segment, parts)
+    }
+
+    /// The segment, and those after it that would fit into its cell with room to spare.
+    fn neighbours(&self, first: &Arc<Segment>, parts: &Parts) -> Vec<Arc<Segment>> {
+        let (most, mut pages) = (parts.contents.geometry().most_pages() * 3 / 4, first.keys.len());
+        let later = parts.contents.directory.within(first.blocks.end..u32::MAX).map(|it| it.0);
+        let later = later.take_while(|it| {
+            pages += it.keys.len();
+            pages <= most && self.is_free(it, parts)
+        });
+        std::iter::once(first).chain(later).take(MOST_JOINED).cloned().collect()
+    }
+
+    /// Returns where the visit ends, unless it has to wait.
+    fn begin(&mut self, first: &Arc<Segment>, parts: &mut Parts) -> Option<u32> {
+        let old = self.may_begin(first, parts).then(|| self.neighbours(first, parts))?;
+        self.begun += 1;
+        let id = VisitId(self.begun);
+        let addresses =
+            Vec::from_iter(old.iter().flat_map(|it| it.addresses(parts.contents.geometry())));
+        if !addresses.is_empty() {
+            parts.io.gather(Reader::Segments(id), addresses);
+        }
+        let visit = Visit::new(old, parts.cut().clone(), parts.reads.next, parts.paging);
+        Some(self.visits.entry(id).or_insert(visit).blocks.end)
+    }
+
+    /// A visit that a full disk leaves without cells is given up, so that others can free some.
+    fn place(&mut self, parts: &mut Parts) {
+        self.visits.retain(|_, visit| {
+            if !matches!(visit.stage, Stage::Placing(_)) {
+                return true;
+            }
+            let lacks_cells = visit.cells_wanted() > parts.space.available(File::Map);
+            let is_hopeless =
+                lacks_cells && parts.space.is_refused(File::Map) && parts.space.retired() == 0;
+            if is_hopeless || visit.lacks_slots() {
+                (self.lacking_cells, self.has_chores) =
+                    (self.lacking_cells.max(visit.cells_wanted()), true);
+                visit.abandon(parts.space);
+                return false;
+            }
+            if !lacks_cells {
+                visit.place(parts.contents, parts.space, || {
+                    self.seed = XxHash3_64::oneshot(&self.seed.to_le_bytes());
+                    self.seed
+                });
+            }
+            true
+        });
+    }
+
+    fn write(&mut self, parts: &mut Parts) -> Option<Ended> {
+        let (mut allowed, mut done) = (self.allowed(), None);
+        for (&id, visit) in
+            self.visits.iter_mut().filter(|it| may_write(it.1, parts.reads.oldest()))
+        {
+            if visit.output_mut().poll(parts.now, id, &mut allowed, parts.io) {
+                done = done.or(Some(id));
+            }
+        }
+        let visit = self.visits.remove(&done?)?;
+        let Stage::Writing(writing) = visit.stage else { unreachable!("it has written") };
+        self.unfinished = self.unfinished.or((visit.next < visit.blocks.end).then_some(visit.next));
+        let (old, new) = (&writing.1.old, &writing.1.swept.segments);
+        let has_shrunk = 2 * new.iter().map(|it| it.keys.len()).sum::<usize>() <= old[0].keys.len();
+        if new.iter().any(|it| it.has_vacancies)
+            || (has_shrunk && (old.len() > 1 || old[0].cell.is_some()))
+        {
+            self.tidying.wanted.get_or_insert(0);
+        }
+        (self.passed, self.has_chores, self.visits_made) = (0, true, self.visits_made + 1);
+        Some(writing.1)
+    }
+
+    fn visit(&mut self, id: VisitId) -> &mut Visit {
+        self.visits.get_mut(&id).expect("a visit lasts until its last operation")
+    }
+
+    pub(crate) fn segments_read(
+        &mut self,
+        id: VisitId,
+        found: &[Outcome],
+        cache: &mut Cache,
+    ) -> Result<(), DiskError> {
+        self.visit(id).read(found, cache)
+    }
+
+    pub(crate) fn data_read(
+        &mut self,
+        now: Duration,
+        piece: (VisitId, usize),
+        found: Vec<Outcome>,
+        contents: &Contents,
+        io: &mut Io,
+    ) -> Result<(), DiskError> {
+        let blocks = self.visit(piece.0).output_mut().gathered(now, piece, found, io)?;
+        self.pace.moved(blocks, contents.recent.counts.puts);
+        Ok(())
+    }
+
+    /// A write or a sync has ended.
+    pub(crate) fn stepped(&mut self, id: VisitId) {
+        self.visit(id).output_mut().running -= 1;
+    }
+
+    pub(crate) fn deadline(&self, oldest_read: ReadId) -> Option<Duration> {
+        let is_merging = self.visits.values().any(|it| matches!(it.stage, Stage::Merging));
+        let writing =
+            self.visits.values().filter(|it| may_write(it, oldest_read) && self.allowed() > 0);
+        let pieces = writing.filter_map(|it| it.output()?.next_piece());
+        pieces
+            .chain(self.tidying.due)
+            .chain((is_merging || self.has_chores).then_some(Duration::ZERO))
+            .min()
+    }
+}
+
+fn may_write(visit: &Visit, oldest_read: ReadId) -> bool {
+    visit.output().is_some()
+        && (visit.next_read <= oldest_read || Rule::OverwriteOnlyAfterReads.is_broken())
+}

@@ -1,0 +1,117 @@
+//! Full disks, and giving space back.
+
+use std::time::Duration;
+
+use super::rig::{Rig, data};
+use crate::disk::{Disk, File, Op};
+use crate::{Mark, Record, Tuning, offset_of};
+
+fn trim(rig: &mut Rig, blocks: impl Into<crate::BlockSet>) {
+    let version = rig.store.contents().volume();
+    rig.store.log(Record::Zero { version, blocks: blocks.into(), mark: Mark::Common });
+    rig.commit();
+}
+
+/// Returns how many blocks it has taken. Block `n` has the value `n + 1`.
+fn fill_the_disk(rig: &mut Rig) -> u32 {
+    rig.disk.capacity = Some(rig.disk.allocated() + 600);
+    let mut blocks = 0;
+    while rig.has_room(1) {
+        rig.write([(blocks, blocks + 1)]);
+        blocks += 1;
+    }
+    blocks
+}
+
+#[test]
+fn a_full_disk_empties_its_log_and_takes_writes_again_after_a_trim() {
+    for cannot_punch in [false, true] {
+        let mut rig = Rig::new(1000, Tuning::tiny());
+        rig.disk.cannot_punch = cannot_punch;
+        rig.store.disk_has_room_for(offset_of(600));
+        let blocks = fill_the_disk(&mut rig);
+        assert!(
+            blocks > 300 && rig.store.is_short_of_space() && rig.store.lacks_room_for(1),
+            "{blocks}"
+        );
+        assert_eq!(rig.store.contents.recent.counts.puts, 0);
+
+        rig.restart();
+        assert!(!rig.has_room(1));
+        trim(&mut rig, 0..40);
+        (0..1000).for_each(|round| rig.write([(40 + round % 100, 41 + round % 100)]));
+        rig.restart();
+        assert_eq!(rig.read(0..1000), Vec::from_iter((40..blocks).map(|it| (it, Some(it + 1)))));
+    }
+}
+
+#[test]
+fn dropping_a_version_on_a_full_disk_frees_what_a_trim_could_not() {
+    let mut rig = Rig::new(1000, Tuning::tiny());
+    let blocks = fill_the_disk(&mut rig);
+    let copy = rig.store.branch(rig.store.contents().volume());
+    trim(&mut rig, 0..blocks);
+    assert!(!rig.has_room(20));
+    rig.store.log(Record::Drop(copy));
+    rig.write((0..20).map(|block| (block, 7)));
+    rig.pass(Duration::from_secs(2));
+    assert!(rig.store.used_bytes() == offset_of(20) && !rig.store.is_short_of_space());
+}
+
+#[test]
+fn blocks_of_zeros_that_were_given_their_space_can_be_overwritten_on_a_full_disk() {
+    let mut rig = Rig::new(1000, Tuning::tiny());
+    for block in 0..500 {
+        assert!(rig.has_room(1));
+        rig.store.write_to_slot(rig.store.contents().volume(), block, data(0), Mark::Alone);
+    }
+    rig.sweep_all();
+    rig.disk.capacity = Some(rig.disk.allocated());
+    (0..500).for_each(|block| rig.write([(block, block + 1)]));
+    assert_eq!(rig.read(0..1000), Vec::from_iter((0..500).map(|it| (it, Some(it + 1)))));
+    assert!(!rig.has_room(200));
+}
+
+#[test]
+fn within_a_minute_of_a_trim_its_space_is_back_in_the_file_system() {
+    const BLOCKS: u32 = 1 << 15;
+    let mut rig = Rig::new(BLOCKS, Tuning::default());
+    rig.pass(Duration::from_secs(1));
+    let (empty, value) = (rig.disk.allocated(), data(1));
+    for block in 0..BLOCKS {
+        assert!(rig.has_room(1));
+        rig.store.write(rig.store.contents().volume(), block, value.clone(), Mark::Common);
+    }
+    rig.pass(Duration::from_secs(15));
+    assert!(rig.disk.image(File::Blocks).blocks.len() > BLOCKS as usize);
+    trim(&mut rig, 0..BLOCKS);
+    rig.pass(Duration::from_secs(60));
+    let kept = rig.disk.image(File::Blocks).allocated.len();
+    assert!(kept <= 3 * u64::from(rig.tuning.growth_blocks), "{kept}");
+    rig.pass(Duration::from_secs(60));
+    assert!(rig.disk.allocated() < 2 * empty, "{} against {empty}", rig.disk.allocated());
+    assert_eq!(rig.store.contents.directory.len(), 1);
+    assert!(rig.pass(Duration::from_secs(3600)) < 3, "an idle store sleeps");
+}
+
+#[test]
+fn the_holes_of_a_copy_are_reserved_again() {
+    let mut rig = Rig::new(100, Tuning::tiny());
+    (0..50).for_each(|block| rig.write([(block, 1)]));
+    rig.pass(Duration::from_secs(2));
+    let (mut copy, allocated) = (rig.disk.clone(), rig.disk.allocated());
+    for file in File::PAGED {
+        let image = rig.disk.image(file);
+        for block in image
+            .allocated
+            .iter()
+            .filter(|it| image.blocks.get(it).is_none_or(|it| crate::is_zero(it)))
+        {
+            copy.run(Op::Punch { file, offset: offset_of(block), bytes: offset_of(1) }).unwrap();
+        }
+    }
+    assert!(copy.allocated() + 50 < allocated);
+    let mut rig = Rig::open(copy, Tuning::tiny());
+    rig.pass(Duration::from_secs(2));
+    assert_eq!(rig.disk.allocated(), allocated);
+}

@@ -1,0 +1,113 @@
+//! The paged store's part of [`Tuning`](crate::Tuning).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::disk::File;
+
+/// A file on ext4 ends just short of 16 TiB.
+pub(crate) const MAX_FILE_BLOCKS: u32 = u32::MAX - (1 << 20) + 1;
+
+/// The sizes that are fixed when a store is created.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Geometry {
+    /// The log is made of *zones* of this length. Slots go back to the file system in the same unit.
+    pub zone_blocks: u32,
+    /// The map is made of *cells* of this length, parity included.
+    pub cell_blocks: u32,
+}
+
+impl Geometry {
+    /// The length of the unit in which a file's space is handed out.
+    pub(crate) fn unit_blocks(self, file: File) -> u32 {
+        match file {
+            File::Log => self.zone_blocks,
+            File::Map => self.cell_blocks,
+            _ => 1,
+        }
+    }
+
+    pub(crate) fn zone_of(self, position: u64) -> u64 {
+        position / u64::from(self.zone_blocks)
+    }
+
+    pub(crate) fn most_pages(self) -> usize {
+        self.cell_blocks as usize - 1
+    }
+
+    pub(crate) fn is_sound(self) -> bool {
+        [self.zone_blocks, self.cell_blocks].iter().all(|it| (2..=1024).contains(it))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Paging {
+    pub geometry: Geometry,
+    /// A page takes no further block once it is this full.
+    pub page_bytes: usize,
+    pub cached_pages: usize,
+    /// Recent changes are kept in buckets of at most so many.
+    pub bucket_changes: usize,
+    /// The length of one file of slots.
+    pub file_slots: u32,
+    pub min_log_blocks: u64,
+    pub max_log_blocks: u64,
+    /// No data goes into the last of the log, so that the records which free it always fit.
+    pub record_reserve_blocks: u64,
+    /// A start replays about this much of the log at most.
+    pub unjournaled_blocks: u64,
+    /// A visit ends early once it has so many blocks to move.
+    pub visit_moves: usize,
+    /// How many blocks one visit may bring home.
+    pub homecomings: usize,
+    /// The sweep follows the load as averaged over this time, and the log may grow to hold twice that.
+    pub burst: Duration,
+    /// For so long trims and drops gather, before the sweep goes to free their space.
+    pub tidy_after: Duration,
+    /// Every page of the map is checked once in this time.
+    pub scrub_lap: Duration,
+}
+
+impl Default for Paging {
+    fn default() -> Paging {
+        Paging {
+            geometry: Geometry { zone_blocks: 256, cell_blocks: 64 },
+            page_bytes: crate::BLOCK_BYTES,
+            cached_pages: 1024,
+            bucket_changes: 512,
+            file_slots: MAX_FILE_BLOCKS,
+            min_log_blocks: 2048,
+            max_log_blocks: 1 << 24,
+            record_reserve_blocks: 1024,
+            unjournaled_blocks: 1 << 14,
+            visit_moves: 56 << 10,
+            homecomings: 4096,
+            burst: Duration::from_secs(15),
+            tidy_after: Duration::from_secs(10),
+            scrub_lap: Duration::from_secs(24 * 60 * 60),
+        }
+    }
+}
+
+impl Paging {
+    /// For tests: splits, merges, sweeps and forgets all the time.
+    pub fn tiny() -> Paging {
+        Paging {
+            geometry: Geometry { zone_blocks: 4, cell_blocks: 4 },
+            page_bytes: 96,
+            cached_pages: 2,
+            bucket_changes: 24,
+            file_slots: 256,
+            min_log_blocks: 64,
+            record_reserve_blocks: 32,
+            unjournaled_blocks: 24,
+            visit_moves: 24,
+            homecomings: 4,
+            burst: Duration::from_millis(20),
+            tidy_after: Duration::from_millis(100),
+            scrub_lap: Duration::from_secs(60),
+            ..Paging::default()
+        }
+    }
+}
