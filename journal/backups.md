@@ -15,10 +15,24 @@ Neither node can know what the other has written. But the two can agree beforeha
 | Each that has written alone | The same, and an idle holder is refused |
 | Keep the history in an attribute of the image, and compare | Exact for one file, but a pipe has no attributes, and many file servers drop them |
 | The last to hold or write while mirroring, whenever it has the volume open | Built first. An independent check broke it three ways: a holder that was paused through a takeover, one that left and opened again, and a shared volume whose last writes had come by a resync |
-| **The one that has held it, and has run, since before the cut. For a shared volume, the last writer, once it writes again** | Chosen. It needs no message and nothing on disk |
+| The one that has held it, and has run, since before the cut. For a shared volume, the last writer, once it writes again | Built second. It needs no message. But the follower may lack the last writes, so with two writers each took its own for the last, in 2 of 12 cuts |
+| The leader | It need not be the seller |
+| **The same, but only once the peer has answered an ask for the *baton*** | Chosen. It needs no clock and nothing on disk. It costs one round trip when the writer changes, which no write waits for, and at most 20 a second for each of two writers |
 
-A holder that lets go in a cut is refused, since that is what a planned move looks like. So is one that was down, since that is what a failover looks like, until `accept`.
+A holder that lets go in a cut is refused, since that is what a planned move looks like. So is one that was down, since that is what a failover looks like.
 A stopped node is refused for both reasons. Sparing one that held the volume at a clean stop would spare exactly the node that has just handed over.
+
+A linked node without the baton asks its peer once for each backup. It used to rely on its lease, but a node that leads a resync has none, and gave backups until it noticed the cut.
+
+## A survivor needs an operator's word
+
+Two runs are the same to the standby `b`:
+
+1. The link falls silent, because `a` has burnt. `b` takes over, and is the only node for a month.
+2. The link falls silent, because it is cut. `a` sells and is backed up. `b` takes over.
+
+`b` must give backups in the first, and must not in the second. So somebody has to tell it which, and `accept --backups` does only that.
+A plain `accept`, and a takeover that was accepted or forced, used to count as that word, though their prompts never asked for it. A fence counted too. But it shows only that `a` gives no *more* backups: its last may have the only copy of what it sold in the cut.
 
 ## `NAME@now` and several connections
 

@@ -129,11 +129,36 @@ fn a_holder_that_has_died_replaces_no_backup_until_the_loss_of_its_peer_is_accep
     pair.a.start();
     assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
     pair.a.run("accept", &["--yes"]).ok();
-    let client = pair.a.client();
+    let _client = pair.a.client();
+    assert_makes_no_backup(&pair, &pair.a, "accept --backups");
+    pair.a.run("accept", &["--backups", "--yes"]).ok();
     assert_backs_up(&pair, &pair.a, &record);
-    client.disconnect().unwrap();
-    wait_for_holders(&pair.a, &[]);
-    assert_makes_no_backup(&pair, &pair.a, "may have newer writes");
+}
+
+#[test]
+fn a_standby_that_holds_after_an_accept_gives_backups_only_on_an_operators_word() {
+    let (pair, old, mut client) = held_by_a();
+    assert_mentions(&pair.b.run("accept", &["--backups", "--yes"]).refused(), "is linked");
+    pair.separate();
+    let mut record = old.clone();
+    record.try_write(&mut client, 0..20).unwrap();
+    pair.b.kill();
+    pair.b.start();
+    pair.b.run("accept", &["--yes"]).ok();
+    let rival = pair.b.client();
+    assert_backs_up(&pair, &pair.a, &record);
+    assert_makes_no_backup(&pair, &pair.b, "may have newer writes");
+
+    assert_mentions(&pair.b.run("accept", &["--backups"]).refused(), "cannot check that");
+    pair.b.run("accept", &["--backups", "--yes"]).ok();
+    assert_backs_up(&pair, &pair.b, &old);
+    assert_mentions(&pair.b.run("audit", &[]).ok(), "said that the other node gives no backups");
+
+    // The word does not outlast their next meeting.
+    rival.disconnect().unwrap();
+    pair.rejoin("connected");
+    pair.separate();
+    assert_makes_no_backup(&pair, &pair.b, "may have newer writes");
 }
 
 #[test]

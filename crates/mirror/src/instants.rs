@@ -7,6 +7,7 @@ use std::time::Duration;
 use twinvol_store::{Ticket, VersionId};
 
 use crate::api::{Answer, BackupFlaw, ClientId, CommandId, Denial, Effect, Export, Refusal};
+use crate::baton::Baton;
 use crate::out::Out;
 use crate::versions::{Scratch, Versions};
 
@@ -40,7 +41,8 @@ pub(crate) struct Instants {
     /// When the two nodes last served one volume, this node's clients held it, or wrote last.
     /// Nothing since looks like a move to the other node.
     pub(crate) was_in_use_here: bool,
-    /// An operator has since accepted that the other node is gone.
+    pub(crate) baton: Baton,
+    /// An operator has said that the other node gives no backups, and this one has run ever since.
     pub(crate) is_survivor: bool,
 }
 

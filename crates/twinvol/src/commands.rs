@@ -153,6 +153,10 @@ pub(super) enum Command {
         /// the other node is linked and has data
         #[arg(long)]
         blank: bool,
+        /// Accept only this: the other node is gone or gives no backups, so this node's go on
+        /// without it, until the two meet or this node is down. That rests on your word
+        #[arg(long, conflicts_with = "blank")]
+        backups: bool,
         #[command(flatten)]
         consent: Consent,
     },

@@ -92,7 +92,10 @@ fn run(command: Command) -> Result<()> {
         Command::Promote { node, id, force, consent } => {
             recovery::promote(&node.directory(), id, force, &consent)
         }
-        Command::Accept { node, blank, consent } => {
+        Command::Accept { node, backups: true, consent, .. } => {
+            recovery::take_backups(&node.directory(), &consent)
+        }
+        Command::Accept { node, blank, consent, .. } => {
             recovery::accept(&node.directory(), blank, &consent)
         }
         Command::Empty { node, consent } => recovery::empty(&node.directory(), &consent),

@@ -88,6 +88,27 @@ pub(super) fn accept(directory: &Directory, blank: bool, consent: &Consent) -> R
     Ok(())
 }
 
+pub(super) fn take_backups(directory: &Directory, consent: &Consent) -> Result<()> {
+    let status = Connection::require(directory)?.report()?.status;
+    let (node, peer) = (&status.node, access::peer(&status));
+    let consequences = format!(
+        "You state, for the audit log, that {peer} is gone or gives no backups. twinvol cannot check that.\n  \
+         The backups of {node} then go on, until the two meet or {node} is down.\n  \
+         They replace any that {peer} has given since the two parted, which may have writes that \
+         {node} lacks. Keep the last of those first."
+    );
+    confirm(&consequences, consent.yes)?;
+    client::ask(directory, &Query::TakeBackups)?;
+    if consent.json {
+        return print_json(&json!({ "accepted": true }));
+    }
+    match Connection::require(directory)?.report()?.status.backup_flaw {
+        None => say!("Accepted. The backups of {node} go on."),
+        Some(flaw) => say!("Accepted. But backups are refused for as long as {flaw}."),
+    }
+    Ok(())
+}
+
 /// A sentence for each thing that is accepted.
 fn describe(acceptance: &Acceptance, status: &Status) -> Vec<String> {
     let peer = access::peer(status);

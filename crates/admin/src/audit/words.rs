@@ -84,6 +84,9 @@ fn describe(act: &Act) -> String {
                 who(asker.as_ref())
             )
         }
+        Act::TakeBackups { asker } => {
+            format!("{} said that the other node gives no backups", who(asker.as_ref()))
+        }
         Act::Exclusive { layout } => {
             format!("the volume holds {layout}, so only one node may write")
         }

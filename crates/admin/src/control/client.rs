@@ -65,6 +65,7 @@ impl Connection {
                 | Query::TakeHold(_)
                 | Query::ReleaseHold(_)
                 | Query::Unfence(_)
+                | Query::TakeBackups
                 | Query::Empty
                 | Query::Service(_)
                 | Query::Attach

@@ -51,6 +51,7 @@ pub enum Query {
     /// From this node's.
     ReleaseHold(ShownClients),
     Unfence(ShownClients),
+    TakeBackups,
     Empty,
     /// Takes whatever is now in the data directory, in place of a disk that has failed.
     Attach,

@@ -56,6 +56,7 @@ fn respond(
     match query {
         Query::Promote { copy, force } => decide(Command::Promote { copy, force }),
         Query::Accept(shown) => decide(Command::AcceptExactly(shown)),
+        Query::TakeBackups => decide(Command::TakeBackups),
         Query::Empty => decide(Command::Empty),
         Query::Release(copy) => decide(Command::Release(copy)),
         Query::ResolveWhileAwaited(resolution, shown) => {

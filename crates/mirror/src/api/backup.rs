@@ -19,7 +19,9 @@ pub enum BackupFlaw {
         "this node has lost its memo, and cannot tell whether its volume lacks writes that an earlier image has"
     )]
     MemoLost,
-    #[error("this node is not mirroring, and the other node may have newer writes")]
+    #[error(
+        "this node is not mirroring, and the other node may have newer writes (if that is gone for good, see `twinvol accept --backups`)"
+    )]
     Apart,
     #[error(
         "this node is stopped, and lacks whatever the other node has written since the two last met"

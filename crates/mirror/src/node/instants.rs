@@ -1,8 +1,8 @@
 //! When an instant may be taken, and whether it is fit to be the backup.
 //!
 //! While the two nodes are apart, either may lack the other's writes. The backups of only one go on, so
-//! that none replaces a newer one: of the node that has held the volume, and has run, since before that.
-//! For a shared volume it is the one whose clients wrote last before that, once they have written again.
+//! that none replaces a newer one: of the one with the baton, for as long as the volume stays in use
+//! there. A node asks for the baton when it holds the volume, or has written last to a shared one.
 
 use std::time::Duration;
 
@@ -17,20 +17,24 @@ use crate::session::Session;
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 impl Node {
-    /// Of a backup that was asked for at that time, and is taken now.
-    pub(super) fn backup_flaw(&self, asked_at: Duration) -> Option<BackupFlaw> {
-        let (versions, hold) = (&self.parts.versions, &self.parts.hold);
-        let has_all = self.is_current()
-            && !self.phase.session().is_some_and(Session::is_diverged)
-            && (!self.needs_lease() || self.lease.covers(asked_at));
+    /// Whatever the peer does.
+    fn backups_go_on(&self) -> bool {
+        let (Parts { versions, hold, .. }, instants) = (&self.parts, &self.instants);
         // A shared volume's clients may come and go, without the work having moved.
         let is_in_use = match hold.is_exclusive() {
             true => hold.holds(),
             false => !versions.changed().is_empty(),
         };
-        let goes_on = is_in_use
-            && !self.was_down()
-            && (self.instants.was_in_use_here || self.instants.is_survivor);
+        let has_stayed = is_in_use && instants.was_in_use_here && !self.was_down();
+        instants.is_survivor || (instants.baton.is_here() && has_stayed)
+    }
+
+    /// As far as this node has heard.
+    pub(super) fn backup_flaw(&self) -> Option<BackupFlaw> {
+        let versions = &self.parts.versions;
+        let has_all = self.is_current()
+            && !self.phase.session().is_some_and(Session::is_diverged)
+            && !self.lacks_lease();
         if versions.memo().losses().next().is_some() {
             Some(BackupFlaw::Loss)
         } else if self.freshness().0 == Freshness::Behind {
@@ -40,7 +44,7 @@ impl Node {
         } else if versions.memo().has_lost_memo() {
             Some(BackupFlaw::MemoLost)
         } else {
-            (!has_all && !goes_on).then_some(BackupFlaw::Apart)
+            (!has_all && !self.backups_go_on()).then_some(BackupFlaw::Apart)
         }
     }
 
@@ -49,7 +53,8 @@ impl Node {
         let (hold, session) = (&self.parts.hold, self.phase.session());
         let serves_one_volume =
             |it: &&Session| !it.is_diverged() && (self.is_current() || it.serves_through_peer());
-        self.instants.was_in_use_here = match session.filter(serves_one_volume) {
+        let session = session.filter(serves_one_volume);
+        self.instants.was_in_use_here = match session {
             Some(session) if hold.is_exclusive() => hold.holds() && !session.peer_holds(),
             Some(_) => hold.wrote_last(),
             None => {
@@ -58,6 +63,9 @@ impl Node {
                     && (hold.holds() || !hold.is_exclusive())
             }
         };
+        if session.is_some() && self.instants.was_in_use_here {
+            self.instants.baton.claim(&mut self.parts.out);
+        }
         self.instants.is_survivor &= !self.phase.peer_has_disk();
         for (owner, asked_at) in std::mem::take(&mut self.instants.wanted) {
             self.try_instant(owner, asked_at);
@@ -71,11 +79,16 @@ impl Node {
 
     /// A night's backup must not fail for a hiccup, so it waits while the answer is about to change.
     pub(super) fn try_instant(&mut self, owner: Owner, asked_at: Duration) {
-        let (source, flaw) = (self.source(), self.backup_flaw(asked_at));
+        let (source, flaw) = (self.source(), self.backup_flaw());
+        // The peer may have left the link already, and have sold and been backed up since.
+        let is_unchecked = flaw.is_none()
+            && !self.backups_go_on()
+            && !self.instants.baton.check(&mut self.parts.out, asked_at);
+        let flaw = flaw.or(is_unchecked.then_some(BackupFlaw::Apart));
         // It is not among the losses yet.
         let has_unsaved_loss = self.parts.versions.memo().has_unsaved_loss();
         let is_serving = self.stopping.is_none() && !self.disk.is_out();
-        let may_hear_soon = self.lacks_lease() || self.expects_verdict();
+        let may_hear_soon = is_unchecked || self.lacks_lease() || self.expects_verdict();
         let is_unsettled = source == Source::Wait
             || has_unsaved_loss
             || (flaw == Some(BackupFlaw::Apart) && may_hear_soon);

@@ -50,11 +50,6 @@ impl Node {
         self.peers_service_note().map(|_| self.memory.service.received)
     }
 
-    /// The peer has been fenced, or an operator has said that it is gone. So this node's backups go on.
-    pub fn note_survivor(&mut self) {
-        self.instants.is_survivor = true;
-    }
-
     pub fn set_service_holds(&mut self, holds: bool) {
         self.memory.service.is_holder = holds;
     }

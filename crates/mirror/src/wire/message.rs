@@ -99,6 +99,7 @@ families! {
     #[serde(with = "tagged")] Leaving(super::verify::LeavingMessage): several,
     #[serde(with = "tagged")] Recording(super::decision::RecordingMessage): several,
     #[serde(with = "tagged")] Service(super::service::ServiceNote): one,
+    #[serde(with = "tagged")] Backup(super::backups::BackupMessage): several,
 }
 
 impl Program {

@@ -32,7 +32,6 @@ impl Service {
         if self.goal() == Some(&Goal::Anywhere) && self.ours.failure.is_none() {
             if matches!(self.unfit(), None | Some(Unfit::Behind)) {
                 self.record.is_behind = self.outlook.data == Data::Behind;
-                self.is_survivor = !self.record.served_last();
                 self.start("an operator asked for it, with the other node out of reach");
             }
             return;
@@ -48,7 +47,6 @@ impl Service {
         } else {
             let seconds = (self.now - self.silent_since()).as_secs();
             self.record.has_taken_over = true;
-            self.is_survivor = self.absence.is_peer_fenced;
             self.start(&format!("unplanned: nothing was heard of {} for {seconds} s", self.peer()));
         }
     }

@@ -56,7 +56,7 @@ impl Service {
             _ if self.record.plan.is_none() => return Err(Refusal::Unset),
             Ask::Accept if !self.record.has_taken_over => return Err(Refusal::NothingToAccept),
             Ask::Accept => {
-                (self.record.has_taken_over, self.is_survivor) = (false, true);
+                self.record.has_taken_over = false;
                 self.audit(ServiceStep::Accept, Some(asker.clone()), "sales may be missing");
                 None
             }

@@ -22,8 +22,6 @@ pub struct Service {
     /// The last one that was used for a claim, an order or a request.
     pub(super) number: u64,
     pub(super) acts: Vec<Act>,
-    /// The node has yet to be told so.
-    pub(super) is_survivor: bool,
 
     /// Its last report, while it is connected.
     pub(super) runner: Option<Report>,

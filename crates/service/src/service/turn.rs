@@ -36,7 +36,6 @@ impl Service {
             record,
             number: seed,
             acts: Vec::new(),
-            is_survivor: false,
             runner: None,
             runner_is_due: now + RUNNER_GRACE,
             last_stage: Stage::Idle,
@@ -126,9 +125,6 @@ impl Service {
                 || self.runner.is_none() && self.last_stage.may_have_mount(),
         );
         self.acts.drain(..).for_each(|act| node.audit_service(act));
-        if std::mem::take(&mut self.is_survivor) {
-            node.note_survivor();
-        }
     }
 
     /// The answer to the runner's report, after a [`Self::poll`].

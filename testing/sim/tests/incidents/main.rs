@@ -6,6 +6,7 @@ mod audit;
 mod audit_log;
 mod backups;
 mod bare;
+mod baton;
 mod behind;
 mod costs;
 mod disks;

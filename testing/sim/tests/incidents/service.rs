@@ -102,7 +102,7 @@ fn an_operator_can_accept_a_takeover() {
     assert!(depot.pair.status(B).backup_flaw.is_some());
     depot.ask(B, Ask::Accept).unwrap();
     depot.run_for(1);
-    assert_eq!(depot.pair.status(B).backup_flaw, None);
+    assert!(depot.pair.status(B).backup_flaw.is_some());
     assert_eq!(depot.problems(B), []);
     assert_eq!(audited(&depot, B).last(), Some(&(ServiceStep::Accept, Some("b"))));
 }
@@ -334,7 +334,7 @@ fn a_takeover_waits_until_its_fence_has_succeeded() {
     depot.ailments[B].fence_fails = false;
     assert_starts(&mut depot, B, 0..15);
     assert_eq!(depot.sellers(), [B]);
-    assert_eq!(depot.pair.status(B).backup_flaw, None);
+    assert!(depot.pair.status(B).backup_flaw.is_some(), "A may have been backed up in the cut");
     let steps = [ServiceStep::Fail, ServiceStep::Fence, ServiceStep::Start];
     assert_eq!(audited(&depot, B), steps.map(|step| (step, None)));
 }

@@ -33,7 +33,7 @@ impl Node {
         status.freshness_reason = freshness_reason;
         status.last_current_unix_seconds = self.memory.last_current_unix_seconds;
         status.outdated = versions.is_suspect() && !ledger.empty;
-        status.backup_flaw = self.backup_flaw(self.parts.out.now);
+        status.backup_flaw = self.backup_flaw();
     }
 
     pub(super) fn report_old_disk(&self, problems: &mut Problems) {
