@@ -389,7 +389,7 @@ impl Hold {
         self.connections.values().any(Connection::may_write)
     }
 
-    /// This node is about to fetch what the peer's clients have written alone.
+    /// This node is about to get what the peer's clients have written.
     pub(crate) fn peer_wrote_last(&mut self) {
         self.wrote_last = false;
     }

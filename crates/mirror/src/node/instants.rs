@@ -12,6 +12,7 @@ use crate::instants::Owner;
 use crate::parts::Parts;
 use crate::reads::Source;
 use crate::session::Session;
+use crate::wire::BackupMessage;
 
 /// For a meeting, a lease or the memo. Under the ten seconds that are promised for an opening.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
@@ -46,6 +47,14 @@ impl Node {
         } else {
             (!has_all && !self.backups_go_on()).then_some(BackupFlaw::Apart)
         }
+    }
+
+    pub(super) fn receive_backup_message(&mut self, message: BackupMessage) {
+        // It may be ahead of the write that caused it, and this node would then ask for the baton back.
+        if let BackupMessage::Ask { for_baton: true, .. } = message {
+            self.parts.hold.peer_wrote_last();
+        }
+        self.instants.baton.receive(&mut self.parts.out, message);
     }
 
     /// In each turn.
