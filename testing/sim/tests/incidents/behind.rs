@@ -153,7 +153,7 @@ fn a_client_that_reads_and_writes_throughout_the_switch_notices_nothing() {
 #[test]
 fn a_write_through_the_peer_is_kept_wherever_the_cut_falls() {
     let mut outcomes = Vec::new();
-    for (steps, source) in (0..40).flat_map(|steps| Side::BOTH.map(|side| (steps, side))) {
+    for (steps, source) in (0..60).flat_map(|steps| Side::BOTH.map(|side| (steps, side))) {
         let (mut pair, target) = (paused_resync(steps, source), source.peer());
         pair.run_for(millis(100));
         let request = pair.begin_write(target, 2);

@@ -395,9 +395,24 @@ fn nor_is_another_empty_disk_whose_node_remembers_that_it_wrote_nothing() {
     assert!(!has_a_loss(&pair));
 }
 
+/// Which kind of loss that is depends on whether the memo has the parting yet.
+#[test]
+fn a_new_machine_is_reported_by_a_node_that_was_killed_as_it_noticed_the_cut() {
+    for seed in 8..16 {
+        let mut pair = filling(seed);
+        pair.kill(A);
+        pair.set_memo_goes_too(true);
+        pair.empty_disk(B);
+        pair.heal_and_settle();
+        let status = pair.status(A);
+        assert_eq!(status.losses.len() + status.possible_losses.len(), 1, "seed {seed}");
+    }
+}
+
 #[test]
 fn but_a_new_machine_is_until_it_is_accepted() {
     let mut pair = filling(10);
+    pair.until(|world| world.node(A).unwrap().is_at_rest());
     pair.kill(A);
     pair.set_memo_goes_too(true);
     pair.empty_disk(B);
