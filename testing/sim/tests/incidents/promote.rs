@@ -152,7 +152,7 @@ fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
     pair.run_for(millis(3000));
     // The marks were sent before A found its disk full. Those of the next promotion are not.
     pair.separate();
-    _ = (300..400).find(|&block| pair.try_write(A, block).is_err());
+    let sales = (300..400).take_while(|&block| pair.try_write(A, block).is_ok()).count() as u64;
     promote(&mut pair, B, losers, false).unwrap();
     (10..300).for_each(|block| _ = pair.write(B, block));
     pair.heal_link();
@@ -168,7 +168,7 @@ fn diff_leaves_out_no_block_of_a_promoted_copy_beside_a_full_disk() {
     assert!(diff(&mut pair)[1].contains(&2));
     let copy = pair.resolve(A, false).unwrap().unwrap();
     let listed = copies(&pair, B).into_iter().find(|it| it.id == copy).unwrap();
-    assert_eq!(listed.changed_blocks, 292);
+    assert_eq!(listed.changed_blocks, 292 + sales);
 }
 
 /// Until the whole copy has arrived, that is the only second home of its writes. The next test needs it.
