@@ -373,7 +373,7 @@ fn nor_is_it_if_it_had_filled_up_meanwhile() {
     let (mut pair, copies) = with_a_new_disk_beside(1, Some(170));
     pair.run_for(millis(5000));
     pair.limit_disk(B, Some(0));
-    (100..128).for_each(|block| _ = pair.write(A, block));
+    (100..128).chain(0..16).for_each(|block| _ = pair.write(A, block));
     pair.run_for(millis(3000));
     assert!(has_problem(&pair, A, Problem::PeerDiskFull));
     pair.limit_disk(B, Some(60));
