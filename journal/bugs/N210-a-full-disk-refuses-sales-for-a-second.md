@@ -1,6 +1,6 @@
 # N210: A full disk refuses sales for a second, although it has free slots
 
-Status: open
+Status: fixed
 Found by: a change of timing, which showed that a simulated test had a lucky seed.
 
 ## How it showed
@@ -10,8 +10,13 @@ Both disks are full, and the second node's copy has given up its surroundings. A
 ## Cause
 
 In the run that was traced, the journal outgrows its reserve, and so does the dump that was to start it afresh. While its checkpoints are refused the store takes no write (`Store::room`), and it tries again only after a second.
-The simulator's reserves are 32 blocks each. It has not been tried with a daemon's.
+The simulator's reserves are 32 blocks each, and its dumps have frames of 64 bytes. So each commit that was made during a dump became a frame of its own, of two blocks with its parity, and a busy dump outgrew the reserve.
+A daemon's frames hold 256 KiB, so it could not fail in this way.
+
+## Fix
+
+Those commits are gathered into frames of at least a block's worth.
 
 ## Test
 
-`the_room_that_a_copy_gives_up_serves_sales_without_a_pause` is expected to fail. No fix was tried, since the paged store is to replace these files.
+`the_room_that_a_copy_gives_up_serves_sales_without_a_pause` was expected to fail. It now passes, also with nine other shifts of its 40 seeds.

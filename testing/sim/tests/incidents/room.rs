@@ -211,9 +211,7 @@ fn of_two_full_disks_one_keeps_the_whole_copy() {
     }
 }
 
-/// An open bug: sales fail for a second whenever both checkpoint files have been refused room.
 #[test]
-#[should_panic = "a sale is refused beside free slots"]
 fn the_room_that_a_copy_gives_up_serves_sales_without_a_pause() {
     for seed in 0..40 {
         let (mut pair, ..) = with_a_copy(seed);
