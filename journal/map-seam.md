@@ -27,6 +27,8 @@ One did once the timing had moved (1000000000035 with `--lasting`). A full disk 
 
 ## What is still in memory
 
+[The next step](comparing.md) ended the first and the fourth of these.
+
 - Comparisons of whole versions answer at once: `differences_among`, `differences_outside`, `data_among` and `MarkDifferences`. A paged map must keep those as sets, and leaving a version must wait for them.
 - `most_data_among` is only an upper bound, which a directory of pages can give.
 - A `Block` that has been read can be looked up at once, so a read must pin its pages.

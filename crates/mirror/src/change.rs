@@ -246,6 +246,15 @@ impl Change {
         self.pieces.iter().map(|piece| piece.stored_bytes() / BLOCK_BYTES).sum()
     }
 
+    /// None of its blocks becomes a hole.
+    pub(crate) fn fills_slots(&self) -> bool {
+        self.pieces.iter().all(|piece| match piece {
+            Body::Data(data) => !data.as_chunks().0.contains(&ZEROS),
+            Body::Allocated(_) => true,
+            Body::Zeros(_) | Body::Holes(_) => false,
+        })
+    }
+
     /// Of where it goes, and of its data.
     pub(crate) fn hash(&self) -> u32 {
         let hash = |piece: &Body| match piece {

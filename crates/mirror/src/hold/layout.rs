@@ -78,11 +78,14 @@ pub(crate) fn recognise(block: u32, data: &[u8; BLOCK_BYTES]) -> Option<&'static
 pub(crate) fn find_in_store(disk: &mut dyn Disk, contents: &Contents) -> Option<&'static str> {
     let versions = [contents.volume()].into_iter().chain(contents.versions());
     let mut seen = std::collections::BTreeSet::new();
-    let telling =
-        |version| TELLING_BLOCKS.map(|block| contents.load_now(block..block + 1).slots(version));
-    versions.flat_map(telling).flatten().filter(|it| seen.insert(it.1.slot)).find_map(|entry| {
-        let block = read_now(disk, vec![entry]).0.pop()?;
-        recognise(block.number, block.data?.first_chunk()?)
+    let mut telling = versions.flat_map(|version| TELLING_BLOCKS.map(|block| (version, block)));
+    telling.find_map(|(version, block)| {
+        let mut entries = contents.load_now(disk, block..block + 1).slots(version);
+        entries.retain(|(_, entry)| !seen.contains(&(block, entry.checksum)));
+        let read = read_now(disk, entries).0.pop()?;
+        let data = read.data?;
+        seen.insert((block, read.entry.checksum));
+        recognise(block, data.first_chunk()?)
     })
 }
 

@@ -102,7 +102,9 @@ impl Meeting {
                 self.disowned = Some(writes);
                 self.poll(versions, out, hold, resync_limit)
             }
-            (Message::Standing(theirs), Some(_), Some(_)) if !self.is_standing_sent => {
+            (Message::Standing(theirs), ..)
+                if self.waits_until.is_some() && !self.is_standing_sent =>
+            {
                 require(self.peers_standing.replace(theirs).is_none()).map(|()| None)
             }
             (Message::Standing(theirs), Some(_), Some(ours)) => {
@@ -159,14 +161,16 @@ impl Meeting {
             }
             None => Duration::ZERO,
         };
-        if out.now < *self.waits_until.insert(waits_until) {
+        if out.now < *self.waits_until.insert(waits_until)
+            || (self.ours.both_have_disks(theirs)
+                && !versions.prepare_to_settle(&theirs.volume.tip))
+        {
             return Ok(None);
         }
         let hellos = Hellos::new(&self.ours, theirs)?;
         hellos.settle(versions, hold, self.was_down)?;
         self.standing = Some(standing(&hellos, versions, hold, self.had_volume, resync_limit));
-        self.send_standing(versions, out);
-        Ok(None)
+        self.poll(versions, out, hold, resync_limit)
     }
 
     /// A peer with a hung disk says so by itself. This is for whatever else might stop it.

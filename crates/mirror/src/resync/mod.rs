@@ -1,10 +1,10 @@
 //! Resync: fetching what a replica or a copy is missing, beside the mirrored writes.
 //!
-//! The receiver claims the blocks, and the sender then pushes them, because only it knows the order
-//! that suits its disk. It sends a block of its volume only if no mirrored write has touched it. So
-//! what it sends is from before the feed's start, and durable. The receiver takes a block only while
-//! it is still missing, so a batch that a newer write has overtaken does no harm.
+//! The receiver claims the blocks, a window at a time, and the sender pushes them in order. It sends no
+//! block of its volume that a mirrored write is about to bring. So what the receiver takes is from before
+//! the feed's start, and durable: it takes a block only while that is still missing.
 
+mod claiming;
 mod echo;
 mod pace;
 mod pacer;

@@ -1,21 +1,15 @@
-//! The order in which one version's blocks are sent: the urgent ones first, and within each kind in
-//! the order of their slots, so that the disk reads long runs.
+//! What the receiver has claimed of one version. It is sent in the order of the claims, and within each
+//! in the order of its blocks.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use twinvol_store::{BlockSet, Contents, Entry, Place, Set, VersionId, View};
 
 use crate::versions::Versions;
 
-/// Blocks are sorted roughly into buckets of 4 MiB of slots, and exactly only when their turn comes.
-const BUCKET_SLOTS: u32 = 1024;
-/// 120 MiB of memory. More than this is sent in several passes over the disk.
-const MAX_SORTED_BLOCKS: usize = 20 << 20;
-/// Bounds one slice of sorting: lookups, the blocks in one run, and the blocks of zeros.
-const SLICE_LOOKUPS: usize = 256;
-const RUN_BLOCKS: u32 = 4096;
-const SLICE_BLOCKS: u64 = 1 << 18;
+/// A batch spans no more blocks than this, however many of them are zeros.
+const MOST_BLOCKS: u32 = 1 << 18;
 
 /// Blocks, by what it takes to send them.
 #[derive(Default)]
@@ -54,122 +48,79 @@ impl Picked {
     }
 }
 
-/// A slot's place in its bucket (2 bytes), then its block (4), big-endian so that the bytes sort.
-type Sorted = [u8; 6];
-
-/// It alternates between sorting the blocks that are owed, and sending what it has sorted.
 #[derive(Default)]
 pub(super) struct Stream {
-    /// Sent blocks stay in it: taking each out of a large set costs as much as encrypting it.
-    claimed: BlockSet,
-    /// The whole claim has arrived.
+    /// None is empty.
+    claims: VecDeque<BlockSet>,
     has_started: bool,
-    /// Overwritten since the feed's start.
-    spared: BlockSet,
-    /// What is left to sort of the urgent blocks, and of the others.
-    unsorted: [BlockSet; 2],
-    buckets: BTreeMap<u32, Vec<Sorted>>,
-    sorted_blocks: usize,
-    sending: bool,
-    /// The current bucket, last slot first.
-    next: Vec<Sorted>,
 }
 
 impl Stream {
-    /// Takes a slice of the receiver's claim. Those of its blocks that are `urgent` go first.
-    pub(super) fn claim(&mut self, blocks: BlockSet, urgent: &BlockSet, is_last: bool) {
-        let urgent = blocks.intersection(urgent);
-        self.claimed.union_with(&blocks);
-        self.unsorted[0].union_with(&urgent);
-        self.unsorted[1].union_with(&blocks.without(&urgent));
-        self.has_started = is_last;
-    }
-
-    pub(super) fn claimed_blocks(&self) -> u64 {
-        self.claimed.len()
+    /// True if that is the first.
+    pub(super) fn claim(&mut self, blocks: BlockSet) -> bool {
+        self.claims.extend((!blocks.is_empty()).then_some(blocks));
+        !std::mem::replace(&mut self.has_started, true)
     }
 
     /// A mirrored write will bring the receiver these blocks.
     pub(super) fn spare(&mut self, blocks: Range<u32>) {
-        if !self.has_started || self.claimed.intersects(blocks.clone()) {
-            self.spared.insert_range(blocks);
-        }
+        self.claims.retain_mut(|claim| {
+            if claim.intersects(blocks.clone()) {
+                claim.remove_range(blocks.clone());
+            }
+            !claim.is_empty()
+        });
     }
 
     pub(super) fn has_work(&self) -> bool {
-        self.has_started && (self.sending || self.unsorted.iter().any(|left| !left.is_empty()))
-    }
-
-    pub(super) fn is_finished(&self) -> bool {
-        self.has_started && !self.has_work()
+        !self.claims.is_empty()
     }
 
     /// For a copy that this node does not have.
     pub(super) fn pick_unknown(&mut self) -> Picked {
-        let unknown = self.claimed.take_front(1);
-        if self.claimed.is_empty() {
-            *self = Stream { has_started: true, ..Stream::default() };
-        }
-        Picked { unknown, ..Picked::default() }
+        Picked { unknown: self.claims.pop_front().unwrap_or_default(), ..Picked::default() }
     }
 
-    /// Does one slice of work, which may yield nothing to send yet.
+    /// At `most` so many blocks with data. Nothing, if the map says "later".
     pub(super) fn pick(&mut self, versions: &Versions, version: VersionId, most: usize) -> Picked {
-        if !self.sending {
-            return self.sort_slice(versions, version);
-        }
         let mut picked = Picked::default();
-        for _ in 0..most {
-            if self.next.is_empty() {
-                let Some((_, bucket)) = self.buckets.pop_first() else {
-                    (self.sending, self.sorted_blocks) = (false, 0);
-                    break;
-                };
-                self.next = bucket;
-                self.next.sort_unstable_by(|a, b| b.cmp(a));
-            }
-            let [_, _, block @ ..] = *self.next.last().expect("no bucket is empty");
-            let block = u32::from_be_bytes(block);
-            if !self.spared.contains(block) {
-                let Some(view) = versions.map().load(block..block + 1) else { break };
-                picked.add(versions.contents(), version, &view);
-            }
-            self.next.pop();
+        let Some(claim) = self.claims.front_mut() else { return picked };
+        let runs = next_runs(claim, versions.contents(), version, most);
+        let Some(views) = versions.map().load_all(runs.iter().cloned()) else { return picked };
+        views.iter().for_each(|view| picked.add(versions.contents(), version, view));
+        let mut taken = runs[0].start..runs[runs.len() - 1].end;
+        // A slice of the map may end only roughly where it was asked to.
+        if let Some(&(block, _)) = picked.entries.get(most) {
+            picked.entries.truncate(most);
+            picked.zeros.remove_range(block..taken.end);
+            picked.unknown.remove_range(block..taken.end);
+            taken.end = block;
         }
+        claim.remove_range(taken);
+        self.claims.pop_front_if(|claim| claim.is_empty());
         picked
     }
+}
 
-    /// Blocks without data need no disk, so they are returned at once.
-    fn sort_slice(&mut self, versions: &Versions, version: VersionId) -> Picked {
-        let mut picked = Picked::default();
-        let Some(unsorted) = self.unsorted.iter_mut().find(|left| !left.is_empty()) else {
-            return picked;
-        };
-        let (mut lookups, mut end) = (0, unsorted.first().unwrap_or(0));
-        'slice: for run in unsorted.ranges() {
-            for start in run.clone().step_by(RUN_BLOCKS as usize) {
-                let view = versions.map().load(start..run.end.min(start + RUN_BLOCKS));
-                let Some(view) = view else { break 'slice };
-                end = view.blocks().end;
-                picked.add(versions.contents(), version, &view);
-                lookups += 1;
-                if lookups.max(picked.entries.len()) >= SLICE_LOOKUPS
-                    || picked.zeros.len() >= SLICE_BLOCKS
-                {
-                    break 'slice;
-                }
-            }
+/// From the front of a claim, as far as about `most` blocks may hold data.
+fn next_runs(
+    claim: &BlockSet,
+    contents: &Contents,
+    version: VersionId,
+    most: usize,
+) -> Vec<Range<u32>> {
+    let (mut runs, mut left) = (Vec::new(), most);
+    for run in claim.ranges() {
+        if run.len() > left {
+            let end = contents.end_of_slice(version, run.start, left).unwrap_or(u32::MAX);
+            runs.push(run.start..run.end.min(end).min(run.start.saturating_add(MOST_BLOCKS)));
+            break;
         }
-        unsorted.remove_range(unsorted.first().unwrap_or(0)..end);
-        for (block, entry) in picked.entries.drain(..) {
-            let [_, _, high, low] = (entry.slot.index() % BUCKET_SLOTS).to_be_bytes();
-            let [a, b, c, d] = block.to_be_bytes();
-            let bucket = self.buckets.entry(entry.slot.index() / BUCKET_SLOTS).or_default();
-            bucket.push([high, low, a, b, c, d]);
-            self.sorted_blocks += 1;
+        left -= run.len();
+        runs.push(run);
+        if left == 0 {
+            break;
         }
-        self.sending = unsorted.is_empty() || self.sorted_blocks >= MAX_SORTED_BLOCKS;
-        picked.zeros.subtract(&self.spared);
-        picked
     }
+    runs
 }

@@ -58,7 +58,7 @@ impl Session {
         if leads && ours.fitness.is_new() {
             versions.found();
         }
-        if leads && feeds {
+        if leads && feeds && versions.prepare_to_leave_replica() {
             versions.leave_replica();
         }
 
@@ -115,6 +115,12 @@ impl Session {
             is_switch_put_off: false,
             met,
         }
+    }
+
+    /// A leader's feed begins only once it has.
+    pub(super) fn has_left_replica(&self, versions: &mut Versions) -> bool {
+        let is_due = versions.replica().is_some() && self.leads() && self.outbound.is_some();
+        !is_due || versions.prepare_to_leave_replica().then(|| versions.leave_replica()).is_some()
     }
 
     pub(crate) fn inherit(&mut self, read: Option<AlreadyRead>) {

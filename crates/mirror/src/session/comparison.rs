@@ -6,12 +6,26 @@ use super::state::Session;
 use crate::api::{Comparison, DivergenceId, Refusal, Side};
 use crate::meeting::Met;
 use crate::parts::Parts;
-use crate::versions::MAX_COPIES;
+use crate::versions::{MAX_COPIES, Versions};
 use crate::wire::{Fitness, Standing};
 
 impl Session {
+    /// Where the two sides differ, if some marks prove nothing. `None`: later.
+    pub(super) fn differences_to_show(&self, versions: &mut Versions) -> Option<BlockSet> {
+        let marks_hold =
+            self.met.ours.changed_covers_volume && self.met.theirs.changed_covers_volume;
+        match versions.replica().filter(|_| self.is_diverged() && self.is_fed() && !marks_hold) {
+            Some(replica) => versions.compare(replica).cloned(),
+            None => Some(BlockSet::new()),
+        }
+    }
+
     /// The divergence as it is now. Both feeds have started.
-    pub(super) fn comparison(&self, parts: &Parts) -> Result<Comparison, Refusal> {
+    pub(super) fn comparison(
+        &self,
+        parts: &Parts,
+        differing: &BlockSet,
+    ) -> Result<Comparison, Refusal> {
         let (Met { verdict, is_first, ours, theirs, .. }, versions) = (&self.met, &parts.versions);
         let replica = versions.replica().filter(|_| self.is_fed()).ok_or(Refusal::NoSpace)?;
         // Marks that count from a version which the peer lacks are completed only as they are sent.
@@ -24,9 +38,8 @@ impl Session {
             if standing.changed_covers_volume {
                 return changed.clone();
             }
-            let differing =
-                versions.contents().differences_among(replica, versions.volume(), changed);
-            differing.union(&changed.intersection(versions.set(Set::Missing(replica))))
+            let missing = changed.intersection(versions.set(Set::Missing(replica)));
+            changed.intersection(differing).union(&missing)
         };
         let side =
             |node: &str, standing: &Standing, (clients, holds), changed: &BlockSet, last| Side {

@@ -71,8 +71,8 @@ pub(crate) struct Readable {
 
 impl Asking {
     /// Empty if there are none yet, and `None` at the end.
-    fn next_blocks(&mut self, versions: &Versions) -> Option<BlockSet> {
-        let (contents, volume) = (versions.contents(), versions.volume());
+    fn next_blocks(&mut self, versions: &mut Versions) -> Option<BlockSet> {
+        let volume = versions.volume();
         if let Some(from) = self.volume_from {
             let Some(slice) = versions.map().slice(volume, from, BLOCKS_ASKED) else {
                 return Some(BlockSet::new());
@@ -82,7 +82,10 @@ impl Asking {
         }
         // Either version may have been written since the reading began, so it ends with another look.
         if self.left.is_empty() {
-            self.left = contents.differences_outside(versions.replica()?, volume, &self.read);
+            let Some(differing) = versions.compare(versions.replica()?) else {
+                return Some(BlockSet::new());
+            };
+            self.left = differing.clone().without(&self.read);
         }
         let mut blocks = BlockSet::new();
         while blocks.len() < self.question_blocks && !self.left.is_empty() {
@@ -183,7 +186,11 @@ impl Readable {
     }
 
     /// Asks the next question, if there is one.
-    pub(crate) fn poll_asking(&mut self, versions: &Versions, out: &mut Out) -> Option<MayDrop> {
+    pub(crate) fn poll_asking(
+        &mut self,
+        versions: &mut Versions,
+        out: &mut Out,
+    ) -> Option<MayDrop> {
         let asking = self.asking.as_mut().filter(|it| it.unanswered.is_none())?;
         if let Some(blocks) = asking.next_blocks(versions).filter(|_| asking.is_readable) {
             asking.unanswered = (!blocks.is_empty()).then(|| blocks.clone());

@@ -1,19 +1,35 @@
 //! What a node knows of the room on its disk. `room` decides who gets it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use twinvol_store::VersionId;
+use twinvol_store::{BlockSet, VersionId};
 
 #[derive(Default)]
 pub(super) struct Space {
     /// What the store's blocks may take in all, as last measured.
     pub(super) capacity_bytes: Option<u64>,
     pub(super) reserve_bytes: u64,
-    pub(super) frozen: Vec<VersionId>,
+    /// The exports' branches, each with the blocks in which it may hold room. `None`: in any.
+    pub(super) frozen: BTreeMap<VersionId, Option<BlockSet>>,
     /// A fetch waits until so much is free.
     pub(super) wanted_bytes: u64,
     /// Something found no room, and there is still none.
     pub(super) is_full: bool,
-    /// The block up to which each copy has given up its surroundings, as far as this run has seen.
-    pub(super) shrunk_to: BTreeMap<VersionId, u32>,
+    pub(super) shrinking: BTreeMap<VersionId, Shrinking>,
+}
+
+/// Where a copy that gives up its surroundings may still hold some.
+pub(super) struct Shrinking {
+    /// This run has not looked there. It does so as far as room is wanted.
+    pub(super) unvisited: BlockSet,
+    /// The volume has been written there. It looks at once.
+    pub(super) overwritten: BlockSet,
+}
+
+impl Space {
+    pub(super) fn overwritten(&mut self, blocks: Range<u32>) {
+        self.frozen.values_mut().flatten().for_each(|it| it.insert_range(blocks.clone()));
+        self.shrinking.values_mut().for_each(|it| it.overwritten.insert_range(blocks.clone()));
+    }
 }

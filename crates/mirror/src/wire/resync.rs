@@ -32,12 +32,12 @@ pub(crate) enum Target {
 
 #[derive(Debug, Serialize, Deserialize, EnumCount, EnumDiscriminants)]
 pub(crate) enum ResyncMessage {
-    /// The sender is missing these blocks. Sending starts after the last slice.
+    /// The sender wants these blocks next, of so many that it is missing.
     Claim {
         target: Target,
         blocks: BlockSet,
         by_hash: bool,
-        is_last: bool,
+        missing_blocks: u64,
     },
     Batch(Box<Batch>),
     /// Stands in for a batch of the volume, where the receiver probably has most of it.

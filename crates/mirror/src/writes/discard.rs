@@ -4,28 +4,32 @@
 //! Write-zeroes marks its whole range, since its client relies on those zeros, and a merge must not
 //! put the other side's data there unnoticed.
 
-use twinvol_store::{BlockSet, Set};
+use twinvol_store::Set;
 
 use super::write::Write;
 use crate::change::{Body, Change, MAX_PIECES};
 use crate::versions::Versions;
 
 impl Write {
-    /// One that is tried again marks all, since the peer may have its first try.
-    pub(super) fn spare_holes(&self, change: &mut Change, versions: &Versions, is_alone: bool) {
+    /// If so, all of its blocks must be loaded before it is applied.
+    pub(super) fn spares_holes(&self, versions: &Versions, is_alone: bool) -> bool {
         let is_discard = matches!(self.span.body, Body::Holes(_));
-        if !is_discard || self.is_again || (!is_alone && versions.changed().is_empty()) {
+        // One that is tried again marks all, since the peer may have its first try.
+        if !is_discard || self.is_again {
+            return false;
+        }
+        // The follower makes its change of the span by itself, and neither node marks it.
+        is_alone || (self.origin.client().is_some() && !versions.changed().is_empty())
+    }
+
+    pub(super) fn spare_holes(&self, change: &mut Change, versions: &Versions, is_alone: bool) {
+        if !self.spares_holes(versions, is_alone) {
             return;
         }
         let is_own = self.origin.client().is_some();
-        let most_pieces = match is_alone {
-            true => usize::MAX,
-            false if is_own => MAX_PIECES,
-            // The follower makes its change of the span by itself, and neither node marks it.
-            false => return,
-        };
+        let most_pieces = if is_alone { usize::MAX } else { MAX_PIECES };
         let (volume, blocks) = (versions.volume(), change.blocks());
-        let mut marked = versions.contents().data_among(volume, &BlockSet::from(blocks.clone()));
+        let mut marked = versions.data_in_volume(blocks.clone()).expect("they have been loaded");
         marked.union_with(&versions.set(Set::Unknown(volume)).within(blocks.clone()));
         // The peer may lack the write that made such a hole.
         versions.doubt().iter().for_each(|write| marked.insert_range(write.blocks.clone()));

@@ -10,7 +10,7 @@ use twinvol_store::{Block, Entry, Place, checksum};
 
 use crate::api::MAX_REQUEST_BLOCKS;
 use crate::change::{Body, Span};
-use crate::versions::Versions;
+use crate::versions::{Versions, Watch};
 
 pub(super) enum Edges {
     /// What each edge holds; `None` stands for zeros.
@@ -60,11 +60,30 @@ impl Needs {
     }
 }
 
+/// What has been read for a write. A block counts only if no other write has replaced it since.
+#[derive(Default)]
+pub(super) struct ReadEdges(BTreeMap<u32, (Watch, Option<Block>)>);
+
+impl ReadEdges {
+    pub(super) fn begin(&mut self, versions: &mut Versions, entries: &[(u32, Entry)]) {
+        self.0.extend(entries.iter().map(|&(block, _)| (block, (versions.watch(block), None))));
+    }
+
+    pub(super) fn finish(&mut self, blocks: Vec<Block>) {
+        for block in blocks {
+            self.0.entry(block.number).and_modify(|(_, read)| *read = Some(block));
+        }
+    }
+
+    fn get(&self, block: u32) -> Option<&Block> {
+        self.0.get(&block).filter(|(watch, _)| watch.is_unchanged())?.1.as_ref()
+    }
+}
+
 impl Edges {
-    /// A block that was read `earlier` counts only if no write has replaced it since.
     pub(super) fn of(
         blocks: impl Iterator<Item = u32>,
-        earlier: &BTreeMap<u32, Block>,
+        earlier: &ReadEdges,
         versions: &Versions,
     ) -> Edges {
         let (mut known, mut on_disk) = (Vec::new(), Vec::new());
@@ -73,16 +92,14 @@ impl Edges {
             match view.place(versions.volume(), block) {
                 Place::Zero => known.push((block, None)),
                 Place::Unknown => return Edges::Damaged,
-                Place::Slot(entry) => {
-                    match earlier.get(&block).filter(|read| read.entry == entry) {
-                        Some(Block { data: None, .. }) => return Edges::Damaged,
-                        Some(read) => known.push((block, read.data.clone())),
-                        None => match versions.store().unwritten_data(entry) {
-                            Some(data) => known.push((block, Some(data))),
-                            None => on_disk.push((block, entry)),
-                        },
-                    }
-                }
+                Place::Slot(entry) => match earlier.get(block) {
+                    Some(Block { data: None, .. }) => return Edges::Damaged,
+                    Some(read) => known.push((block, read.data.clone())),
+                    None => match versions.store().unwritten_data(entry) {
+                        Some(data) => known.push((block, Some(data))),
+                        None => on_disk.push((block, entry)),
+                    },
+                },
             }
         }
         if on_disk.is_empty() { Edges::Known(known) } else { Edges::OnDisk(on_disk) }

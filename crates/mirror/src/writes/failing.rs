@@ -1,6 +1,6 @@
 //! Writes that end in an error, because their client or their disk has gone.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use super::state::Writes;
 use super::write::Write;
@@ -59,7 +59,9 @@ impl Writes {
         self.fail_applied(out, RequestError::DiskFailed, Reprieve::NONE);
         self.applied.clear();
         self.unseen.lost_track(out.now);
-        self.queue =
-            self.take_unapplied().map(|write| Write { edges: BTreeMap::new(), ..write }).collect();
+        self.queue = self
+            .take_unapplied()
+            .map(|write| Write { edges: Default::default(), ..write })
+            .collect();
     }
 }

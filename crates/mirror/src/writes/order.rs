@@ -127,7 +127,7 @@ impl Writes {
                             && versions.durability().awaited_notes_are_durable());
                     self.forward(versions, out, write);
                 }
-                Judgement::Apply => match self.expand(versions, reader, write, needs) {
+                Judgement::Apply => match self.expand(versions, reader, &route, write, needs) {
                     // Only the peer would need the data of a write that has taken effect.
                     Some((write, Expanded::Unreadable))
                         if !(has_taken_effect && matches!(route, Route::Alone(_))) =>
@@ -185,9 +185,15 @@ impl Writes {
         &mut self,
         versions: &mut Versions,
         reader: &mut Reader,
-        write: Write,
-        needs: Needs,
+        route: &Route,
+        mut write: Write,
+        mut needs: Needs,
     ) -> Option<(Write, Expanded)> {
+        if write.spares_holes(versions, matches!(route, Route::Alone(_)))
+            && versions.map().load(write.span.blocks()).is_none()
+        {
+            needs = Needs::Unloaded;
+        }
         let edges = match &needs {
             Needs::Edges => Edges::of(write.span.edges(), &write.edges, versions),
             Needs::Kept(blocks) => Edges::of(blocks.iter().copied(), &write.edges, versions),
@@ -204,6 +210,7 @@ impl Writes {
                 Some((write, Expanded::Change(change, data)))
             }
             Edges::OnDisk(entries) => {
+                write.edges.begin(versions, &entries);
                 self.tokens += 1;
                 reader.start(versions, entries, Job::Edges(self.tokens));
                 self.parked.insert(self.tokens, write);
@@ -300,7 +307,7 @@ impl Writes {
 
     pub(crate) fn edges_read(&mut self, token: u64, blocks: Vec<Block>) {
         if let Some(mut write) = self.parked.remove(&token) {
-            write.edges.extend(blocks.into_iter().map(|block| (block.number, block)));
+            write.edges.finish(blocks);
             self.requeue(write);
         }
     }

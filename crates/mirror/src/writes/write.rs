@@ -1,11 +1,10 @@
 //! One write, and what it gathers on its way.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use twinvol_history::WriteNumber;
-use twinvol_store::Block;
 
+use super::edges::ReadEdges;
 use super::pieces::Pieces;
 use super::tries::Tries;
 use super::unseen::Vetting;
@@ -20,7 +19,7 @@ pub(super) struct Write {
     pub(super) pieces: Pieces,
     pub(super) arrived: Duration,
     /// What was last read of the blocks that it covers in part, or must keep.
-    pub(super) edges: BTreeMap<u32, Block>,
+    pub(super) edges: ReadEdges,
     /// What the peer said of it, until that has been looked at.
     pub(super) unjudged: Option<Forwarded>,
     /// As it crossed the link in this session, whichever way.
@@ -44,7 +43,7 @@ impl Write {
             span,
             pieces: Pieces::default(),
             arrived,
-            edges: BTreeMap::new(),
+            edges: ReadEdges::default(),
             unjudged: None,
             label: None,
             tries: Tries::default(),

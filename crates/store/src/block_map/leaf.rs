@@ -96,6 +96,14 @@ impl Leaf {
         matches!(self, Leaf::Sparse(list) if list.is_empty())
     }
 
+    pub(super) fn len(&self) -> usize {
+        match self {
+            Leaf::One(_) => 1,
+            Leaf::Sparse(list) => list.len(),
+            Leaf::Dense(table) => table.iter().filter(|&&it| unpack(it).is_some()).count(),
+        }
+    }
+
     pub(super) fn get(&self, key: usize) -> Option<Entry> {
         match self {
             Leaf::One(only) => entry_of(*only).filter(|_| key_of(only) == key),

@@ -15,15 +15,14 @@ use self::leaf::{LEAF_BLOCKS, Leaf};
 
 /// A place for one block in the `blocks` file. Never zero, because the superblocks come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Slot(pub(crate) NonZeroU32);
+pub(crate) struct Slot(pub(crate) NonZeroU32);
 
 impl Slot {
     pub(crate) fn at(index: u32) -> Slot {
         Slot(NonZeroU32::new(index).expect("slots follow the superblocks"))
     }
 
-    /// Reading in this order suits the disk.
-    pub fn index(self) -> u32 {
+    pub(crate) fn index(self) -> u32 {
         self.0.get()
     }
 
@@ -32,10 +31,10 @@ impl Slot {
     }
 }
 
-/// Where a block's data is, and what it must look like.
+/// Where a block's data is, and what it must look like. Data may move, so an entry is good for one turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    pub slot: Slot,
+    pub(crate) slot: Slot,
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
 }
@@ -96,6 +95,7 @@ struct Scan {
 #[derive(Default)]
 pub(crate) struct BlockMap {
     groups: Vec<Option<Arc<Group>>>,
+    len: u64,
     scan: Option<Scan>,
 }
 
@@ -122,7 +122,11 @@ fn count_lookup() {
 impl BlockMap {
     /// A map with the same entries. The two share each leaf until one of them changes it.
     pub(crate) fn share(&self) -> BlockMap {
-        BlockMap { groups: self.groups.clone(), scan: None }
+        BlockMap { groups: self.groups.clone(), len: self.len, scan: None }
+    }
+
+    pub(crate) fn len(&self) -> u64 {
+        self.len
     }
 
     pub(crate) fn get(&self, block: u32) -> Option<Entry> {
@@ -135,6 +139,7 @@ impl BlockMap {
         count_lookup();
         let index = block / LEAF_BLOCKS;
         let old = self.leaf_mut(index).set(key_in_leaf(block), entry);
+        self.len = self.len + u64::from(entry.is_some()) - u64::from(old.is_some());
         if let Some(scan) = self.scan.as_mut().filter(|scan| index >= scan.next_leaf) {
             scan.before.entry(block).or_insert(old);
         }
@@ -182,7 +187,7 @@ impl BlockMap {
         let (index, _) = self.first_leaf(from / LEAF_BLOCKS..u32::MAX)?;
         let blocks = index * LEAF_BLOCKS..(index + 1) * LEAF_BLOCKS;
         self.visit(blocks.clone(), |block, entry| out.push((block, entry)));
-        *self.leaf_mut(index) = Leaf::EMPTY;
+        self.replace_leaf(index, Leaf::EMPTY);
         Some(blocks.end)
     }
 
@@ -257,7 +262,12 @@ impl BlockMap {
         };
         let leaf = Leaf::from_bytes(bytes, tables)
             .filter(|leaf| index < volume_blocks.div_ceil(LEAF_BLOCKS) && is_inside(leaf));
-        leaf.map(|leaf| *self.leaf_mut(index) = leaf).is_some()
+        leaf.map(|leaf| self.replace_leaf(index, leaf)).is_some()
+    }
+
+    fn replace_leaf(&mut self, index: u32, leaf: Leaf) {
+        self.len += leaf.len() as u64;
+        self.len -= std::mem::replace(self.leaf_mut(index), leaf).len() as u64;
     }
 
     fn leaf(&self, index: u32) -> Option<&Leaf> {

@@ -179,7 +179,11 @@ impl BlockSet {
     }
 
     pub fn subtract(&mut self, other: &BlockSet) {
-        for (&index, theirs) in &other.chunks {
+        let (Some(&first), Some(&last)) = (self.chunks.keys().next(), self.chunks.keys().last())
+        else {
+            return;
+        };
+        for (&index, theirs) in other.chunks.range(first..=last) {
             let Some(mut ours) = self.take(index) else { continue };
             if !Arc::ptr_eq(&ours, theirs) && !theirs.is_full() {
                 Arc::make_mut(&mut ours).subtract(theirs);

@@ -13,6 +13,7 @@ use std::ops::Range;
 
 pub(crate) use self::cold::Cold;
 pub use self::view::View;
+use crate::disk::Disk;
 use crate::{Block, BlockSet, Contents, Entry, Place, VersionId};
 
 #[derive(Clone, Copy)]
@@ -83,7 +84,7 @@ impl<'a> Map<'a> {
 
 impl Contents {
     /// [`Map::load`] for a store that is not running.
-    pub fn load_now(&self, blocks: Range<u32>) -> View<'_> {
+    pub fn load_now(&self, _: &mut dyn Disk, blocks: Range<u32>) -> View<'_> {
         View::new(self, blocks)
     }
 }

@@ -147,13 +147,17 @@ impl Reads {
         }
     }
 
-    /// Keeps slots from being reused, as a read does, until `unpin`.
-    pub(crate) fn pin(&mut self) -> ReadId {
-        self.register(Read { blocks: Vec::new(), ops_left: 1, retries: Vec::new() })
+    /// Keeps slots from being reused, as a read does, until so many calls of `unpin`.
+    pub(crate) fn pin(&mut self, ops_left: usize) -> ReadId {
+        self.register(Read { blocks: Vec::new(), ops_left, retries: Vec::new() })
     }
 
     pub(crate) fn unpin(&mut self, id: ReadId) {
-        self.finish(id);
+        let pin = self.pending.get_mut(&id).expect("it is pinned");
+        pin.ops_left -= 1;
+        if pin.ops_left == 0 {
+            self.finish(id);
+        }
     }
 
     fn register(&mut self, read: Read) -> ReadId {

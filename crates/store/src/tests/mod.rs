@@ -6,11 +6,11 @@ mod model;
 mod no_room;
 mod recovery;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use self::bench::{Bench, FIRST, data};
 use crate::disk::{Disk, DiskError, File, Op};
-use crate::{BlockSet, Contents, Entry, Mark, Record, Set, SetOp, Slot, offset_of};
+use crate::{Mark, Record, Set, SetOp, offset_of};
 
 #[test]
 fn overwriting_reuses_slots_and_leaves_the_files_bounded() {
@@ -25,35 +25,6 @@ fn overwriting_reuses_slots_and_leaves_the_files_bounded() {
     bench.rest();
     assert_eq!(bench.store.used_bytes(), offset_of(4));
     assert_eq!(bench.disk.values(4), [1997, 1998, 1999, 2000]);
-}
-
-/// No lookups are made either way, so this compares times: the best of many, each of a few milliseconds.
-#[test]
-fn differences_outside_a_scattered_set_cost_far_less_than_its_complement() {
-    const BLOCKS: u32 = 1 << 22;
-    let mut contents = Contents::default();
-    contents.finish_recovery();
-    contents.apply(&Record::Branch(FIRST));
-    let version = contents.newest();
-    // As dense as two sides' 18 million blocks in 4 TiB.
-    let mut read = BlockSet::from_iter((0..BLOCKS).step_by(30));
-    for block in read.iter() {
-        let entry = Entry { slot: Slot::at(2 + block), checksum: 0 };
-        contents.apply(&Record::Put { version, block, entry, mark: Mark::Fetched });
-    }
-    read.remove(300);
-    let best = |look: &dyn Fn() -> BlockSet| {
-        let time = |_| {
-            let start = Instant::now();
-            assert!(look() == BlockSet::from(300..301));
-            start.elapsed()
-        };
-        (0..50).map(time).min().expect("there were tries")
-    };
-    let complement = || BlockSet::from(0..BLOCKS).without(&read);
-    let among = best(&|| contents.differences_among(version, FIRST, &complement()));
-    let outside = best(&|| contents.differences_outside(version, FIRST, &read));
-    assert!(3 * outside < among, "{outside:?} against {among:?}");
 }
 
 #[test]
@@ -178,8 +149,8 @@ fn a_lost_block_does_not_pass_for_a_torn_write_and_can_be_repaired() {
     bench.run();
     let mut bench = Bench::open(bench.disk);
     assert_eq!(*bench.store.contents().set(Set::Lost(FIRST)), (1..2).into());
-    assert!(bench.store.repair(1, bench.entry(1), data(6)).is_none());
-    assert!(bench.store.repair(1, bench.entry(1), data(5)).is_some());
+    assert!(bench.store.repair(1, bench.entry(1).checksum, data(6)).is_none());
+    assert!(bench.store.repair(1, bench.entry(1).checksum, data(5)).is_some());
     bench.run();
     assert_eq!(bench.disk.values(2), [1, 5]);
 }

@@ -8,6 +8,7 @@ mod backups;
 mod bare;
 mod baton;
 mod behind;
+mod comparisons;
 mod costs;
 mod disks;
 mod diverged_copies;

@@ -84,7 +84,7 @@ impl Node {
         {
             let CopyInfo { id, unreadable_blocks, .. } = copy;
             let version = versions.fillable_copy(*id).map(|it| it.version());
-            let is_shrunk = version.is_some_and(|it| versions.contents().is_shrunk(it));
+            let is_shrunk = version.is_some_and(|it| versions.is_shrunk(it));
             let is_damaged = version.is_some_and(|it| !versions.set(Set::Lost(it)).is_empty());
             // A node asks its peer for all that it lacks of a copy, so as a rule a hole is on both.
             let advice = if is_shrunk {

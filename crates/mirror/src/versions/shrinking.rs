@@ -1,0 +1,151 @@
+//! A copy that gives up its surroundings for room, and gets them back.
+
+use twinvol_store::{BLOCK_BYTES, BlockSet, Record, Set, SetOp, VersionId};
+
+use super::space::Shrinking;
+use super::state::Versions;
+use crate::api::{Act, CopyId, Notice};
+
+/// It is empty between commits.
+const UNWANTED: Set = Set::scratch(2);
+
+impl Versions {
+    /// A copy gives up its *surroundings*, the blocks outside its map, if the volume has every write
+    /// of the version from which that map counts. It does so a slice at a time, since there may be
+    /// terabytes of them.
+    ///
+    /// No file system or database can be read without its surroundings, and two equal disks fill up
+    /// together, perhaps in a cut. So the first node always keeps them, and the second gives them up
+    /// only if the first is known to have the copy.
+    pub(super) fn shrinkable_copy(&self) -> Option<(CopyId, VersionId)> {
+        let is_second =
+            self.ledger.peer.as_ref().is_some_and(|peer| *peer < self.ledger.identity.node);
+        if !is_second || self.ledger.peers_disk_is_out {
+            return None;
+        }
+        let is_on_peer = |id| self.memo().is_on_peer(id);
+        let copies =
+            self.catalogue.ordinary().filter(|it| is_on_peer(it.listing.id) && !it.lacks_map);
+        let proved = copies.filter(|it| self.history.contains(self.tip(), &it.listing.base));
+        let mut proved = proved.filter_map(|it| Some((it.listing.id, it.version?)));
+        proved
+            .find(|(_, it)| self.space.shrinking.get(it).is_none_or(|it| !it.unvisited.is_empty()))
+    }
+
+    pub(crate) fn is_shrunk(&self, version: VersionId) -> bool {
+        self.space.shrinking.contains_key(&version)
+    }
+
+    /// At a start.
+    pub(super) fn resume_shrinking(&mut self) {
+        let shrunk = self.catalogue.ordinary().filter_map(|copy| {
+            copy.version.filter(|&it| copy.is_shrunk || self.contents().is_shrunk(it))
+        });
+        Vec::from_iter(shrunk).into_iter().for_each(|version| self.note_shrinking(version));
+    }
+
+    fn note_shrinking(&mut self, version: VersionId) {
+        let (unvisited, overwritten) = ((0..self.volume_blocks).into(), BlockSet::new());
+        self.space.shrinking.insert(version, Shrinking { unvisited, overwritten });
+    }
+
+    /// False if no copy has anything left to give up.
+    pub(super) fn shrink_a_copy(&mut self) -> bool {
+        let Some((id, version)) = self.shrinkable_copy() else {
+            return self.space.shrinking.values().any(|it| !it.overwritten.is_empty());
+        };
+        if !self.is_shrunk(version) {
+            self.audit(Act::GivenUp { copy: id.to_string() });
+            self.notices.push(Notice::SurroundingsGivenUp { id: id.to_string() });
+            self.catalogue.change(&mut self.store, id, |copy| copy.is_shrunk = true);
+            self.note_shrinking(version);
+            self.stop_fetching_surroundings(version);
+        }
+        self.give_up_slice(version, |it| &mut it.unvisited);
+        true
+    }
+
+    fn stop_fetching_surroundings(&mut self, version: VersionId) {
+        if self.set(Set::Missing(version)).is_empty() {
+            return;
+        }
+        for (set, op, with) in [
+            (UNWANTED, SetOp::Assign, Set::Missing(version)),
+            (UNWANTED, SetOp::Subtract, Set::Changed(version)),
+            (Set::Missing(version), SetOp::Subtract, UNWANTED),
+            (Set::Unknown(version), SetOp::Union, UNWANTED),
+        ] {
+            self.store.log(Record::Combine { set, op, with });
+        }
+        self.clear(UNWANTED);
+    }
+
+    /// A shrunk copy keeps nothing that the volume overwrites, or each write would take more room.
+    pub(super) fn give_up_overwritten(&mut self) {
+        if self.space.shrinking.is_empty() {
+            return;
+        }
+        self.space.shrinking.retain(|&it, _| self.store.contents().has(it));
+        let due = self.space.shrinking.iter().filter(|(_, it)| !it.overwritten.is_empty());
+        for version in Vec::from_iter(due.map(|(&version, _)| version)) {
+            self.give_up_slice(version, |it| &mut it.overwritten);
+        }
+    }
+
+    fn give_up_slice(&mut self, version: VersionId, of: fn(&mut Shrinking) -> &mut BlockSet) {
+        let mut left = of(self.space.shrinking.get_mut(&version).expect("it is shrunk")).clone();
+        let kept = self.set(Set::Changed(version));
+        let Some(blocks) = self.take_own_data(version, &mut left, kept) else { return };
+        self.space.shrinking.entry(version).and_modify(|it| *of(it) = left);
+        self.goes_on.set(true);
+        if !blocks.is_empty() {
+            self.share(self.volume(), version, blocks.clone());
+            // Nobody asks for them any more.
+            let lost = self.set(Set::Lost(version)).intersection(&blocks);
+            self.edit(Set::Lost(version), SetOp::Subtract, lost);
+            self.edit(Set::Unknown(version), SetOp::Union, blocks);
+        }
+    }
+
+    /// How many blocks of its copies this node has given up: those that it does without, and those of
+    /// copies that it is fetching again.
+    pub(crate) fn given_up_blocks(&self) -> [u64; 2] {
+        let mut counts = [0; 2];
+        for version in self.catalogue.ordinary().filter_map(|copy| copy.version) {
+            let holes = self.set(Set::Unknown(version)).len();
+            if self.is_shrunk(version) {
+                counts[0] += holes;
+            } else if !self.set(Set::Missing(version)).is_empty() {
+                counts[1] += holes;
+            }
+        }
+        counts
+    }
+
+    /// A copy that gave up its surroundings is to be fetched again, if they fit with so much to spare
+    /// that it need not give them up again at once.
+    pub(crate) fn regrow_a_copy(&mut self) -> Option<CopyId> {
+        let fits = |version| {
+            let bytes = self.set(Set::Unknown(version)).len().saturating_mul(BLOCK_BYTES as u64);
+            bytes.saturating_add(self.space.reserve_bytes).saturating_mul(2) < self.free_bytes()
+        };
+        let (id, shrunk) = self.catalogue.ordinary().find_map(|copy| {
+            let version = copy.version.filter(|&it| self.is_shrunk(it) && fits(it))?;
+            Some((copy.listing.id, version))
+        })?;
+        if self.space.capacity_bytes.is_none() || self.is_full() || self.is_short_of_space() {
+            return None;
+        }
+        // An older release has left it to the store to shrink this version. A branch is free of that.
+        let version = self.store.branch(shrunk);
+        self.assign(Set::Changed(version), Set::Changed(shrunk));
+        let (set, with) = (Set::Missing(version), Set::Unknown(version));
+        self.store.log(Record::Combine { set, op: SetOp::Union, with });
+        self.catalogue.change(&mut self.store, id, |copy| {
+            (copy.version, copy.data_to_fetch, copy.is_shrunk) = (Some(version), None, false);
+        });
+        self.store.log(Record::Drop(shrunk));
+        self.space.shrinking.remove(&shrunk);
+        Some(id)
+    }
+}

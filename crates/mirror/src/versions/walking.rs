@@ -1,0 +1,94 @@
+//! Asking the map about any number of blocks, a slice in each turn. A slice costs about the same whether
+//! it is a few scattered blocks, or a long stretch in which there is nothing to find.
+
+use std::ops::Range;
+
+use twinvol_store::{BlockSet, VersionId};
+
+use super::state::Versions;
+
+/// What a step has taken off the front of a set, and what it has found among that.
+#[derive(Default)]
+pub(super) struct Examined {
+    pub(super) blocks: BlockSet,
+    pub(super) found: BlockSet,
+}
+
+impl Versions {
+    /// Finds those in which two versions differ. `None`: later.
+    pub(super) fn take_differences(
+        &self,
+        pair: [VersionId; 2],
+        left: &mut BlockSet,
+    ) -> Option<Examined> {
+        let reach = |from, enough| self.contents().reach_of_differences(pair, from, enough);
+        self.take_slice(left, reach, |run| self.map().differences(pair, run))
+    }
+
+    /// Returns those in which a version has data that the volume does not share, but for the `kept` ones.
+    /// `None`: later.
+    pub(super) fn take_own_data(
+        &self,
+        version: VersionId,
+        left: &mut BlockSet,
+        kept: &BlockSet,
+    ) -> Option<BlockSet> {
+        let pair = [version, self.volume()];
+        let reach = |from, enough| self.contents().reach_of_differences(pair, from, enough);
+        let own = |run| {
+            let differing = self.map().differences(pair, run)?.without(kept);
+            let views = self.map().load_each(differing.iter())?;
+            let own =
+                differing.iter().zip(views).filter(|(it, view)| view.entry(version, *it).is_some());
+            Some(own.map(|(block, _)| block).collect())
+        };
+        Some(self.take_slice(left, reach, own)?.found)
+    }
+
+    /// Finds those in which the volume has data. `None`: later.
+    pub(super) fn take_data(&self, left: &mut BlockSet) -> Option<Examined> {
+        let reach = |from, enough| self.contents().end_of_slice(self.volume(), from, enough);
+        self.take_slice(left, reach, |run| self.data_in_volume(run))
+    }
+
+    /// The caller bounds how many they can be. `None`: later.
+    pub(crate) fn data_in_volume(&self, blocks: Range<u32>) -> Option<BlockSet> {
+        let entries = self.map().load(blocks)?.slots(self.volume());
+        Some(entries.into_iter().map(|(block, _)| block).collect())
+    }
+
+    fn take_slice(
+        &self,
+        left: &mut BlockSet,
+        reach: impl Fn(u32, usize) -> Option<u32>,
+        find: impl Fn(Range<u32>) -> Option<BlockSet>,
+    ) -> Option<Examined> {
+        let Some(first) = left.first() else { return Some(Examined::default()) };
+        // Each may take a page of the map, where a mark that is sent costs two bytes.
+        let enough = usize::try_from(self.config.slice_blocks / 16).unwrap_or(usize::MAX).max(4);
+        let stretch = (left.len() > enough as u64)
+            .then(|| first..reach(first, enough).unwrap_or(u32::MAX).min(self.volume_blocks))
+            .filter(|it| left.count(it.clone()) >= enough as u64);
+        let examined = match stretch {
+            Some(stretch) => {
+                let (found, blocks) = (find(stretch.clone())?, left.within(stretch));
+                Examined { found: found.intersection(&blocks), blocks }
+            }
+            None => {
+                let blocks = BlockSet::from_iter(left.iter().take(enough));
+                // All are asked for, so that they are loaded together.
+                let parts = Vec::from_iter(blocks.ranges().map(find));
+                let mut found = BlockSet::new();
+                for part in parts {
+                    part?.iter().for_each(|block| found.insert(block));
+                }
+                Examined { blocks, found }
+            }
+        };
+        left.remove_range(first..examined.blocks.last().expect("it has the first") + 1);
+        if !left.is_empty() {
+            self.goes_on.set(true);
+        }
+        Some(examined)
+    }
+}

@@ -1,0 +1,85 @@
+//! A copy whose marks prove nothing gets its map from a comparison. That takes many turns here, on a
+//! map that answers "later", while clients go on writing.
+
+use twinvol_mirror::{Command, State};
+use twinvol_sim::Side::{self, A, B};
+use twinvol_sim::{Layout, Pair, Setup};
+
+use crate::{
+    accept_restored, copies, filled_with, heal_until_both_versions_are_whole, image, millis, trim,
+    volume, wins,
+};
+
+const BLOCKS: u32 = 96;
+/// Four to each chunk of a set.
+const STRIDE: u32 = 1 << 18;
+
+fn cold_pair(seed: u64) -> Pair {
+    let blocks = Vec::from_iter((0..BLOCKS).map(|index| index * STRIDE));
+    let mut setup = Setup::new(seed, Layout { volume_blocks: BLOCKS * STRIDE, blocks });
+    (setup.config.slice_blocks, setup.config.store.map_delay) = (4, Some(millis(5)));
+    filled_with(setup)
+}
+
+/// Writes and trims all over the volume until there are so many copies. Returns how many it made.
+fn sell_until_copies(pair: &mut Pair, side: Side, count: usize) -> u32 {
+    let mut sales = 0;
+    while copies(pair, side).len() < count {
+        assert!(sales < 1000, "the comparison does not end");
+        let cells = pair.layout().block(sales * 37 % BLOCKS * STRIDE);
+        let request = match sales % 16 {
+            0 => pair.start_zero(side, cells),
+            _ => pair.start_write(side, cells),
+        };
+        sales += u32::from(pair.wait_for(request).is_ok());
+    }
+    sales
+}
+
+#[track_caller]
+fn assert_map_is_exact(pair: &mut Pair, side: Side, new: &[twinvol_sim::WriteId]) {
+    let copy = copies(pair, side).pop().unwrap();
+    let old = image(pair, side, twinvol_mirror::Export::Copy(copy.id));
+    let differing = old.iter().zip(new).filter(|(old, new)| old != new).count();
+    assert_eq!(copy.changed_blocks, differing as u64);
+}
+
+#[test]
+fn sales_go_on_while_a_promoted_copy_is_compared_and_are_all_in_the_old_volumes_map() {
+    for seed in 0..3 {
+        let mut pair = cold_pair(seed);
+        trim(&mut pair, A, 0);
+        pair.split_writing(A, &[STRIDE], &[STRIDE]);
+        heal_until_both_versions_are_whole(&mut pair);
+        let (losers, copy) = (volume(&mut pair, B), pair.resolve(A, false).unwrap().unwrap());
+        pair.heal_until(State::Connected);
+        (0..BLOCKS).step_by(2).for_each(|index| _ = pair.write(A, index * STRIDE));
+        pair.start_command(A, Command::Promote { copy, force: false });
+        assert!(sell_until_copies(&mut pair, A, 2) > 5, "sales wait for the comparison");
+        assert_map_is_exact(&mut pair, A, &losers);
+        pair.heal_until(State::Diverged);
+    }
+}
+
+#[test]
+fn sales_go_on_while_a_side_that_loses_to_a_backup_is_compared_and_are_all_in_its_map() {
+    for seed in 0..3 {
+        let mut pair = cold_pair(seed);
+        pair.separate();
+        let backup = pair.back_up(B);
+        pair.heal_until(State::Connected);
+        (0..BLOCKS).step_by(2).for_each(|index| _ = pair.write(A, index * STRIDE));
+        pair.separate();
+        pair.restore(&backup);
+        pair.start(B);
+        pair.write(B, STRIDE);
+        heal_until_both_versions_are_whole(&mut pair);
+        accept_restored(&mut pair, B);
+        heal_until_both_versions_are_whole(&mut pair);
+        let winners = volume(&mut pair, B);
+        pair.start_command(A, Command::Resolve(wins(B, false)));
+        assert!(sell_until_copies(&mut pair, A, 1) > 5, "sales wait for the comparison");
+        assert_map_is_exact(&mut pair, A, &winners);
+        pair.heal_and_settle();
+    }
+}
