@@ -1,7 +1,7 @@
 //! No turn does work in proportion to the volume, a copy or a client's queue. The slices are small
 //! here, and work is counted in lookups, so a turn that walks all of one stands out on any machine.
 
-use twinvol_mirror::{CopyId, Export, Notice, Refusal, State};
+use twinvol_mirror::{CopyId, Export, Notice, State};
 use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 
@@ -116,9 +116,6 @@ fn nor_is_there_one_for_a_second_such_copy_straight_after_it() {
     pair.set_disk_latency(A, std::time::Duration::from_micros(1));
     assert_short_turns(&mut pair, |pair| {
         promote(pair, A, copies[0], false).unwrap();
-        let second = promote(pair, A, copies[1], false);
-        assert_eq!(second, Err(Refusal::StillSwitching));
-        pair.run_for(millis(2000));
         promote(pair, A, copies[1], false).unwrap();
     });
 }
