@@ -1,6 +1,8 @@
 //! For `experiments/long-turns`: `forge DATA NODE` fills the map of a stopped, diverged node that has a
 //! copy and a replica. An eighth of the copy differs from the volume, and each side has written a
 //! sixty-fourth of that alone. `NODE` is `a` or `b`.
+//!
+//! For `experiments/long-meeting`: `forge DATA MILLIONS` marks so many scattered blocks as written alone.
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
@@ -8,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use bytes::Bytes;
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
 use twinvol_store::synthetic::{Forgery, SeenBy};
-use twinvol_store::{Mark, Tuning};
+use twinvol_store::{CHUNK_BLOCKS, Mark, Tuning};
 
 /// The real writes lie below.
 const FIRST_BLOCK: u32 = 1024;
@@ -44,6 +46,14 @@ fn main() {
     let mut files = Files(File::ALL.map(open));
     let end = twinvol_store::recover(&mut files).unwrap().volume_blocks();
     let mut forgery = Forgery::open(&mut files).unwrap();
+    if let Ok(millions) = node.parse::<u32>() {
+        for first in (0..end).step_by(CHUNK_BLOCKS as usize) {
+            let blocks = first..end.min(first + CHUNK_BLOCKS);
+            let is_marked = |_: &u32| fastrand::u32(..end) < millions * 1_000_000;
+            forgery.mark_alone(&blocks.filter(is_marked).collect());
+        }
+        return forgery.save(&Tuning::default()).unwrap();
+    }
     let volume = forgery.contents().volume();
     let mut others = forgery.contents().versions().into_iter().filter(|&it| it != volume);
     let (copy, replica) = (others.next().unwrap(), others.next().unwrap());

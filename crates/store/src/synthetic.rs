@@ -250,6 +250,17 @@ impl Forgery<'_> {
         Ok(())
     }
 
+    /// These blocks count as written alone, with what they hold now.
+    pub fn mark_alone(&mut self, blocks: &BlockSet) {
+        for set in [Set::Changed(self.contents().volume()), Set::Unsent] {
+            self.store.contents.apply(&Record::Edit {
+                set,
+                op: SetOp::Union,
+                blocks: blocks.clone(),
+            });
+        }
+    }
+
     /// Writes all of it as a dump.
     pub fn save(self, tuning: &Tuning) -> Result<(), OpenError> {
         let Recovered { mut contents, superblock, end, .. } = self.store;
