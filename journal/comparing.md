@@ -25,7 +25,7 @@ A version is compared only if its marks prove nothing, or for a `promote`. Those
 | A full disk that asks whether an export holds room | It walks until it finds some, and remembers where it found none. The answer used to flicker when it could be forgotten |
 | A discard | It is parked until its range is loaded, as a partial write is |
 | `NO_HOLE` on a nearly full disk | It takes the store's upper bound of the data that is there, which format 6 gives exactly |
-| Refilling a volume | One `Zero` of everything |
+| Refilling a volume | One `Zero` of the chunks that may hold data |
 
 A step takes a stretch if the set is dense in it, and else single blocks. So a trim of a billion holes is one step, and a flap's scattered marks cost a page each.
 
@@ -47,5 +47,8 @@ The sender used to keep the whole claim, twice, and every block written since th
 The sender drops from a claim only the writes that are unconfirmed when it arrives, and later ones. A confirmed write's block is no longer missing, so sending it does no harm.
 
 ## What failed
+
+Fresh schedules found two faults. A `Zero` of all 4 TiB takes 230 KiB, and did not fit into the simulator's ring.
+And a full disk never got its room: it asked the map only in the turns just after a refusal, by when the page was cold again. A step that is told "later" is now repeated in each turn.
 
 Three simulated incidents depended on how many slots a resync left free. Two had setups that relied on that, and the third was [N210](bugs/N210-a-full-disk-refuses-sales-for-a-second.md).

@@ -2,7 +2,7 @@
 
 use twinvol_store::{BLOCK_BYTES, BlockSet, Record, Set, SetOp, VersionId};
 
-use super::space::Shrinking;
+use super::space::{Remedy, Shrinking};
 use super::state::Versions;
 use crate::api::{Act, CopyId, Notice};
 
@@ -61,7 +61,9 @@ impl Versions {
             self.note_shrinking(version);
             self.stop_fetching_surroundings(version);
         }
-        self.give_up_slice(version, |it| &mut it.unvisited);
+        if !self.give_up_slice(version, |it| &mut it.unvisited) {
+            self.space.awaits_map = Some(Remedy::ShrinkCopy);
+        }
         true
     }
 
@@ -92,10 +94,15 @@ impl Versions {
         }
     }
 
-    fn give_up_slice(&mut self, version: VersionId, of: fn(&mut Shrinking) -> &mut BlockSet) {
+    /// False if the map says "later".
+    fn give_up_slice(
+        &mut self,
+        version: VersionId,
+        of: fn(&mut Shrinking) -> &mut BlockSet,
+    ) -> bool {
         let mut left = of(self.space.shrinking.get_mut(&version).expect("it is shrunk")).clone();
         let kept = self.set(Set::Changed(version));
-        let Some(blocks) = self.take_own_data(version, &mut left, kept) else { return };
+        let Some(blocks) = self.take_own_data(version, &mut left, kept) else { return false };
         self.space.shrinking.entry(version).and_modify(|it| *of(it) = left);
         self.goes_on.set(true);
         if !blocks.is_empty() {
@@ -105,6 +112,7 @@ impl Versions {
             self.edit(Set::Lost(version), SetOp::Subtract, lost);
             self.edit(Set::Unknown(version), SetOp::Union, blocks);
         }
+        true
     }
 
     /// How many blocks of its copies this node has given up: those that it does without, and those of

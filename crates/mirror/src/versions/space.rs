@@ -17,6 +17,13 @@ pub(super) struct Space {
     /// Something found no room, and there is still none.
     pub(super) is_full: bool,
     pub(super) shrinking: BTreeMap<VersionId, Shrinking>,
+    /// A full disk says "no" only now and then, and the map has to be asked again in each turn.
+    pub(super) awaits_map: Option<Remedy>,
+}
+
+pub(super) enum Remedy {
+    DropFrozen,
+    ShrinkCopy,
 }
 
 /// Where a copy that gives up its surroundings may still hold some.

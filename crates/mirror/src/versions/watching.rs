@@ -65,7 +65,7 @@ impl Versions {
     /// At the end of each turn. True if a walk should go on at once.
     pub(crate) fn end_turn(&mut self) -> bool {
         self.forget_old_comparisons();
-        self.give_up_overwritten();
+        self.go_on_making_room();
         self.goes_on.take()
     }
 }

@@ -1,13 +1,13 @@
 //! A copy whose marks prove nothing gets its map from a comparison. That takes many turns here, on a
 //! map that answers "later", while clients go on writing.
 
-use twinvol_mirror::{Command, State};
+use twinvol_mirror::{Command, Export, Notice, State};
 use twinvol_sim::Side::{self, A, B};
-use twinvol_sim::{Layout, Pair, Setup};
+use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{
-    accept_restored, copies, filled_with, heal_until_both_versions_are_whole, image, millis, trim,
-    volume, wins,
+    accept_restored, copies, filled_with, heal_until_both_versions_are_whole, image, millis,
+    noticed, trim, volume, wins,
 };
 
 const BLOCKS: u32 = 96;
@@ -37,9 +37,9 @@ fn sell_until_copies(pair: &mut Pair, side: Side, count: usize) -> u32 {
 }
 
 #[track_caller]
-fn assert_map_is_exact(pair: &mut Pair, side: Side, new: &[twinvol_sim::WriteId]) {
+fn assert_map_is_exact(pair: &mut Pair, side: Side, new: &[WriteId]) {
     let copy = copies(pair, side).pop().unwrap();
-    let old = image(pair, side, twinvol_mirror::Export::Copy(copy.id));
+    let old = image(pair, side, Export::Copy(copy.id));
     let differing = old.iter().zip(new).filter(|(old, new)| old != new).count();
     assert_eq!(copy.changed_blocks, differing as u64);
 }
@@ -82,4 +82,22 @@ fn sales_go_on_while_a_side_that_loses_to_a_backup_is_compared_and_are_all_in_it
         assert_map_is_exact(&mut pair, A, &winners);
         pair.heal_and_settle();
     }
+}
+
+/// A full disk says "no" only just after it was refused, and by the next time the map has gone cold again.
+#[test]
+fn a_full_disk_gets_room_from_an_export_and_a_copy_although_the_map_answers_later() {
+    let mut setup = Setup::new(1, Layout::dense(64));
+    setup.disk_latency = [millis(10); 2];
+    setup.config.store.map_delay = Some(millis(1));
+    let mut pair = filled_with(setup);
+    pair.split_writing(A, &[1], &[1]);
+    heal_until_both_versions_are_whole(&mut pair);
+    pair.resolve(A, false).unwrap();
+    pair.heal_until(State::Connected);
+    pair.command(B, Command::Freeze).unwrap();
+    pair.separate();
+    pair.limit_disk(B, Some(0));
+    (0..64).for_each(|block| _ = pair.write(B, block));
+    assert!(noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. })));
 }
