@@ -57,6 +57,18 @@ impl Versions {
         Some(entries.into_iter().map(|(block, _)| block).collect())
     }
 
+    /// At most so many of `blocks` hold data. Of a large set only the long runs are looked at, which is
+    /// where the trims are. It never waits.
+    pub(crate) fn most_data_among(&self, version: VersionId, blocks: &BlockSet) -> u64 {
+        const FEW_BLOCKS: u64 = 4096;
+        const FEW_RUNS: usize = 256;
+        if blocks.len() <= FEW_BLOCKS || blocks.ranges().nth(FEW_RUNS).is_none() {
+            return self.contents().most_data_among(version, blocks);
+        }
+        let solid = blocks.solid_parts();
+        blocks.len() - solid.len() + self.contents().most_data_among(version, &solid)
+    }
+
     fn take_slice(
         &self,
         left: &mut BlockSet,

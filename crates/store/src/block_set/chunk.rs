@@ -87,6 +87,12 @@ impl Chunk {
         }
     }
 
+    pub(super) fn has_all(&self, range: Range<u32>) -> bool {
+        // A few lookups rule out nearly all, and cost far less than counting.
+        range.clone().take(8).all(|block| self.contains(block))
+            && self.count(range.clone()) == range.len() as u64
+    }
+
     pub(super) fn last(&self) -> Option<u32> {
         self.base.iter().rfind(|&block| !self.removed.contains(block)).max(self.added.max())
     }

@@ -282,6 +282,24 @@ impl BlockSet {
         })
     }
 
+    /// Its long runs, but for up to 2 MiB at each end. Unlike [`Self::ranges`], it takes no time for
+    /// each scattered block.
+    pub fn solid_parts(&self) -> BlockSet {
+        const PART_BLOCKS: u32 = 512;
+        let mut solid = BlockSet::new();
+        for (&index, chunk) in self.chunks.iter().filter(|it| it.1.len() >= PART_BLOCKS.into()) {
+            if chunk.is_full() {
+                solid.put(index, chunk.clone());
+                continue;
+            }
+            let starts = (0..CHUNK_BLOCKS).step_by(PART_BLOCKS as usize);
+            let parts = starts.map(|it| index * CHUNK_BLOCKS + it);
+            let parts = parts.map(|start| start..start.saturating_add(PART_BLOCKS));
+            parts.filter(|it| chunk.has_all(it.clone())).for_each(|it| solid.insert_range(it));
+        }
+        solid
+    }
+
     fn take(&mut self, index: u32) -> Option<Arc<Chunk>> {
         let chunk = self.chunks.remove(&index)?;
         self.len -= chunk.len();

@@ -172,3 +172,12 @@ fn an_intersection_shares_the_chunks_that_it_takes_whole() {
     let [few, many] = [60, 30].map(|step| BlockSet::from_iter(BUSY.step_by(step)));
     assert_eq!(BlockSet::bytes_of([&few, &many.intersection(&few)]), BlockSet::bytes_of([&few]));
 }
+
+#[test]
+fn the_solid_parts_of_a_set_are_the_middles_of_its_long_runs() {
+    let mut set = BlockSet::from_iter((0..3 * CHUNK_BLOCKS).step_by(3));
+    set.insert_range(1000..2 * CHUNK_BLOCKS + 600);
+    set.remove(2000);
+    let solid = Vec::from_iter(set.solid_parts().ranges());
+    assert_eq!(solid, [1024..1536, 2048..2 * CHUNK_BLOCKS + 512]);
+}
