@@ -3,11 +3,8 @@
 use twinvol_store::{BLOCK_BYTES, BlockSet, Record, Set, SetOp, VersionId};
 
 use super::space::{Remedy, Shrinking};
-use super::state::Versions;
+use super::state::{BRIEFLY, Versions};
 use crate::api::{Act, CopyId, Notice};
-
-/// It is empty between commits.
-const UNWANTED: Set = Set::scratch(2);
 
 impl Versions {
     /// A copy gives up its *surroundings*, the blocks outside its map, if the volume has every write
@@ -72,14 +69,14 @@ impl Versions {
             return;
         }
         for (set, op, with) in [
-            (UNWANTED, SetOp::Assign, Set::Missing(version)),
-            (UNWANTED, SetOp::Subtract, Set::Changed(version)),
-            (Set::Missing(version), SetOp::Subtract, UNWANTED),
-            (Set::Unknown(version), SetOp::Union, UNWANTED),
+            (BRIEFLY, SetOp::Assign, Set::Missing(version)),
+            (BRIEFLY, SetOp::Subtract, Set::Changed(version)),
+            (Set::Missing(version), SetOp::Subtract, BRIEFLY),
+            (Set::Unknown(version), SetOp::Union, BRIEFLY),
         ] {
             self.store.log(Record::Combine { set, op, with });
         }
-        self.clear(UNWANTED);
+        self.clear(BRIEFLY);
     }
 
     /// A shrunk copy keeps nothing that the volume overwrites, or each write would take more room.

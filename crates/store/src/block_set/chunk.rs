@@ -220,7 +220,7 @@ impl Chunk {
         self.base_bytes() > SMALL_BYTES.max(other.len * BYTES_PER_LOOKUP)
     }
 
-    fn base_bytes(&self) -> u64 {
+    pub(super) fn base_bytes(&self) -> u64 {
         self.base.serialized_size() as u64
     }
 

@@ -50,6 +50,11 @@ impl BlockSet {
         self.len == 0
     }
 
+    /// About what it takes when it is sent or saved.
+    pub fn bytes(&self) -> u64 {
+        self.chunks.values().map(|chunk| chunk.base_bytes()).sum()
+    }
+
     pub fn first(&self) -> Option<u32> {
         self.chunks.values().next()?.iter().next()
     }

@@ -81,11 +81,18 @@ impl Sets {
 
     /// See [`Record::Edit`](crate::Record::Edit).
     pub(crate) fn edit(&mut self, set: Set, op: SetOp, blocks: &BlockSet, volume: VersionId) {
-        self.combine(set, op, blocks);
+        self.apply(set, op, blocks);
         self.share_with_twin(set, blocks, volume);
     }
 
     pub(crate) fn combine(&mut self, set: Set, op: SetOp, with: &BlockSet) {
+        self.apply(set, op, with);
+        if let Set::Unknown(version) = set {
+            self.share_with_twin(set, with, version);
+        }
+    }
+
+    fn apply(&mut self, set: Set, op: SetOp, with: &BlockSet) {
         let set = self.get_mut(set);
         match op {
             SetOp::Assign => *set = with.clone(),
