@@ -44,6 +44,8 @@ pub(crate) enum Ordered {
     Decision(DecisionMessage),
     /// The sender has branched its volume here, for a copy that the receiver of a diverged pair wants.
     BranchReplica(CopyId),
+    /// Before any marks: those of changed blocks only add to the ones that the replica has.
+    KeepMarks,
 }
 
 /// All marks have been sent, and every write after `tip` follows. `tip` is durable on the sender.
@@ -75,6 +77,9 @@ pub(crate) struct Start {
     /// Of the tip's lone generations.
     #[n(9)]
     pub(crate) trails: Vec<Trail>,
+    /// After [`Ordered::KeepMarks`]: how many changed blocks there must be in all.
+    #[n(10)]
+    pub(crate) changed_blocks: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, EnumCount, EnumDiscriminants)]

@@ -23,6 +23,7 @@ mod in_flight;
 mod last_disk;
 mod leases;
 mod long_faults;
+mod long_meetings;
 mod losses;
 mod lying_peer;
 mod memo;
