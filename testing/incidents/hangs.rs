@@ -138,7 +138,7 @@ fn the_engine_does_not_wait_for_a_hung_disk_whose_extents_are_not_in_memory() {
     disk.remount();
     let (files, poll) = (Files::open(&directory, true).unwrap(), Poll::new().unwrap());
     let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
-    let mut engine = engine(DiskEngine::IoUring, files, poll.registry(), Token(1), waker).unwrap();
+    let mut engine = engine(DiskEngine::IoUring, files, waker).unwrap();
     disk.forget_metadata();
 
     let (submitted, has_submitted) = mpsc::channel();

@@ -5,8 +5,7 @@ use twinvol_store::disk::{DiskError, Op, OpId, Outcome};
 
 pub(super) struct Drive {
     /// `None` once a failed disk has finished all that it was given.
-    engine: Option<Box<dyn Engine>>,
-    outstanding: usize,
+    engine: Option<Engine>,
     /// Why every operation fails.
     failure: Option<&'static str>,
     /// Asked for since the failure.
@@ -14,8 +13,8 @@ pub(super) struct Drive {
 }
 
 impl Drive {
-    pub(super) fn new(engine: Box<dyn Engine>) -> Drive {
-        Drive { engine: Some(engine), outstanding: 0, failure: None, refused: Vec::new() }
+    pub(super) fn new(engine: Engine) -> Drive {
+        Drive { engine: Some(engine), failure: None, refused: Vec::new() }
     }
 
     /// From now on every operation fails, and the files are closed as soon as they are idle, so
@@ -24,39 +23,35 @@ impl Drive {
         self.failure.get_or_insert(why);
     }
 
+    /// See [`Engine::keep_all_threads`].
+    pub(super) fn keep_all_threads(&self, keep: bool) {
+        self.engine.iter().for_each(|engine| engine.keep_all_threads(keep));
+    }
+
     pub(super) fn is_given_up(&self) -> bool {
         self.failure.is_some()
     }
 
     pub(super) fn queue(&mut self, id: OpId, op: Op) {
         match &mut self.engine {
-            Some(engine) if self.failure.is_none() => {
-                self.outstanding += 1;
-                engine.queue(id, op);
-            }
+            Some(engine) if self.failure.is_none() => engine.queue(id, op),
             _ => self.refused.push(id),
         }
     }
 
-    /// See [`Engine::submit`].
+    /// Returns whether there is something to reap, of which no event will tell.
     pub(super) fn submit(&mut self) -> bool {
-        self.engine.as_mut().is_some_and(|engine| engine.submit()) || !self.refused.is_empty()
+        self.engine.iter_mut().for_each(Engine::submit);
+        !self.refused.is_empty()
     }
 
     pub(super) fn reap(&mut self, mut finished: impl FnMut(OpId, Outcome)) {
-        if let Some(engine) = &mut self.engine {
-            engine.reap(&mut |id, outcome| {
-                self.outstanding -= 1;
-                finished(id, outcome);
-            });
-        }
+        self.engine.iter_mut().for_each(|engine| engine.reap(&mut finished));
         let Some(why) = self.failure else { return };
         for id in self.refused.drain(..) {
             finished(id, Err(DiskError::Io(why.into())));
         }
-        if self.outstanding == 0 {
-            self.engine = None;
-        }
+        self.engine.take_if(|engine| engine.is_idle());
     }
 
     pub(super) fn shrink(&mut self) {

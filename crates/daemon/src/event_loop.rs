@@ -80,7 +80,7 @@ pub(super) struct Parts {
     pub(super) opener: Opener,
     pub(super) poll: Poll,
     pub(super) apart: Apart,
-    pub(super) engine: Box<dyn Engine>,
+    pub(super) engine: Engine,
     pub(super) gauge: Gauge,
     pub(super) memo: MemoWriter,
     pub(super) memo_shares_disk: bool,
@@ -304,7 +304,7 @@ impl EventLoop {
         for event in events {
             match event.token() {
                 // Calls and completions are looked for in every turn.
-                token::WAKER | token::DISK => {}
+                token::WAKER => {}
                 token::SIGNALS => self.is_signalled |= self.signals.pending().count() > 0,
                 token if token >= token::LINK_LISTENER => self.link.note_readiness(event),
                 _ => self.clients.note_readiness(event, quiet),
@@ -391,7 +391,7 @@ impl EventLoop {
         due.min(self.tend_disk(now))
     }
 
-    /// Returns when it must be called again, because the kernel could not take everything.
+    /// Returns when it must be called again, because a disk that was given up has refused something.
     fn submit(&mut self, now: Duration) -> Duration {
         self.disk_ops.drain(..).for_each(|(id, op)| self.disk.queue(id, op));
         if self.disk.submit() { now + RESUBMIT_DELAY } else { Duration::MAX }
@@ -693,6 +693,7 @@ impl EventLoop {
     /// hundred stay small, and take no priority.
     fn tend_lifeline(&mut self, used_bytes: u64) {
         let is_needed = self.supervisor.is_there() && self.clients.has_local_writer();
+        self.disk.keep_all_threads(is_needed);
         match &mut self.lifeline {
             _ if !is_needed => self.lifeline = None,
             Some(lifeline) => lifeline.suit_store_of(used_bytes),

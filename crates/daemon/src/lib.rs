@@ -89,7 +89,6 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let poll = Poll::new()?;
     let starter = Starter {
         choice: settings.disk_engine.unwrap_or_default(),
-        registry: Arc::new(poll.registry().try_clone()?),
         waker: Arc::new(Waker::new(poll.registry(), token::WAKER)?),
     };
     let apart = Apart::new()?;
@@ -209,7 +208,7 @@ fn open_store(directory: &Directory, settings: &Settings, lock: &Lock) -> Result
 struct Recovered {
     node: Node,
     config: Config,
-    engine: Box<dyn Engine>,
+    engine: Engine,
     gauge: Gauge,
     memo_shares_disk: bool,
 }

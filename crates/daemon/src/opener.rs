@@ -3,14 +3,13 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use mio::{Registry, Waker};
+use mio::Waker;
 use twinvol_host::directory::Lock;
 use twinvol_host::directory::settings::Reserve;
 use twinvol_host::disk::{self, DiskEngine, Engine, Files};
 use twinvol_mirror::{Config, Identity, Opened};
 
 use super::gauge::Gauge;
-use super::token;
 
 /// What it takes to open a store for this node. Its descriptors are the same in every table.
 pub(super) struct Opener {
@@ -26,14 +25,13 @@ pub(super) struct Opener {
 #[derive(Clone)]
 pub(super) struct Starter {
     pub(super) choice: DiskEngine,
-    pub(super) registry: Arc<Registry>,
     pub(super) waker: Arc<Waker>,
 }
 
 impl Starter {
     /// For the thread that has opened the files. See [`apart`](twinvol_host::system::apart).
-    pub(super) fn engine(&self, files: Files) -> io::Result<Box<dyn Engine>> {
-        disk::engine(self.choice, files, &self.registry, token::DISK, self.waker.clone())
+    pub(super) fn engine(&self, files: Files) -> io::Result<Engine> {
+        disk::engine(self.choice, files, self.waker.clone())
     }
 }
 
@@ -43,7 +41,7 @@ pub(super) type Attempts = Vec<Arc<Option<(u64, u64)>>>;
 
 pub(super) struct NewDisk {
     pub(super) store: Opened,
-    pub(super) engine: Box<dyn Engine>,
+    pub(super) engine: Engine,
     pub(super) gauge: Gauge,
     /// Tells these files from any others, and from copies of them.
     pub(super) home: Option<u64>,

@@ -191,8 +191,20 @@ impl Files {
         if job.uses_spare { &self.spare } else { self.get(job.file) }
     }
 
-    pub(super) fn finish(&self, mut job: Job) -> Outcome {
+    pub(super) fn finish(&self, job: Job) -> Outcome {
+        self.finish_from(Progress::Unfinished(job))
+    }
+
+    pub(super) fn finish_from(&self, mut progress: Progress) -> Outcome {
         loop {
+            let mut job = match progress {
+                Progress::Unfinished(rest) => rest,
+                Progress::Postponed(again, pause) => {
+                    std::thread::sleep(pause);
+                    again
+                }
+                Progress::Finished(outcome) => return outcome,
+            };
             let file = self.for_job(&job);
             let result = match job.next_call() {
                 Call::Read { offset, into } => file.read_at(into, offset),
@@ -208,14 +220,7 @@ impl Files {
                     rustix::fs::fallocate(file, mode, offset, bytes).map(|()| 0).map_err(Into::into)
                 }
             };
-            match job.advance(result) {
-                Progress::Unfinished(rest) => job = rest,
-                Progress::Postponed(again, pause) => {
-                    std::thread::sleep(pause);
-                    job = again;
-                }
-                Progress::Finished(outcome) => return outcome,
-            }
+            progress = job.advance(result);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use rustix::fs::FallocateFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 use twinvol_store::disk::{DiskError, File, Op, Outcome};
@@ -22,6 +22,8 @@ pub(super) struct Job {
     /// See [`Syncs`](super::syncs::Syncs).
     pub(super) uses_spare: bool,
     action: Action,
+    /// What is to be written, until the thread that makes the call has copied it to the buffer.
+    parts: Vec<Bytes>,
     /// Bytes transferred so far.
     done: usize,
     next_pause: Duration,
@@ -42,6 +44,14 @@ pub(super) enum Call<'a> {
     Allocate { mode: FallocateFlags, offset: u64, bytes: u64 },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// A sync, a durable write or a reservation. The kernel needs a thread to wait for each.
+    Waits,
+    Writes,
+    Reads,
+}
+
 pub(super) enum Progress {
     Unfinished(Job),
     /// Its call is to be made again after that pause.
@@ -53,17 +63,14 @@ impl Job {
     pub(super) fn new(op: Op, pool: &Pool) -> Job {
         let mut flags = ReadWriteFlags::empty();
         flags.set(ReadWriteFlags::DSYNC, matches!(op, Op::WriteDurably { .. }));
+        let mut uncopied = Vec::new();
         let (file, action) = match op {
             Op::Read { file, offset, bytes } => {
                 (file, Action::Read { offset, buffer: pool.take(bytes) })
             }
             Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts } => {
-                let mut buffer = pool.take(parts.iter().map(Bytes::len).sum());
-                let mut filled = 0;
-                for part in parts {
-                    buffer.as_mut()[filled..][..part.len()].copy_from_slice(&part);
-                    filled += part.len();
-                }
+                let buffer = pool.take(parts.iter().map(Bytes::len).sum());
+                uncopied = parts;
                 (file, Action::Write { offset, buffer, flags })
             }
             Op::Sync { file } => (file, Action::Sync),
@@ -78,7 +85,22 @@ impl Job {
                 (file, Action::Allocate { mode, offset, bytes })
             }
         };
-        Job { file, uses_spare: false, action, done: 0, next_pause: FIRST_PAUSE }
+        Job { file, uses_spare: false, action, parts: uncopied, done: 0, next_pause: FIRST_PAUSE }
+    }
+
+    pub(super) fn kind(&self) -> Kind {
+        match self.action {
+            Action::Read { .. } => Kind::Reads,
+            Action::Write { flags, .. } if flags.is_empty() => Kind::Writes,
+            _ => Kind::Waits,
+        }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        match &self.action {
+            Action::Read { buffer, .. } | Action::Write { buffer, .. } => buffer.as_ref().len(),
+            Action::Sync | Action::Allocate { .. } => 0,
+        }
     }
 
     pub(super) fn next_call(&mut self) -> Call<'_> {
@@ -87,11 +109,12 @@ impl Job {
             Action::Read { offset, buffer } => {
                 Call::Read { offset: *offset + done as u64, into: &mut buffer.as_mut()[done..] }
             }
-            Action::Write { offset, buffer, flags } => Call::Write {
-                offset: *offset + done as u64,
-                from: &buffer.as_mut()[done..],
-                flags: *flags,
-            },
+            Action::Write { offset, buffer, flags } => {
+                let mut unfilled = buffer.as_mut();
+                self.parts.drain(..).for_each(|part| unfilled.put_slice(&part));
+                let from = &buffer.as_mut()[done..];
+                Call::Write { offset: *offset + done as u64, from, flags: *flags }
+            }
             Action::Sync => Call::Sync,
             &mut Action::Allocate { mode, offset, bytes } => Call::Allocate { mode, offset, bytes },
         }

@@ -11,21 +11,22 @@ mod job;
 mod rewrite;
 mod ring;
 mod syncs;
-mod threads;
+mod workers;
 
 use std::io;
 use std::sync::Arc;
 
-use mio::{Registry, Token, Waker};
+use mio::Waker;
 use serde::{Deserialize, Serialize};
-use twinvol_store::disk::{Op, OpId, Outcome};
+use twinvol_store::disk::File;
 
 pub use self::extents::shared_ranges;
 pub use self::files::changed_at;
 pub use self::files::{Files, SEAL};
 pub(crate) use self::identity::birth;
 use self::ring::Ring;
-use self::threads::Threads;
+use self::workers::Batching;
+pub use self::workers::Engine;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -35,35 +36,21 @@ pub enum DiskEngine {
     Threads,
 }
 
-/// No method waits for the disk, even a hung one: the node has to keep running to notice. Nor does
-/// dropping it. The files are closed once all that was started has ended.
-pub trait Engine: Send {
-    fn queue(&mut self, id: OpId, op: Op);
-    /// Starts all that is queued. Returns whether it needs calling again soon.
-    fn submit(&mut self) -> bool;
-    /// Hands over what has finished. The event loop is woken whenever there is any.
-    fn reap(&mut self, finished: &mut dyn FnMut(OpId, Outcome));
-    /// Frees the buffers that were not needed since the last call.
-    fn shrink(&mut self);
-}
-
 /// Its threads share the caller's table of descriptors, and only they use the files. So the engine
 /// itself may go to a thread with another table.
-pub fn engine(
-    choice: DiskEngine,
-    files: Files,
-    registry: &Registry,
-    token: Token,
-    waker: Arc<Waker>,
-) -> io::Result<Box<dyn Engine>> {
-    let files = Arc::new(files);
-    if choice == DiskEngine::IoUring {
-        match Ring::open(files.clone(), registry, token) {
-            Ok(ring) => return Ok(Box::new(ring)),
-            Err(error) => log!("io_uring is not available ({error}); using threads for the disk"),
-        }
-    }
-    Ok(Box::new(Threads::new(files, waker)?))
+pub fn engine(choice: DiskEngine, files: Files, waker: Arc<Waker>) -> io::Result<Engine> {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    let batching = if choice == DiskEngine::Threads {
+        Batching::None
+    } else if rustix::fs::fstatfs(files.get(File::Blocks))?.f_type == TMPFS_MAGIC {
+        Batching::InTurn
+    } else if let Err(error) = Ring::open() {
+        log!("io_uring is not available ({error}); using only threads for the disk");
+        Batching::None
+    } else {
+        Batching::Ring
+    };
+    Engine::start(files, waker, batching)
 }
 
 #[cfg(test)]
@@ -72,25 +59,25 @@ mod tests {
     use std::time::Duration;
 
     use bytes::Bytes;
-    use mio::{Events, Poll};
-    use twinvol_store::disk::File;
+    use mio::{Events, Poll, Token};
+    use twinvol_store::disk::{Op, OpId};
 
     use super::*;
 
-    fn exercise(choice: DiskEngine) {
+    fn exercise(batching: Batching) {
         let directory = tempfile::tempdir().unwrap();
         let mut poll = Poll::new().unwrap();
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
         let files = Files::create(directory.path()).unwrap();
-        let mut engine = engine(choice, files, poll.registry(), Token(1), waker).unwrap();
+        let mut engine = Engine::start(files, waker, batching).unwrap();
         let mut run = |ops: Vec<Op>| -> Vec<Bytes> {
             let count = ops.len();
             ops.into_iter().zip(0..).for_each(|(op, id)| engine.queue(OpId(id), op));
             let (mut done, mut events) = (HashMap::new(), Events::with_capacity(4));
             while done.len() < count {
-                let timeout = Duration::from_millis(if engine.submit() { 1 } else { 60_000 });
-                let _interrupted = poll.poll(&mut events, Some(timeout));
-                engine.reap(&mut |id, outcome| drop(done.insert(id.0, outcome.unwrap())));
+                engine.submit();
+                let _interrupted = poll.poll(&mut events, Some(Duration::from_secs(60)));
+                engine.reap(|id, outcome| drop(done.insert(id.0, outcome.unwrap())));
             }
             (0..count as u64).map(|id| done[&id].clone()).collect()
         };
@@ -115,12 +102,13 @@ mod tests {
 
     #[test]
     fn the_ring_reads_back_what_it_wrote() {
-        exercise(DiskEngine::IoUring);
+        exercise(Batching::Ring);
     }
 
     #[test]
     fn the_threads_read_back_what_they_wrote() {
-        exercise(DiskEngine::Threads);
+        exercise(Batching::None);
+        exercise(Batching::InTurn);
     }
 
     /// The lifeline finds them by that name, and looks only once. On one core, a new thread runs late.
@@ -131,14 +119,14 @@ mod tests {
         rustix::thread::sched_setaffinity(None, &core).unwrap();
         let (directory, poll) = (tempfile::tempdir().unwrap(), Poll::new().unwrap());
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
-        let files = Arc::new(Files::create(directory.path()).unwrap());
         let name = |task: &std::path::Path| std::fs::read(task.join("comm")).unwrap_or_default();
         let mut engines = Vec::new();
         for _ in 0..20 {
-            engines.push(Threads::new(files.clone(), waker.clone()).unwrap());
+            let files = Files::create(directory.path()).unwrap();
+            engines.push(engine(DiskEngine::Threads, files, waker.clone()).unwrap());
             let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
             let named = tasks.filter(|task| name(&task.path()) == b"disk\n").count();
-            assert!(named >= 2 * engines.len(), "{named} threads have the name");
+            assert!(named >= engines.len(), "{named} threads have the name");
         }
     }
 }
