@@ -143,12 +143,19 @@ fn fill_pool() {
     chunks.sort_by_key(|&(_, bytes)| Reverse(bytes));
     on_own_thread(move || {
         for (chunk, _) in chunks.into_iter().take(MAX_CHUNKS) {
-            let start = std::ptr::without_provenance_mut(chunk * CHUNK_BYTES);
-            #[allow(unsafe_code)]
-            // SAFETY: populating changes no memory, and fails for a range that is not mapped.
-            let _ = unsafe { libc::madvise(start, CHUNK_BYTES, libc::MADV_POPULATE_WRITE) };
+            populate(chunk * CHUNK_BYTES, CHUNK_BYTES, libc::MADV_POPULATE_WRITE);
+        }
+        // Code that has yet to run needs memory too.
+        for (start, end) in super::memory::mapped_files() {
+            populate(start, end - start, libc::MADV_POPULATE_READ);
         }
     });
+}
+
+#[allow(unsafe_code)]
+fn populate(start: usize, bytes: usize, how: libc::c_int) {
+    // SAFETY: populating changes no memory, and fails for a range that is not mapped.
+    let _ = unsafe { libc::madvise(std::ptr::without_provenance_mut(start), bytes, how) };
 }
 
 /// For what would make a long turn. If there is no thread to be had, it is not done.

@@ -22,12 +22,7 @@ pub fn stay_out_of_writeback() {
     }
     // Not `mlockall`, which would also keep the allocator from giving memory back. Only what has
     // been used is locked, or an idle node would be far larger.
-    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    let bounds = |line: &str| {
-        let (start, end) = line.split(' ').next()?.split_once('-')?;
-        usize::from_str_radix(start, 16).ok().zip(usize::from_str_radix(end, 16).ok())
-    };
-    for (start, end) in maps.lines().filter(|line| line.contains(" /")).filter_map(bounds) {
+    for (start, end) in mapped_files() {
         // SAFETY: locking changes no memory, and fails for a range that is not mapped.
         let _ = unsafe {
             nix::libc::mlock2(
@@ -37,6 +32,16 @@ pub fn stay_out_of_writeback() {
             )
         };
     }
+}
+
+/// Where each part of the program and its libraries starts and ends.
+pub(super) fn mapped_files() -> Vec<(usize, usize)> {
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let bounds = |line: &str| {
+        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        usize::from_str_radix(start, 16).ok().zip(usize::from_str_radix(end, 16).ok())
+    };
+    maps.lines().filter(|line| line.contains(" /")).filter_map(bounds).collect()
 }
 
 /// For a node that has work. Huge pages would take a small one from 8 MiB to 38.
