@@ -25,6 +25,8 @@ const SPINNERS_PER_CORE: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(crate) enum Case {
     Saturated,
+    /// Saturated too
+    TwoPaths,
     /// One resync after another. The cuts that cause them are not counted
     Resyncs,
     /// Four spinning programs on each of that node's cores
@@ -51,9 +53,10 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
 }
 
 fn soak(case: Case, args: &Args, subject: &Subject, sheet: &mut Sheet) -> Result<()> {
-    let (site, writer) = (Site::start(subject, Layout::default())?, args.through.side());
+    let layout = Layout { has_two_paths: case == Case::TwoPaths, ..Layout::default() };
+    let (site, writer) = (Site::start(subject, layout)?, args.through.side());
     let spec = match case {
-        Case::Saturated => Spec::saturating(),
+        Case::Saturated | Case::TwoPaths => Spec::saturating(),
         _ => Spec::per_second(DEPOT_RATE),
     };
     let spinners = match case {
