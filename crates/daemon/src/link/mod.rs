@@ -2,6 +2,7 @@
 //!
 //! Heartbeats, and the judgement that a silent link is cut, are the node's business.
 
+mod blip;
 mod candidate;
 mod connection;
 mod delivery;
@@ -34,6 +35,7 @@ use twinvol_host::log::Throttle;
 use twinvol_host::system::net::Listener;
 use twinvol_mirror::{Delivery, Event, Lane, LinkId, Periods};
 
+use self::blip::Blip;
 use self::candidate::Choice;
 pub(crate) use self::candidate::Wish;
 use self::delivery::Deliveries;
@@ -58,6 +60,7 @@ pub struct Link {
     last_id: LinkId,
     brief_links: u32,
     deliveries: Deliveries,
+    blip: Blip,
     periods: Periods,
     staging: Vec<u8>,
     announcements: Throttle,
@@ -77,6 +80,7 @@ impl Link {
             last_id: 0,
             brief_links: 0,
             deliveries: Deliveries::default(),
+            blip: Blip::default(),
             periods,
             staging: Vec::new(),
             announcements: Throttle::default(),
@@ -108,7 +112,9 @@ impl Link {
 
     pub(crate) fn deadline(&self, wish: Wish) -> Duration {
         let live = self.live.as_ref();
-        live.map_or(Duration::MAX, Live::deadline).min(self.rendezvous.deadline(wish, live))
+        let own =
+            |live: &Live| live.deadline().min(self.blip.deadline(live.last_heard, self.periods));
+        live.map_or(Duration::MAX, own).min(self.rendezvous.deadline(wish, live))
     }
 
     /// The other daemon is there, though it rests or is refused.
@@ -170,7 +176,16 @@ impl Link {
             }
             live.failure = Some(error);
             self.reset(now, id);
-            deliver(Event::LinkDown(id));
+            return deliver(Event::LinkDown(id));
+        }
+        self.blip.forget_unless_since(live.last_heard);
+        if now >= self.blip.deadline(live.last_heard, self.periods)
+            && let Some(connection) = live.in_use()
+        {
+            let door = self.rendezvous.diallers().find_map(|it| it.door_of(connection.address));
+            if self.blip.is_over(connection.stream.socket(), door) {
+                deliver(Event::Heard(id));
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 
 use mio::{Events, Poll};
 use twinvol_host::directory::keys::SecretKey;
-use twinvol_host::system::net::listen_tcp;
+use twinvol_host::system::net::{TcpInfo, listen_tcp};
 
 use super::*;
 
@@ -314,5 +314,34 @@ fn a_trusted_connection_that_cannot_name_the_link_does_not_join_it() {
             assert_eq!(b.tokens().len(), 1);
             a.tokens().len() == joined
         });
+    }
+}
+
+#[test]
+fn a_connection_that_backs_off_on_a_working_path_counts_as_heard_once_and_a_paused_peer_never() {
+    for is_deaf in [false, true] {
+        let [key_a, key_b] = keys();
+        let (mut a, mut b) = linked(&key_a, &key_b);
+        if is_deaf {
+            const RETURN: u16 = 6;
+            let drop_all = [socket2::SockFilter::new(RETURN, 0, 0, 0)];
+            b.live().in_use().unwrap().stream.socket().attach_filter(&drop_all).unwrap();
+        }
+        a.link.queue(1, Lane::Control, vec!["beat".into()]);
+        a.link.send();
+        let has_settled = (0..30_000).any(|_| {
+            std::thread::sleep(Duration::from_millis(1));
+            let tcp = TcpInfo::of(a.live().in_use().unwrap().stream.socket()).unwrap();
+            if is_deaf { tcp.is_backing_off } else { tcp.acknowledged_bytes >= tcp.given_bytes }
+        });
+        assert!(has_settled);
+        let mut heard = 0;
+        for millis in (0..2000).step_by(5) {
+            std::thread::sleep(Duration::from_millis(1));
+            let now = a.now + Duration::from_millis(millis);
+            a.link
+                .receive(now, &mut [0; 64], |it| heard += u8::from(matches!(it, Event::Heard(_))));
+        }
+        assert_eq!(heard, u8::from(is_deaf));
     }
 }

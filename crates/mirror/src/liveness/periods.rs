@@ -103,6 +103,11 @@ impl Periods {
         self.link_timeout / 5
     }
 
+    /// While a silence is this old, the link finds out whether a cut has ended and TCP has yet to notice.
+    pub fn blip(self) -> std::ops::Range<Duration> {
+        self.link_timeout / 3..self.link_timeout / 8 * 7
+    }
+
     /// A connection has this long to become the link.
     pub fn handshake(self) -> Duration {
         (4 * self.link_timeout).max(Duration::from_secs(3))

@@ -21,6 +21,8 @@ pub struct TcpInfo {
     pub lost_packets: u64,
     /// All that was sent has arrived, and the other end has no room for the rest.
     pub is_shut: bool,
+    /// Its timer has run out, and nothing new has been acknowledged since.
+    pub is_backing_off: bool,
     pub least_round_trip: Duration,
     /// Smoothed, with the time in queues.
     pub round_trip: Duration,
@@ -47,7 +49,7 @@ impl TcpInfo {
         let (snd_mss, unacked, sacked, rtt) = (short(16), short(24), short(28), short(68));
         let (total_retrans, notsent_bytes, min_rtt) = (short(100), short(144), short(148));
         let (bytes_acked, bytes_sent, bytes_retrans) = (long(120), long(200), long(208));
-        let (dsack_dups, snd_wnd) = (short(216), short(228));
+        let (retransmits, dsack_dups, snd_wnd) = (info[2], short(216), short(228));
         Ok(TcpInfo {
             given_bytes: bytes_sent.saturating_sub(bytes_retrans) + notsent_bytes,
             acknowledged_bytes: bytes_acked,
@@ -55,6 +57,7 @@ impl TcpInfo {
             lost_packets: total_retrans.saturating_sub(dsack_dups),
             // Bytes also stay unsent if this machine has lost its route or its carrier.
             is_shut: unacked == 0 && snd_wnd < notsent_bytes.min(snd_mss),
+            is_backing_off: retransmits > 0,
             least_round_trip: Duration::from_micros(min_rtt.min(rtt)),
             round_trip: Duration::from_micros(rtt),
         })
