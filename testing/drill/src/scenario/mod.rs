@@ -120,6 +120,7 @@ pub(crate) const ALL: &[Scenario] = &[
     scenario("lone-copy", decisions::lone_copy).long(),
     scenario("fetch-fills", disks::fetch_fills).long(),
     scenario("only-disk", disks::only_disk),
+    scenario("power-between-syncs", power::power_between_syncs).power().own_pair(),
     scenario("read-errors", damage::read_errors).long().own_pair(),
     scenario("cut-short", damage::cut_short).long().own_pair(),
     scenario("copied-over", damage::copied_over).long().own_pair(),

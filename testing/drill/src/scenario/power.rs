@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::link::{both_write, cut};
-use super::{Cast, await_meeting, into_resync, one_or_both, recover};
+use super::{Cast, await_meeting, into_resync, one_or_both, recover, separate};
 use crate::disk::Health;
 use crate::promise::Promise;
 use crate::record::{Freshness, NODES, Node, State, peer};
@@ -41,6 +41,35 @@ pub(super) fn power_then_alone(stage: &Stage, cast: &Cast) -> Result<()> {
     stage.cut();
     recover(stage, &[cast.victim])?;
     stage.read_back(cast.victim)
+}
+
+/// The memo has a write that the data disk lacks, and then the reverse. Neither is a rollback, so the
+/// node must sell without its peer.
+pub(super) fn power_between_syncs(stage: &Stage, cast: &Cast) -> Result<()> {
+    let victim = cast.victim;
+    stage.move_data(victim, true)?;
+    for in_memos_sync in [false, true] {
+        if stage.one_in(2) {
+            separate(stage)?;
+        }
+        stage.load.write_on(victim, stage.one_in(3));
+        stage.power_loss_between_syncs(victim, in_memos_sync)?;
+        stage.load.write_on(victim, false);
+        stage.cut();
+        let log_bytes = stage.depot.node(victim).log().len();
+        recover(stage, &[victim])?;
+        stage.read_back(victim)?;
+        stage.probe(victim)?;
+        if stage.depot.node(victim).log()[log_bytes..].contains("from the memo") {
+            stage.reach("commits that were put back from the memo");
+        }
+        stage.end_faults()?;
+        let level = stage.settle()?[0].state == State::Connected;
+        stage.recorder.inspect(Promise::Unattended, level, || {
+            format!("diverged, though only node {victim} wrote")
+        });
+    }
+    Ok(())
 }
 
 /// Either node or both lose power, in any order and with or without a cut, and only one of them ever

@@ -165,7 +165,7 @@ impl<'a> Stage<'a> {
         Ok(())
     }
 
-    fn any_write(&self) -> Order {
+    pub(super) fn any_write(&self) -> Order {
         let blocks = self.depot.area.sectors() / SECTORS_PER_BLOCK;
         let sector = self.rng.borrow_mut().u32(..blocks) * SECTORS_PER_BLOCK;
         Order { kind: Kind::Write, sector, sectors: SECTORS_PER_BLOCK }

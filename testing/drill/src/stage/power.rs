@@ -29,6 +29,31 @@ impl Stage<'_> {
         self.cut_power(nodes)
     }
 
+    /// After [`Self::move_data`]. One of `victim`'s disks never ends its sync of a write, and
+    /// the other has time for its own.
+    pub(crate) fn power_loss_between_syncs(&self, victim: Node, in_memos_sync: bool) -> Result<()> {
+        let (recorder, mut session) = (self.recorder, self.session(victim)?);
+        for _ in 0..self.below(4) {
+            recorder.burst(&mut session, &[self.any_write()]);
+        }
+        let order = self.any_write();
+        thread::scope(|scope| {
+            let data = self.depot.data_disk(victim);
+            let disk =
+                data.as_ref().filter(|_| !in_memos_sync).unwrap_or(&self.depot.disks[victim]);
+            disk.set_health(Health::HangsAfterFlushes(0));
+            scope.spawn(move || recorder.burst(&mut session, &[order]));
+            self.reach(match (disk.wait_until_hung(Duration::from_millis(300)), in_memos_sync) {
+                (true, true) => "power losses in the memo's sync alone",
+                (true, false) => "power losses in the data's sync alone",
+                (false, _) => "power losses that waited in vain for a sync",
+            });
+            drop(data);
+            self.linger(10..40);
+            self.cut_power(&[victim])
+        })
+    }
+
     /// Starts a node and takes its power within its first few flushes, or even before them.
     pub(crate) fn power_loss_in_recovery(&self, node: Node) -> Result<()> {
         let disk = &self.depot.disks[node];
