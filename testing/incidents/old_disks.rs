@@ -394,11 +394,7 @@ fn so_is_one_that_keeps_the_time_of_the_stamp_and_of_no_other_file() {
 /// `b`'s memo is in that `place`, behind a link.
 fn with_the_memo_at(place: &std::path::Path) -> Pair {
     let pair = depot().config("peer_search = '100ms'").start();
-    pair.b.stop();
-    let memo = pair.b.settings.dir.join("memo");
-    tool("mv", &[text(&memo), text(place)]);
-    std::os::unix::fs::symlink(place, memo).unwrap();
-    pair.b.start();
+    pair.b.move_memo_to(place);
     pair.wait_for("connected");
     pair
 }

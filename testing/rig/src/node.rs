@@ -68,6 +68,16 @@ impl Node {
         self.run("trust", &[key]).ok();
     }
 
+    /// Restarts it with its memo behind a link, as the runbook says.
+    #[track_caller]
+    pub fn move_memo_to(&self, place: &std::path::Path) {
+        self.stop();
+        let memo = self.settings.dir.join("memo");
+        run(self.command("mv").arg(&memo).arg(place)).ok();
+        std::os::unix::fs::symlink(place, memo).expect("the directory is writable");
+        self.start();
+    }
+
     /// Merges TOML into the configuration file. The daemon reads it when it next starts.
     pub fn configure(&self, toml: &str) {
         let path = self.config_file();

@@ -34,6 +34,7 @@ pub enum Health {
 pub(super) struct Drive {
     pub(super) medium: Medium,
     pub(super) health: Health,
+    pub(super) flush_time: Duration,
     /// A write to one of these byte ranges changes the health to this.
     pub(super) tripwire: Option<(Vec<Range<u64>>, Health)>,
     /// A read gets EIO if one of its sectors begins with these bytes.
@@ -166,6 +167,7 @@ impl Filesystem for Device {
                 drive.health = left.checked_sub(1).map_or(Health::Hung, Health::HangsAfterFlushes);
             }
         });
+        std::thread::sleep(self.with(|drive| drive.flush_time));
         match self.serve(Medium::flush) {
             Ok(()) => reply.ok(),
             Err(error) => reply.error(error),

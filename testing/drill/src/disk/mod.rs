@@ -61,6 +61,10 @@ impl Disk {
         self.device.with(|drive| drive.health = health);
     }
 
+    pub fn set_flush_time(&self, time: Duration) {
+        self.device.with(|drive| drive.flush_time = time);
+    }
+
     /// During `work`, the sectors that begin with `mark` cannot be read. The file system's own are
     /// spared, or it would give up for good. Returns how many reads failed.
     pub fn fail_reads(&self, mark: [u8; 4], work: impl FnOnce()) -> u64 {

@@ -2,6 +2,7 @@
 
 pub(crate) mod cost;
 pub(crate) mod pgbench;
+mod slow_memo;
 pub(crate) mod turns;
 
 use std::path::PathBuf;
@@ -48,6 +49,8 @@ pub(crate) enum Case {
     Idle,
     /// The bytes a day that reach the memo's disk. Needs loop devices
     Memo,
+    /// Memos on disks whose flush takes 2 and 8 ms. Needs FUSE and loop devices
+    SlowMemo,
 }
 
 #[derive(clap::Args, Clone, Debug)]
@@ -89,6 +92,10 @@ pub(crate) fn run(args: &Args, subject: &Subject, report: &mut Report) -> Result
     }
     if args.cases.contains(&Case::Memo) {
         memo(args, subject, &mut report.sheet(&subject.name, "memo's disk"))?;
+    }
+    if args.cases.contains(&Case::SlowMemo) {
+        let sheet = &mut report.sheet(&subject.name, "slow memo");
+        slow_memo::run(args.rate, args.seconds / 4, subject, sheet)?;
     }
     Ok(())
 }
