@@ -66,6 +66,7 @@ mod second_writer;
 mod security;
 mod separation;
 mod service;
+mod slow_memo;
 mod starting;
 mod store;
 mod strangers;

@@ -715,6 +715,7 @@ impl EventLoop {
         findings.extend(self.link.missed_paths().map(|it| health::PATH_DOWN.finding(it)));
         findings.extend(self.link.small_packets().map(|it| health::SMALL_PACKETS.finding(it)));
         findings.extend(self.observers.findings(now));
+        findings.extend(self.memo.finding(&self.syncs.took).filter(|_| !self.memo_shares_disk));
         if self.is_displaced && !self.disk.is_given_up() {
             findings.push(health::DISK_DISPLACED.finding(DISPLACED));
         }

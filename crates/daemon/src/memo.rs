@@ -7,11 +7,13 @@ use std::io;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::Waker;
-use twinvol_host::directory::memo::{MemoFile, Written};
+use twinvol_admin::report::health::{Finding, MEMO_SLOW};
+use twinvol_admin::report::latency::Histogram;
+use twinvol_host::directory::memo::{MemoFile, Pace, Written};
 use twinvol_memo_file::Saver;
 use twinvol_mirror::{Event, SaveId};
 
@@ -23,6 +25,7 @@ struct Queue {
     saver: Saver,
     /// The last that was.
     written: Option<Written>,
+    pace: Pace,
 }
 
 #[derive(Clone)]
@@ -44,7 +47,7 @@ pub(super) struct MemoWriter {
 impl MemoWriter {
     pub(super) fn start(file: MemoFile, waker: Arc<Waker>) -> io::Result<MemoWriter> {
         let (sender, news) = mpsc::channel();
-        let queue = Queue { saver: Saver::new(file.found()), written: None };
+        let queue = Queue { saver: Saver::new(file.found()), written: None, pace: Pace::default() };
         let shared = Shared { queue: Arc::new(queue.into()), news: sender, waker };
         let (for_writer, for_syncer) = (shared.clone(), shared.clone());
         let named = |name: &str| thread::Builder::new().name(name.into());
@@ -71,6 +74,12 @@ impl MemoWriter {
         let event = self.news.try_recv().ok()?;
         self.awaited.take_if(|awaited| matches!(event, Event::MemoSaved(it) if it == *awaited));
         Some(event)
+    }
+
+    pub(super) fn finding(&self, data_syncs: &Histogram) -> Option<Finding> {
+        let count = u128::from(data_syncs.counts.iter().sum::<u64>());
+        let mean = data_syncs.sum.as_nanos().checked_div(count)?.try_into().ok()?;
+        self.shared.queue().pace.warning(Duration::from_nanos(mean)).map(|it| MEMO_SLOW.finding(it))
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -137,10 +146,12 @@ impl Shared {
                 thread::park();
                 continue;
             };
+            let began = Instant::now();
             if let Err(error) = written.sync() {
                 self.fail(&error, |saver| saver.sync_failed(syncing));
                 continue;
             }
+            self.queue().pace.record(began.elapsed());
             let (was_failing, event, is_failing) = {
                 let saver = &mut self.queue().saver;
                 (saver.is_failing(), saver.synced(syncing), saver.is_failing())

@@ -76,6 +76,9 @@ pub(super) fn init(args: Init) -> Result<()> {
     if directory.memo_shares_disk() {
         eprintln!("{ONE_DISK}");
     }
+    if let Some(warning) = directory.try_memos_pace() {
+        eprintln!("Warning: {warning}.");
+    }
     Ok(())
 }
 

@@ -105,6 +105,7 @@ checks! {
     SMALL_PACKETS: Warn,
     CERTIFICATE_DUE: Warn,
     MEMO_LATE: Warn,
+    MEMO_SLOW: Warn,
     AUDIT_LOG_BEHIND: Warn,
     AUDIT_LOG_BROKEN: Warn,
     SERVICE_STOPPED: Warn,

@@ -145,6 +145,11 @@ impl Directory {
         memo.zip(device(self.data())).is_some_and(|(memo, data)| devices::overlap(memo, data))
     }
 
+    /// A warning, if a few writes show that sales would wait for the memo's disk.
+    pub fn try_memos_pace(&self) -> Option<String> {
+        (!self.memo_shares_disk()).then(|| memo::probe(&self.path, &self.data()))?
+    }
+
     /// Whether a file put at `path` would replace one of this node's, or lie among its data.
     /// Directories are compared by inode, since links and mounts give them many names.
     pub fn owns(&self, path: &Path) -> bool {

@@ -10,8 +10,11 @@
 //! than the memo, or changes it too. It is synced in each save, so no power loss sets it back.
 
 mod file;
+mod pace;
 mod stamp;
 mod times;
 
 pub use self::file::{MemoFile, Written};
+pub use self::pace::Pace;
+pub(super) use self::pace::probe;
 pub(super) use self::stamp::beside;
