@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Slot, Writing};
 use twinvol_mirror::Node;
 
@@ -153,9 +154,14 @@ impl MemoFile {
     /// Whether the file that is open has been deleted, or another has taken its name. The next start
     /// would not read it. A directory that has only been moved or unmounted still has its memo.
     fn is_replaced(&self) -> bool {
-        let Some(open) = self.file.as_ref().and_then(|it| it.metadata().ok()) else { return false };
-        let is_other = |named: fs::Metadata| named.dev() == open.dev() && named.ino() != open.ino();
-        open.nlink() == 0 || self.path.metadata().is_ok_and(is_other)
+        // Not the times: once they have been asked for, the next write changes the inode, which slows its sync.
+        let wanted = StatxFlags::INO | StatxFlags::NLINK;
+        let open = self.file.as_ref().map(|it| statx(it, "", AtFlags::EMPTY_PATH, wanted));
+        let Some(Ok(open)) = open else { return false };
+        let device = |it: &Statx| (it.stx_dev_major, it.stx_dev_minor);
+        let is_other =
+            |named: Statx| device(&named) == device(&open) && named.stx_ino != open.stx_ino;
+        open.stx_nlink == 0 || statx(CWD, &*self.path, AtFlags::empty(), wanted).is_ok_and(is_other)
     }
 
     /// Where the durable memo is, until another has been synced.
