@@ -37,6 +37,7 @@ mod import;
 mod interrupted_resync;
 mod last_disk;
 mod late_writes;
+mod leased_stamp;
 mod losses;
 mod machine;
 mod memo;

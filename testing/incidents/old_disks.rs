@@ -302,7 +302,7 @@ fn so_is_one_of_which_only_the_files_that_differ_are_copied() {
 }
 
 /// As `rsync --recursive --inplace` does.
-fn write_over(from: &std::path::Path, to: &std::path::Path) {
+pub(crate) fn write_over(from: &std::path::Path, to: &std::path::Path) {
     std::thread::sleep(A_WHILE);
     for name in ["memo", "data/blocks", "data/checkpoint-a", "data/checkpoint-b"] {
         tool("cp", &[text(&from.join(name)), text(&to.join(name))]);
@@ -310,7 +310,7 @@ fn write_over(from: &std::path::Path, to: &std::path::Path) {
 }
 
 /// A file that changes within a second of a save passes for that save's.
-const A_WHILE: Duration = Duration::from_millis(1100);
+pub(crate) const A_WHILE: Duration = Duration::from_millis(1100);
 
 #[test]
 fn so_is_one_of_which_only_those_are_copied_and_without_their_times() {

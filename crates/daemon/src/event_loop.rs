@@ -276,7 +276,7 @@ impl EventLoop {
                 // Blocks that are younger than the last save would pass for a restore's after a `chown`.
                 Phase::Stopped { until } if !self.has_saved_last && self.has_said_farewell() => {
                     self.has_saved_last = true;
-                    self.memo.save_again();
+                    self.memo.save_for_stop();
                     deadline = if self.memo.is_idle() { now } else { deadline.min(until) }
                 }
                 Phase::Stopped { until } if now >= until || self.has_said_farewell() => {

@@ -129,11 +129,18 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let (path, waker) = (directory.memo(), starter.waker.clone());
     let open_memo = move || {
         let (file, bytes) = MemoFile::open(path)?;
-        anyhow::Ok((file.born_unix_millis(), bytes, MemoWriter::start(file, waker)?))
+        anyhow::Ok((
+            file.born_unix_millis(),
+            file.may_be_own(),
+            bytes,
+            MemoWriter::start(file, waker)?,
+        ))
     };
-    let (memo_born, memo_bytes, memo) = apart.spawn("start", open_memo).wait()??;
+    let (memo_born, memo_may_be_own, memo_bytes, memo) =
+        apart.spawn("start", open_memo).wait()??;
     let boot = process::boot_id();
-    let config = Config { memo_born, boot, ..settings.node_config(units::unix_time()) };
+    let config =
+        Config { memo_born, memo_may_be_own, boot, ..settings.node_config(units::unix_time()) };
     let _its_outcome_says_why = go_on.send((config, memo_bytes));
     let Recovered { node, config, engine, gauge, memo_shares_disk } = recovery.wait()??;
 

@@ -1,7 +1,7 @@
 //! Saves the node's memo off the event loop, since that directory's disk may be slow or hang.
 //!
-//! One thread writes each memo, and another syncs the latest. While a sync hangs, replies wait only
-//! for the write, which outlasts the process for as long as the machine stays up.
+//! One thread writes each memo and syncs it. While that is overdue, a second one takes over the writes.
+//! Replies then wait only for those, which outlast the process for as long as the machine stays up.
 
 use std::io;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -13,31 +13,41 @@ use bytes::Bytes;
 use mio::Waker;
 use twinvol_admin::report::health::{Finding, MEMO_SLOW};
 use twinvol_admin::report::latency::Histogram;
-use twinvol_host::directory::memo::{MemoFile, Pace, Written};
+use twinvol_host::directory::memo::{Lease, MemoFile, Pace, Written};
 use twinvol_memo_file::Saver;
 use twinvol_mirror::{Event, SaveId};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// An idle writer looks this often whether something else has touched the file.
 const GLANCE: Duration = Duration::from_secs(1);
+/// Far less than the node waits for a sync. It has a turn every 100 ms meanwhile, in which this is noticed.
+const OVERDUE: Duration = Duration::from_millis(50);
+const UNPOISONED: &str = "nothing panics with it";
 
 struct Queue {
     saver: Saver,
     /// The last that was.
     written: Option<Written>,
+    /// The latest, until it has been written, or has failed.
+    unwritten: Option<(SaveId, Bytes)>,
+    /// While the first thread is at work: from when the second stands in.
+    overdue_at: Option<Instant>,
     pace: Pace,
 }
 
-#[derive(Clone)]
 struct Shared {
-    queue: Arc<Mutex<Queue>>,
+    /// Never held for a call to the disk.
+    queue: Mutex<Queue>,
+    file: Mutex<MemoFile>,
+    lease: Arc<Lease>,
     news: Sender<Event>,
     waker: Arc<Waker>,
 }
 
 pub(super) struct MemoWriter {
-    shared: Shared,
-    thread: Thread,
+    shared: Arc<Shared>,
+    first: Thread,
+    second: Thread,
     news: Receiver<Event>,
     /// The last that was asked for, until it has been saved.
     awaited: Option<SaveId>,
@@ -46,32 +56,40 @@ pub(super) struct MemoWriter {
 
 impl MemoWriter {
     pub(super) fn start(file: MemoFile, waker: Arc<Waker>) -> io::Result<MemoWriter> {
-        let (sender, news) = mpsc::channel();
-        let queue = Queue { saver: Saver::new(file.found()), written: None, pace: Pace::default() };
-        let shared = Shared { queue: Arc::new(queue.into()), news: sender, waker };
-        let (for_writer, for_syncer) = (shared.clone(), shared.clone());
+        let ((sender, news), lease) = (mpsc::channel(), file.lease());
+        let (saver, pace) = (Saver::new(file.found()), Pace::default());
+        let queue = Queue { saver, written: None, unwritten: None, overdue_at: None, pace }.into();
+        let shared = Arc::new(Shared { queue, file: file.into(), lease, news: sender, waker });
         let named = |name: &str| thread::Builder::new().name(name.into());
-        let syncer = named("memo-sync").spawn(move || for_syncer.sync())?.thread().clone();
-        let thread = named("memo").spawn(move || for_writer.write(file, &syncer))?.thread().clone();
-        Ok(MemoWriter { shared, thread, news, awaited: None, last: None })
+        let its = shared.clone();
+        let first = named("memo-sync").spawn(move || its.save())?.thread().clone();
+        let (its, syncer) = (shared.clone(), first.clone());
+        let second = named("memo").spawn(move || its.stand_in(&syncer))?.thread().clone();
+        Ok(MemoWriter { shared, first, second, news, awaited: None, last: None })
     }
 
     pub(super) fn save(&mut self, id: SaveId, bytes: Bytes) {
-        self.shared.queue().saver.save(id, bytes);
+        {
+            let mut queue = self.shared.queue();
+            queue.unwritten = Some((id, bytes.clone()));
+            queue.saver.save(id, bytes);
+        }
         (self.last, self.awaited) = (Some(id), Some(id));
-        self.thread.unpark();
+        self.call_second_if_overdue();
+        self.first.unpark();
     }
 
-    /// The same memo, under a later time.
-    pub(super) fn save_again(&mut self) {
+    /// The same memo, under a later time. It leaves the stamp closed.
+    pub(super) fn save_for_stop(&mut self) {
+        self.shared.lease.stop();
         self.shared.queue().saver.save_again();
         self.awaited = self.last;
-        self.thread.unpark();
+        self.first.unpark();
     }
 
     /// What has become of a memo.
     pub(super) fn next_event(&mut self) -> Option<Event> {
-        let event = self.news.try_recv().ok()?;
+        let event = self.news.try_recv().inspect_err(|_| self.call_second_if_overdue()).ok()?;
         self.awaited.take_if(|awaited| matches!(event, Event::MemoSaved(it) if it == *awaited));
         Some(event)
     }
@@ -85,81 +103,130 @@ impl MemoWriter {
     pub(super) fn is_idle(&self) -> bool {
         self.awaited.is_none()
     }
+
+    fn call_second_if_overdue(&self) {
+        let is_overdue = |queue: MutexGuard<Queue>| {
+            queue.unwritten.is_some() && queue.overdue_at.is_some_and(|at| Instant::now() >= at)
+        };
+        if !self.is_idle() && is_overdue(self.shared.queue()) {
+            self.second.unpark();
+        }
+    }
 }
 
 impl Shared {
     fn queue(&self) -> MutexGuard<'_, Queue> {
-        self.queue.lock().expect("nothing panics with it")
+        self.queue.lock().expect(UNPOISONED)
     }
 
-    fn report(&self, event: Event) {
-        let _the_loop_has_ended = self.news.send(event);
-        let _ = self.waker.wake();
+    fn file(&self) -> MutexGuard<'_, MemoFile> {
+        self.file.lock().expect(UNPOISONED)
     }
 
-    fn fail(&self, error: &anyhow::Error, tell: impl FnOnce(&mut Saver) -> Event) {
-        let (was_failing, event) = {
-            let saver = &mut self.queue().saver;
-            (saver.is_failing(), tell(saver))
-        };
-        if !was_failing {
-            log!("WARNING: {error:#}; trying again until you have put that right");
-        }
-        self.report(event);
-    }
-
-    fn write(&self, mut file: MemoFile, syncer: &Thread) -> ! {
+    /// The first thread's life.
+    fn save(&self) -> ! {
+        let (mut patience, mut seen_at) = (OVERDUE, Instant::now());
         loop {
-            let due = self.queue().saver.begin_write();
-            let again = || {
-                let saver = &mut self.queue().saver;
-                saver.save_again();
-                saver.begin_write()
-            };
-            if let Some(mut writing) = due.or_else(|| file.is_touched().then(again)?) {
-                match file.write(&mut writing) {
-                    Ok(written) => {
-                        let event = {
-                            let mut queue = self.queue();
-                            queue.written = Some(written);
-                            queue.saver.written(writing)
-                        };
-                        syncer.unpark();
-                        self.report(event);
-                    }
-                    Err(error) => self.fail(&error, |saver| saver.write_failed(writing)),
-                }
-            }
-            // Nothing wakes it when a sync fails.
-            let is_settled = self.queue().saver.is_settled();
-            thread::park_timeout(if is_settled { GLANCE } else { RETRY });
-        }
-    }
-
-    fn sync(&self) -> ! {
-        loop {
-            let next = {
-                let mut queue = self.queue();
-                queue.saver.begin_sync().zip(queue.written.take())
-            };
-            let Some((syncing, written)) = next else {
-                thread::park();
-                continue;
-            };
             let began = Instant::now();
-            if let Err(error) = written.sync() {
-                self.fail(&error, |saver| saver.sync_failed(syncing));
-                continue;
+            self.queue().overdue_at = Some(began + patience);
+            let is_time_to_look = began >= seen_at + GLANCE;
+            if is_time_to_look && self.file().is_touched() {
+                self.queue().saver.save_again();
             }
-            self.queue().pace.record(began.elapsed());
-            let (was_failing, event, is_failing) = {
-                let saver = &mut self.queue().saver;
-                (saver.is_failing(), saver.synced(syncing), saver.is_failing())
+            // Only a write can land among the next daemon's, which therefore waits for threads of this name.
+            let _ = rustix::thread::set_name(c"memo");
+            let has_written = self.write(&mut self.file());
+            let _ = rustix::thread::set_name(c"memo-sync");
+            if has_written && patience.is_zero() {
+                let _ = self.waker.wake();
+            }
+            if self.sync(began) || has_written {
+                let _ = self.waker.wake();
+            } else {
+                let _the_next_write_reports_it = self.lease.close_in_lull();
+            }
+            if has_written || is_time_to_look {
+                seen_at = began;
+            }
+            let is_failing = {
+                let mut queue = self.queue();
+                queue.overdue_at = None;
+                queue.saver.is_failing()
             };
-            self.report(event);
-            if was_failing && !is_failing {
-                log!("the memo is saved again");
+            patience = if began.elapsed() < OVERDUE { OVERDUE } else { Duration::ZERO };
+            let rest = self.lease.lull_in().unwrap_or(GLANCE.saturating_sub(seen_at.elapsed()));
+            thread::park_timeout(if is_failing { RETRY } else { rest });
+        }
+    }
+
+    /// The second's.
+    fn stand_in(&self, first: &Thread) -> ! {
+        loop {
+            thread::park();
+            let has_news = match self.file.try_lock() {
+                Ok(mut file) if !self.lease.may_be_open() => self.write(&mut file),
+                _ => self.keep_late(),
+            };
+            if has_news {
+                first.unpark();
+                let _ = self.waker.wake();
             }
+        }
+    }
+
+    /// This and the next two return whether they have left news for the event loop.
+    fn keep_late(&self) -> bool {
+        let Some((id, memo)) = self.queue().unwritten.clone() else { return false };
+        let is_kept = self.lease.keep_late(id, &memo);
+        is_kept.then(|| self.conclude(None, |_| Event::MemoWritten(id)));
+        is_kept
+    }
+
+    fn write(&self, file: &mut MemoFile) -> bool {
+        let Some(mut writing) = self.queue().saver.begin_write() else { return false };
+        match file.write(&mut writing) {
+            Ok(written) => self.conclude(None, |queue| {
+                queue.written = Some(written);
+                queue.saver.written(writing)
+            }),
+            Err(error) => {
+                self.keep_late();
+                self.conclude(Some(error), |queue| queue.saver.write_failed(writing));
+            }
+        }
+        true
+    }
+
+    fn sync(&self, began: Instant) -> bool {
+        let next = {
+            let mut queue = self.queue();
+            queue.saver.begin_sync().zip(queue.written.take())
+        };
+        let Some((syncing, written)) = next else { return false };
+        match written.sync() {
+            Ok(()) => self.conclude(None, |queue| {
+                queue.pace.record(began.elapsed());
+                queue.saver.synced(syncing)
+            }),
+            Err(error) => self.conclude(Some(error), |queue| queue.saver.sync_failed(syncing)),
+        }
+        true
+    }
+
+    fn conclude(&self, error: Option<anyhow::Error>, tell: impl FnOnce(&mut Queue) -> Event) {
+        let (was_failing, is_failing) = {
+            let mut queue = self.queue();
+            let (was_failing, event) = (queue.saver.is_failing(), tell(&mut queue));
+            if let Event::MemoWritten(done) | Event::MemoFailed(done) = event {
+                queue.unwritten.take_if(|(id, _)| *id <= done);
+            }
+            let _the_loop_has_ended = self.news.send(event);
+            (was_failing, queue.saver.is_failing())
+        };
+        if let Some(error) = error.filter(|_| !was_failing) {
+            log!("WARNING: {error:#}; trying again until you have put that right");
+        } else if was_failing && !is_failing {
+            log!("the memo is saved again");
         }
     }
 }

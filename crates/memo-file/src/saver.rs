@@ -48,6 +48,14 @@ pub struct Syncing {
 }
 
 impl Writing {
+    pub fn slot(&self) -> Slot {
+        self.save.slot
+    }
+
+    pub fn id(&self) -> SaveId {
+        self.save.id
+    }
+
     /// Another file has taken the place of the one that was written so far.
     pub fn goes_to_new_file(&mut self) {
         (self.contents, self.is_in_new_file) = (Bytes::new(), true);
@@ -97,11 +105,6 @@ impl Saver {
     /// Some save has met an error, and nothing has made up for it yet.
     pub fn is_failing(&self) -> bool {
         self.failed.is_some()
-    }
-
-    /// No sync is due or under way, and no save has to be tried again.
-    pub fn is_settled(&self) -> bool {
-        !self.is_failing() && self.written == self.durable
     }
 
     /// After an error there is one at once. The driver chooses how soon to ask.
@@ -215,7 +218,7 @@ mod tests {
         assert!(saver.begin_sync().is_none() && saver.is_failing());
         assert_eq!(write_due(&mut saver, &mut file), 5);
         sync(&mut saver);
-        assert!(saver.is_settled());
+        assert!(!saver.is_failing() && saver.written == saver.durable);
         assert_eq!(Found::in_file(&file).memo(), Some(&memo(4)[..]));
     }
 }

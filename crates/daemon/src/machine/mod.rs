@@ -13,12 +13,11 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
 use rustix::time::{ClockId, clock_gettime};
 use twinvol_host::directory::settings::Settings;
+use twinvol_host::system::service::RUNTIME_DIRECTORY;
 use twinvol_mirror::Share;
 
 use self::budget::{Budget, MILLISECOND, Micros, SECOND};
 
-/// The package makes this, for all instances of the service.
-const SERVICE_DIRECTORY: &str = "/run/twinvol";
 /// How often a node reports when nobody is waiting on it, and how often one that waits looks again.
 const REPORT_EVERY: Micros = 10 * MILLISECOND;
 const LOOK_EVERY: Micros = 100 * MILLISECOND;
@@ -62,7 +61,7 @@ impl Machine {
         let file = match settings.machine_budget.as_deref() {
             Some(path) if path == Path::new("off") => return None,
             Some(path) if path != Path::new("auto") => open(path),
-            _ => open(&Path::new(SERVICE_DIRECTORY).join("budget")).or_else(|_| open_own()),
+            _ => open(&Path::new(RUNTIME_DIRECTORY).join("budget")).or_else(|_| open_own()),
         };
         let file = file.inspect_err(|error| {
             log!(

@@ -24,7 +24,12 @@ fn hello() -> Hello {
             disk_id: u64::MAX,
             lineage: Some(1),
         },
-        machine: MachinePart { has_moved: true, moved_to: Some(5), memo_born: Some(6) },
+        machine: MachinePart {
+            has_moved: true,
+            moved_to: Some(5),
+            memo_born: Some(6),
+            memo_may_be_own: true,
+        },
         hold: HoldPart { access: Access::Auto, layout: Some("l".into()), deposit: vec![60, 61] },
         volume: VolumePart {
             generations: vec![(&generation(2)).into()],

@@ -16,6 +16,10 @@ pub(super) struct MachinePart {
     /// See [`Config::memo_born`](crate::Config::memo_born).
     #[n(2)]
     pub(super) memo_born: Option<u64>,
+    /// See [`Config::memo_may_be_own`](crate::Config::memo_may_be_own).
+    #[n(3)]
+    #[cbor(default)]
+    pub(super) memo_may_be_own: bool,
 }
 
 impl MachinePart {
@@ -24,7 +28,18 @@ impl MachinePart {
             has_moved: versions.has_moved() || versions.ledger().was_restored,
             moved_to: versions.config().home.filter(|_| versions.has_moved()),
             memo_born: versions.config().memo_born,
+            memo_may_be_own: versions.config().memo_may_be_own,
         }
+    }
+
+    fn new_memo(&self, versions: &Versions) -> Option<u64> {
+        let memo = versions.memo();
+        self.memo_born.filter(|&born| memo.had_volume() && !memo.has_met_peer_since(born))
+    }
+
+    /// Its signs may all come of a power loss.
+    pub(super) fn may_be_own(&self, versions: &Versions) -> bool {
+        self.memo_may_be_own && self.new_memo(versions).is_some()
     }
 
     /// Adds its signs to the names under which the peer's machine has been found `replaced`.
@@ -38,9 +53,7 @@ impl MachinePart {
         // vouches for nothing, so beside that they need an `accept` anyway.
         let moved_to = self.moved_to.filter(|_| !versions.ledger().empty);
         // So may a memo whose file is younger than the last meeting, even beside an empty data disk.
-        let memo_born = self.memo_born.filter(|&born| {
-            versions.memo().had_volume() && !versions.memo().has_met_peer_since(born)
-        });
+        let memo_born = self.new_memo(versions);
         replaced.extend(moved_to.map(|home| LossId::of_machine(home ^ disk_id)));
         replaced.extend(memo_born.map(LossId::of_machine));
         replaced

@@ -107,6 +107,7 @@ impl<'a> Hellos<'a> {
             &losses,
             &theirs.copies.noted,
         );
+        let was_down = was_down && !(replaced.is_empty() && theirs.machine.may_be_own(versions));
         let machine = theirs.machine.names(versions, disk_id, replaced);
         let (known, its_open) = (versions.memo().loss_news().open, losses.open.clone());
         versions.memo_mut().hear_of_losses_at_meeting(losses, theirs.memo.number);

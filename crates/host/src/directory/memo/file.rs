@@ -8,15 +8,20 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
-use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Slot, Writing};
-use twinvol_mirror::Node;
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, XattrFlags, statx};
+use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Saver, Slot, Writing};
+use twinvol_mirror::{Node, SaveId};
 
+use super::lease::Lease;
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
 use super::times::{SLACK, TICKS, is_after, touched, written_at};
 use crate::directory::sync_directory;
-use crate::disk::changed_at;
+use crate::disk::{birth, changed_at};
 use crate::units::unix_time;
+
+/// An attribute of a file that was made anew, though it may have been no backup. It holds the file's own
+/// [`birth`], so it says nothing of a copy.
+const IN_DOUBT: &str = "user.twinvol.in_doubt";
 
 pub struct MemoFile {
     path: Arc<Path>,
@@ -32,7 +37,7 @@ pub struct MemoFile {
     found: Slot,
     /// Its pages, until they are known to be durable.
     unsure: Pages,
-    turn: Arc<Turn>,
+    lease: Arc<Lease>,
 }
 
 /// A memo that is in the file, and not yet durable.
@@ -40,7 +45,8 @@ pub struct Written {
     sequence: u64,
     file: Arc<File>,
     path: Arc<Path>,
-    turn: Arc<Turn>,
+    lease: Arc<Lease>,
+    at: Duration,
 }
 
 impl MemoFile {
@@ -56,37 +62,58 @@ impl MemoFile {
         }
         let newest = found.newest().map(|newest| newest.sequence);
         let touched_at = newest.and_then(|sequence| unexplained_change(&path, sequence));
-        if touched_at.is_some() {
+        if let Some(sequence) = touched_at.and(newest) {
             log!("{} was changed after its last save, and may be a backup", path.display());
-            if let Err(error) = renew(&path, &contents) {
+            let is_in_doubt =
+                Stamp::beside(&path).is_some_and(|it| it.lacks_only_its_word(sequence));
+            if is_in_doubt {
+                log!("or else it was touched, or its disk stalled, as the machine went down");
+            }
+            if let Err(error) = renew(&path, &contents, is_in_doubt) {
                 log!("WARNING: cannot make {} anew: {error:#}", path.display());
             }
         }
+        let (late, trusted) =
+            (newest.and(late_memo(&path)), newest.filter(|_| touched_at.is_none()));
+        let path = Arc::<Path>::from(path);
         let mut memo = MemoFile {
-            path: path.into(),
+            lease: Arc::new(Lease::new(path.clone(), trusted)),
+            path,
             file: None,
             sequence: newest.map_or(0, |sequence| sequence + 1),
             is_clock_ahead: None,
             touched_at,
             found: found.slot(),
             unsure: found.pages(),
-            turn: Arc::default(),
         };
         // Sales go on without this disk. The first write tries again, and reports the error.
         memo.file = memo.prepare().ok();
+        let _so_it_does_for_this = memo.file.as_ref().map(|_| memo.lease.close());
         // The first save may be torn too, and the stamp may be missing or have been touched.
-        if let Some(sequence) = newest.filter(|_| memo.file.is_some() && touched_at.is_none())
+        if let Some(sequence) = trusted.filter(|_| memo.file.is_some())
             && !Stamp::beside(&memo.path).is_some_and(|it| it.is_untouched && it.is_by(sequence))
         {
-            let _the_next_save_tries_again = set_stamp(&memo.path, sequence, &memo.turn);
+            let _the_next_save_tries_again = set_stamp(&memo.path, sequence, &memo.lease.turn);
         }
         remove_stamp_left_behind(&memo.path)?;
-        Ok((memo, found.memo().map(<[u8]>::to_vec)))
+        let _or_it_stays_in_the_word = late.as_ref().map(|late| memo.take_in(late));
+        Ok((memo, late.or(found.memo().map(<[u8]>::to_vec))))
+    }
+
+    /// Saves the late memo that the last daemon left.
+    fn take_in(&mut self, memo: &[u8]) -> Result<()> {
+        let mut saver = Saver::new(self.found);
+        saver.save(SaveId::default(), memo.to_vec().into());
+        let mut writing = saver.begin_write().expect("one is due");
+        self.write(&mut writing)?.sync()?;
+        self.found = writing.slot();
+        Ok(())
     }
 
     /// The memo that was last saved, if there is one that can be read. It writes nothing.
     pub fn peek(path: PathBuf) -> Option<Vec<u8>> {
-        Some(Found::in_file(&fs::read(path).ok()?).newest()?.memo.to_vec())
+        let in_file = Found::in_file(&fs::read(&path).ok()?).newest()?.memo.to_vec();
+        late_memo(&path).or(Some(in_file))
     }
 
     /// When something else wrote to the file, if that was after its last save. The whole directory
@@ -137,6 +164,13 @@ impl MemoFile {
         born().max(self.touched_at)?.as_millis().try_into().ok()
     }
 
+    /// See [`Config::memo_may_be_own`](twinvol_mirror::Config::memo_may_be_own).
+    pub fn may_be_own(&self) -> bool {
+        let mut mark = [0; size_of::<u64>()];
+        rustix::fs::getxattr(&*self.path, IN_DOUBT, &mut mark) == Ok(size_of::<u64>())
+            && self.path.metadata().is_ok_and(|it| birth(&it) == Some(u64::from_le_bytes(mark)))
+    }
+
     /// Whether the next start would take the file for a backup, as after a `chown`. A write ends that.
     pub fn is_touched(&mut self) -> bool {
         if self.is_replaced() {
@@ -169,6 +203,10 @@ impl MemoFile {
         self.found
     }
 
+    pub fn lease(&self) -> Arc<Lease> {
+        self.lease.clone()
+    }
+
     pub fn write(&mut self, writing: &mut Writing) -> Result<Written> {
         if self.is_replaced() {
             log!("WARNING: {} was deleted or replaced; writing it anew", self.path.display());
@@ -176,10 +214,14 @@ impl MemoFile {
             writing.goes_to_new_file();
         }
         self.file.take_if(|_| writing.follows_error);
+        let lease = self.lease();
+        // To open the file again may take any time.
+        let closed = if self.file.is_some() { lease.close_in_lull() } else { lease.close() };
+        closed.with_context(|| format!("cannot write the stamp of {}", self.path.display()))?;
         // Before the clock is read, so that the wait does not make this write late.
-        let turn = self.turn.clone();
-        let _held = turn.lock();
-        let now = u64::try_from(unix_time().as_micros()).ok().and_then(|it| it.checked_mul(TICKS));
+        let _held = lease.turn.lock();
+        let at = unix_time();
+        let now = u64::try_from(at.as_micros()).ok().and_then(|it| it.checked_mul(TICKS));
         self.sequence = match now {
             Some(now) if now >= self.sequence && self.is_clock_ahead != Some(true) => now,
             _ => self.sequence | 1,
@@ -191,7 +233,8 @@ impl MemoFile {
         });
         let sequence = self.sequence;
         (self.file, self.sequence) = (Some(file.clone()), sequence + 1);
-        Ok(Written { sequence, file, path: self.path.clone(), turn: turn.clone() })
+        lease.written(writing.id());
+        Ok(Written { sequence, file, path: self.path.clone(), lease: self.lease(), at })
     }
 
     fn write_slot(&mut self, writing: &mut Writing) -> Result<Arc<File>> {
@@ -231,7 +274,7 @@ impl Written {
     pub fn sync(&self) -> Result<()> {
         self.file.sync_data().with_context(|| format!("cannot sync {}", self.path.display()))?;
         // Only now, so that not even a power loss leaves the stamp ahead of the memo.
-        let _the_next_save_tries_again = set_stamp(&self.path, self.sequence, &self.turn);
+        self.lease.saved(self.sequence, self.at);
         Ok(())
     }
 }
@@ -243,7 +286,7 @@ fn unexplained_change(path: &Path, sequence: u64) -> Option<Duration> {
 }
 
 /// Puts a copy in the file's place. The next save wipes out the trace of a restore, but not a birth time.
-fn renew(path: &Path, contents: &[u8]) -> Result<()> {
+fn renew(path: &Path, contents: &[u8], is_in_doubt: bool) -> Result<()> {
     let path = fs::canonicalize(path)?;
     let (old, new) = (path.metadata()?, path.with_extension("new"));
     let replace = || {
@@ -252,6 +295,10 @@ fn renew(path: &Path, contents: &[u8]) -> Result<()> {
             file.write_all_at(page, at)?;
         }
         let _only_root_may = fchown(&file, Some(old.uid()), Some(old.gid()));
+        if let Some(own) = birth(&file.metadata()?).filter(|_| is_in_doubt) {
+            let _or_it_passes_for_a_backup =
+                rustix::fs::fsetxattr(&file, IN_DOUBT, &own.to_le_bytes(), XattrFlags::empty());
+        }
         file.set_modified(old.modified()?)?;
         file.sync_all()?;
         fs::rename(&new, &path)
@@ -261,215 +308,13 @@ fn renew(path: &Path, contents: &[u8]) -> Result<()> {
     sync_directory(&path.with_file_name("."))
 }
 
+fn late_memo(path: &Path) -> Option<Vec<u8>> {
+    Stamp::beside(path)?.word?.late_memo()
+}
+
 fn last_sequence(path: &Path) -> Option<u64> {
     Some(Found::in_file(&fs::read(path).ok()?).newest()?.sequence)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::super::stamp::stamp_of;
-    use super::super::times::time_of;
-    use super::*;
-    use crate::directory::MEMO_STAMP;
-
-    impl MemoFile {
-        fn put(&mut self, memo: &[u8]) -> Result<Written> {
-            let last = Found::in_file(&fs::read(&self.path).unwrap_or_default()).slot();
-            let mut saver = twinvol_memo_file::Saver::new(last);
-            saver.save(twinvol_mirror::SaveId(1), memo.to_vec().into());
-            self.write(&mut saver.begin_write().unwrap())
-        }
-
-        fn save(&mut self, memo: &[u8]) -> Result<()> {
-            self.put(memo)?.sync()
-        }
-    }
-
-    #[test]
-    fn a_save_that_is_torn_at_any_sector_leaves_the_one_before() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("memo");
-        let mut last = None;
-        for round in 1..=4 {
-            let (mut file, found) = MemoFile::open(path.clone()).unwrap();
-            assert_eq!(found, last);
-            let (before, memo) = (fs::read(&path).unwrap(), vec![round; 2000]);
-            file.save(&memo).unwrap();
-            let after = fs::read(&path).unwrap();
-            assert_eq!((before.len(), after.len()), (FILE_BYTES, FILE_BYTES));
-
-            let sectors = (0..FILE_BYTES).step_by(512).map(|at| at..at + 512);
-            let changed =
-                Vec::from_iter(sectors.filter(|it| before[it.clone()] != after[it.clone()]));
-            assert_eq!(changed.len(), 4);
-            for lost in changed {
-                let mut torn = after.clone();
-                torn[lost.clone()].copy_from_slice(&before[lost]);
-                fs::write(&path, torn).unwrap();
-                assert_eq!(MemoFile::peek(path.clone()), last);
-            }
-            fs::write(&path, after).unwrap();
-            last = Some(memo);
-        }
-    }
-
-    #[test]
-    fn a_file_that_was_written_over_is_told_by_its_time_unless_its_sequence_gives_none() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("memo");
-        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        let is_told = || {
-            // It would vouch that no save has been taken back.
-            let _it_is_gone_already = fs::remove_file(stamp_of(&path));
-            let later = std::time::SystemTime::now() + 10 * SLACK;
-            File::options().write(true).open(&path).unwrap().set_modified(later).unwrap();
-            MemoFile::overwritten_at(path.clone()).is_some()
-        };
-        file.save(b"first").unwrap();
-        assert!(is_told());
-        // The file system's clock is ahead.
-        file.is_clock_ahead = Some(true);
-        file.save(b"second").unwrap();
-        assert!(!is_told());
-        // Ours has been set back.
-        (file.is_clock_ahead, file.sequence) = (None, file.sequence.next_multiple_of(1 << 50));
-        file.save(b"third").unwrap();
-        assert!(!is_told() && !is_after(unix_time(), TICKS));
-        assert_eq!(MemoFile::peek(path.clone()).unwrap(), b"third");
-    }
-
-    #[test]
-    fn a_write_that_leaves_only_its_time_is_no_restore_but_one_that_takes_a_save_back_is() {
-        let directory = tempfile::tempdir().unwrap();
-        let (path, stamp) = (directory.path().join("memo"), directory.path().join(MEMO_STAMP));
-        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        let [older, newest] = [b"older", b"later"].map(|memo| {
-            file.save(memo).unwrap();
-            (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap())
-        });
-        std::thread::sleep(SLACK + SLACK / 10);
-        let is_told = || {
-            let is_overwritten = MemoFile::overwritten_at(path.clone()).is_some();
-            [is_overwritten, MemoFile::open(path.clone()).unwrap().0.touched_at.is_some()]
-        };
-        fs::write(&path, &newest.0).unwrap();
-        assert_eq!(is_told(), [false; 2]);
-        fs::write(&path, &older.0).unwrap();
-        assert_eq!(is_told(), [true; 2]);
-        // A restore of both files with their times, and one without.
-        fs::write(&path, &newest.0).unwrap();
-        File::options().write(true).open(&path).unwrap().set_modified(newest.1).unwrap();
-        let dated = stamp.metadata().unwrap().modified().unwrap();
-        File::open(&stamp).unwrap().set_modified(dated).unwrap();
-        assert!(is_told()[1]);
-        fs::write(&path, &newest.0).unwrap();
-        fs::write(&stamp, []).unwrap();
-        assert_eq!(is_told(), [true; 2]);
-    }
-
-    #[test]
-    fn a_stamp_counts_after_a_slow_sync_or_a_power_loss_but_not_once_it_is_put_back() {
-        let directory = tempfile::tempdir().unwrap();
-        let (path, stamp) = (directory.path().join("memo"), directory.path().join(MEMO_STAMP));
-        let saved = Duration::from_secs(unix_time().as_secs() - 10);
-        let sequence = u64::try_from(saved.as_micros()).unwrap() * TICKS;
-        let put = |line: String| {
-            fs::write(&stamp, line).unwrap();
-            File::open(&stamp).unwrap().set_modified(UNIX_EPOCH + saved).unwrap();
-        };
-        let line = |at: Duration| format!("{0:020} {0:020}\n", at.as_micros());
-        fs::write(&path, []).unwrap();
-        let counts = || is_vouched_for(&path, &path.metadata().unwrap(), sequence);
-        for other in [line(saved), line(unix_time()), String::new()] {
-            put(other);
-            assert!(!counts());
-            set_stamp(&path, sequence, &Turn::default()).unwrap();
-            assert!(counts());
-        }
-        // Its date reached the disk, and its line did not.
-        put(line(saved - 5 * SLACK));
-        assert!(counts());
-        File::open(&path).unwrap().set_modified(UNIX_EPOCH + saved).unwrap();
-        assert!(!counts());
-    }
-
-    #[test]
-    fn a_start_makes_a_stamp_for_its_first_save_to_be_torn_beside() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("memo");
-        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        let _never_stamped = file.put(b"first").unwrap();
-        MemoFile::open(path.clone()).unwrap();
-        std::thread::sleep(SLACK + SLACK / 10);
-        fs::write(&path, fs::read(&path).unwrap()).unwrap();
-        assert_eq!(MemoFile::overwritten_at(path), None);
-    }
-
-    #[test]
-    fn a_stamp_does_not_vouch_for_a_backup_from_before_the_clock_was_set_back() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("memo");
-        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        file.sequence = u64::try_from((unix_time() + 3600 * SLACK).as_micros()).unwrap() * TICKS;
-        file.save(b"while the clock was fast").unwrap();
-        let backup = file.sequence - 1;
-        file.save(b"since").unwrap();
-        let last = file.sequence - 1;
-        assert_eq!(time_of(backup), time_of(last));
-        let stamp = Stamp::beside(&path).unwrap();
-        assert_eq!([backup, last].map(|it| stamp.is_by(it)), [false, true]);
-    }
-
-    #[test]
-    fn while_a_change_to_the_memo_or_its_stamp_is_stalled_none_to_the_other_begins() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("memo");
-        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        file.save(b"first").unwrap();
-        let (unsynced, turn) = (file.put(b"second").unwrap(), file.turn.clone());
-        let both = || [&path, &stamp_of(&path)].map(|it| fs::read(it).unwrap());
-        let before = both();
-        let (is_unchanged, thawed, next) = std::thread::scope(|scope| {
-            let stalled = turn.lock();
-            scope.spawn(|| unsynced.sync().unwrap());
-            let next = scope.spawn(|| file.put(b"third").unwrap());
-            std::thread::sleep(SLACK);
-            let (is_unchanged, thawed) = (both() == before, unix_time());
-            drop(stalled);
-            (is_unchanged, thawed, next.join().unwrap())
-        });
-        assert!(is_unchanged);
-        assert!(time_of(next.sequence).as_micros() >= thawed.as_micros());
-        assert_eq!(Stamp::beside(&path).unwrap().sequence, unsynced.sequence);
-    }
-
-    #[test]
-    fn every_page_of_a_long_memo_is_written_again_once_its_file_has_been_deleted() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("memo");
-        let (mut file, _) = MemoFile::open(path.clone()).unwrap();
-        let mut saver = twinvol_memo_file::Saver::new(file.found());
-        for round in 0..6 {
-            let memo = [vec![7; 20_000], vec![round]].concat();
-            if round == 3 {
-                fs::remove_file(&path).unwrap();
-            }
-            saver.save(twinvol_mirror::SaveId(1), memo.clone().into());
-            let mut writing = saver.begin_write().unwrap();
-            file.write(&mut writing).unwrap();
-            saver.written(writing);
-            assert_eq!(MemoFile::peek(path.clone()), Some(memo));
-        }
-    }
-
-    #[test]
-    fn a_save_that_failed_succeeds_once_the_directory_is_back() {
-        let scratch = tempfile::tempdir().unwrap();
-        let directory = scratch.path().join("node");
-        let (mut file, _) = MemoFile::open(directory.join("memo")).unwrap();
-        assert!(file.save(b"first").is_err());
-        fs::create_dir(&directory).unwrap();
-        file.save(b"second").unwrap();
-        assert_eq!(MemoFile::open(directory.join("memo")).unwrap().1.unwrap(), b"second");
-    }
-}
+mod tests;

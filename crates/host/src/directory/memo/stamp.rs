@@ -3,10 +3,13 @@
 //! ```text
 //! stamp: the save's time | when this line was written | the save's sequence
 //!        20 digits each, with spaces between; times are in microseconds
+//!        the name of its last word, on a second line
 //! ```
+//!
+//! An open stamp has `open` in place of the sequence, and vouches only with that word.
 
 use std::fs::{self, File, OpenOptions};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
@@ -15,9 +18,12 @@ use anyhow::{Context, Result};
 use rustix::fs::OFlags;
 
 use super::times::{SLACK, time_of, written_at};
+use super::word::{Name, Word};
 use crate::directory::{MEMO_STAMP, sync_directory};
 use crate::disk::changed_at;
 use crate::units::unix_time;
+
+const OPEN: &str = "open";
 
 /// Held while the memo or its stamp is changed, but not for a save's syncs. A call that the file system
 /// stalls lands even after a kill, and if one landed late in each file, that would pass for a restore.
@@ -51,12 +57,26 @@ fn open_stamp(path: &Path, options: &mut OpenOptions) -> std::io::Result<File> {
 }
 
 pub(super) fn set_stamp(memo: &Path, sequence: u64, turn: &Turn) -> std::io::Result<()> {
+    write_stamp(memo, sequence, &format!("{sequence:020}"), turn)
+}
+
+/// Later saves may follow that one, and only the word will say so.
+pub(super) fn lease_stamp(
+    memo: &Path,
+    sequence: u64,
+    word: Name,
+    turn: &Turn,
+) -> std::io::Result<()> {
+    write_stamp(memo, sequence, &format!("{OPEN:20}\n{word:016x}"), turn)
+}
+
+fn write_stamp(memo: &Path, sequence: u64, rest: &str, turn: &Turn) -> std::io::Result<()> {
     let stamp =
         open_stamp(&stamp_of(memo), OpenOptions::new().write(true).create(true).mode(0o600))?;
     let (time, held) = (time_of(sequence), turn.lock());
     // A stall that has begun already is waited out here, so that the line does not land late.
     let _only_the_owner_may = stamp.set_modified(UNIX_EPOCH + time);
-    let line = format!("{:020} {:020} {sequence:020}\n", time.as_micros(), unix_time().as_micros());
+    let line = format!("{:020} {:020} {rest}\n", time.as_micros(), unix_time().as_micros());
     let written = stamp.write_all_at(line.as_bytes(), 0);
     let dated = stamp.set_modified(UNIX_EPOCH + time);
     drop(held);
@@ -67,8 +87,11 @@ pub(super) fn set_stamp(memo: &Path, sequence: u64, turn: &Turn) -> std::io::Res
 pub(super) struct Stamp {
     /// The save that its line names.
     saved: Duration,
-    /// That save's sequence. While the clock is behind, a thousand saves share one time.
-    pub(super) sequence: u64,
+    /// That save's sequence. While the clock is behind, a thousand saves share one time. For an
+    /// open stamp it is the word's, and without that, any save may have followed.
+    pub(super) sequence: Option<u64>,
+    is_open: bool,
+    pub(super) word: Option<Word>,
     /// Its time, or the next save's if a fault came between its date and its line.
     dated: Duration,
     /// Nothing has changed the file since its line was written.
@@ -82,21 +105,41 @@ impl Stamp {
 
     fn at(path: &Path) -> Option<Stamp> {
         let stamp = open_stamp(path, &mut OpenOptions::new()).ok()?;
-        let mut line = [0; 64];
-        let length = stamp.read_at(&mut line, 0).ok()?;
-        let line = str::from_utf8(&line[..length]).ok()?.lines().next()?;
+        let mut text = [0; 128];
+        let length = stamp.read_at(&mut text, 0).ok()?;
+        let mut lines = str::from_utf8(&text[..length]).ok()?.lines();
         let time = |micros: &str| micros.parse().ok().map(Duration::from_micros);
-        let (mut fields, found) = (line.split(' '), stamp.metadata().ok()?);
+        let (mut fields, found) = (lines.next()?.split(' '), stamp.metadata().ok()?);
         let (saved, written) = (time(fields.next()?)?, time(fields.next()?)?);
+        let name = lines.next().and_then(|name| Name::from_str_radix(name, 16).ok());
+        let word = name.and_then(|name| Word::find(name, found.uid()));
         // An older line has only the times.
-        let sequence = fields.next().map_or(Ok(0), str::parse).ok()?;
+        let (is_open, sequence) = match fields.next().unwrap_or("0") {
+            OPEN => (true, word.as_ref().and_then(Word::sequence)),
+            number => (false, Some(number.parse().ok()?)),
+        };
         let is_untouched = changed_at(&found) <= written + SLACK;
-        Some(Stamp { saved, sequence, dated: written_at(&found)?, is_untouched })
+        Some(Stamp { saved, sequence, is_open, word, dated: written_at(&found)?, is_untouched })
+    }
+
+    /// A word is removed only once its stamp is durably closed.
+    pub(super) fn may_be_open(&self) -> bool {
+        self.is_open || self.word.is_some()
     }
 
     /// Whether it knows of no later save than the one with that sequence.
     pub(super) fn is_by(&self, sequence: u64) -> bool {
-        self.sequence <= sequence && self.saved.max(self.dated) <= time_of(sequence)
+        self.sequence.is_some_and(|it| it <= sequence) && self.is_dated_by(sequence)
+    }
+
+    /// Whether it might have vouched for that save, if a restart of the machine had not taken its word.
+    pub(super) fn lacks_only_its_word(&self, sequence: u64) -> bool {
+        let is_own = self.is_untouched || self.dated > self.saved;
+        self.is_open && self.word.is_none() && is_own && self.is_dated_by(sequence)
+    }
+
+    fn is_dated_by(&self, sequence: u64) -> bool {
+        self.saved.max(self.dated) <= time_of(sequence)
     }
 }
 

@@ -11,6 +11,9 @@ use std::path::{Path, PathBuf};
 pub use self::supervisor::Supervisor;
 use crate::directory::settings::check_name;
 
+/// The package makes this, in memory, for all instances of the service.
+pub const RUNTIME_DIRECTORY: &str = "/run/twinvol";
+
 /// `twinvol@NAME.service` runs the node in the directory NAME here.
 const NODES: &str = "/var/lib/twinvol";
 

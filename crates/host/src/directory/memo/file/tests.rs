@@ -1,0 +1,251 @@
+use super::super::stamp::stamp_of;
+use super::super::times::time_of;
+use super::*;
+use crate::directory::MEMO_STAMP;
+
+impl MemoFile {
+    fn put(&mut self, memo: &[u8]) -> Result<Written> {
+        self.put_as(SaveId(1), memo)
+    }
+
+    fn put_as(&mut self, id: SaveId, memo: &[u8]) -> Result<Written> {
+        let last = Found::in_file(&fs::read(&self.path).unwrap_or_default()).slot();
+        let mut saver = Saver::new(last);
+        saver.save(id, memo.to_vec().into());
+        self.write(&mut saver.begin_write().unwrap())
+    }
+
+    fn save(&mut self, memo: &[u8]) -> Result<()> {
+        self.put(memo)?.sync()
+    }
+}
+
+#[test]
+fn a_save_that_is_torn_at_any_sector_leaves_the_one_before() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let mut last = None;
+    for round in 1..=4 {
+        let (mut file, found) = MemoFile::open(path.clone()).unwrap();
+        assert_eq!(found, last);
+        let (before, memo) = (fs::read(&path).unwrap(), vec![round; 2000]);
+        file.save(&memo).unwrap();
+        let after = fs::read(&path).unwrap();
+        assert_eq!((before.len(), after.len()), (FILE_BYTES, FILE_BYTES));
+
+        let sectors = (0..FILE_BYTES).step_by(512).map(|at| at..at + 512);
+        let changed = Vec::from_iter(sectors.filter(|it| before[it.clone()] != after[it.clone()]));
+        assert_eq!(changed.len(), 4);
+        for lost in changed {
+            let mut torn = after.clone();
+            torn[lost.clone()].copy_from_slice(&before[lost]);
+            fs::write(&path, torn).unwrap();
+            assert_eq!(MemoFile::peek(path.clone()), last);
+        }
+        fs::write(&path, after).unwrap();
+        last = Some(memo);
+    }
+}
+
+#[test]
+fn a_file_that_was_written_over_is_told_by_its_time_unless_its_sequence_gives_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    let is_told = || {
+        // It would vouch that no save has been taken back.
+        let _it_is_gone_already = fs::remove_file(stamp_of(&path));
+        let later = std::time::SystemTime::now() + 10 * SLACK;
+        File::options().write(true).open(&path).unwrap().set_modified(later).unwrap();
+        MemoFile::overwritten_at(path.clone()).is_some()
+    };
+    file.save(b"first").unwrap();
+    assert!(is_told());
+    // The file system's clock is ahead.
+    file.is_clock_ahead = Some(true);
+    file.save(b"second").unwrap();
+    assert!(!is_told());
+    // Ours has been set back.
+    (file.is_clock_ahead, file.sequence) = (None, file.sequence.next_multiple_of(1 << 50));
+    file.save(b"third").unwrap();
+    assert!(!is_told() && !is_after(unix_time(), TICKS));
+    assert_eq!(MemoFile::peek(path.clone()).unwrap(), b"third");
+}
+
+#[test]
+fn a_write_that_leaves_only_its_time_is_no_restore_but_one_that_takes_a_save_back_is() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, stamp) = (directory.path().join("memo"), directory.path().join(MEMO_STAMP));
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    let [older, newest] = [b"older", b"later"].map(|memo| {
+        file.save(memo).unwrap();
+        (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap())
+    });
+    std::thread::sleep(SLACK + SLACK / 10);
+    let is_told = || {
+        let is_overwritten = MemoFile::overwritten_at(path.clone()).is_some();
+        [is_overwritten, MemoFile::open(path.clone()).unwrap().0.touched_at.is_some()]
+    };
+    fs::write(&path, &newest.0).unwrap();
+    assert_eq!(is_told(), [false; 2]);
+    fs::write(&path, &older.0).unwrap();
+    assert_eq!(is_told(), [true; 2]);
+    // A restore of both files with their times, and one without.
+    fs::write(&path, &newest.0).unwrap();
+    File::options().write(true).open(&path).unwrap().set_modified(newest.1).unwrap();
+    let dated = stamp.metadata().unwrap().modified().unwrap();
+    File::open(&stamp).unwrap().set_modified(dated).unwrap();
+    assert!(is_told()[1]);
+    fs::write(&path, &newest.0).unwrap();
+    fs::write(&stamp, []).unwrap();
+    assert_eq!(is_told(), [true; 2]);
+}
+
+#[test]
+fn a_stamp_counts_after_a_slow_sync_or_a_power_loss_but_not_once_it_is_put_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, stamp) = (directory.path().join("memo"), directory.path().join(MEMO_STAMP));
+    let saved = Duration::from_secs(unix_time().as_secs() - 10);
+    let sequence = u64::try_from(saved.as_micros()).unwrap() * TICKS;
+    let put = |line: String| {
+        fs::write(&stamp, line).unwrap();
+        File::open(&stamp).unwrap().set_modified(UNIX_EPOCH + saved).unwrap();
+    };
+    let line = |at: Duration| format!("{0:020} {0:020}\n", at.as_micros());
+    fs::write(&path, []).unwrap();
+    let counts = || is_vouched_for(&path, &path.metadata().unwrap(), sequence);
+    for other in [line(saved), line(unix_time()), String::new()] {
+        put(other);
+        assert!(!counts());
+        set_stamp(&path, sequence, &Turn::default()).unwrap();
+        assert!(counts());
+    }
+    // Its date reached the disk, and its line did not.
+    put(line(saved - 5 * SLACK));
+    assert!(counts());
+    File::open(&path).unwrap().set_modified(UNIX_EPOCH + saved).unwrap();
+    assert!(!counts());
+}
+
+#[test]
+fn a_start_makes_a_stamp_for_its_first_save_to_be_torn_beside() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    let _never_stamped = file.put(b"first").unwrap();
+    MemoFile::open(path.clone()).unwrap();
+    std::thread::sleep(SLACK + SLACK / 10);
+    fs::write(&path, fs::read(&path).unwrap()).unwrap();
+    assert_eq!(MemoFile::overwritten_at(path), None);
+}
+
+#[test]
+fn a_stamp_does_not_vouch_for_a_backup_from_before_the_clock_was_set_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    file.sequence = u64::try_from((unix_time() + 3600 * SLACK).as_micros()).unwrap() * TICKS;
+    file.save(b"while the clock was fast").unwrap();
+    let backup = file.sequence - 1;
+    file.save(b"since").unwrap();
+    let last = file.sequence - 1;
+    assert_eq!(time_of(backup), time_of(last));
+    let stamp = Stamp::beside(&path).unwrap();
+    assert_eq!([backup, last].map(|it| stamp.is_by(it)), [false, true]);
+}
+
+#[test]
+fn while_a_change_to_the_memo_or_its_stamp_is_stalled_none_to_the_other_begins() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    file.save(b"first").unwrap();
+    let (unsynced, lease) = (file.put(b"second").unwrap(), file.lease());
+    let both = || [&path, &stamp_of(&path)].map(|it| fs::read(it).unwrap());
+    let before = both();
+    let (is_unchanged, thawed, next) = std::thread::scope(|scope| {
+        let stalled = lease.turn.lock();
+        scope.spawn(|| unsynced.sync().unwrap());
+        let next = scope.spawn(|| file.put(b"third").unwrap());
+        std::thread::sleep(SLACK);
+        let (is_unchanged, thawed) = (both() == before, unix_time());
+        drop(stalled);
+        (is_unchanged, thawed, next.join().unwrap())
+    });
+    assert!(is_unchanged);
+    assert!(time_of(next.sequence).as_micros() >= thawed.as_micros());
+    assert_eq!(Stamp::beside(&path).unwrap().sequence, Some(unsynced.sequence));
+}
+
+#[test]
+fn every_page_of_a_long_memo_is_written_again_once_its_file_has_been_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    let mut saver = Saver::new(file.found());
+    for round in 0..6 {
+        let memo = [vec![7; 20_000], vec![round]].concat();
+        if round == 3 {
+            fs::remove_file(&path).unwrap();
+        }
+        saver.save(SaveId(1), memo.clone().into());
+        let mut writing = saver.begin_write().unwrap();
+        file.write(&mut writing).unwrap();
+        saver.written(writing);
+        assert_eq!(MemoFile::peek(path.clone()), Some(memo));
+    }
+}
+
+#[test]
+fn a_save_that_failed_succeeds_once_the_directory_is_back() {
+    let scratch = tempfile::tempdir().unwrap();
+    let directory = scratch.path().join("node");
+    let (mut file, _) = MemoFile::open(directory.join("memo")).unwrap();
+    assert!(file.save(b"first").is_err());
+    fs::create_dir(&directory).unwrap();
+    file.save(b"second").unwrap();
+    assert_eq!(MemoFile::open(directory.join("memo")).unwrap().1.unwrap(), b"second");
+}
+
+/// Saves until the stamp has stayed open for one. Returns the sequences of the last two.
+fn burst(file: &mut MemoFile) -> [u64; 2] {
+    loop {
+        let (was_open, before) = (file.lease.may_be_open(), file.sequence);
+        file.save(b"durable").unwrap();
+        if was_open && file.lease.may_be_open() {
+            return [before - 1, file.sequence - 1];
+        }
+    }
+}
+
+#[test]
+fn an_open_stamp_vouches_only_for_the_last_save_and_only_with_its_word() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    let (saves, stamp) = (burst(&mut file), || Stamp::beside(&path).unwrap());
+    assert_eq!(saves.map(|it| stamp().is_by(it)), [false, true]);
+    stamp().word.unwrap().remove();
+    assert_eq!(saves.map(|it| stamp().is_by(it)), [false, false]);
+    std::thread::sleep(SLACK / 2);
+    let _torn = file.put(b"after a lull").unwrap();
+    assert_eq!(saves.map(|it| stamp().is_by(it)), [false, true]);
+}
+
+#[test]
+fn a_late_memo_counts_until_one_as_new_is_in_the_file_and_a_start_saves_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("memo");
+    let (mut file, _) = MemoFile::open(path.clone()).unwrap();
+    burst(&mut file);
+    for (late, written, newest) in [(3, 2, "late"), (4, 5, "written"), (7, 6, "late")] {
+        assert!(file.lease.keep_late(SaveId(late), b"late"));
+        file.put_as(SaveId(written), b"written").unwrap().sync().unwrap();
+        assert_eq!(MemoFile::peek(path.clone()).unwrap(), newest.as_bytes());
+        burst(&mut file);
+    }
+    file.lease.close().unwrap();
+    assert_eq!(MemoFile::open(path.clone()).unwrap().1.unwrap(), b"late");
+    assert!(!Stamp::beside(&path).unwrap().may_be_open());
+    assert_eq!(MemoFile::peek(path).unwrap(), b"late");
+}
