@@ -81,6 +81,7 @@ fn a_write_that_leaves_only_its_time_is_no_restore_but_one_that_takes_a_save_bac
         file.save(memo).unwrap();
         (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap())
     });
+    file.lease.close().unwrap();
     std::thread::sleep(SLACK + SLACK / 10);
     let is_told = || {
         let is_overwritten = MemoFile::overwritten_at(path.clone()).is_some();
