@@ -165,12 +165,18 @@ impl Read {
     }
 
     /// Unknown and missing blocks count as data, so that no client skips them as zeros.
-    fn describe(&self, versions: &Versions, version: VersionId, view: &View) -> Reply {
+    fn describe(
+        &self,
+        versions: &Versions,
+        version: VersionId,
+        view: &View,
+        changed: &BlockSet,
+    ) -> Reply {
         let (contents, blocks) = (versions.contents(), view.blocks());
         let part = |set| contents.set(set).within(blocks.clone());
         let data: BlockSet = view.slots(version).into_iter().map(|(block, _)| block).collect();
         let (data, changed) =
-            (data.union(&part(Set::Unknown(version))), part(Set::Changed(version)));
+            (data.union(&part(Set::Unknown(version))), changed.within(blocks.clone()));
         let data = data.union(&part(Set::Missing(version)));
         let runs = data.ranges().take(MAX_EXTENTS).chain(changed.ranges().take(MAX_EXTENTS));
         let mut ends: Vec<_> =
@@ -375,9 +381,14 @@ impl Reads {
         read: Read,
         version: VersionId,
     ) -> Result<(), Read> {
-        let Some(view) = versions.map().load(read.reach(versions, version)) else {
-            return Err(read);
-        };
+        let (mut reach, mut changed) = (read.reach(versions, version), None);
+        if read.wants == Wants::Extents {
+            let Some((marks, end)) = versions.map().changed_from(version, reach.start) else {
+                return Err(read);
+            };
+            (reach.end, changed) = (reach.end.min(end), Some(marks));
+        }
+        let Some(view) = versions.map().load(reach) else { return Err(read) };
         let (blocks, mut entries) = (read.blocks(), Vec::new());
         let (writes, made) = match read.export {
             Export::Volume => (writes.needed_for(&blocks), versions.last_switch()),
@@ -389,8 +400,8 @@ impl Reads {
                 self.doubtful.entry(client).or_default().add(write.write_number);
             }
         }
-        let result = if read.wants == Wants::Extents {
-            Some(Ok(read.describe(versions, version, &view)))
+        let result = if let Some(changed) = changed {
+            Some(Ok(read.describe(versions, version, &view, changed)))
         } else if versions.set(Set::Unknown(version)).intersects(blocks.clone()) {
             Some(Err(RequestError::Unavailable))
         } else {

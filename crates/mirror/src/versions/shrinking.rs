@@ -98,9 +98,12 @@ impl Versions {
         of: fn(&mut Shrinking) -> &mut BlockSet,
     ) -> bool {
         let mut left = of(self.space.shrinking.get_mut(&version).expect("it is shrunk")).clone();
-        let kept = self.set(Set::Changed(version));
+        let from = left.first().unwrap_or(u32::MAX);
+        let Some((kept, end)) = self.map().changed_from(version, from) else { return false };
+        let beyond = left.within(end..self.volume_blocks);
+        left.subtract(&beyond);
         let Some(blocks) = self.take_own_data(version, &mut left, kept) else { return false };
-        self.space.shrinking.entry(version).and_modify(|it| *of(it) = left);
+        self.space.shrinking.entry(version).and_modify(|it| *of(it) = left.union(&beyond));
         self.goes_on.set(true);
         if !blocks.is_empty() {
             self.share(self.volume(), version, blocks.clone());
@@ -142,14 +145,17 @@ impl Versions {
             return None;
         }
         // An older release has left it to the store to shrink this version. A branch is free of that.
-        let version = self.store.branch(shrunk);
-        self.assign(Set::Changed(version), Set::Changed(shrunk));
+        let mut version = shrunk;
+        if self.contents().is_shrunk(shrunk) {
+            version = self.store.branch(shrunk);
+            self.assign(Set::Changed(version), Set::Changed(shrunk));
+            self.store.log(Record::Drop(shrunk));
+        }
         let (set, with) = (Set::Missing(version), Set::Unknown(version));
         self.store.log(Record::Combine { set, op: SetOp::Union, with });
         self.catalogue.change(&mut self.store, id, |copy| {
             (copy.version, copy.data_to_fetch, copy.is_shrunk) = (Some(version), None, false);
         });
-        self.store.log(Record::Drop(shrunk));
         self.space.shrinking.remove(&shrunk);
         Some(id)
     }

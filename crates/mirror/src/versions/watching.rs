@@ -66,6 +66,7 @@ impl Versions {
     pub(crate) fn end_turn(&mut self) -> bool {
         self.forget_old_comparisons();
         self.go_on_making_room();
+        self.park_whole_copies();
         self.goes_on.take()
     }
 }

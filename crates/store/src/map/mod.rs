@@ -66,6 +66,11 @@ impl<'a> Map<'a> {
         (self.cold.is_none() || self.load_all(differing.ranges()).is_some()).then_some(differing)
     }
 
+    /// A set that has a version's changed blocks from `from` on, and the block up to which it has them.
+    pub fn changed_from(self, version: VersionId, _: u32) -> Option<(&'a BlockSet, u32)> {
+        Some((self.contents.set(crate::Set::Changed(version)), u32::MAX))
+    }
+
     /// Whether a reader of the version would still get this block.
     pub fn shows(self, version: VersionId, read: &Block) -> bool {
         self.contents.place(version, read.number) == Place::Slot(read.entry)

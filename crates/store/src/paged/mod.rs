@@ -22,6 +22,7 @@
 //! | `sweep` | Merging them into the map, and moving their data |
 //! | `map`, `page` | Looking blocks up, and the bytes of a page |
 //! | `reads`, `repairs` | Reading data, and rewriting it if it is damaged |
+//! | `parking` | Keeping the copies' changed blocks on disk |
 //! | `space` | Free slots, cells and zones; growing the files and punching them |
 //! | `start` | Creating a store, reading one back, and converting one of an older format |
 //! | `io`, `entry`, `tuning` | Disk operations, places on the disk, and sizes |
@@ -32,6 +33,7 @@ mod io;
 mod log;
 mod map;
 mod page;
+mod parking;
 mod reads;
 mod repairs;
 mod rules;

@@ -47,6 +47,8 @@ pub struct Paging {
     /// A page takes no further block once it is this full.
     pub page_bytes: usize,
     pub cached_pages: usize,
+    /// A version with no more changed blocks than this keeps them in memory.
+    pub unparked_blocks: u64,
     /// Recent changes are kept in buckets of at most so many.
     pub bucket_changes: usize,
     /// The length of one file of slots.
@@ -75,6 +77,7 @@ impl Default for Paging {
             geometry: Geometry { zone_blocks: 256, cell_blocks: 64 },
             page_bytes: crate::BLOCK_BYTES,
             cached_pages: 1024,
+            unparked_blocks: 16 << 10,
             bucket_changes: 512,
             file_slots: MAX_FILE_BLOCKS,
             min_log_blocks: 2048,
@@ -97,6 +100,7 @@ impl Paging {
             geometry: Geometry { zone_blocks: 4, cell_blocks: 4 },
             page_bytes: 96,
             cached_pages: 2,
+            unparked_blocks: 3,
             bucket_changes: 24,
             file_slots: 256,
             min_log_blocks: 64,

@@ -29,6 +29,12 @@ impl Contents {
             }
             Change::Grown(blocks) => *blocks >= self.volume_blocks,
             Change::Planned(_) => false,
+            Change::Parked(lot) => {
+                self.versions.is_whole(lot.version)
+                    && lot.until <= self.volume_blocks
+                    && (2..=self.geometry().cell_blocks).contains(&lot.length)
+                    && self.reserved[File::Map].contains(lot.cell)
+            }
         }
     }
 
@@ -90,6 +96,11 @@ impl Contents {
                 self.released[file] = units.clone();
             }
             &Change::Grown(blocks) => self.volume_blocks = blocks,
+            &Change::Parked(lot) => {
+                self.sets.get_mut(Set::Changed(lot.version)).remove_range(0..lot.until);
+                self.free[File::Map].remove(lot.cell);
+                self.parked.add(lot);
+            }
             Change::Planned(_) => unreachable!("it is not accepted"),
         }
     }
@@ -160,6 +171,7 @@ impl Contents {
         const DROPS_BETWEEN_PRUNINGS: u64 = 8;
         self.versions_mut().remove(version);
         self.sets.drop_version(version);
+        self.free[File::Map].union_with(&self.parked.drop_version(version));
         if self.recent.counts.shares == 0
             && self.versions.drops.is_multiple_of(DROPS_BETWEEN_PRUNINGS)
         {

@@ -5,9 +5,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::directory::Segment;
+use super::parked::Lot;
 use crate::disk::File;
 use crate::paged::entry::Units;
-use crate::{BlockSet, Mark, Record, Set, VersionId};
+use crate::{BlockSet, Mark, Record, VersionId};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -25,6 +26,8 @@ pub(crate) enum Change {
     /// The volume has so many blocks from now on.
     Grown(u32),
     Planned(Planned),
+    /// These marks have left memory.
+    Parked(Lot),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,8 +54,6 @@ pub(crate) struct Swept {
 /// that has one is refused as newer than this program.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Planned {
-    /// A set of so many blocks has left memory for these cells, each with its seed. None: it is back.
-    Parked { set: Set, blocks: u64, cells: Vec<(u32, u64)> },
     /// The sweep clears these slots, and fills them so that each block lies in `block + shift`.
     Ordering { window: Range<u64>, shift: u64 },
 }

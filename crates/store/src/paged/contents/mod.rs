@@ -6,6 +6,7 @@ mod bounds;
 pub(crate) mod bucket;
 pub(crate) mod change;
 pub(crate) mod directory;
+pub(crate) mod parked;
 pub(crate) mod recent;
 pub(crate) mod rows;
 pub(crate) mod versions;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 
 use self::bucket::Moment;
 use self::directory::{Directory, Segment};
+use self::parked::Parked;
 use self::recent::Recent;
 use self::versions::Versions;
 use super::entry::Units;
@@ -30,6 +32,7 @@ pub struct Contents {
     pub(crate) volume_blocks: u32,
     pub(crate) versions: Arc<Versions>,
     pub(crate) sets: Sets,
+    pub(crate) parked: Parked,
     pub(crate) notes: Notes,
     pub(crate) recent: Recent,
     pub(crate) directory: Directory,
@@ -56,6 +59,7 @@ impl Contents {
             volume_blocks,
             versions: Arc::new(versions),
             sets: Sets::default(),
+            parked: Parked::default(),
             notes: Notes::default(),
             recent,
             directory: Directory::default(),

@@ -29,6 +29,7 @@ pub(crate) enum Reader {
     Segments(VisitId),
     /// The visit's piece with this index.
     Move(VisitId, usize),
+    Lot,
 }
 
 /// Whom any other operation is for.
@@ -39,6 +40,7 @@ pub(crate) enum Writer {
     Dump,
     Space(File),
     Visit(VisitId),
+    Lot,
     Repair(ReadId),
 }
 

@@ -13,6 +13,7 @@ use crate::paged::contents::Contents;
 use crate::paged::contents::bucket::Bucket;
 use crate::paged::contents::change::{Change, Planned};
 use crate::paged::contents::directory::Segment;
+use crate::paged::contents::parked::Lot;
 use crate::paged::contents::recent::Recent;
 use crate::paged::contents::versions::Versions;
 use crate::paged::contents::zones::Zones;
@@ -31,6 +32,7 @@ pub(crate) enum Piece {
     Segment(Segment),
     Commit { start: u64, zones: Vec<u32>, changes: Bytes },
     Planned(Planned),
+    Parked(Lot),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +57,7 @@ pub(crate) fn pieces(contents: Contents) -> Pieces {
         volume_blocks,
         versions,
         sets,
+        parked,
         notes,
         recent,
         directory,
@@ -73,6 +76,7 @@ pub(crate) fn pieces(contents: Contents) -> Pieces {
         .chain(sets.into_iter().flat_map(slices).map(|(set, it)| Piece::Set(set, it)))
         .chain(by_file(reserved).map(|(file, it)| Piece::Reserved(file, it)))
         .chain(by_file(free).map(|(file, it)| Piece::Free(file, it)))
+        .chain(Vec::from_iter(parked.lots().map(Piece::Parked)))
         .chain(directory.into_segments().map(Piece::Segment));
     Box::new(all)
 }
@@ -128,6 +132,10 @@ fn load_piece(contents: &mut Contents, piece: Piece) -> Option<()> {
         }
         Piece::Free(file, units) => {
             contents.could_have(file, &units).then(|| contents.free[file].union_with(&units))
+        }
+        Piece::Parked(lot) => {
+            let change = Change::Parked(lot);
+            contents.accepts(&change).then(|| contents.apply(&change, &mut cursor_at(0)))
         }
         Piece::Bucket(bucket) => contents.recent.load(bucket),
         Piece::Segment(segment) => contents.load_segment(segment),

@@ -18,6 +18,7 @@ use super::contents::directory::Segment;
 use super::contents::rows::Rows;
 use super::entry::{Address, Entry, Source, overlap};
 use super::page::{self, Key};
+use super::parking::Parking;
 use crate::disk::File;
 use crate::{BlockSet, Set, VersionId};
 
@@ -25,6 +26,7 @@ use crate::{BlockSet, Set, VersionId};
 pub struct Map<'a> {
     pub(crate) contents: &'a Contents,
     pub(crate) cache: &'a Cache,
+    pub(crate) parking: &'a Parking,
     /// The log is on the disk up to this position.
     pub(crate) written: u64,
 }
@@ -49,7 +51,7 @@ impl<'a> Map<'a> {
         blocks: Range<u32>,
         pick: impl Fn(&Segment) -> Pick,
     ) -> Option<View<'a>> {
-        let Map { contents, cache, written } = self;
+        let Map { contents, cache, written, .. } = self;
         let (mut parts, mut bodies) = (Vec::new(), Vec::new());
         for (segment, part) in contents.directory.within(blocks.clone()) {
             let is_picked = pick(segment);
@@ -116,6 +118,15 @@ impl<'a> Map<'a> {
         Some(view.differences(pair))
     }
 
+    /// A set that has a version's changed blocks from `from` on, even if they are parked, and the block
+    /// up to which it has them.
+    pub fn changed_from(self, version: VersionId, from: u32) -> Option<(&'a BlockSet, u32)> {
+        match self.contents.parked.lot_of(version, from) {
+            Some(lot) => Some((self.parking.ask(lot)?, lot.until)),
+            None => Some((self.contents.set(Set::Changed(version)), u32::MAX)),
+        }
+    }
+
     /// Whether a reader of the version would still get this block.
     pub fn shows(self, version: VersionId, read: &Block) -> bool {
         !self.contents.set(Set::Unknown(version)).contains(read.number) && self.holds(version, read)
@@ -139,6 +150,6 @@ impl<'a> Map<'a> {
 
     /// Something has been told "later", so the owner will be polled again.
     pub fn is_loading(self) -> bool {
-        self.cache.is_due() || self.cache.is_reading()
+        self.cache.is_due() || self.cache.is_reading() || self.parking.is_loading()
     }
 }

@@ -177,6 +177,8 @@ impl Recovered {
         run_all(disk, self.checkpoints.superblock.rewrite_durably(self.good_copy))?;
 
         let Recovered { mut contents, checkpoints, end, .. } = self;
+        // They are free already.
+        contents.parked.freed = Default::default();
         contents.recent.bucket_changes = tuning.paging.bucket_changes;
         contents.recent.zones.end_replay(checkpoints.through(), &contents.reserved[File::Log]);
         let flaws = Flaws { damaged_metadata, mended_metadata, data: data.clone() };

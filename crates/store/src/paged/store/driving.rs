@@ -11,6 +11,7 @@ use crate::paged::log::checkpoint::Wishes;
 use crate::paged::log::layout::{HEAD_BLOCKS, MOST_NEW_ZONES, ZONES_AHEAD};
 use crate::paged::map::Map;
 use crate::paged::rules::Rule;
+use crate::paged::space::needs;
 use crate::paged::sweep::visit::Ended;
 use crate::paged::sweep::{MOST_VISITS, Parts};
 
@@ -51,6 +52,10 @@ impl Store {
         match reader {
             Reader::Owner(id) => self.reads.complete(id, found),
             Reader::Cache(id) => self.cache.loaded(id, found, contents, io)?,
+            Reader::Lot => {
+                let io = self.failure.is_none().then_some(io);
+                self.flaws.damaged_metadata += self.parking.read(&found, contents, io)?;
+            }
             _ if self.failure.is_some() => {}
             Reader::Repair(id) => self.repairs.checked(id, found, &mut self.reads, io),
             Reader::Segments(id) => self.sweep.segments_read(id, &found, &mut self.cache)?,
@@ -91,6 +96,7 @@ impl Store {
                 self.demand.is_sweep_refused |= !had_room;
                 self.sweep.stepped(id);
             }
+            Writer::Lot => self.flaws.mended_metadata += self.parking.written(now, had_room),
             Writer::Repair(id) => self.repairs.written(id, &mut self.reads),
         }
         Ok(())
@@ -103,6 +109,7 @@ impl Store {
             self.fail_on(result);
         }
         self.cache.poll(&self.contents, self.tuning.paging.cached_pages, &mut self.io);
+        self.parking.poll(now, self.tuning.paging.scrub_lap, &self.contents, &mut self.io);
         let clock = |moved: Duration, waiting| if waiting { moved.min(now) } else { Duration::MAX };
         let committing =
             self.ticket() > self.durable() || (self.demand.is_waiting && self.io.is_busy());
@@ -116,12 +123,13 @@ impl Store {
         let (closed, room) = (self.commits.closed, self.outlook());
         self.reclaim();
         self.commit(now)?;
-        let Store { contents, commits, cache, tuning, io, .. } = self;
+        let Store { contents, commits, cache, parking, tuning, io, .. } = self;
         self.checkpoints.poll_dump(now, contents, commits, tuning, io);
         cache.scrub(now, tuning.paging.scrub_lap, contents, io);
-        let map = Map { contents, cache, written: commits.durable_end.block };
+        let map = Map { contents, cache, parking, written: commits.durable_end.block };
         self.repairs.poll(map, |block| self.sweep.has(block), &mut self.reads, io);
         self.poll_space(now);
+        self.poll_parking(now);
 
         // A commit that somebody waits for goes out without waiting for a slice of the sweep's.
         let has_committed = self.commits.closed > closed && !self.sweep.is_hurried();
@@ -151,6 +159,32 @@ impl Store {
             self.space.retire(Units::of(File::Log, zones), logged, self.reads.next);
         }
         self.space.reclaim(&self.commits, self.reads.oldest());
+    }
+
+    fn poll_parking(&mut self, now: Duration) {
+        match self.parking.take_written() {
+            Some((lot, true)) if self.contents.has(lot.version) => {
+                self.change(&Change::Parked(lot))
+            }
+            Some((lot, _)) => {
+                self.space.add(&Units::of(File::Map, [lot.cell].into_iter().collect()))
+            }
+            None => {}
+        }
+        if self.parking.is_idle() && !self.contents.parked.freed.is_empty() {
+            let cells = Units::of(File::Map, std::mem::take(&mut self.contents.parked.freed));
+            self.space.retire(cells, self.commits.logged, self.reads.next);
+        }
+        let Store { contents, tuning, space, parking, io, .. } = self;
+        // The sweep's cells come first, or a full disk could not empty its log.
+        if parking.wants_cell(now, contents, &tuning.paging)
+            && !space.is_tight()
+            && space.available(File::Map)
+                > needs::cells(1, self.sweep.cells_wanted(), contents, tuning).least
+            && let Some(cell) = space.take(File::Map, 1).first()
+        {
+            parking.park(cell, self.commits.end.hash, contents, &tuning.paging, io);
+        }
     }
 
     fn poll_sweep(&mut self, now: Duration) -> Result<(), DiskError> {
@@ -231,7 +265,7 @@ impl Store {
 
     /// When [`Self::poll`] next has work that no completion will announce.
     pub fn deadline(&self) -> Option<Duration> {
-        let is_due = self.cache.is_due() || self.has_finished_reads();
+        let is_due = self.cache.is_due() || self.parking.is_due() || self.has_finished_reads();
         if self.failure.is_some() {
             return is_due.then_some(Duration::ZERO);
         }

@@ -16,6 +16,7 @@ use super::log::commit::Commits;
 use super::map::Map;
 use super::map::block::Block;
 use super::map::cache::Cache;
+use super::parking::Parking;
 use super::reads::Reads;
 use super::repairs::Repairs;
 use super::space::Space;
@@ -64,6 +65,7 @@ pub struct Store {
     pub(super) space: Space,
     pub(super) sweep: Sweep,
     pub(super) cache: Cache,
+    parking: Parking,
     reads: Reads,
     repairs: Repairs,
     io: Io,
@@ -102,6 +104,7 @@ impl Store {
             tuning,
             contents,
             checkpoints,
+            parking: Parking::default(),
             reads: Reads::default(),
             repairs: Repairs::default(),
             io: Io::default(),
@@ -127,8 +130,8 @@ impl Store {
     }
 
     pub fn map(&self) -> Map<'_> {
-        let Store { contents, cache, commits, .. } = self;
-        Map { contents, cache, written: commits.durable_end.block }
+        let Store { contents, cache, parking, commits, .. } = self;
+        Map { contents, cache, parking, written: commits.durable_end.block }
     }
 
     /// Writes one block, for which there is [`Room`](crate::Room). Zeros become a hole.
@@ -203,6 +206,12 @@ impl Store {
     pub fn excerpt(&mut self, from: VersionId, blocks: BlockSet) -> VersionId {
         self.log(Record::Excerpt { from, blocks });
         self.contents.versions.newest
+    }
+
+    /// This version's changed blocks stay as they are for good, so they may leave memory. From now on only
+    /// [`Map::changed_from`] shows them all. It is never the volume.
+    pub fn park(&mut self, version: VersionId) {
+        self.parking.to_park.insert(version);
     }
 
     /// Every version has so many blocks from now on, no fewer than before. The new ones are zeros.

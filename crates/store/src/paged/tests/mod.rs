@@ -6,6 +6,7 @@ mod faults;
 mod formats;
 mod model;
 mod owner;
+mod parking;
 mod rig;
 mod space;
 mod sweeping;

@@ -1,0 +1,236 @@
+//! Moving the changed blocks of versions that never change out of memory, and reading them back.
+//!
+//! They go a [`Lot`] at a time: a frame with parity, which is durable before a change names it. One
+//! operation runs at once, and no freed cell is given up while it does.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::contents::Contents;
+use super::contents::parked::Lot;
+use super::entry::{Address, narrow};
+use super::io::{Io, RETRY_AFTER, Reader, Writer, write_durably};
+use super::tuning::Paging;
+use crate::disk::{DiskError, File, Outcome};
+use crate::{BLOCK_BYTES, BlockSet, Set, VersionId, format};
+
+/// So many lots stay in memory. More do while they are asked for in every poll.
+const KEPT_LOTS: usize = 2;
+
+enum Task {
+    Parking(Lot),
+    /// Its write has ended, and whether that found room.
+    Written(Lot, bool),
+    Reading(Lot),
+    /// So many blocks are being rewritten.
+    Mending(usize),
+}
+
+struct Loaded {
+    lot: Lot,
+    blocks: BlockSet,
+    is_asked_for: Cell<bool>,
+}
+
+#[derive(Default)]
+pub(crate) struct Parking {
+    pub(crate) to_park: BTreeSet<VersionId>,
+    task: Option<Task>,
+    next_write: Duration,
+    wanted: RefCell<Vec<Lot>>,
+    loaded: VecDeque<Loaded>,
+    /// The owner has had no turn since a read ended.
+    has_news: bool,
+    /// How many lots the scrub has read, and when it last did.
+    scrub: (usize, Option<Duration>),
+}
+
+fn addresses(lot: Lot, contents: &Contents) -> impl Iterator<Item = Address> {
+    let first = lot.cell * contents.geometry().cell_blocks;
+    (first..first + lot.length).map(|block| Address { file: File::Map, block })
+}
+
+/// From the front of a set, as much as takes no more than so many bytes.
+fn fitting(all: &BlockSet, bytes: usize) -> (Vec<u8>, u32) {
+    let encoded = |blocks: &BlockSet| {
+        let mut body = Vec::new();
+        format::encode(blocks, &mut body);
+        (body, blocks.last().expect("it is not empty") + 1)
+    };
+    let (mut left, mut taken, mut length) = (all.clone(), BlockSet::new(), 0);
+    while !left.is_empty() {
+        let mut chunk = left.take_front(1);
+        while taken.is_empty() && chunk.len() > 1 && encoded(&chunk).0.len() > bytes {
+            chunk = chunk.take_first(narrow(chunk.len() / 2));
+        }
+        length += encoded(&chunk).0.len();
+        if length > bytes && !taken.is_empty() {
+            break;
+        }
+        taken.union_with(&chunk);
+        // The rest of a chunk that was split must come next.
+        if taken.len() + left.len() < all.len() {
+            break;
+        }
+    }
+    encoded(&taken)
+}
+
+impl Parking {
+    /// If it is not here, it will be read.
+    pub(crate) fn ask(&self, lot: Lot) -> Option<&BlockSet> {
+        let Some(loaded) = self.loaded.iter().find(|it| it.lot == lot) else {
+            let mut wanted = self.wanted.borrow_mut();
+            if !wanted.contains(&lot) {
+                wanted.push(lot);
+            }
+            return None;
+        };
+        loaded.is_asked_for.set(true);
+        Some(&loaded.blocks)
+    }
+
+    pub(crate) fn is_loading(&self) -> bool {
+        self.has_news || !self.wanted.borrow().is_empty()
+    }
+
+    pub(crate) fn is_due(&self) -> bool {
+        match self.task {
+            None => self.is_loading(),
+            Some(Task::Written(..)) => true,
+            Some(_) => self.has_news,
+        }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.task.is_none()
+    }
+
+    /// Starts a read, for the owner or for the scrub.
+    pub(crate) fn poll(&mut self, now: Duration, lap: Duration, contents: &Contents, io: &mut Io) {
+        self.has_news = false;
+        let mut surplus = self.loaded.len().saturating_sub(KEPT_LOTS);
+        self.loaded.retain(|it| {
+            let goes = !contents.parked.has(it.lot) || (!it.is_asked_for.take() && surplus > 0);
+            surplus = surplus.saturating_sub(goes.into());
+            !goes
+        });
+        self.wanted.get_mut().retain(|&it| contents.parked.has(it));
+        if self.is_idle()
+            && let Some(lot) = self
+                .wanted
+                .get_mut()
+                .first()
+                .copied()
+                .or_else(|| self.next_scrub(now, lap, contents))
+        {
+            io.gather(Reader::Lot, addresses(lot, contents).collect());
+            self.task = Some(Task::Reading(lot));
+        }
+    }
+
+    fn next_scrub(&mut self, now: Duration, lap: Duration, contents: &Contents) -> Option<Lot> {
+        let count = contents.parked.lots().len();
+        let due = *self.scrub.1.get_or_insert(now) + lap.checked_div(narrow(count))?;
+        (now >= due).then(|| self.scrub = (self.scrub.0 + 1, Some(now)))?;
+        contents.parked.lots().nth(self.scrub.0 % count)
+    }
+
+    /// Whether [`Self::park`] has something to put into a cell now.
+    pub(crate) fn wants_cell(
+        &mut self,
+        now: Duration,
+        contents: &Contents,
+        paging: &Paging,
+    ) -> bool {
+        if !self.is_idle() || now < self.next_write {
+            return false;
+        }
+        self.to_park.retain(|&it| contents.set(Set::Changed(it)).len() > paging.unparked_blocks);
+        !self.to_park.is_empty()
+    }
+
+    pub(crate) fn park(
+        &mut self,
+        cell: u32,
+        seed: u64,
+        contents: &Contents,
+        paging: &Paging,
+        io: &mut Io,
+    ) {
+        let version = *self.to_park.first().expect("a cell was wanted");
+        let bytes = contents.geometry().most_pages() * paging.page_bytes - format::FRAME_HEAD_BYTES;
+        let (body, until) = fitting(contents.set(Set::Changed(version)), bytes);
+        let (frame, _) = format::frame_with_parity(seed, &(version, until), &body);
+        let lot = Lot { version, until, cell, length: narrow(frame.len() / BLOCK_BYTES), seed };
+        let first = addresses(lot, contents).next().expect("no frame is empty");
+        io.submit(Writer::Lot, write_durably(first, vec![frame]));
+        self.task = Some(Task::Parking(lot));
+    }
+
+    /// Returns how many damaged blocks that has mended.
+    pub(crate) fn written(&mut self, now: Duration, had_room: bool) -> u64 {
+        if !had_room {
+            self.next_write = now + 4 * RETRY_AFTER;
+        }
+        let is_mend = matches!(self.task, Some(Task::Mending(_)));
+        self.task = match self.task {
+            Some(Task::Parking(lot)) => Some(Task::Written(lot, had_room)),
+            Some(Task::Mending(left)) => (left > 1).then(|| Task::Mending(left - 1)),
+            _ => unreachable!("no other task writes"),
+        };
+        (is_mend && had_room).into()
+    }
+
+    /// A lot whose write has ended, and whether it is durable.
+    pub(crate) fn take_written(&mut self) -> Option<(Lot, bool)> {
+        let Some(Task::Written(lot, had_room)) = self.task else { return None };
+        self.task = None;
+        Some((lot, had_room))
+    }
+
+    /// Returns how many of its blocks were damaged. `io` is there if those may be written again.
+    pub(crate) fn read(
+        &mut self,
+        found: &[Outcome],
+        contents: &Contents,
+        io: Option<&mut Io>,
+    ) -> Result<u64, DiskError> {
+        let Some(Task::Reading(lot)) = self.task.take() else {
+            unreachable!("no other task reads")
+        };
+        let block = |it: &Outcome| it.clone().unwrap_or(Bytes::from_static(&[0xee; BLOCK_BYTES]));
+        let bytes = Vec::from_iter(found.iter().map(block)).concat();
+        let decode = |frame: &[u8]| {
+            let (name, body, _) = format::unframe::<(VersionId, u32)>(lot.seed, frame)?;
+            postcard::from_bytes::<BlockSet>(body).ok().filter(|_| name == (lot.version, lot.until))
+        };
+        let mended = || {
+            let frame = format::mend(&bytes, |it| decode(it).is_some())?;
+            Some((decode(&frame)?, format::flaws(&bytes, &frame)))
+        };
+        let intact = decode(&bytes).map(|it| (it, format::flaws(&bytes, &bytes)));
+        let is_wanted = self.wanted.get_mut().extract_if(.., |it| *it == lot).count() > 0;
+        self.has_news |= is_wanted;
+        let Some((blocks, flaws)) = intact.or_else(mended) else {
+            // Like a page, it fails the store only when it is needed.
+            let error = found.iter().find_map(|it| it.clone().err());
+            let error = error.unwrap_or(DiskError::Io("the map of a copy is damaged".into()));
+            return if is_wanted { Err(error) } else { Ok(1) };
+        };
+        if is_wanted {
+            self.loaded.push_back(Loaded { lot, blocks, is_asked_for: Cell::new(true) });
+        }
+        if let Some(io) = io.filter(|_| !flaws.is_empty()) {
+            self.task = Some(Task::Mending(flaws.len()));
+            for (at, block) in &flaws {
+                let address = addresses(lot, contents).nth(at / BLOCK_BYTES).expect("it was read");
+                io.submit(Writer::Lot, write_durably(address, vec![block.clone()]));
+            }
+        }
+        Ok(flaws.len() as u64)
+    }
+}
