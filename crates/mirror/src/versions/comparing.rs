@@ -26,7 +26,15 @@ impl Versions {
                 self.clear(STAGES[place]);
                 let (differing, staged_to, stale, asked_at) = Default::default();
                 let unexamined = (0..self.volume_blocks).into();
-                Comparison { pair, unexamined, differing, staged_to, stale, asked_at }
+                Comparison {
+                    pair,
+                    unexamined,
+                    differing,
+                    staged_to,
+                    stale,
+                    stages_marks: place > 0,
+                    asked_at,
+                }
             });
         it.asked_at = self.now;
         self.take_differences(pair, &mut it.unexamined)
@@ -42,7 +50,9 @@ impl Versions {
         }
         let (place, most) = (self.place_of_comparison(other), self.config.slice_blocks);
         let it = self.comparisons.0[place].as_ref().expect("it was just asked for");
-        if it.stale.len() + it.differing.count(it.staged_to..self.volume_blocks) <= most {
+        let unstaged = |set: &BlockSet| set.count(it.staged_to..self.volume_blocks);
+        let marks = if it.stages_marks { unstaged(self.changed()) } else { 0 };
+        if it.stale.len() + unstaged(&it.differing).max(marks) <= most {
             return true;
         }
         // A full disk still takes records, or says soon that it does not.
@@ -55,10 +65,21 @@ impl Versions {
 
     fn stage_slice(&mut self, place: usize, most: u64) {
         let it = self.comparisons.0[place].as_mut().expect("the caller saw it");
-        let mut rest = it.differing.within(it.staged_to..self.volume_blocks);
-        let (next, stale) = (rest.take_front(most), it.stale.take_front(most));
-        it.staged_to = rest.first().unwrap_or(self.volume_blocks);
-        let new = stale.intersection(&it.differing);
+        let marks = it.stages_marks.then(|| self.store.contents().set(Set::Changed(it.pair[1])));
+        let sources = || marks.into_iter().chain([&it.differing]);
+        let end_of_slice = |set: &BlockSet| {
+            let mut rest = set.within(it.staged_to..self.volume_blocks);
+            rest.take_front(most);
+            rest.first()
+        };
+        let end = sources().filter_map(end_of_slice).min().unwrap_or(self.volume_blocks);
+        let (stale, mut next, mut new) =
+            (it.stale.take_front(most), BlockSet::new(), BlockSet::new());
+        for set in sources() {
+            next.union_with(&set.within(it.staged_to..end));
+            new.union_with(&set.intersection(&stale));
+        }
+        it.staged_to = end;
         self.edit(STAGES[place], SetOp::Subtract, stale.without(&new));
         self.edit(STAGES[place], SetOp::Union, next.union(&new));
     }
@@ -70,7 +91,12 @@ impl Versions {
         let place = place.expect("a version is left only once it has been compared");
         self.stage_slice(place, u64::MAX);
         let (set, with) = (Set::Changed(of), STAGES[place]);
-        self.store.log(Record::Combine { set, op: SetOp::Union, with });
+        let has_marks = |it: &Comparison| it.stages_marks && it.pair[1] == of;
+        let op = match self.comparisons.0[place].as_ref().is_some_and(has_marks) {
+            true => SetOp::Assign,
+            false => SetOp::Union,
+        };
+        self.store.log(Record::Combine { set, op, with });
     }
 
     pub(super) fn forget_old_comparisons(&mut self) {

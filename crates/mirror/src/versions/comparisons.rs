@@ -21,6 +21,8 @@ pub(super) struct Comparison {
     /// Before this block the stage has the same, but for those that are `stale`. It has none from here on.
     pub(super) staged_to: u32,
     pub(super) stale: BlockSet,
+    /// The stage has the volume's changed blocks too. To unite two large sets in the end would take long.
+    pub(super) stages_marks: bool,
     pub(super) asked_at: Duration,
 }
 
@@ -44,15 +46,22 @@ impl Comparisons {
         self.0.iter().all(Option::is_none)
     }
 
+    /// A set has changed, and not by a write.
+    pub(super) fn edited(&mut self, set: Set) {
+        for it in &mut self.0 {
+            it.take_if(|it| it.stages_marks && it.staged_to > 0 && set == Set::Changed(it.pair[1]));
+        }
+    }
+
     /// `is_own`: they have new slots, which no other version can have. That needs no look at the map.
     pub(super) fn written(&mut self, version: VersionId, blocks: Range<u32>, is_own: bool) {
         for it in self.0.iter_mut().flatten().filter(|it| it.pair.contains(&version)) {
             if is_own {
                 it.differing.insert_range(blocks.clone());
-                it.stale.insert_range(blocks.start..blocks.end.min(it.staged_to));
             } else {
                 it.unexamined.insert_range(blocks.clone());
             }
+            it.stale.insert_range(blocks.start..blocks.end.min(it.staged_to));
         }
     }
 }

@@ -7,7 +7,7 @@ use twinvol_sim::{Layout, Pair, Setup, WriteId};
 
 use crate::{
     accept_restored, copies, filled_with, heal_until_both_versions_are_whole, image, millis,
-    noticed, trim, volume, wins,
+    noticed, volume, wins,
 };
 
 const BLOCKS: u32 = 96;
@@ -48,12 +48,13 @@ fn assert_map_is_exact(pair: &mut Pair, side: Side, new: &[WriteId]) {
 fn sales_go_on_while_a_promoted_copy_is_compared_and_are_all_in_the_old_volumes_map() {
     for seed in 0..3 {
         let mut pair = cold_pair(seed);
-        trim(&mut pair, A, 0);
         pair.split_writing(A, &[STRIDE], &[STRIDE]);
         heal_until_both_versions_are_whole(&mut pair);
         let (losers, copy) = (volume(&mut pair, B), pair.resolve(A, false).unwrap().unwrap());
         pair.heal_until(State::Connected);
-        (0..BLOCKS).step_by(2).for_each(|index| _ = pair.write(A, index * STRIDE));
+        // The volume then has marks of its own.
+        (seed > 0).then(|| pair.separate());
+        (2..BLOCKS).step_by(2).for_each(|index| _ = pair.write(A, index * STRIDE));
         pair.start_command(A, Command::Promote { copy, force: false });
         assert!(sell_until_copies(&mut pair, A, 2) > 5, "sales wait for the comparison");
         assert_map_is_exact(&mut pair, A, &losers);

@@ -7,7 +7,7 @@ use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Layout, Pair, Setup};
 use twinvol_store::CHUNK_BLOCKS;
 
-use crate::{diff, millis};
+use crate::{diff, heal_until_both_versions_are_whole, millis, volume};
 
 const BLOCKS: u32 = 200;
 const ROUND_TRIP: Duration = Duration::from_millis(4);
@@ -58,4 +58,25 @@ fn a_flap_after_a_long_cut_sends_only_its_own_marks() {
             assert_eq!(diff(&mut pair).map(|it| it.len()), [BLOCKS as usize - 1; 2]);
         }
     }
+}
+
+/// A backup from before the fetch has a replica that misses everything, and the peer has merged since.
+#[test]
+fn a_replica_that_misses_much_goes_on_as_the_peers_merge() {
+    let mut pair = after_a_long_cut(&[]);
+    let write = |index: u32| pair.write([A, B][index as usize % 2], index * CHUNK_BLOCKS);
+    let sales = Vec::from_iter((0..BLOCKS).map(write));
+    pair.heal_until(State::Diverged);
+    pair.run_for(millis(100));
+    pair.separate();
+    let backup = pair.back_up(A);
+    pair.limit_resync(None);
+    heal_until_both_versions_are_whole(&mut pair);
+    assert_eq!(pair.resolve(A, true), Ok(None));
+    pair.separate();
+    pair.set_memo_goes_too(false);
+    pair.restore(&backup);
+    pair.start(A);
+    pair.heal_until(State::Connected);
+    assert_eq!(volume(&mut pair, A), sales);
 }
