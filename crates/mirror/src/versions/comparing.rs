@@ -23,7 +23,6 @@ impl Versions {
         let (place, pair) = (self.place_of_comparison(other), [other, self.volume()]);
         let mut it =
             self.comparisons.0[place].take().filter(|it| it.is_of(pair)).unwrap_or_else(|| {
-                self.clear(STAGES[place]);
                 let (differing, staged_to, stale, asked_at) = Default::default();
                 let unexamined = (0..self.volume_blocks).into();
                 Comparison {
@@ -79,7 +78,9 @@ impl Versions {
             next.union_with(&set.within(it.staged_to..end));
             new.union_with(&set.intersection(&stale));
         }
-        it.staged_to = end;
+        if std::mem::replace(&mut it.staged_to, end) == 0 {
+            self.clear(STAGES[place]);
+        }
         self.edit(STAGES[place], SetOp::Subtract, stale.without(&new));
         self.edit(STAGES[place], SetOp::Union, next.union(&new));
     }

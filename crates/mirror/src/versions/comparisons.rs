@@ -18,7 +18,8 @@ pub(super) struct Comparison {
     pub(super) unexamined: BlockSet,
     /// It is right but for those.
     pub(super) differing: BlockSet,
-    /// Before this block the stage has the same, but for those that are `stale`. It has none from here on.
+    /// Before this block the stage has the same, but for those that are `stale`. It has none from here on,
+    /// unless this is 0.
     pub(super) staged_to: u32,
     pub(super) stale: BlockSet,
     /// The stage has the volume's changed blocks too. To unite two large sets in the end would take long.
@@ -48,8 +49,10 @@ impl Comparisons {
 
     /// A set has changed, and not by a write.
     pub(super) fn edited(&mut self, set: Set) {
-        for it in &mut self.0 {
-            it.take_if(|it| it.stages_marks && it.staged_to > 0 && set == Set::Changed(it.pair[1]));
+        for it in self.0.iter_mut().flatten() {
+            if it.stages_marks && set == Set::Changed(it.pair[1]) {
+                (it.staged_to, it.stale) = (0, BlockSet::new());
+            }
         }
     }
 

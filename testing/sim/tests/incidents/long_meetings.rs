@@ -80,3 +80,14 @@ fn a_replica_that_misses_much_goes_on_as_the_peers_merge() {
     pair.heal_until(State::Connected);
     assert_eq!(volume(&mut pair, A), sales);
 }
+
+/// An open bug: its writes must go into both volumes, and so wait for the feed.
+#[test]
+#[should_panic = "the write has waited for the feed"]
+fn a_node_that_is_behind_writes_before_all_the_marks_have_crossed() {
+    let mut pair = after_a_long_cut(&[A]);
+    pair.heal_link();
+    pair.until(|world| world.node(B).unwrap().status().serving_through_peer);
+    pair.write(B, 0);
+    assert_eq!(pair.state(B), Some(State::Separated), "the write has waited for the feed");
+}
