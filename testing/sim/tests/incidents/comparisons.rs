@@ -102,3 +102,31 @@ fn a_full_disk_gets_room_from_an_export_and_a_copy_although_the_map_answers_late
     (0..64).for_each(|block| _ = pair.write(B, block));
     assert!(noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. })));
 }
+
+/// The store may have parked that map. The oracle checks each reply's extents.
+#[test]
+fn an_old_copys_map_is_shown_is_sent_to_a_new_disk_and_keeps_its_blocks_on_a_full_one() {
+    let mut pair = cold_pair(1);
+    let own = Vec::from_iter((0..BLOCKS).step_by(8).map(|index| index * STRIDE));
+    pair.split_writing(A, &[0], &own);
+    heal_until_both_versions_are_whole(&mut pair);
+    let sales = Vec::from_iter(own.iter().map(|&block| pair.read(B, block)));
+    let copy = pair.resolve(A, false).unwrap().unwrap();
+    pair.run_for(millis(3000));
+    pair.power_cycle(A);
+    pair.set_memo_goes_too(false);
+    pair.empty_disk(B);
+    pair.start(B);
+    pair.heal_until(State::Connected);
+    pair.run_for(millis(3000));
+    pair.separate();
+    for (side, &block) in own.iter().flat_map(|block| Side::BOTH.map(|side| (side, block))) {
+        let cells = pair.layout().block(block);
+        let request = pair.start_extents(side, Export::Copy(copy), cells);
+        pair.wait_for(request).unwrap();
+    }
+    pair.limit_disk(B, Some(0));
+    (0..BLOCKS).for_each(|index| _ = pair.try_write(B, index * STRIDE));
+    assert!(noticed(&mut pair, |it| matches!(it, Notice::SurroundingsGivenUp { .. })));
+    assert_eq!(Vec::from_iter(own.iter().map(|&block| pair.read_copy(B, copy, block))), sales);
+}
