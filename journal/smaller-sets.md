@@ -77,6 +77,8 @@ The load was about 70 on 32 cores, and writes waited up to 551 ms even while apa
 
 ## What is left
 
+[comparing](comparing.md), [long-meeting](long-meeting.md) and [parked-sets](parked-sets.md) took up most of these.
+
 - The target is not met: 358 MiB leaves too little for the rest of a node. Deleting `own`, and claiming a window at a time, would remove four of the nine sets.
 - A write of more than 16 blocks edits the base, and so copies a shared one, as every write did before. Twins stay shared even then.
 - A restart shares only chunks that are equal, not those that nearly are.

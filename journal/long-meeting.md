@@ -1,0 +1,54 @@
+# The meeting after a long cut
+
+## The problem
+
+A feed starts only once all of the leader's marks have crossed. That took 1.5 s at 18 million blocks, and 15 s at 500 million, and again after every flap. A node that was behind answered nothing meanwhile ([S8](bugs/S08-a-long-meeting.md)).
+
+**Method.** [`experiments/long-meeting/run`](../experiments/long-meeting/run) has two real daemons meet over loopback. Their marks are forged, scattered over 4 TiB, with no data, and the resync is paused. They are dev builds of format 6 on tmpfs.
+Each figure is one run, at a load of 15 to 70 on 32 cores. The same build varied by a factor of two, so only large steps mean anything.
+
+## The changes
+
+1. **Only long runs are searched for trims.** The count of blocks with data listed every run of the set, which was most of the time. A set of over 256 runs now has only its aligned stretches of 2 MiB looked at. Smaller trims then count as data, which keeps it an upper bound.
+2. **A slice is logged once,** and not for each of three sets. No more is logged while 192 KiB wait for the disk. Marks used to fill every commit, so that a diverged node's own writes found no room.
+3. **A node that is behind reads through its peer from the verdict on,** as one without a disk always has.
+4. **A flap sends only its own marks.** The replica keeps the rest. The follower checks their count and their base, and a mismatch costs one more meeting, with all marks. So does the leader's restart.
+
+Each column adds to those on its left. 3 changes only reads, and 4 only flaps. "Both" is a divergence.
+
+| | Before | 1 | 2 | 3 and 4 |
+|---|---|---|---|---|
+| **From the verdict to the first claim, s** | | | | |
+| 18 million | 1.55 | 0.74 | 0.30 | 0.41 |
+| 18 million, both | 3.89 | 2.65 | 1.73 | 3.20 |
+| 500 million | 14.95 | 1.84 | 1.43 | 1.49 |
+| 500 million, both | 29.97 | 4.62 | 1.32 | 3.75 |
+| **The same after a flap** | | | | |
+| 18 million | 1.36 | 0.28 | 0.28 | 0.00 |
+| 500 million, both | 29.56 | 1.92 | 1.10 | 0.02 |
+| **The longest read on the node that is behind, ms** | | | | |
+| 18 million | 1,558 | 749 | 308 | 25 |
+| 500 million | 14,945 | 1,838 | 1,427 | 60 |
+| **The longest write there** | | | | |
+| 18 million | 1,553 | 945 | 297 | 424 |
+| 500 million | 14,939 | 1,834 | 1,421 | 1,489 |
+| **The longest write on a diverged node** | | | | |
+| 18 million, both | 263 | 110 | 32 | 63 |
+| 500 million, both | 13,413 | 233 | 65 | 63 |
+| **A node's peak memory, through the flap, MiB** | | | | |
+| 18 million, both | 298 | 317 | 271 | 212 |
+| 500 million, both | 1,157 | 1,168 | 889 | 595 |
+
+"Before" already has [claims in windows, and no `own`](comparing.md). About 20 MiB of each is the idle node.
+
+A new replica's `Unknown` is now assigned from its `Missing`, which saves one of two unions. Its gain was lost in the noise: 2.07 and 3.16 s for the two divergences.
+
+Two unions of whole sets went into slices, and were not timed. A `promote` stages the volume's marks together with the differences. A replica that misses much, and goes on as the peer's merge, gains its blocks before the meeting settles.
+
+## What is left
+
+- **The writes of a node that is behind still wait for the feed, and so does the first fetch.** They must go into both volumes. As a guest's they would leave the node outdated, and unable to sell after the next cut.
+  The likely cure is to start the feed with every block missing, and let the marks then take blocks away. To miss more is always safe. But the status, the bounds of losses and a cut half way all count on exact sets, so it was not built.
+- A second long cut, on top of an unfinished fetch, makes `Unsent` and `Unknown` differ from their twins, and stages new marks beside the old. That could add 384 MiB to the 595, and was not measured.
+- `diff` and `resolve` beside marks that prove nothing still intersect whole sets in one turn.
+- Switches and merges were not timed at 500 million.
