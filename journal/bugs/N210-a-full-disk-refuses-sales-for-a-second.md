@@ -16,6 +16,7 @@ A daemon's frames hold 256 KiB, so it could not fail in this way.
 ## Fix
 
 Those commits are gathered into frames of at least a block's worth.
+With frames of 64 bytes, the dump of a sparse volume can still outgrow the reserve by itself. Only the simulator has those.
 
 ## Test
 

@@ -18,6 +18,8 @@ fn cold_pair(seed: u64) -> Pair {
     let blocks = Vec::from_iter((0..BLOCKS).map(|index| index * STRIDE));
     let mut setup = Setup::new(seed, Layout { volume_blocks: BLOCKS * STRIDE, blocks });
     (setup.config.slice_blocks, setup.config.store.map_delay) = (4, Some(millis(5)));
+    // With a frame for each chunk, a dump would not fit on a full disk.
+    setup.config.store.dump_frame_bytes = 4096;
     filled_with(setup)
 }
 
