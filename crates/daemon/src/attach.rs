@@ -23,7 +23,7 @@ impl Handle {
     }
 
     fn attach_here(&self, asker: &Asker) -> Result<bool> {
-        let (directory, Opener { starter, lock, attempts, identity, config, reserve }) =
+        let (directory, Opener { starter, lock, attempts, identity, config, stranded, reserve }) =
             (&self.directory, &*self.opener);
         let data = directory.data();
         log!("{asker} asks to attach {}", data.display());
@@ -53,7 +53,7 @@ impl Handle {
         let mut files = directory.open_store(lock, true)?;
         let _the_start_has_removed_the_other = directory.forget_stop_of_data();
         let config = Config { home: files.home(), ..config.clone() };
-        let store = Opened::open(&mut files, &config)
+        let store = Opened::open(&mut files, &config, stranded)
             .with_context(|| format!("cannot open the store in {}", data.display()))?;
         let gauge = Gauge::start(data, &files, *reserve, self.waker.clone())?;
         let memo_shares_disk = directory.memo_shares_disk();

@@ -143,6 +143,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         Config { memo_born, memo_may_be_own, boot, ..settings.node_config(units::unix_time()) };
     let _its_outcome_says_why = go_on.send((config, memo_bytes));
     let Recovered { node, config, engine, gauge, memo_shares_disk } = recovery.wait()??;
+    let stranded = node.stranded();
 
     let parts = Parts {
         node,
@@ -163,6 +164,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
             attempts: Default::default(),
             identity: settings.identity(),
             config: config.clone(),
+            stranded,
             reserve: settings.reserve.unwrap_or_default(),
         },
     };

@@ -43,6 +43,10 @@ pub(super) fn describe(notice: &Notice) -> String {
         Notice::Recovered { commits, torn_commits } => format!(
             "opened the store: replayed {commits} commit(s), dropped {torn_commits} unfinished"
         ),
+        Notice::PutBack { commits } => format!(
+            "put back {commits} commit(s) from the memo: this node stopped while writing them, or its \
+             data disk has gone back; nothing was lost"
+        ),
         Notice::MetadataDamaged { blocks, mended } => format!(
             "WARNING: {blocks} block(s) of the store's metadata were damaged, and {mended} have been \
              rewritten; nothing was lost, but check the disk"

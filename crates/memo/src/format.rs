@@ -2,14 +2,14 @@
 //!
 //! ```text
 //! the store's note:   the fields
-//! the driver's copy:  0 | format | the fields | durable commit | later writes, extent | their digests | sent
+//! the driver's copy:  0 | format | the fields | durable commit | later writes, extent | their digests | sent | cargo
 //! ```
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twinvol_history::Tip;
 
-use crate::memo::{Extent, Memo, Unsent};
+use crate::memo::{Cargo, Extent, Memo, Unsent};
 
 const FORMAT: u8 = 6;
 /// Format 1 had no head, and never began with a zero.
@@ -54,7 +54,7 @@ formats! {
     ],
     4 => [unbroken_from],
     5 => [replaced, level_number, unlogged as encoded],
-    6 => [sent],
+    6 => [sent, unsure, found],
 }
 
 fn put(bytes: &mut Vec<u8>, value: &impl Serialize) {
@@ -90,9 +90,10 @@ pub(crate) fn drivers_copy(
     later: Option<(Tip, Extent)>,
     digests: &[Unsent],
     sent: &Tip,
+    cargo: &Cargo,
 ) -> Vec<u8> {
     let mut bytes = [&[0, FORMAT], note].concat();
-    put(&mut bytes, &(durable_commit, later, digests, sent));
+    put(&mut bytes, &(durable_commit, later, digests, sent, cargo));
     bytes
 }
 
@@ -116,13 +117,12 @@ impl Memo {
         }
         if !rest.is_empty() {
             memo.sent = memo.sent.union(&take(rest)?);
+            memo.cargo = take(rest)?;
         }
         if !(memo.is_sound() && later.is_sound()) {
             return None;
         }
-        for watermark in memo.unsure_watermarks.iter_mut().chain([&mut memo.watermark]) {
-            *watermark = watermark.union(&later);
-        }
+        memo.add_to_watermarks(&later);
         Some(memo)
     }
 }

@@ -9,11 +9,25 @@
 use twinvol_history::{GenerationId, History, Tip, WriteNumber};
 
 use crate::loss::{MAX_LOSSES, NotedLoss};
-use crate::memo::{MAX_IN_WATERMARK, Memo};
+use crate::memo::{Had, MAX_IN_WATERMARK, Memo};
 
 impl Memo {
     /// This note, or the driver's `copy` if that is newer.
     pub fn or_newer(self, copy: Option<Memo>, history: &History) -> Memo {
+        let mut memo = self.joined(copy, history);
+        let Had { lone, mirrored } = std::mem::take(&mut memo.cargo).had;
+        memo.add_to_watermarks(&lone);
+        memo.unsure = memo.unsure.union(&mirrored);
+        memo
+    }
+
+    pub(crate) fn add_to_watermarks(&mut self, writes: &Tip) {
+        for watermark in self.unsure_watermarks.iter_mut().chain([&mut self.watermark]) {
+            *watermark = watermark.union(writes);
+        }
+    }
+
+    fn joined(self, copy: Option<Memo>, history: &History) -> Memo {
         match copy {
             // A server that has never had a volume knows no more than one that has never run.
             Some(copy)
@@ -48,14 +62,17 @@ impl Memo {
                 // It has heard of those that it reports as lost, and may have followed its peer since.
                 let lost = self.losses.iter().flat_map(|it| it.writes.write_numbers()).collect();
                 let is_known = |write| history.has(&set_aside, write) || history.has(&lost, write);
-                let own = copy
-                    .watermark
-                    .write_numbers()
-                    .filter(|it| is_elsewhere && !is_given_up(it) && !is_known(*it));
-                let watermark = self.watermark.union(&own.collect());
+                let own = |writes: &Tip| {
+                    let is_own = |it: &_| is_elsewhere && !is_given_up(it) && !is_known(*it);
+                    Tip::from_iter(writes.write_numbers().filter(is_own))
+                };
+                let had = Some(copy.cargo.had).filter(|it| *it != self.found).unwrap_or_default();
+                let watermark = self.watermark.union(&own(&copy.watermark.union(&had.lone)));
+                let unsure = self.unsure.union(&own(&had.mirrored));
                 drop(is_given_up);
                 Memo {
                     watermark,
+                    unsure,
                     peers_watermark: watched
                         .write_numbers()
                         .rev()
@@ -131,9 +148,7 @@ impl Memo {
     pub(crate) fn take_in_unknown(&mut self, note: Memo, history: &History) {
         if !self.comes_from(&note) {
             let owed = self.take_in(note, history);
-            for watermark in self.unsure_watermarks.iter_mut().chain([&mut self.watermark]) {
-                *watermark = watermark.union(&owed);
-            }
+            self.add_to_watermarks(&owed);
         }
     }
 
@@ -199,9 +214,7 @@ impl Memo {
 
     /// Nothing shows which of the two is this node's own past, so neither may end an alarm or a fence.
     fn with_all_that_is_owed_by(mut self, note: Memo) -> Memo {
-        for watermark in self.unsure_watermarks.iter_mut().chain([&mut self.watermark]) {
-            *watermark = watermark.union(&note.watermark);
-        }
+        self.add_to_watermarks(&note.watermark);
         self.peers_watermark = self.peers_watermark.union(&note.peers_watermark);
         note.losses.into_iter().for_each(|loss| self.keep_loss(loss));
         Memo { number: note.number, other_hold: Some(note.hold), ..self }

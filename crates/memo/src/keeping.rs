@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use twinvol_history::Tip;
 
 use crate::keeper::{Keeper, Keeping, Report};
-use crate::memo::{Commit, MAX_RUNS, Memo, Unsent};
+use crate::memo::{Cargo, Commit, Had, MAX_RUNS, Memo, Unsent};
 
 /// Each `accept --blank` begins another.
 const MAX_LINEAGES: usize = 4;
@@ -71,8 +71,13 @@ impl dyn Keeper {
 
     /// The writes that it names, and that may yet be looked for in another version.
     pub fn named(&self) -> impl Iterator<Item = &Tip> {
-        let Memo { watermark, peers_watermark, watched_by_peer, losses, .. } = self.memo();
-        losses.iter().map(|it| &it.writes).chain([watermark, peers_watermark, watched_by_peer])
+        let Memo { watermark, peers_watermark, watched_by_peer, unsure, losses, .. } = self.memo();
+        losses.iter().map(|it| &it.writes).chain([
+            watermark,
+            peers_watermark,
+            watched_by_peer,
+            unsure,
+        ])
     }
 
     /// The last that has gone to the audit log.
@@ -121,9 +126,11 @@ impl dyn Keeper {
         durable_commit: u64,
         later: Tip,
         digests: &[Unsent],
+        cargo: &Cargo,
     ) -> Vec<u8> {
-        let later = (!later.is_empty()).then(|| (later, self.extent()));
-        crate::format::drivers_copy(note, durable_commit, later, digests, self.sent())
+        let later =
+            (!later.is_empty() || cargo.had != Had::default()).then(|| (later, self.extent()));
+        crate::format::drivers_copy(note, durable_commit, later, digests, self.sent(), cargo)
     }
 
     pub fn has_lost_memo(&self) -> bool {
@@ -172,7 +179,7 @@ impl dyn Keeper {
             (self.durable_watermark(), later.map(|it| self.bounded(it)).collect());
         let mut memo = Memo { watermark, unsure_watermarks, ..self.memo().clone() };
         memo.copies.retain(|copy| self.is_durable(copy.listed));
-        memo.unsent = self.unsent_in(&memo.watermark);
+        memo.unsent = self.unsent_in(&memo.watermark.union(&memo.unsure));
         memo
     }
 
@@ -257,7 +264,7 @@ impl dyn Keeper {
         if !self.is_outdated() {
             self.memo_mut().level_unix_seconds = self.disk().level_unix_seconds;
         }
-        self.memo_mut().unsent = self.unsent_in(&self.memo().watermark);
+        self.memo_mut().unsent = self.unsent_in(&self.required());
         self.memo_mut().unlogged = unlogged;
         if self.disk_is_out() {
             self.memo_without_disk().to_bytes()

@@ -10,6 +10,7 @@
 //! | `accepting` | How a loss ends, and how both nodes come to say the same of it |
 //! | `losses`, `extent` | Finding a loss; whose it is, how large and how old |
 //! | `watermark`, `watch` | The writes that this node has acknowledged, and those of the peer that it lacks |
+//! | `had`, `sealed` | The writes that it may have acknowledged since, and the commits that the memo carries |
 //! | `copies`, `digests` | The copies that must not go unnoticed, and telling two writes of one number apart |
 //! | `keeping` | Numbering the memo, and passing it from one disk to the next |
 //! | `keeper` | What those rules need of their node |
@@ -22,6 +23,7 @@ mod copies;
 mod digests;
 mod extent;
 mod format;
+mod had;
 mod joining;
 mod keeper;
 mod keeping;
@@ -30,11 +32,13 @@ mod losses;
 mod machines;
 mod memo;
 mod peer;
+mod sealed;
 mod watch;
 mod watermark;
 
 pub use self::format::foreign_format;
 pub use self::keeper::{Disk, Keeper, Keeping, Report};
 pub use self::loss::{Loss, LossId, LossNews, NotedLoss, WriteOff};
-pub use self::memo::{Commit, Digest, Extent, MAX_RELEASED, Memo, NotedCopy, Unsent};
+pub use self::memo::{Cargo, Commit, Digest, Extent, Had, MAX_RELEASED, Memo, NotedCopy, Unsent};
 pub use self::peer::{Parting, PeerView};
+pub use self::sealed::{Key, Sealed};

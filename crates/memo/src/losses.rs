@@ -22,6 +22,11 @@ impl dyn Keeper {
         self.shown_losses().filter(|it| it.is_only_possible()).map(|it| &it.loss)
     }
 
+    /// A disk that came back could mend something.
+    pub fn awaits_disk(&self) -> bool {
+        self.lacks_watermark() || self.memo().has_loss()
+    }
+
     pub fn has_unsaved_loss(&self) -> bool {
         self.memo().losses.iter().any(|it| self.is_unsaved(it))
     }
@@ -287,7 +292,7 @@ impl dyn Keeper {
 
     pub fn loss_of_watermark(&self) -> (Tip, Loss) {
         // Without the peer, what was on both disks has gone too, and nobody counted that.
-        let gone = self.nowhere(&self.watermark(), &[]);
+        let gone = self.nowhere(&self.watermark().union(self.unsure()), &[]);
         let loss = self.uncounted_loss(self.disk().node, &gone);
         (gone, loss)
     }

@@ -241,7 +241,7 @@ impl dyn Keeper {
 
     /// An operator accepts the volume in place of one that had the watermark.
     pub fn replace_watermark(&mut self) {
-        let sent = std::mem::take(&mut self.memo_mut().sent);
+        let sent = std::mem::take(&mut self.memo_mut().sent).union(self.unsure());
         self.memo_mut().replaced = (self.watermark().union(&sent), self.memo().peers_number);
         // What a backup shows as in flight may have been acknowledged, and only the old watermark knew.
         self.set_watermark(self.tip().clone());

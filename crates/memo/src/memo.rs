@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use twinvol_history::{CopyId, GenerationId, Tip, WriteNumber};
 
 use crate::loss::{LossId, NotedLoss, WriteOff};
+use crate::sealed::Sealed;
 
 /// The latest. A backup from before them brings back the fences that have been lifted since.
 pub(crate) const MAX_RUNS: usize = 64;
@@ -97,6 +98,46 @@ pub struct Memo {
     pub(crate) unlogged: Vec<u8>,
     /// What this node has sent to the peer's replica beyond the watermark, whether or not that was answered.
     pub(crate) sent: Tip,
+    /// Mirrored writes that this node had at a crash, and may have acknowledged.
+    pub(crate) unsure: Tip,
+    /// What the driver's copy had at the last start. Its disk may have failed since, and kept that.
+    pub(crate) found: Had,
+    /// Only in the driver's copy.
+    pub(crate) cargo: Cargo,
+}
+
+/// The last writes whose commits are durable, or are carried.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Had {
+    pub lone: Tip,
+    pub mirrored: Tip,
+}
+
+impl Had {
+    pub fn all(&self) -> Tip {
+        self.lone.union(&self.mirrored)
+    }
+
+    pub fn add(&mut self, later: &Had) {
+        later.lone.write_numbers().for_each(|write| self.lone.add(write));
+        later.mirrored.write_numbers().for_each(|write| self.mirrored.add(write));
+    }
+}
+
+/// What the driver's copy has of the writes that its watermark may lack.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cargo {
+    pub had: Had,
+    /// Every commit with such a write, from the last that is durable on.
+    pub carried: Vec<Sealed>,
+    /// Those of a disk that has gone, in case it comes back.
+    pub stranded: Vec<Sealed>,
+}
+
+impl Cargo {
+    pub fn all(&self) -> impl Iterator<Item = &Sealed> {
+        self.carried.iter().chain(&self.stranded)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,6 +192,10 @@ impl Memo {
         self.durable_commit
     }
 
+    pub fn cargo(&self) -> &Cargo {
+        &self.cargo
+    }
+
     /// The decisions that the audit log still lacks, as the node has encoded them. Older formats have no bytes.
     pub fn unlogged(&self) -> &[u8] {
         &self.unlogged
@@ -203,6 +248,9 @@ impl Memo {
                     &self.unbroken_from,
                     &self.replaced.0,
                     &self.sent,
+                    &self.unsure,
+                    &self.cargo.had.lone,
+                    &self.cargo.had.mirrored,
                 ])
                 .all(Tip::is_sound)
     }

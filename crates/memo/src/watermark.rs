@@ -21,6 +21,11 @@ impl dyn Keeper {
         &self.memo().watermark
     }
 
+    /// What a volume must have, so as not to be outdated.
+    pub(crate) fn required(&self) -> Tip {
+        self.memo().watermark.union(&self.memo().unsure)
+    }
+
     pub fn had_volume(&self) -> bool {
         !(self.memo().watermark.is_empty() && self.memo().peers_watermark.is_empty())
     }
@@ -53,7 +58,8 @@ impl dyn Keeper {
     /// The store's note may be the newer, and yet be from before the last replies.
     pub fn recover_replies(&mut self, copy: &Memo) {
         self.memo_mut().sent = self.memo().sent.union(&copy.sent);
-        let named = &copy.watermark;
+        self.memo_mut().found.clone_from(&copy.cargo.had);
+        let named = copy.watermark.union(&copy.cargo.had.lone);
         let had =
             Vec::from_iter(named.write_numbers().filter(|&it| self.history().has(self.tip(), it)));
         if !self.keeping().lacks_watermark {
@@ -107,6 +113,9 @@ impl dyn Keeper {
     }
 
     fn check_watermark(&mut self) {
+        let has = self.history().any_has([self.tip()]);
+        let unsure = self.unsure().write_numbers().filter(move |&it| has(it)).collect();
+        self.memo_mut().unsure = unsure;
         self.set_lacks_watermark(!self.history().contains(self.tip(), &self.memo().watermark));
     }
 
@@ -126,16 +135,20 @@ impl dyn Keeper {
             self.memo_mut().watermark = watermark;
         }
         if note.number != self.memo().number || note.hold != self.memo().hold {
-            self.keeping_mut().watermark_without_disk = Some(self.memo().watermark.clone());
+            self.keeping_mut().watermark_without_disk = Some(self.required());
         }
         self.set_lacks_watermark(
-            !self.history().contains(&self.tip().union(vouched), &self.memo().watermark),
+            !self.history().contains(&self.tip().union(vouched), &self.required()),
         );
+        self.raise_watermark_to_settled();
+        self.save_memo();
+    }
+
+    pub(crate) fn raise_watermark_to_settled(&mut self) {
         if !self.keeping().lacks_watermark {
             self.memo_mut().watermark =
                 self.bounded(&self.memo().watermark.union(&self.settled_writes()));
         }
-        self.save_memo();
     }
 
     /// Once for a store that has been opened, if the memo has gone on without it.

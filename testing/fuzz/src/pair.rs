@@ -111,7 +111,7 @@ impl Pair {
         }
         let mut disk = if empty { new_disk(side, self.number()) } else { self.disks[side].clone() };
         // Only a store that was damaged on purpose may be refused; `restart` checks that.
-        let Ok(opened) = Opened::open(&mut disk, &config()) else { return };
+        let Ok(opened) = Opened::open(&mut disk, &config(), &Default::default()) else { return };
         if self.nodes[side].attach(self.now, opened).is_ok() {
             self.disks[side] = MemoryDisk { memo: self.disks[side].memo.take(), ..disk };
         }

@@ -44,9 +44,9 @@ const IN_EVERY_KIND: &[(&str, &str)] = &[
     ("link lost", "Closed DiskFailed DiskFull DiskHung Paused Silent"),
     ("notice", "CopyMade DiskBlocked Outdated ServingThroughPeer WritesLost"),
     ("obeyed", "Accept Empty Freeze LimitResync Promote Release Resolve Stop Thaw Verify"),
-    ("recovery", "interrupted torn"),
+    ("recovery", "interrupted mended torn"),
     ("step", "close_connection damage_block empty_disk kill lose_power make_unreadable"),
-    ("tried", "Rollback"),
+    ("tried", "Rollback RollbackMended"),
 ];
 
 fn only_in(kind: Kind) -> &'static [(&'static str, &'static str)] {
@@ -90,6 +90,7 @@ impl Coverage {
             Notice::Recovered { torn_commits, .. } => {
                 self.count("recovery", either(torn_commits > 0, ["torn", "clean"]));
             }
+            Notice::PutBack { .. } => self.count("recovery", "mended"),
             Notice::LinkLost { cause, .. } => self.count("link lost", &variant(&cause)),
             Notice::Judged { rule } => self.count("rule", &variant(&rule)),
             Notice::Damaged { repaired, .. } => {

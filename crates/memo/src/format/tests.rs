@@ -4,7 +4,8 @@ use twinvol_history::{CopyId, GenerationId, WriteNumber};
 
 use super::*;
 use crate::loss::{Loss, LossId, NotedLoss, WriteOff};
-use crate::memo::{Commit, NotedCopy};
+use crate::memo::{Commit, Had, NotedCopy};
+use crate::sealed::Key;
 
 /// Laid out as a node's releases are.
 type Unlogged = (Vec<(u64, u8, Option<()>, String, String, u64)>, u64);
@@ -15,6 +16,10 @@ fn write_number(from: u64) -> WriteNumber {
 
 fn tip(from: u64) -> Tip {
     [from, from + 3].map(write_number).into_iter().collect()
+}
+
+fn key(byte: u8) -> Key {
+    Key::new(&[byte; Key::BYTES]).unwrap()
 }
 
 fn samples(fixture: &str) -> Vec<Vec<u8>> {
@@ -92,6 +97,13 @@ fn sample() -> Memo {
         level_number: 107,
         unlogged: postcard::to_stdvec(&unlogged).unwrap(),
         sent: tip(111),
+        unsure: tip(117),
+        found: Had { lone: tip(123), mirrored: tip(129) },
+        cargo: Cargo {
+            had: Had { lone: tip(135), mirrored: tip(141) },
+            carried: vec![key(1).seal([2; 16], b"carried")],
+            stranded: vec![key(3).seal([4; 16], b"stranded")],
+        },
     }
 }
 
@@ -117,14 +129,20 @@ fn sample_in(format: u8) -> Memo {
             unlogged: Vec::new(),
             ..sample_in(5)
         },
-        5 => Memo { sent: Tip::default(), ..sample_in(6) },
+        5 => Memo {
+            sent: Tip::default(),
+            unsure: Tip::default(),
+            found: Had::default(),
+            ..sample_in(6)
+        },
         _ => sample(),
     }
 }
 
 #[test]
 fn the_golden_memo_of_format_6_is_unchanged() {
-    let copy = drivers_copy(&sample().to_bytes(), 7, None, &sample().unsent, &sample().sent);
+    let Memo { unsent, sent, cargo, .. } = sample();
+    let copy = drivers_copy(&sample().to_bytes(), 7, None, &unsent, &sent, &cargo);
     assert!(samples("memo-6.hex") == [copy.clone()], "it is now {}", hex::encode(copy));
 }
 
@@ -167,4 +185,11 @@ fn a_format_that_is_too_old_or_too_new_is_named_and_not_read() {
         assert_eq!(foreign_format(&copy), Some(format));
         assert!(Memo::from_copy::<Unlogged>(&copy).is_none());
     }
+}
+
+#[test]
+fn a_carried_commit_opens_only_with_its_own_key() {
+    let cargo = Memo::from_copy::<Unlogged>(&samples("memo-6.hex")[0]).unwrap().cargo;
+    assert_eq!(key(1).open(&cargo.carried[0]).unwrap(), "carried");
+    assert_eq!(key(1).open(&cargo.stranded[0]), None);
 }

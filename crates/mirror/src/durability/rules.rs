@@ -81,8 +81,14 @@ impl<'a> Durability<'a> {
         self.memo.is_at_rest()
     }
 
-    /// How soon an answer may change without an event.
-    pub(crate) fn next_look(self) -> Option<Duration> {
-        self.memo.saves.next_look()
+    /// When an answer may next change without an event, or a save is due.
+    pub(crate) fn deadline(self, now: Duration) -> Option<Duration> {
+        self.memo
+            .saves
+            .next_look()
+            .map(|wait| now + wait)
+            .into_iter()
+            .chain(self.memo.deadline())
+            .min()
     }
 }

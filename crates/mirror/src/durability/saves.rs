@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::thrift::Median;
 use crate::api::SaveId;
 
 /// No write to the data disk waits longer for the memo's. A disk that is merely busy answers sooner.
@@ -23,6 +24,9 @@ pub(crate) struct Saves {
     failed: SaveId,
     /// Replies have stopped waiting for these.
     waived: SaveId,
+    saved_at: Duration,
+    /// How long one takes, from when the one before it has ended.
+    pub(super) take: Median,
 }
 
 impl Saves {
@@ -34,6 +38,10 @@ impl Saves {
 
     pub(crate) fn saved(&mut self, save: SaveId) {
         self.saved = self.saved.max(save);
+        if let Some(&(_, since)) = self.handed.iter().find(|&&(handed, _)| handed == save) {
+            self.take.add(self.clock - since.max(self.saved_at));
+        }
+        self.saved_at = self.clock;
         self.handed.retain(|&(handed, _)| handed > save);
         self.written(save);
     }

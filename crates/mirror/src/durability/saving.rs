@@ -1,19 +1,28 @@
 //! The memo's way to both disks: as a note into a commit, and once that is durable, to the driver.
 //!
 //! A reply costs no second commit. The driver's copy is the last note that is durable, followed by the
-//! writes that have become durable since.
+//! writes that have become durable since, and by the commits that it carries.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use twinvol_history::{Tip, WriteNumber};
-use twinvol_store::Ticket;
+use twinvol_memo::{Cargo, Sealed};
+use twinvol_store::{BLOCK_BYTES, Ticket};
 
+use super::covering::{Covering, Logged};
 use super::saves::Saves;
+use super::thrift::Thrift;
 use crate::api::SaveId;
 
 const INTERVAL: Duration = Duration::from_secs(1);
+/// So long may the watermark wait for a save that comes anyway.
+const WATERMARK_TRAILS: Duration = Duration::from_millis(20);
+/// The same for all of a [trailing memo](crate::Config::trailing_memo).
+const MEMO_TRAILS: Duration = Duration::from_millis(100);
+/// A note and its commits must fit in a slot of the driver's file, of 64 KiB, with all else in the copy.
+const MOST_BYTES: usize = 56 << 10;
 
 #[derive(Default)]
 pub(crate) struct Saving {
@@ -32,6 +41,23 @@ pub(crate) struct Saving {
     awaited_save: SaveId,
     pub(crate) saves: Saves,
     was_late: bool,
+    covering: Covering,
+    thrift: Thrift,
+    /// The last commit that has gone to the disk.
+    closed: Ticket,
+    /// See [`Cargo::stranded`].
+    pub(crate) stranded: Vec<Sealed>,
+    /// When a save is due that nobody waits for.
+    trails_until: Option<Duration>,
+}
+
+/// What the driver is to save.
+pub(crate) struct Save {
+    pub(crate) id: SaveId,
+    /// One that is durable, and what the watermark has gained since.
+    pub(crate) note: Bytes,
+    pub(crate) later: Tip,
+    pub(crate) cargo: Cargo,
 }
 
 /// The memo as it went into a commit.
@@ -46,7 +72,14 @@ struct Note {
 impl Saving {
     /// The driver goes on counting, and the notes have gone with their store.
     pub(crate) fn for_next_disk(self) -> Saving {
-        Saving { saves: self.saves, awaited_save: self.awaited_save, ..Saving::default() }
+        let Saving { saves, awaited_save, stranded, thrift, .. } = self;
+        Saving {
+            saves,
+            awaited_save,
+            stranded,
+            thrift: thrift.for_next_disk(),
+            ..Saving::default()
+        }
     }
 
     pub(crate) fn ask_for_note(&mut self) {
@@ -79,6 +112,8 @@ impl Saving {
     pub(crate) fn note_logged(&mut self, commit: Ticket, number: u64, bytes: Bytes) {
         self.committing.push_back(Note { commit, number, bytes, later: Tip::default() });
         self.is_stale = false;
+        // The note may tell of a switch, and its own save comes only after its commit.
+        self.covering.forget(commit);
     }
 
     pub(crate) fn await_note(&mut self, number: u64) {
@@ -112,23 +147,82 @@ impl Saving {
         self.saves.next()
     }
 
+    pub(crate) fn logged(&mut self, commit: Ticket, write: Logged) {
+        // One that needed no record has the ticket of a commit which lacks it.
+        self.covering.logged(commit, if commit > self.closed { write } else { Logged::Fed });
+    }
+
+    /// No save covers the writes so far. It must not go on naming any that may now be dropped.
+    pub(crate) fn uncover(&mut self, through: Ticket) {
+        self.is_save_due |= self.covering.forget(through) || self.trails_until.is_some();
+    }
+
+    /// The save that the writes of this commit must wait for, once they have been named.
+    pub(crate) fn save_for(&mut self, commit: Ticket, now: Duration, memo_trails: bool) -> SaveId {
+        let (save, delay) = match memo_trails {
+            true => (self.awaited_save(), MEMO_TRAILS),
+            false => (self.covering.save_for(commit), WATERMARK_TRAILS),
+        };
+        let Some(save) = save else { return self.ask_for_save() };
+        if memo_trails || self.covering.has_mirrored() {
+            self.trails_until.get_or_insert(now + delay);
+        }
+        save
+    }
+
+    /// After each poll of the store. If that has closed a commit to be carried: how large it may be.
+    pub(crate) fn room_to_carry(
+        &mut self,
+        now: Duration,
+        [durable, closed]: [Ticket; 2],
+        bytes_per_day: u64,
+    ) -> Option<usize> {
+        while let Some(note) = self.committing.pop_front_if(|note| note.commit <= durable) {
+            (self.committed, self.is_save_due) = (Some(note), true);
+        }
+        self.is_save_due |= self.covering.follow(durable);
+        let new = Some(closed).filter(|_| std::mem::replace(&mut self.closed, closed) < closed);
+        self.thrift.time_commits(now, durable, new);
+        new.filter(|&it| self.covering.may_carry(it, durable))?;
+        let sealed = self.covering.carried().chain(&self.stranded).map(Sealed::size);
+        let room =
+            MOST_BYTES.checked_sub(self.committed.as_ref()?.bytes.len() + sealed.sum::<usize>())?;
+        Some(room.min(self.thrift.allowance(now, bytes_per_day, self.saves.take)))
+    }
+
+    pub(crate) fn carry(&mut self, commit: Ticket, sealed: Sealed) {
+        self.covering.carry(commit, sealed);
+        self.is_save_due = true;
+    }
+
     /// Whether the memo has become late since the last call.
     pub(crate) fn take_late(&mut self) -> bool {
         let is_late = self.saves.is_late();
         !std::mem::replace(&mut self.was_late, is_late) && is_late
     }
 
-    /// What the driver is to save now: a note whose commit is `durable`, and the writes since.
-    pub(crate) fn hand_over(&mut self, durable: Ticket) -> Option<(SaveId, Bytes, Tip)> {
-        while let Some(note) = self.committing.pop_front_if(|note| note.commit <= durable) {
-            (self.committed, self.is_save_due) = (Some(note), true);
-        }
+    pub(crate) fn hand_over(&mut self, now: Duration, durable: Ticket) -> Option<Save> {
+        self.is_save_due |= self.trails_until.take_if(|until| now >= *until).is_some();
         let note = self.committed.as_ref().filter(|_| std::mem::take(&mut self.is_save_due))?;
         let save = self.saves.hand_over();
         if self.awaited_note.take_if(|awaited| *awaited <= note.number).is_some() {
             self.awaited_save = save;
         }
-        Some((save, note.bytes.clone(), note.later.clone()))
+        self.trails_until = None;
+        let had = self.covering.hand_over(save, durable, |it| self.saves.need_not_wait_for(it));
+        let size = |sealed: &[Sealed]| sealed.iter().map(Sealed::size).sum::<usize>();
+        let carried = Vec::from_iter(self.covering.carried().cloned());
+        let fits = note.bytes.len() + size(&self.stranded) <= MOST_BYTES;
+        let stranded = if fits { self.stranded.clone() } else { Vec::new() };
+        let written = |more: usize| (note.bytes.len() + more).next_multiple_of(BLOCK_BYTES);
+        self.thrift.spend(size(&carried).max(written(size(&carried)) - written(0)));
+        let cargo = Cargo { had, carried, stranded };
+        Some(Save { id: save, note: note.bytes.clone(), later: note.later.clone(), cargo })
+    }
+
+    /// When [`Self::hand_over`] next has a save that no event will announce.
+    pub(super) fn deadline(&self) -> Option<Duration> {
+        self.trails_until
     }
 
     /// The one with every note that has been awaited. `None` until that has gone to the driver.
@@ -137,6 +231,9 @@ impl Saving {
     }
 
     pub(super) fn is_at_rest(&self) -> bool {
-        !self.is_note_due && self.committing.is_empty() && self.saves.is_at_rest()
+        !self.is_note_due
+            && self.committing.is_empty()
+            && self.trails_until.is_none()
+            && self.saves.is_at_rest()
     }
 }

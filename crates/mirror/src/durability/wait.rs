@@ -26,6 +26,10 @@ impl Wait {
         Wait { commit, place, stage: Stage::Logged }
     }
 
+    pub(crate) fn commit(&self) -> Ticket {
+        self.commit
+    }
+
     pub(crate) fn comes_before(&self, next: &Wait) -> bool {
         self.commit <= next.commit && self.place.zip(next.place).is_none_or(|(a, b)| a < b)
     }

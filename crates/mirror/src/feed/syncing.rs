@@ -1,6 +1,6 @@
 //! How many of a feed's writes each disk has, and how many of those this node's memo names.
 //!
-//! A node *confirms* a write only once its memo has been saved after it. Its data disk alone could not
+//! A node *confirms* a write only once a save of its memo has it. Its data disk alone could not
 //! show later that the commit had finished, nor that the disk has gone back since.
 
 use std::collections::VecDeque;
@@ -13,8 +13,9 @@ use crate::versions::Versions;
 
 #[derive(Default)]
 pub(super) struct Syncing {
-    /// The place as of each commit that is not durable yet.
+    /// The place as of each commit that is not durable yet, and of each other that the peer's disk may lack.
     commits: VecDeque<(Ticket, FeedPlace)>,
+    only_here: VecDeque<(Ticket, FeedPlace)>,
     durable: FeedPlace,
     /// The place as of each save of the memo that is under way, and the last of them.
     saves: VecDeque<(SaveId, FeedPlace)>,
@@ -30,22 +31,25 @@ impl Syncing {
     /// The place that has become durable since the last call, if any.
     pub(super) fn take_durable(&mut self, versions: &Versions) -> Option<FeedPlace> {
         let is_durable = |(ticket, _): &mut (Ticket, FeedPlace)| versions.is_durable(*ticket);
-        let (_, place) = std::iter::from_fn(|| self.commits.pop_front_if(is_durable)).last()?;
+        let durable = std::iter::from_fn(|| self.commits.pop_front_if(is_durable));
+        let (_, place) = durable.inspect(|&it| self.only_here.push_back(it)).last()?;
         self.durable = place;
         Some(place)
     }
 
-    /// The place that this node can confirm, if that has grown. The memo takes a write in the turn in
-    /// which both disks are known to have it, so the two nodes save theirs at the same time.
+    /// The place that this node can confirm, if that has grown. The watermark takes a write in the turn
+    /// in which both disks are known to have it.
     pub(super) fn take_noted(
         &mut self,
         versions: &mut Versions,
         on_peer: OnPeer,
     ) -> Option<FeedPlace> {
         let on_both = self.durable.min(on_peer.durable);
-        if on_both > self.noting {
-            self.noting = on_both;
-            self.saves.push_back((versions.save_watermark(), on_both));
+        while on_both > self.noting {
+            while self.only_here.pop_front_if(|(_, place)| *place <= self.noting).is_some() {}
+            let &(commit, place) = self.only_here.front().expect("some commit has that write");
+            self.noting = place.min(on_both);
+            self.saves.push_back((versions.save_for(commit), self.noting));
         }
         let is_saved =
             |(save, _): &mut (SaveId, FeedPlace)| versions.durability().may_confirm(*save);

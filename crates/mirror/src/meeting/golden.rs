@@ -52,6 +52,7 @@ fn hello() -> Hello {
             misses: tip(46),
             losses: losses(),
             sent: tip(111),
+            unsure: tip(117),
         },
         retries: RetriesPart {
             made_again: Some((generation(38).id, vec![39])),

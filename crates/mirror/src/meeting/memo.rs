@@ -45,6 +45,10 @@ pub(super) struct MemoPart {
     #[n(12)]
     #[cbor(default)]
     pub(super) sent: Tip,
+    /// Mirrored writes that it had at a crash, and may have acknowledged.
+    #[n(13)]
+    #[cbor(default)]
+    pub(super) unsure: Tip,
 }
 
 impl MemoPart {
@@ -67,7 +71,13 @@ impl MemoPart {
             misses: versions.memo().missed_writes(),
             losses: versions.memo().loss_news().into(),
             sent: versions.memo().sent().clone(),
+            unsure: versions.memo().unsure().clone(),
         }
+    }
+
+    /// Its watermark depends on the other's hello, so it will meet again.
+    pub(super) fn is_unsure(&self) -> bool {
+        !self.has_watermark && !self.unsure.is_empty()
     }
 
     pub(super) fn extent(&self) -> Extent {

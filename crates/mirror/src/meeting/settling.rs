@@ -6,14 +6,17 @@ use twinvol_history::{Tip, WriteNumber};
 
 use super::copies::{Listed, tips};
 use super::hello::Hello;
+use super::memo::MemoPart;
 use super::reuse::is_disputed;
 use crate::api::LinkLoss;
 use crate::hold::Hold;
 use crate::versions::{Evidence, Extent, PeerView, Versions};
 use crate::wire::DiskState;
 
-/// Learns the peer's history, and makes sure that equal numbers stand for equal writes. See [`is_disputed`].
+/// Learns the peer's history, and makes sure that equal numbers stand for equal writes. True if the peer
+/// is about to take its hello back: see [`is_disputed`].
 pub(super) fn compare_writes(
+    ours: &Hello,
     theirs: &Hello,
     disowned: &[WriteNumber],
     versions: &mut Versions,
@@ -29,7 +32,15 @@ pub(super) fn compare_writes(
         unsent_since: theirs.reuse.unsent_since,
         disowns: disowned.into(),
     };
-    is_disputed(versions, &peer)
+    if ours.memo.is_unsure() {
+        let MemoPart { watermark, unsure, misses, replaced, has_seen, .. } = &theirs.memo;
+        let on_disk = Some(&peer.has).filter(|_| theirs.disk != DiskState::Out);
+        let had = [watermark, unsure, misses, &replaced.0, has_seen].into_iter().chain(on_disk);
+        let had = had.flat_map(Tip::write_numbers).collect();
+        versions.memo_mut().settle_unsure(&had, theirs.machine.has_moved);
+        return Err(LinkLoss::MeetAgain);
+    }
+    Ok(is_disputed(versions, &peer)? || theirs.memo.is_unsure())
 }
 
 /// The two hellos of a pair.
@@ -124,6 +135,7 @@ impl<'a> Hellos<'a> {
             versions.memo_mut().find_losses(&peer, &name);
             versions.settle(&peer);
             versions.memo_mut().raise_watermark_to_base();
+            versions.memo_mut().forget_unsure();
             must_meet_again = self.settle_replica(versions);
         }
         // The next hello waits until that loss is durable.

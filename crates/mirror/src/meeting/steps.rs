@@ -156,7 +156,7 @@ impl Meeting {
         };
         let waits_until = match self.waits_until {
             Some(until) => until,
-            None if compare_writes(theirs, disowned, versions)? => {
+            None if compare_writes(&self.ours, theirs, disowned, versions)? => {
                 out.now + versions.config().periods().renumbering()
             }
             None => Duration::ZERO,

@@ -1,13 +1,13 @@
 //! Reading what a stopped node has left: the notes in its store, and the driver's copy of its memo.
 
 use twinvol_history::{Generation, History};
-use twinvol_memo::Memo;
+use twinvol_memo::{Key, Memo, Sealed};
 use twinvol_store::disk::Disk;
 use twinvol_store::{Contents, OpenError, Recovered};
 
 use super::audit::{Outbox, Unlogged};
 use super::catalogue::Catalogue;
-use super::notes::{self, AUDIT, GENERATIONS, LEDGER, Ledger, MEMO, PROGRESS};
+use super::notes::{self, AUDIT, GENERATIONS, KEY, LEDGER, Ledger, MEMO, PROGRESS};
 use super::progress::Progress;
 
 /// What a stopped node's store holds.
@@ -45,12 +45,20 @@ impl Found {
     }
 }
 
-/// The store's last commits cannot show by themselves whether they are damaged or torn.
+/// The store's last commits cannot show by themselves whether they are damaged or torn. Nor need it have
+/// those that the memo carries, or that are `stranded`.
 pub(super) fn recover_store(
     disk: &mut dyn Disk,
     copy: Option<&Memo>,
+    stranded: &[Sealed],
 ) -> Result<Recovered, OpenError> {
-    twinvol_store::recover_through(disk, copy.and_then(Memo::durable_commit))
+    let mut recovered = twinvol_store::recover_through(disk, copy.and_then(Memo::durable_commit))?;
+    if let Some(key) = Key::new(recovered.contents.note(KEY)) {
+        let cargo = copy.iter().flat_map(|it| it.cargo().all());
+        let commits = Vec::from_iter(cargo.chain(stranded).filter_map(|it| key.open(it)));
+        recovered.put_back(disk, &commits)?;
+    }
+    Ok(recovered)
 }
 
 pub(super) fn memo_in_store(contents: &Contents) -> Result<Memo, OpenError> {

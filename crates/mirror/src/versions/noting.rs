@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use twinvol_history::{Tip, WriteNumber};
-use twinvol_memo::{Keeper, Memo, PeerView};
+use twinvol_memo::{Cargo, Keeper, Memo, PeerView};
 use twinvol_store::{Record, Ticket};
 
 use super::catalogue::Listing;
@@ -11,6 +11,7 @@ use super::keeper::acceptance;
 use super::notes::{self, MEMO};
 use super::state::Versions;
 use crate::api::{Act, Asker, CopyId, Notice};
+use crate::durability::Save;
 
 impl Versions {
     pub(crate) fn memo(&self) -> &(dyn Keeper + 'static) {
@@ -48,6 +49,9 @@ impl Versions {
         self.check_unsent_against_disk(copy.unsent());
         self.check_heard_against_disk(copy.heard());
         self.memo_mut().recover_replies(copy);
+        let Cargo { carried, stranded, .. } = copy.cargo();
+        let is_gone = self.memo().lacks_watermark() && !carried.is_empty();
+        self.saving.stranded.clone_from(if is_gone { carried } else { stranded });
     }
 
     /// The volume has every write that either node has acknowledged so far.
@@ -80,6 +84,7 @@ impl Versions {
     pub(crate) fn set_disk_out(&mut self, is_out: bool) {
         if self.memo().disk_is_out() != is_out {
             self.saving.forget_pending_notes();
+            self.saving.uncover(self.ticket());
             self.memo_mut().set_disk_out(is_out);
         }
     }
@@ -110,10 +115,10 @@ impl Versions {
         (self.ticket(), bytes)
     }
 
-    /// A `note` that is durable, with the writes that were acknowledged `later`.
-    pub(super) fn drivers_copy(&mut self, note: &[u8], later: Tip) -> Bytes {
-        let unsent = self.unsent_in(&later);
-        let copy = self.memo().drivers_copy(note, self.store.durable_commit(), later, &unsent);
+    pub(super) fn drivers_copy(&mut self, Save { note, later, cargo, .. }: Save) -> Bytes {
+        let unsent = self.unsent_in(&later.union(&cargo.had.all()));
+        let commit = self.store.durable_commit();
+        let copy = self.memo().drivers_copy(&note, commit, later, &unsent, &cargo);
         self.pin_for_save(unsent);
         copy.into()
     }

@@ -1,8 +1,13 @@
 //! Puts the memo into commits, and hands it to the driver. `durability` keeps track of both.
 
+use bytes::Bytes;
+use twinvol_memo::{Key, Sealed};
+use twinvol_store::{Record, Ticket};
+
+use super::notes::KEY;
 use super::state::Versions;
 use crate::api::{Effect, Notice, SaveId};
-use crate::durability::Durability;
+use crate::durability::{Durability, Logged};
 
 impl Versions {
     pub(crate) fn durability(&self) -> Durability<'_> {
@@ -43,6 +48,25 @@ impl Versions {
         self.saving.ask_for_save()
     }
 
+    pub(crate) fn logged(&mut self, write: Logged) {
+        if !self.config.trailing_memo {
+            self.saving.logged(self.ticket(), write);
+        }
+    }
+
+    /// The save that a reply must wait for, to a write of this commit that is acknowledged in this turn.
+    pub(crate) fn save_for(&mut self, commit: Ticket) -> SaveId {
+        self.saving.save_for(commit, self.now, self.config.trailing_memo)
+    }
+
+    pub(crate) fn has_just_put_back(&self) -> bool {
+        self.notices.iter().any(|it| matches!(it, Notice::PutBack { .. }))
+    }
+
+    pub(crate) fn stranded(&self) -> &[Sealed] {
+        &self.saving.stranded
+    }
+
     /// Before a stop.
     pub(crate) fn flush_memo(&mut self) {
         self.saving.flush();
@@ -62,19 +86,49 @@ impl Versions {
     }
 
     /// Comes before each [`Self::poll`], so that the note is in the commit that it tells of.
-    pub(crate) fn poll_memo(&mut self) -> Option<Effect> {
+    pub(crate) fn poll_memo(&mut self) {
         self.follow_commits();
         if self.saving.tick(self.now) {
             self.memo_mut().settle_count();
         }
         if self.saving.take_note_due() {
+            self.make_key();
             let (commit, bytes) = self.number_memo();
             self.saving.note_logged(commit, self.memo().memo_number(), bytes);
         }
         if self.saving.take_late() {
             self.notices.push(Notice::MemoLate);
         }
-        let (id, note, later) = self.saving.hand_over(self.store.durable())?;
-        Some(Effect::SaveMemo { id, bytes: self.drivers_copy(&note, later) })
+    }
+
+    /// It goes with a note, and nothing is carried until that is durable.
+    fn make_key(&mut self) {
+        if self.key.is_none() && !self.memo().disk_is_out() {
+            let bytes = Bytes::copy_from_slice(&self.random_bytes::<{ Key::BYTES }>());
+            self.key = Key::new(&bytes);
+            self.store.log(Record::Note { key: KEY, bytes });
+        }
+    }
+
+    fn random_bytes<const N: usize>(&mut self) -> [u8; N] {
+        let mut bytes = [0; N];
+        bytes.as_chunks_mut().0.fill_with(|| self.random_u64().to_le_bytes());
+        bytes
+    }
+
+    /// Comes after each [`Self::poll`], so that a save can carry the commit that has just gone to the disk.
+    pub(crate) fn next_save(&mut self) -> Option<Effect> {
+        let (durable, budget) = (self.store.durable(), self.config.carried_bytes_per_day);
+        let room = self.saving.room_to_carry(self.now, [durable, self.store.closed()], budget);
+        if let Some((commit, bytes)) = room.and_then(|room| self.store.hand_out(room)) {
+            let nonce = self.random_bytes();
+            let sealed = self.key.as_ref().expect("it came with a note").seal(nonce, &bytes);
+            self.saving.carry(commit, sealed);
+        }
+        if !(self.saving.stranded.is_empty() || self.memo().awaits_disk()) {
+            self.saving.stranded.clear();
+        }
+        let save = self.saving.hand_over(self.now, durable)?;
+        Some(Effect::SaveMemo { id: save.id, bytes: self.drivers_copy(save) })
     }
 }

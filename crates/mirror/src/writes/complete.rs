@@ -1,5 +1,5 @@
 //! The last stage: a write waits until it is durable here, and in a feed, on the peer as well. The
-//! memo then names it. The reply follows once that is saved, and in a feed, the peer has confirmed it.
+//! watermark then has it. The reply follows once a save of the memo has it too, and in a feed, the peer has confirmed it.
 
 use std::time::Duration;
 
@@ -48,7 +48,9 @@ impl Writes {
                 took(latency);
             }
             done.write_number.inspect(|&write_number| versions.acknowledge(write_number));
-            let save = done.write.is_some().then(|| versions.save_watermark());
+            // No save covers a write that has no number.
+            let commit = done.write_number.map(|_| done.wait.commit()).unwrap_or_default();
+            let save = done.write.is_some().then(|| versions.save_for(commit));
             done.wait.await_save(save.unwrap_or_default());
         }
         let first = self.applied.partition_point(|it| it.wait.is_confirmed());

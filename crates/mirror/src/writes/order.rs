@@ -14,7 +14,7 @@ use super::state::{Applied, Writes};
 use super::write::{Write, longest_trim};
 use crate::api::{Lane, RequestError};
 use crate::change::{Change, Data};
-use crate::durability::Wait;
+use crate::durability::{Logged, Wait};
 use crate::feed::Outbound;
 use crate::hold::Hold;
 use crate::out::Out;
@@ -280,6 +280,7 @@ impl Writes {
                         versions.mark_alone(blocks.clone(), token.is_some())
                     }
                 };
+                versions.logged(Logged::Lone(write_number));
                 (None, Some(write_number), Some(write))
             }
             (Route::Lead { feed, .. }, Expanded::Change(change, data)) => {

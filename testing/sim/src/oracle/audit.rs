@@ -39,24 +39,7 @@ impl Oracle {
             Err(error) => panic!("after a power loss on {side}: {error}"),
         };
         let copies = offline.copies();
-        let volume = self.recovered_volume(side, &copies, &offline.doubt_copies());
-        let (contents, is_hole) = self.export_with_holes(side, &offline, disk, Export::Volume);
-        let mut versions = vec![contents];
-        for (block, values) in versions[0].iter().enumerate().filter(|_| !watched.disk.empty) {
-            let Some(values) = values else {
-                let excused = self.damage_in(block, &volume).next().is_some();
-                assert!(excused, "a power loss on {side} leaves block {block} unreadable");
-                continue;
-            };
-            for (cell, &value) in (block * CELLS..).zip(values) {
-                if let Some(objection) = volume.objection(cell, value, &self.writes) {
-                    panic!("a power loss on {side} leaves {objection}");
-                }
-            }
-            if is_hole[block] {
-                self.check_hole(side, &volume, block);
-            }
-        }
+        let mut versions = vec![self.audit_volume(side, &offline, disk, "a power loss")];
         for copy in &copies {
             let contents = self.export(side, &offline, disk, Export::Copy(copy.id));
             let known = self.expected(copy.id).filter(|_| !copy.replica);
@@ -74,6 +57,41 @@ impl Oracle {
         }
         self.check_nothing_is_lost(side, &versions);
         if watched.disk.empty { Vec::new() } else { versions.swap_remove(0) }
+    }
+
+    /// A node would serve that disk, which went back to before the last reply and has since been started.
+    pub(crate) fn audit_rollback(&self, side: Side, disk: &mut SimDisk) {
+        disk.lose_all_unsynced();
+        let offline = Offline::open(disk).expect("it has just been started");
+        self.audit_volume(side, &offline, disk, "a rollback by one write");
+    }
+
+    fn audit_volume(
+        &self,
+        side: Side,
+        offline: &Offline,
+        disk: &mut SimDisk,
+        fault: &str,
+    ) -> Contents {
+        let volume = self.recovered_volume(side, &offline.copies(), &offline.doubt_copies());
+        let (contents, is_hole) = self.export_with_holes(side, offline, disk, Export::Volume);
+        for (block, values) in contents.iter().enumerate().filter(|_| !self.nodes[side].disk.empty)
+        {
+            let Some(values) = values else {
+                let excused = self.damage_in(block, &volume).next().is_some();
+                assert!(excused, "{fault} on {side} leaves block {block} unreadable");
+                continue;
+            };
+            for (cell, &value) in (block * CELLS..).zip(values) {
+                if let Some(objection) = volume.objection(cell, value, &self.writes) {
+                    panic!("{fault} on {side} leaves {objection}");
+                }
+            }
+            if is_hole[block] {
+                self.check_hole(side, &volume, block);
+            }
+        }
+        contents
     }
 
     /// An operator is about to release `id`. If that is not known cell by cell, the `disks` show

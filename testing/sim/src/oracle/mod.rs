@@ -75,6 +75,8 @@ pub(crate) struct Owed {
     given_up: Pieces,
     /// In neither volume, while this disk's node was current without them, and a loss was reported or accepted.
     outlived: Pieces,
+    /// No node has opened it since it was put in the place of another.
+    is_unopened_backup: bool,
     /// Of its replica.
     fed: copies::Fed,
     /// A bit has flipped in the store's own records.
@@ -232,6 +234,8 @@ pub(crate) struct Oracle {
     paired_until: Tick,
     /// When a disk was last replaced, or 0.
     replaced_at: Tick,
+    /// What the volumes may have had that were replaced. A memo may carry the last of that.
+    replaced_volumes: [Pieces; 2],
     /// When either node last took a message from each link.
     last_messages: BTreeMap<LinkId, Tick>,
     /// When each node's operator last asked for `accept`, or 0.
@@ -292,6 +296,7 @@ impl Oracle {
             rewritten: setup.config.auto_merge,
             paired_until: 0,
             replaced_at: 0,
+            replaced_volumes: Default::default(),
             last_messages: BTreeMap::new(),
             overruled_at: 0,
             accepted_at: [0; 2],
@@ -356,6 +361,9 @@ impl Oracle {
     fn reopened(&mut self, side: Side, sight: &Sight) {
         self.since_level.restart = true;
         let watched = &mut self.nodes[side];
+        if std::mem::take(&mut watched.disk.is_unopened_backup) && sight.node.has_just_put_back() {
+            watched.disk.volume.may_have.add(&self.replaced_volumes[side]);
+        }
         watched.frozen.clear();
         watched.listed.clear();
         self.check_recovered_copies(side, sight.node);
@@ -420,6 +428,8 @@ impl Oracle {
         self.damage.iter_mut().for_each(|damage| damage.is_gone &= backup.is_none());
         let mut disk = backup.unwrap_or_else(|| Owed { empty: true, ..Owed::default() });
         let old = &mut self.nodes[side].disk;
+        self.replaced_volumes[side].add(&old.volume.may_have);
+        disk.is_unopened_backup = true;
         if let Some(known) = old.known_without_note.take() {
             old.known = known;
         }

@@ -294,6 +294,12 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
     let has_trims = seed >= TRIM_SEEDS;
     let is_cold = seed >= COLD_MAP_SEEDS && (!has_trims || seed.is_multiple_of(3));
     setup.config.store.map_delay = is_cold.then_some(setup.disk_latency[0]);
+    // One in five carries nothing, and one runs out a few commits after each start.
+    match seed % 5 {
+        3 => setup.config.carried_bytes_per_day = 0,
+        4 => setup.config.carried_bytes_per_day = 4_000_000,
+        _ => {}
+    }
     setup.trace |= trace;
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))

@@ -99,6 +99,7 @@ reserve_blocks,
     config.store.dump_frame_bytes,
     config.store.warm_blocks,
     config.store.map_delay,
+    config.carried_bytes_per_day,
 }
 
 /// Those that are not the defaults.

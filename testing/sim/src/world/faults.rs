@@ -136,7 +136,8 @@ impl World {
         }
         let (clock, machine) = (self.clock(side, self.now), &mut self.machines[side]);
         let config = machine.config(side, &self.setup);
-        let opened = match Opened::open(&mut machine.disk, &config) {
+        let stranded = machine.node.as_ref().expect("it is running").stranded();
+        let opened = match Opened::open(&mut machine.disk, &config, &stranded) {
             Ok(opened) => opened,
             Err(error) => {
                 assert!(self.oracle.may_refuse_to_open(side), "{side}'s disk is unfit: {error}");

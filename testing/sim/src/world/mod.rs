@@ -579,10 +579,12 @@ impl World {
                 if let Err(error) = result {
                     self.coverage.error(error);
                 }
-                if matches!(result, Ok(Reply::Done)) {
-                    self.try_rollback(side, id);
-                }
+                let is_done = matches!(result, Ok(Reply::Done));
+                let rolled_back = is_done.then(|| self.try_rollback(side, id));
                 let outcome = self.oracle.reply(side, id, result, self.now);
+                for (side, mut disk) in rolled_back.unwrap_or_default() {
+                    self.oracle.audit_rollback(side, &mut disk);
+                }
                 self.outcomes.insert(id, outcome);
             }
             Effect::Answer { id, result } => {

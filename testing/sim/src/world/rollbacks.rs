@@ -1,12 +1,13 @@
-//! A data disk that goes back by one acknowledged write is found out, even after a power loss.
+//! A data disk that goes back by one acknowledged write is found out or mended, even after a power loss.
 //!
 //! Few schedules have both faults just after a reply. So for some writes they are tried on the side: a
 //! node is opened on the disk from before the write, beside what was durable of the memo at the reply.
 
-use twinvol_mirror::{Node, RequestId};
+use twinvol_mirror::{Node, Offline, RequestId};
 
 use super::World;
 use crate::Side;
+use crate::disk::SimDisk;
 
 impl World {
     /// That write is about to be sent, to either node.
@@ -19,8 +20,9 @@ impl World {
         }
     }
 
-    /// `side` is about to acknowledge that write.
-    pub(super) fn try_rollback(&mut self, side: Side, write: RequestId) {
+    /// `side` is about to acknowledge that write. Returns the disks that would be served, which must have it.
+    pub(super) fn try_rollback(&mut self, side: Side, write: RequestId) -> Vec<(Side, SimDisk)> {
+        let mut served = Vec::new();
         for tried in Side::BOTH {
             let machine = &mut self.machines[tried];
             let before = machine.before_write.take_if(|(its, _)| *its == write);
@@ -32,14 +34,21 @@ impl World {
             disk.forget_dropped();
             let (config, memo) =
                 (machine.config(tried, &self.setup), machine.memo.disk.durable().memo());
+            // It was caught in the midst of a commit that the memo names, and those blocks are reported.
+            let is_damaged = Offline::with_memo(&mut disk, memo.as_deref())
+                .is_ok_and(|it| !it.damaged_in_last_commits().is_empty());
             // A node that cannot start serves nothing either.
             if let Ok(node) = Node::open(&mut disk, config, memo.as_deref(), Box::new(|| 1)) {
                 self.coverage.count("tried", "Rollback");
-                assert!(
-                    node.status().outdated || node.state() == twinvol_mirror::State::Joining,
-                    "after a power loss, {tried} would serve a disk from before request {write}"
-                );
+                if !is_damaged
+                    && !node.status().outdated
+                    && node.state() != twinvol_mirror::State::Joining
+                {
+                    self.coverage.count("tried", "RollbackMended");
+                    served.push((tried, disk));
+                }
             }
         }
+        served
     }
 }

@@ -1,0 +1,38 @@
+//! The memo's first tip. A reply does not wait for a save that has its write in the watermark, but
+//! only for one which says that this node's disk has *had* the write, or which carries its commit.
+//!
+//! After a crash, a lone write that it had counts as acknowledged. A mirrored one is *unsure*, since its
+//! reply also took the peer. A disk that lacks it is outdated, and the next meeting shows whether the
+//! peer has had it too. If not, nobody was told of it, and nothing is lost.
+
+use twinvol_history::{Tip, WriteNumber};
+
+use crate::keeper::Keeper;
+
+impl dyn Keeper {
+    pub fn unsure(&self) -> &Tip {
+        &self.memo().unsure
+    }
+
+    /// The volume lacks some write that the memo names, and the peer is known to have had these.
+    /// `may_have_had_more`: its files may be a backup.
+    pub fn settle_unsure(&mut self, peer_had: &Tip, may_have_had_more: bool) {
+        let unsure = std::mem::take(&mut self.memo_mut().unsure);
+        let vouches = !may_have_had_more && self.history().contains(peer_had, &self.watermark());
+        let peer_had = self.history().unfolded(peer_had).union(peer_had);
+        let on_both = unsure.write_numbers().map(|write| match vouches {
+            true => {
+                WriteNumber { count: write.count.min(peer_had.count_of(write.generation)), ..write }
+            }
+            false => write,
+        });
+        let watermark = self.watermark().union(&on_both.filter(|it| it.count > 0).collect());
+        self.set_watermark_on_peer(watermark);
+        self.raise_watermark_to_settled();
+    }
+
+    /// A meeting of both disks has put those that the peer has had into the watermark.
+    pub fn forget_unsure(&mut self) {
+        self.memo_mut().unsure = Tip::default();
+    }
+}
