@@ -34,6 +34,8 @@ struct Open {
     /// Each with the key of its [`Due::Memo`].
     writing: Option<(u64, Writing, Pages)>,
     syncing: Option<(u64, Syncing, Moment)>,
+    /// It finishes nothing more.
+    is_frozen: bool,
     /// For the last that was written.
     sync_time: Duration,
 }
@@ -60,6 +62,7 @@ impl World {
             unsure: found.pages(),
             writing: None,
             syncing: None,
+            is_frozen: false,
             sync_time: Duration::ZERO,
         });
         found.memo().map(<[u8]>::to_vec)
@@ -68,7 +71,11 @@ impl World {
     /// The process has ended, and what was under way may or may not have.
     pub(super) fn close_memo(&mut self, side: Side) {
         let Memo { disk, open, .. } = &mut self.machines[side].memo;
-        let Some(Open { writing, syncing, is_prepared, .. }) = open.take() else { return };
+        let Some(Open { writing, syncing, is_prepared, .. }) =
+            open.take().filter(|it| !it.is_frozen)
+        else {
+            return;
+        };
         if let Some((.., pages)) = writing.filter(|_| is_prepared) {
             disk.abandon_write(pages, &mut self.memo_faults);
         }
@@ -117,7 +124,9 @@ impl World {
     /// Completes the write or the sync with that key, or either if there is none. False if it cannot.
     pub(super) fn complete_memo(&mut self, side: Side, key: Option<u64>) -> bool {
         let Memo { disk, open, is_hung, is_failing, syncs_hang } = &mut self.machines[side].memo;
-        let Some(open) = open.as_mut().filter(|_| !*is_hung) else { return false };
+        let Some(open) = open.as_mut().filter(|it| !*is_hung && !it.is_frozen) else {
+            return false;
+        };
         let (rng, is_meant) = (&mut self.memo_faults, |its| key.is_none_or(|key| key == its));
         let event = if let Some((_, writing, pages)) = open.writing.take_if(|it| is_meant(it.0)) {
             if *is_failing && !open.unsure.is_empty() {
@@ -158,6 +167,13 @@ impl World {
         self.begin_memo_sync(side);
         goes_on.then(|| self.begin_memo_write(side));
         true
+    }
+
+    /// For the last moments before a crash, so that not even the memo gets a commit. It excuses nothing more
+    /// than a hung data disk does.
+    pub fn hang_both_disks(&mut self, side: Side) {
+        self.hang_disk(side, true);
+        self.machines[side].memo.open.iter_mut().for_each(|open| open.is_frozen = true);
     }
 
     /// The disk of the node's directory stops answering, or is back.

@@ -18,7 +18,7 @@ pub(crate) fn crash_with_a_write_only_on_the_peer(
     side: Side,
     block: u32,
 ) -> WriteId {
-    pair.hang_disk(side, true);
+    pair.hang_both_disks(side);
     pair.begin_write(side, block);
     pair.run_for(millis(100));
     pair.cut_link();
@@ -106,7 +106,7 @@ fn the_only_node_with_clients_does_not_wait_for_blocks_that_were_only_in_flight(
 fn writer_restarted(seed: u64, writer: Side) -> Pair {
     let mut pair = filled_pair(seed);
     pair.limit_resync(Some(0));
-    pair.hang_disk(writer, true);
+    pair.hang_both_disks(writer);
     (1..=3).for_each(|block| _ = pair.begin_write(writer, block));
     pair.run_for(millis(100));
     pair.kill_with_all_in_flight(writer);

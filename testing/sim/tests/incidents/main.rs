@@ -137,7 +137,7 @@ fn heals_into_divergence(pair: &mut Pair) -> bool {
 
 /// What `begin` starts on `side` reaches only its peer's disk, since `side` then loses power.
 fn restart_without_its_last_writes(pair: &mut Pair, side: Side, begin: impl FnOnce(&mut Pair)) {
-    pair.hang_disk(side, true);
+    pair.hang_both_disks(side);
     begin(pair);
     pair.run_for(millis(100));
     pair.lose_power_and_all_in_flight(side);

@@ -190,7 +190,7 @@ fn a_try_that_only_the_followers_old_volume_has_does_not_count() {
     for moment in 0..30 {
         let mut pair = Pair::level(9);
         pair.limit_resync(Some(0));
-        pair.hang_disk(A, true);
+        pair.hang_both_disks(A);
         let writes = [pair.start_write(B, 3..4), pair.start_write(B, 4..5)];
         pair.run_for(millis(50));
         pair.pause(B, true);

@@ -89,7 +89,7 @@ fn a_restarted_office_that_has_served_a_client_can_read_its_blocks_after_the_nex
     for office in Side::BOTH {
         let mut pair = two_offices(2);
         pair.limit_resync(Some(0));
-        pair.hang_disk(office, true);
+        pair.hang_both_disks(office);
         (1..=3).for_each(|block| _ = pair.begin_write(office, own(office, block)));
         pair.run_for(millis(100));
         pair.lose_power_and_all_in_flight(office);

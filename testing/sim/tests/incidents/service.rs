@@ -230,7 +230,7 @@ fn a_standby_that_knows_it_is_behind_starts_only_by_force() {
 fn a_seller_that_is_cut_off_in_a_meeting_does_not_stay_behind() {
     let mut depot = depot();
     // A sale in flight reaches only the standby, which therefore leads the next meeting.
-    depot.pair.hang_disk(A, true);
+    depot.pair.hang_both_disks(A);
     depot.pair.begin_write(A, 30);
     depot.pair.run_for(Duration::from_millis(20));
     depot.pair.kill_with_all_in_flight(A);

@@ -295,7 +295,7 @@ fn holding_on_a_write_in_doubt(seed: u64, writer: Side) -> (Pair, WriteId) {
     }
     pair.write(writer, 2);
     pair.run_for(millis(1500));
-    pair.hang_disk(A, true);
+    pair.hang_both_disks(A);
     pair.begin_write(writer, 1);
     pair.run_for(millis(100));
     pair.end_process(writer);
@@ -380,7 +380,7 @@ fn nor_for_an_unanswered_write_that_went_with_a_disk_before_the_pair_was_level()
         pair.leave(A);
         pair.write(B, 0);
         pair.run_for(millis(1500));
-        pair.hang_disk(B, true);
+        pair.hang_both_disks(B);
         pair.begin_write(B, 1);
         pair.run_for(millis(100));
         pair.end_process(B);
