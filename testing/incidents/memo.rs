@@ -127,7 +127,7 @@ fn goes_back_by_one_sale(pair: &Servers, ends: impl Fn()) -> Record {
 
 #[test]
 fn a_data_disk_that_goes_back_by_one_lone_sale_is_a_loss_even_after_a_power_loss() {
-    let pair = Servers::start(depot().config("peer_search = '100ms'"));
+    let pair = Servers::start(depot().config("peer_search = '100ms'\ncarry_per_day = '0'"));
     pair.separate();
     goes_back_by_one_sale(&pair, || pair.lose_power(&[A], || ()));
     pair.nodes().into_iter().for_each(|node| assert_critical(node, "WRITES_LOST"));
@@ -135,7 +135,8 @@ fn a_data_disk_that_goes_back_by_one_lone_sale_is_a_loss_even_after_a_power_loss
 
 #[test]
 fn a_holder_is_not_served_from_a_data_disk_that_went_back_by_one_mirrored_sale() {
-    let pair = Servers::start(depot().config("peer_search = '100ms'\naccess = 'exclusive'"));
+    let config = "peer_search = '100ms'\naccess = 'exclusive'\ncarry_per_day = '0'";
+    let pair = Servers::start(depot().config(config));
     let record = goes_back_by_one_sale(&pair, || pair.a.kill());
     pair.assert_level(&record);
 }

@@ -81,6 +81,13 @@ fn filled_with(setup: Setup) -> Pair {
     pair
 }
 
+/// The memo carries nothing, so it can mend no disk.
+fn with_two_syncs(seed: u64) -> Setup {
+    let mut setup = Setup::new(seed, Layout::dense(32));
+    setup.config.carried_bytes_per_day = 0;
+    setup
+}
+
 fn exclusive(seed: u64) -> Setup {
     let mut setup = Setup::new(seed, Layout::dense(32));
     setup.config.access = Access::Exclusive;

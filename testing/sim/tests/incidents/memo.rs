@@ -5,7 +5,10 @@ use twinvol_sim::Side::{self, A, B};
 use twinvol_sim::{Pair, WriteId};
 
 use crate::last_disk::assert_fail_at_the_limit;
-use crate::{copies, diverged_pair, filled_pair, has_problem, millis, noticed, only_copy};
+use crate::{
+    copies, diverged_pair, filled_pair, filled_with, has_problem, millis, noticed, only_copy,
+    with_two_syncs,
+};
 
 /// Both nodes report one loss, of at least so many blocks that `writer` wrote. With `None`, its size is unknown.
 #[track_caller]
@@ -249,7 +252,7 @@ fn goes_back_by_one_sale(pair: &mut Pair, side: Side, ends: impl Fn(&mut Pair)) 
 #[test]
 fn a_data_disk_that_goes_back_by_one_lone_sale_serves_nothing_and_the_loss_is_reported() {
     for (side, seed) in Side::BOTH.into_iter().flat_map(|side| (0..8).map(move |it| (side, it))) {
-        let mut pair = filled_pair(seed);
+        let mut pair = filled_with(with_two_syncs(seed));
         pair.separate();
         goes_back_by_one_sale(&mut pair, side, |pair| pair.lose_power_and_all_in_flight(side));
         pair.heal_link();
@@ -262,7 +265,7 @@ fn a_data_disk_that_goes_back_by_one_lone_sale_serves_nothing_and_the_loss_is_re
 #[test]
 fn one_that_goes_back_by_one_mirrored_sale_gets_it_from_the_peer() {
     for (side, seed) in Side::BOTH.into_iter().flat_map(|side| (0..8).map(move |it| (side, it))) {
-        let mut pair = filled_pair(seed);
+        let mut pair = filled_with(with_two_syncs(seed));
         let sale = goes_back_by_one_sale(&mut pair, side, |pair| pair.lose_power(side));
         pair.heal_and_settle();
         assert_eq!(pair.read(side, 1), sale);
@@ -272,7 +275,7 @@ fn one_that_goes_back_by_one_mirrored_sale_gets_it_from_the_peer() {
 #[test]
 fn while_the_memos_syncs_hang_a_rollback_is_still_found_if_the_machine_stays_up() {
     for side in Side::BOTH {
-        let mut pair = filled_pair(10);
+        let mut pair = filled_with(with_two_syncs(10));
         pair.separate();
         pair.hang_memos_syncs(side, true);
         goes_back_by_one_sale(&mut pair, side, |pair| {
@@ -514,7 +517,7 @@ fn no_image_is_given_while_a_loss_has_been_found_and_is_not_yet_shown() {
 fn a_disk_that_goes_back_by_one_sale_is_found_out_though_the_power_failed_at_the_reply() {
     for (seed, is_cut) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
         for (seller, struck) in [(A, A), (B, B), (A, B), (B, A)] {
-            let mut pair = Pair::level(seed);
+            let mut pair = Pair::level_with(with_two_syncs(seed));
             pair.set_memo_goes_too(false);
             if is_cut && seller == struck {
                 pair.separate();
