@@ -1015,7 +1015,7 @@ fn sell_until_room_is(pair: &mut Pair, list: NoteKey, room: std::ops::Range<usiz
 fn crash_through_rollovers(pair: &mut Pair, lists: [NoteKey; 2]) {
     let crashes = [World::kill, World::lose_power, World::lose_power_and_all_in_flight];
     let (mut rollovers, mut was_full) = (0, room_in(pair, lists[0]) == 0);
-    for (moment, crash) in (0..400).zip(crashes.iter().cycle()) {
+    for (moment, crash) in (0..600).zip(crashes.iter().cycle()) {
         sell_on(pair, 2);
         pair.begin_write(B, 11);
         pair.run_for(std::time::Duration::from_micros(moment % 11 * 150));
