@@ -83,10 +83,13 @@ impl MemoDisk {
         self.0.refuse(SYNC, issued, rng);
     }
 
-    /// Returns whether anything was at stake.
-    pub(crate) fn lose_power(&mut self, rng: &mut Rng) -> bool {
+    pub(crate) fn durable_sequence(&self) -> Option<u64> {
+        self.durable().sequence()
+    }
+
+    /// It must keep the memo with the sequence `durable`, or a later one. Returns whether anything was at stake.
+    pub(crate) fn lose_power(&mut self, durable: Option<u64>, rng: &mut Rng) -> bool {
         let has_unsynced = self.0.unsynced_pages().next().is_some();
-        let durable = self.durable().sequence();
         self.0.lose_power_with_sectors_of(SECTOR_BYTES, rng);
         assert!(self.sequence() >= durable, "a power loss takes back a memo that was durable");
         has_unsynced

@@ -1,5 +1,6 @@
 //! The driver's part in a save of the memo: a write, and then a sync, each of which takes its time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +20,10 @@ pub(super) struct Memo {
     pub(super) disk: MemoDisk,
     /// While the process runs.
     open: Option<Open>,
+    /// The sequences of the saves that ended in an error. One may land all the same, and nothing relies on it.
+    failed: BTreeSet<u64>,
+    /// That of the last save which was reported as durable.
+    saved: Option<u64>,
     is_hung: bool,
     is_failing: bool,
     syncs_hang: bool,
@@ -38,6 +43,9 @@ struct Open {
     is_frozen: bool,
     /// For the last that was written.
     sync_time: Duration,
+    /// The sequence of that one, and of the one that is being synced.
+    written: u64,
+    synced: u64,
 }
 
 impl Memo {
@@ -64,6 +72,8 @@ impl World {
             syncing: None,
             is_frozen: false,
             sync_time: Duration::ZERO,
+            written: 0,
+            synced: 0,
         });
         found.memo().map(<[u8]>::to_vec)
     }
@@ -83,7 +93,12 @@ impl World {
     }
 
     pub(super) fn memo_loses_power(&mut self, side: Side) {
-        if self.machines[side].memo.disk.lose_power(&mut self.memo_faults) {
+        let Memo { disk, failed, saved, .. } = &mut self.machines[side].memo;
+        let durable = match disk.durable_sequence() {
+            Some(sequence) if failed.contains(&sequence) => (*saved).min(Some(sequence)),
+            durable => durable,
+        };
+        if disk.lose_power(durable, &mut self.memo_faults) {
             self.coverage.count("fault", "PowerLossInSave");
         }
     }
@@ -116,6 +131,7 @@ impl World {
         let Some(open) = memo.open.as_mut().filter(|it| it.syncing.is_none()) else { return };
         if let Some(syncing) = open.saver.begin_sync() {
             open.syncing = Some((key, syncing, memo.disk.moment()));
+            open.synced = open.written;
             let time = open.sync_time;
             self.schedule(time, Due::Memo(side, key));
         }
@@ -123,7 +139,8 @@ impl World {
 
     /// Completes the write or the sync with that key, or either if there is none. False if it cannot.
     pub(super) fn complete_memo(&mut self, side: Side, key: Option<u64>) -> bool {
-        let Memo { disk, open, is_hung, is_failing, syncs_hang } = &mut self.machines[side].memo;
+        let Memo { disk, open, is_hung, is_failing, syncs_hang, failed, saved } =
+            &mut self.machines[side].memo;
         let Some(open) = open.as_mut().filter(|it| !*is_hung && !it.is_frozen) else {
             return false;
         };
@@ -135,6 +152,7 @@ impl World {
                 open.saver.write_failed(writing)
             } else if *is_failing && rng.bool() {
                 open.is_prepared.then(|| disk.abandon_write(pages, rng));
+                failed.insert(open.sequence);
                 open.saver.write_failed(writing)
             } else {
                 if !std::mem::replace(&mut open.is_prepared, true) {
@@ -142,16 +160,20 @@ impl World {
                     disk.sync(disk.moment());
                 }
                 disk.write(pages);
+                failed.remove(&open.sequence);
+                open.written = open.sequence;
                 open.saver.written(writing)
             }
         } else {
             match open.syncing.take_if(|it| is_meant(it.0) && (*is_failing || !*syncs_hang)) {
                 Some((_, syncing, issued)) if *is_failing => {
                     disk.fail_sync(issued, rng);
+                    failed.extend([open.synced, open.written]);
                     open.saver.sync_failed(syncing)
                 }
                 Some((_, syncing, issued)) => {
                     disk.sync(issued);
+                    *saved = Some(open.synced);
                     self.oracle.memo_saved(side);
                     open.saver.synced(syncing)
                 }
