@@ -62,6 +62,7 @@ impl Oracle {
         let began = self.nodes[replier].requests[&write].began;
         let is_mirrored = self.nodes.iter().all(|it| !it.not_connected.since(began));
         (side == replier || is_mirrored)
+            && !self.config.trailing_memo
             && !self.nodes[side].memo_hung.since(began)
             && !self.may_have_written_nothing(replier, write)
     }

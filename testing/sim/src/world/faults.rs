@@ -454,6 +454,19 @@ impl World {
         Some(blocks)
     }
 
+    /// The blocks with data that `export` would give of `side`'s volume, if that node were stopped.
+    pub fn export(&self, side: Side) -> Vec<Option<Vec<u8>>> {
+        let (mut disk, mut blocks) = (self.machines[side].disk.clone(), Vec::new());
+        let disk = &mut Doomed { disk: &mut disk, changes_left: 0 };
+        let offline = Offline::with_memo(disk, self.memo(side).as_deref()).expect("it is sound");
+        let mut take = |_, data: Option<&[u8]>| {
+            blocks.push(data.map(Vec::from));
+            Ok(())
+        };
+        offline.read_all(disk, Export::Volume, &mut take).expect("it has a volume");
+        blocks
+    }
+
     /// The length of a note, as a start would find it after a kill.
     pub fn note_bytes(&self, side: Side, key: twinvol_store::NoteKey) -> usize {
         let store = twinvol_store::recover_through(&mut self.machines[side].disk.clone(), None);

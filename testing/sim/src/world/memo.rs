@@ -103,6 +103,11 @@ impl World {
         }
     }
 
+    /// As a start would find it after a kill.
+    pub fn memo(&self, side: Side) -> Option<Vec<u8>> {
+        self.machines[side].memo.disk.clone().memo()
+    }
+
     /// Its memo has been written, and waits for a sync.
     pub fn memo_is_syncing(&self, side: Side) -> bool {
         self.machines[side].memo.open.as_ref().is_some_and(|it| it.syncing.is_some())

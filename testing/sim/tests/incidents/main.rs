@@ -8,6 +8,7 @@ mod backups;
 mod bare;
 mod baton;
 mod behind;
+mod carried;
 mod comparisons;
 mod costs;
 mod disks;
