@@ -51,6 +51,8 @@ pub(super) fn init(args: Init) -> Result<()> {
         peer_search: None,
         reserve: None,
         scrub_per_second: None,
+        carry_per_day: None,
+        trailing_memo: None,
         busy_poll: None,
         machine_budget: None,
         machine_resync_per_second: None,

@@ -77,6 +77,9 @@ pub struct Settings {
     pub peer_search: Option<Duration>,
     pub reserve: Option<Reserve>,
     pub scrub_per_second: Option<Size>,
+    pub carry_per_day: Option<Size>,
+    /// See [`Config::trailing_memo`] for what it gains, and why it is off.
+    pub trailing_memo: Option<bool>,
     pub machine_budget: Option<PathBuf>,
     /// A fixed cap on all the machine's resyncs, which makes their load predictable; this cap's own
     /// gain was not measured. It is off because no one rate suits every site: 8 MiB/s for each pair kept
@@ -132,6 +135,14 @@ pub const OPTIONAL_KEYS: &str = r#"
 
 # How fast the background scrub reads; "0" turns it off.
 # scrub_per_second = "1MiB"
+
+# The memo carries small writes, encrypted, so that each waits for one sync. That adds at most this
+# much to what the memo's disk is sent. Past it, and with "0", a write waits for two.
+# carry_per_day = "300GB"
+
+# Let no write wait for the memo's disk. After a crash, a data disk that has lost its last 100 ms of
+# writes then passes for current. Set it only if that disk is slow, and there is no other.
+# trailing_memo = false
 
 # Nodes that name the same file, on a tmpfs, share one budget for resyncs and scrubs, which keeps
 # all their clients' writes fast. "auto" is /run/twinvol/budget, or else one in /dev/shm; or "off".
@@ -227,6 +238,10 @@ impl Settings {
             scrub_bytes_per_second: self
                 .scrub_per_second
                 .map_or(default.scrub_bytes_per_second, |size| size.0),
+            carried_bytes_per_day: self
+                .carry_per_day
+                .map_or(default.carried_bytes_per_day, |size| size.0),
+            trailing_memo: self.trailing_memo.unwrap_or(default.trailing_memo),
             unix_time_at_zero,
             audited: true,
             ..default
