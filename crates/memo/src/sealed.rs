@@ -2,7 +2,7 @@
 //! data disk has.
 //!
 //! The nonce is random, since a restore repeats any count. AES-GCM's own 96 bits would be safe for
-//! only four months of commits, so 128 go into a key for that one commit instead.
+//! only two months of commits, so 128 go into a key for that one commit instead.
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
