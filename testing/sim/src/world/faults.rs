@@ -181,11 +181,13 @@ impl World {
     pub fn kill(&mut self, side: Side) {
         self.trace(format_args!("{side} is killed"));
         self.hang_up(side, None, true);
+        self.note_in_flight_as_dropped(side);
         self.stop(side);
     }
 
     /// A SIGKILL that no operation in flight survives. An ordinary one leaves that to chance.
     pub fn kill_with_all_in_flight(&mut self, side: Side) {
+        self.note_in_flight_as_dropped(side);
         self.machines[side].outstanding.clear();
         self.kill(side);
     }
@@ -193,10 +195,10 @@ impl World {
     pub fn lose_power(&mut self, side: Side) {
         self.trace(format_args!("{side} loses power"));
         self.hang_up(side, None, false);
-        let mut dropped = self.pages_in_flight(side);
+        self.note_in_flight_as_dropped(side);
         self.stop(side);
-        dropped.extend(self.machines[side].disk.unsynced_pages());
-        self.machines[side].dropped.append(&mut dropped);
+        let machine = &mut self.machines[side];
+        machine.dropped.extend(machine.disk.unsynced_pages());
         (self.machines[side].powered, self.machines[side].torn) = (false, true);
         self.machines[side].disk.lose_power(&mut self.rng);
         self.memo_loses_power(side);
@@ -206,6 +208,7 @@ impl World {
 
     /// A power loss that nothing in flight survives. An ordinary one leaves that to chance.
     pub fn lose_power_and_all_in_flight(&mut self, side: Side) {
+        self.note_in_flight_as_dropped(side);
         self.machines[side].outstanding.clear();
         self.lose_power(side);
     }
@@ -493,6 +496,11 @@ impl World {
             home: self.machines[side].home,
             owed: self.oracle.back_up(side),
         }
+    }
+
+    fn note_in_flight_as_dropped(&mut self, side: Side) {
+        let pages = self.pages_in_flight(side);
+        self.machines[side].dropped.extend(pages);
     }
 
     fn pages_in_flight(&self, side: Side) -> Vec<bytes::Bytes> {
