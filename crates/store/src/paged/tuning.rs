@@ -67,6 +67,8 @@ pub struct Paging {
     pub burst: Duration,
     /// For so long trims and drops gather, before the sweep goes to free their space.
     pub tidy_after: Duration,
+    /// After so long without a write the log is swept, if that is worth rewriting the map.
+    pub lull: Duration,
     /// Every page of the map is checked once in this time.
     pub scrub_lap: Duration,
 }
@@ -88,6 +90,7 @@ impl Default for Paging {
             homecomings: 4096,
             burst: Duration::from_secs(15),
             tidy_after: Duration::from_secs(10),
+            lull: Duration::from_secs(60),
             scrub_lap: Duration::from_secs(24 * 60 * 60),
         }
     }
@@ -110,6 +113,7 @@ impl Paging {
             homecomings: 4,
             burst: Duration::from_millis(20),
             tidy_after: Duration::from_millis(100),
+            lull: Duration::from_millis(600),
             scrub_lap: Duration::from_secs(60),
             ..Paging::default()
         }

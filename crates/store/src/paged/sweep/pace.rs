@@ -16,6 +16,7 @@ use crate::paged::tuning::Paging;
 const DATA_PER_LOG_BLOCK: u64 = 128;
 pub(crate) const LEAST_DEPTH: usize = 4;
 pub(crate) const MOST_DEPTH: usize = 128;
+const CHEAP_PAGES: u64 = 256;
 const MOST_RATION: f64 = 256.0;
 
 /// In blocks.
@@ -46,6 +47,9 @@ pub(crate) struct Pace {
     ration: f64,
     /// The most recent changes that there have been, in this period and the last, and when this one ends.
     peaks: ([u64; 2], Duration),
+    has_written: bool,
+    /// When the lull after the last write begins.
+    lull: Option<Duration>,
 }
 
 impl Pace {
@@ -57,6 +61,7 @@ impl Pace {
         contents: &Contents,
         paging: &Paging,
     ) {
+        let is_first = self.last.is_none();
         let (then_end, then) = self.last.replace((end, now)).unwrap_or((end, now));
         self.lag += (end - then_end) as f64;
         let followed = self.lag * now.saturating_sub(then).div_duration_f64(paging.burst).min(1.0);
@@ -74,6 +79,14 @@ impl Pace {
 
         let segments = contents.directory.len() as f64;
         self.credit = (self.credit + followed / self.lap as f64 * segments).min(segments);
+        if std::mem::take(&mut self.has_written) || is_first {
+            self.lull = Some(now + paging.lull);
+        }
+        // A few sales a night must not each cost a segment.
+        let is_worthwhile = contents.directory.pages <= CHEAP_PAGES + contents.recent.counts.puts;
+        if self.lull.take_if(|it| now >= *it).is_some() && is_worthwhile {
+            self.credit = segments;
+        }
         if self.pressure == 0.0 {
             self.ration = MOST_RATION;
         }
@@ -111,6 +124,7 @@ impl Pace {
     }
 
     pub(crate) fn wrote_block(&mut self) {
+        self.has_written = true;
         self.ration = (self.ration - 1.0).max(-MOST_RATION);
     }
 
@@ -122,6 +136,6 @@ impl Pace {
     pub(crate) fn deadline(&self, contents: &Contents, paging: &Paging) -> Option<Duration> {
         let is_fading = self.lag as u64 > paging.min_log_blocks / 16
             || self.peak_puts() > contents.recent.counts.puts;
-        self.last.filter(|_| is_fading).map(|(_, then)| then + paging.burst / 16)
+        self.last.filter(|_| is_fading).map(|(_, then)| then + paging.burst / 16).or(self.lull)
     }
 }

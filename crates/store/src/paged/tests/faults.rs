@@ -233,6 +233,7 @@ impl World {
         let Owner { rig, model, .. } = &mut self.owner;
         rig.pass(Duration::from_secs(2));
         rig.sweep_all();
+        rig.pass(2 * rig.tuning.paging.scrub_lap);
         let contents = rig.store.contents();
         assert!(rig.store.is_at_rest() && !rig.store.is_short_of_space());
         assert_eq!(contents.used_slots(), model.values().len() as u64);
