@@ -75,16 +75,16 @@ impl Step {
 
     /// Returns the one that it displaces.
     pub(super) fn put(&mut self, put: Put) -> Option<Put> {
-        match self.puts.binary_search_by_key(&put.block, |it| it.block) {
-            Ok(index) => return Some(std::mem::replace(&mut self.puts[index], put)),
-            Err(index) => {
-                // Doubling would waste a third of all the memory that a full volume needs.
-                if self.puts.len() == self.puts.capacity() {
-                    self.puts.reserve_exact(4 + self.puts.len() / 8);
-                }
-                self.puts.insert(index, put);
-            }
+        // The list is seldom in the cache, and its end has to be moved anyway. So this beats bisecting.
+        let index = self.puts.iter().rposition(|it| it.block < put.block).map_or(0, |it| it + 1);
+        if let Some(old) = self.puts.get_mut(index).filter(|it| it.block == put.block) {
+            return Some(std::mem::replace(old, put));
         }
+        // Doubling would waste a third of all the memory that a full volume needs.
+        if self.puts.len() == self.puts.capacity() {
+            self.puts.reserve_exact(4 + self.puts.len() / 8);
+        }
+        self.puts.insert(index, put);
         None
     }
 

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use self::needs::{Need, POOLS};
+use self::needs::{MAX_STEP_BLOCKS, Need, POOLS};
 use self::pool::{Pool, Task};
 use super::contents::Contents;
 use super::contents::change::Change;
@@ -199,13 +199,15 @@ impl Space {
                 // The contents have yet to show it.
                 continue;
             }
-            let comes_first = |it: &Pool| it.refused.is_some() || it.is_growing();
+            let (available, is_tight) = (self.available(file), self.is_tight());
+            let comes_first =
+                |it: &Pool| it.refused.is_some() || (it.is_growing() && available >= need.least);
             let has_turn =
                 file != File::Blocks || !self.pools[..index_of(File::Log)].iter().any(comes_first);
-            let (available, is_tight) = (self.available(file), self.is_tight());
             let growth = self.pools[index].review(now, need, available, is_awaited, is_tight);
             if let Some((count, is_least)) = growth.filter(|_| has_turn) {
-                let (file, units) = unreserved(file, count, contents, tuning);
+                let most = MAX_STEP_BLOCKS / u64::from(contents.geometry().unit_blocks(file));
+                let (file, units) = unreserved(file, count.min(most), contents, tuning);
                 // A first write to fresh space has to wait for the file system's journal.
                 let warm = file == File::Log && !commits.is_busy();
                 self.pools[index]
