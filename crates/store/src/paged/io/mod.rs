@@ -71,6 +71,8 @@ pub(crate) struct Io {
     syncing: [(usize, VecDeque<Order>); File::PAGED.len()],
     /// Each until the time of its next attempt.
     refused: VecDeque<(Duration, Order)>,
+    /// Reads that are made again at that time.
+    postponed: VecDeque<(Duration, Reader, Vec<Address>)>,
     /// Whose insistent operations have found no room, since there last was none left to try again.
     held: Vec<Writer>,
     /// Counts each file's syncs that found no room. Each may have dropped anybody's writes to it.
@@ -131,6 +133,11 @@ impl Io {
         count
     }
 
+    /// The same after a pause, for a disk that may fail to read only for a moment.
+    pub(crate) fn gather_later(&mut self, now: Duration, reader: Reader, addresses: Vec<Address>) {
+        self.postponed.push_back((now + RETRY_AFTER, reader, addresses));
+    }
+
     /// `None` if its owner has nothing to hear yet.
     pub(crate) fn complete(&mut self, now: Duration, id: OpId, outcome: Outcome) -> Option<Done> {
         match self.outstanding.remove(&id).expect("the driver completes each operation once") {
@@ -176,17 +183,26 @@ impl Io {
     /// The store has failed, so only reads go on.
     pub(crate) fn stop_writing(&mut self) {
         self.syncing.iter_mut().for_each(|(_, waiting)| waiting.clear());
+        self.refused.clear();
         self.ready.retain(|(_, op)| matches!(op, Op::Read { .. }));
     }
 
     pub(crate) fn poll(&mut self, now: Duration) {
+        while let Some((_, reader, addresses)) = self.postponed.pop_front_if(|it| now >= it.0) {
+            self.gather(reader, addresses);
+        }
         while let Some((_, order)) = self.refused.pop_front_if(|(due, _)| now >= *due) {
             self.order(order);
         }
     }
 
     pub(crate) fn deadline(&self) -> Option<Duration> {
-        self.refused.front().map(|(due, _)| *due)
+        self.refused
+            .front()
+            .map(|it| it.0)
+            .into_iter()
+            .chain(self.postponed.front().map(|it| it.0))
+            .min()
     }
 
     /// A sync covers a write only if this is the same after the one as before the other.

@@ -124,7 +124,8 @@ impl Commits {
     /// Returns where the change lies. A put's data is added afterwards.
     pub(crate) fn add(&mut self, change: &Change) -> Cursor {
         format::encode(change, &mut self.open.changes);
-        self.open.is_bound_to_disk |= matches!(change, Change::Swept(_) | Change::Reserved(..));
+        self.open.is_bound_to_disk |=
+            matches!(change, Change::Swept(_) | Change::Reserved(..) | Change::Parked(_));
         self.logged = self.end.block + 1;
         let start = layout::cursor_at(self.end.block);
         Cursor { data: start.data + self.open.data.len() as u64, ..start }

@@ -18,6 +18,8 @@ use crate::paged::io::{Io, Reader};
 
 /// A page stays for so many polls after it was asked for, so that a caller gets all of its pages together.
 const KEPT_POLLS: u64 = 16;
+/// For so long, pages that the disk fails to read are tried again.
+const PATIENCE: Duration = Duration::from_secs(60);
 const MOST_GUESSES: usize = 256;
 
 /// While it lasts, these blocks can be looked up at once.
@@ -50,6 +52,8 @@ struct Load {
     guesses: Vec<Address>,
     /// It reads the whole cell.
     is_check: bool,
+    /// Since when the disk has failed to read that.
+    failing_since: Option<Duration>,
 }
 
 impl Load {
@@ -59,6 +63,7 @@ impl Load {
             pages: BTreeSet::new(),
             guesses: Vec::new(),
             is_check: false,
+            failing_since: None,
         }
     }
 }
@@ -225,6 +230,7 @@ impl Cache {
     /// The error is that of a page which is needed, and beyond mending.
     pub(crate) fn loaded(
         &mut self,
+        now: Duration,
         id: u64,
         mut found: Vec<Outcome>,
         contents: &Contents,
@@ -239,7 +245,13 @@ impl Cache {
             return Ok(());
         }
         let pages: Vec<_> = if load.is_check {
-            let checked = segment.check(&found);
+            let (checked, since) = (segment.check(&found), load.failing_since.unwrap_or(now));
+            let is_lacking = load.pages.iter().any(|&index| checked.pages[index].is_err());
+            if is_lacking && found.iter().any(Result::is_err) && now < since + PATIENCE {
+                io.gather_later(now, Reader::Cache(id), segment.addresses(contents.geometry()));
+                self.loads.insert(id, Load { failing_since: Some(since), ..load });
+                return Ok(());
+            }
             self.found_damage(&segment, checked.damaged, checked.pages.iter().all(Result::is_ok));
             load.pages.iter().map(|&index| checked.pages[index].clone()).collect()
         } else {
@@ -286,6 +298,10 @@ impl Cache {
             .1
             .filter(|_| directory.pages > 0)
             .map(|last| last + lap / narrow(directory.len()))
+    }
+
+    pub(crate) fn failing_since(&self) -> Option<Duration> {
+        self.loads.values().filter_map(|it| it.failing_since).min()
     }
 
     pub(crate) fn is_reading(&self) -> bool {

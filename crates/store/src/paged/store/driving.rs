@@ -51,14 +51,16 @@ impl Store {
         let (contents, io) = (&self.contents, &mut self.io);
         match reader {
             Reader::Owner(id) => self.reads.complete(id, found),
-            Reader::Cache(id) => self.cache.loaded(id, found, contents, io)?,
+            Reader::Cache(id) => self.cache.loaded(now, id, found, contents, io)?,
             Reader::Lot => {
                 let io = self.failure.is_none().then_some(io);
                 self.flaws.damaged_metadata += self.parking.read(&found, contents, io)?;
             }
             _ if self.failure.is_some() => {}
             Reader::Repair(id) => self.repairs.checked(id, found, &mut self.reads, io),
-            Reader::Segments(id) => self.sweep.segments_read(id, &found, &mut self.cache)?,
+            Reader::Segments(id) => {
+                self.sweep.segments_read(now, id, &found, (contents, &mut self.cache), io)?
+            }
             Reader::Move(id, piece) => {
                 self.sweep.data_read(now, (id, piece), found, contents, io)?
             }
@@ -104,6 +106,7 @@ impl Store {
 
     /// Starts whatever can be started, and returns the operations for the disk.
     pub fn poll(&mut self, now: Duration) -> impl Iterator<Item = (OpId, Op)> + '_ {
+        self.io.poll(now);
         if self.failure.is_none() {
             let result = self.poll_writers(now);
             self.fail_on(result);
@@ -119,7 +122,6 @@ impl Store {
     }
 
     fn poll_writers(&mut self, now: Duration) -> Result<(), DiskError> {
-        self.io.poll(now);
         let (closed, room) = (self.commits.closed, self.outlook());
         self.reclaim();
         self.commit(now)?;
@@ -267,7 +269,7 @@ impl Store {
     pub fn deadline(&self) -> Option<Duration> {
         let is_due = self.cache.is_due() || self.parking.is_due() || self.has_finished_reads();
         if self.failure.is_some() {
-            return is_due.then_some(Duration::ZERO);
+            return is_due.then_some(Duration::ZERO).or(self.io.deadline());
         }
         let (paging, oldest_read) = (&self.tuning.paging, self.reads.oldest());
         let has_chores = self.has_news || self.space.can_reclaim(&self.commits, oldest_read);

@@ -290,7 +290,9 @@ impl Store {
 
     /// For how long the disk has had work and completed none of it.
     pub fn stalled_for(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.commits_moved.min(self.reads_moved))
+        now.saturating_sub(
+            self.commits_moved.min(self.reads_moved).min(self.cache.failing_since().unwrap_or(now)),
+        )
     }
 
     /// The process was not running, so the wait so far says nothing about the disk.

@@ -35,6 +35,7 @@ use crate::ReadId;
 use crate::disk::{DiskError, File, Outcome};
 
 pub(crate) const MOST_VISITS: usize = 4;
+const PATIENCE: Duration = Duration::from_secs(2);
 const MOST_JOINED: usize = 8;
 /// How many segments one poll may look at and pass over.
 const MOST_PASSED: usize = 64;
@@ -99,6 +100,8 @@ pub(crate) struct Sweep {
     /// The most cells that a visit has had to do without.
     lacking_cells: u64,
     has_chores: bool,
+    /// Since when writes have waited for a disk that fails to read.
+    blind_since: Option<Duration>,
     pub(crate) visits_made: u64,
 }
 
@@ -265,12 +268,10 @@ impl Sweep {
         let old = self.may_begin(first, parts).then(|| self.neighbours(first, parts))?;
         self.begun += 1;
         let id = VisitId(self.begun);
-        let addresses =
-            Vec::from_iter(old.iter().flat_map(|it| it.addresses(parts.contents.geometry())));
-        if !addresses.is_empty() {
-            parts.io.gather(Reader::Segments(id), addresses);
-        }
         let visit = Visit::new(old, parts.cut().clone(), parts.reads.next, parts.paging);
+        if matches!(visit.stage, Stage::Reading) {
+            parts.io.gather(Reader::Segments(id), visit.addresses(parts.contents));
+        }
         Some(self.visits.entry(id).or_insert(visit).blocks.end)
     }
 
@@ -311,6 +312,7 @@ impl Sweep {
         let visit = self.visits.remove(&done?)?;
         let Stage::Writing(writing) = visit.stage else { unreachable!("it has written") };
         self.unfinished = self.unfinished.or((visit.next < visit.blocks.end).then_some(visit.next));
+        self.blind_since = None;
         let (old, new) = (&writing.1.old, &writing.1.swept.segments);
         let has_shrunk = 2 * new.iter().map(|it| it.keys.len()).sum::<usize>() <= old[0].keys.len();
         if new.iter().any(|it| it.has_vacancies)
@@ -326,13 +328,31 @@ impl Sweep {
         self.visits.get_mut(&id).expect("a visit lasts until its last operation")
     }
 
+    /// A disk that fails to read is tried again and again, while the log has room for the writes.
+    fn bear_with(&mut self, now: Duration, error: DiskError) -> Result<(), DiskError> {
+        self.blind_since = self.blind_since.filter(|_| self.is_awaited).or(Some(now));
+        if self.blind_since.is_some_and(|since| now >= since + PATIENCE) {
+            Err(error)
+        } else {
+            Ok(())
+        }
+    }
+
     pub(crate) fn segments_read(
         &mut self,
+        now: Duration,
         id: VisitId,
         found: &[Outcome],
-        cache: &mut Cache,
+        (contents, cache): (&Contents, &mut Cache),
+        io: &mut Io,
     ) -> Result<(), DiskError> {
-        self.visit(id).read(found, cache)
+        match self.visit(id).read(found, cache) {
+            Err(error) if found.iter().any(Result::is_err) => {
+                io.gather_later(now, Reader::Segments(id), self.visit(id).addresses(contents));
+                self.bear_with(now, error)
+            }
+            result => result,
+        }
     }
 
     pub(crate) fn data_read(
@@ -343,9 +363,10 @@ impl Sweep {
         contents: &Contents,
         io: &mut Io,
     ) -> Result<(), DiskError> {
-        let blocks = self.visit(piece.0).output_mut().gathered(now, piece, found, io)?;
-        self.pace.moved(blocks, contents.recent.counts.puts);
-        Ok(())
+        let moved = self.visit(piece.0).output_mut().gathered(now, piece, found, io);
+        moved
+            .map(|it| self.pace.moved(it, contents.recent.counts.puts))
+            .or_else(|it| self.bear_with(now, it))
     }
 
     /// A write or a sync has ended.

@@ -130,7 +130,8 @@ impl Output {
         self.running == 0
     }
 
-    /// Returns how many blocks are now on their way. The error is that of a disk that reads nothing.
+    /// Returns how many blocks are now on their way. The error is that of a disk that reads nothing,
+    /// and which will be tried again.
     pub(super) fn gathered(
         &mut self,
         now: Duration,
@@ -140,8 +141,13 @@ impl Output {
     ) -> Result<usize, DiskError> {
         let piece = &mut self.pieces[index];
         self.running -= std::mem::take(&mut piece.reads);
-        if piece.attempts > 0 {
-            found.drain(found.len() - SUPERBLOCKS.len()..).reduce(Result::or).transpose()?;
+        if piece.attempts > 0
+            && let Some(Err(error)) =
+                found.drain(found.len() - SUPERBLOCKS.len()..).reduce(Result::or)
+        {
+            piece.attempts = 1;
+            self.waiting.push_back((now + RETRY_AFTER, index));
+            return Err(error);
         }
         if found.iter().any(Result::is_err) && piece.attempts + 1 < READ_ATTEMPTS {
             piece.attempts += 1;

@@ -15,7 +15,7 @@ use crate::paged::contents::bucket::Moment;
 use crate::paged::contents::change::Swept;
 use crate::paged::contents::directory::{Age, Segment};
 use crate::paged::contents::rows::Rows;
-use crate::paged::entry::Units;
+use crate::paged::entry::{Address, Units};
 use crate::paged::log::commit::Cut;
 use crate::paged::map::cache::Cache;
 use crate::paged::page::{self, Page};
@@ -89,6 +89,10 @@ impl Visit {
         &mut writing.0
     }
 
+    pub(super) fn addresses(&self, contents: &Contents) -> Vec<Address> {
+        self.old.iter().flat_map(|it| it.0.addresses(contents.geometry())).collect()
+    }
+
     /// Takes the blocks of its segments' cells. The error is that of a page beyond mending.
     pub(super) fn read(
         &mut self,
@@ -98,8 +102,8 @@ impl Visit {
         for (segment, bodies) in self.old.iter_mut().filter(|it| it.0.cell.is_some()) {
             let checked =
                 segment.check(found.split_off(..=segment.keys.len()).expect("all were read"));
-            cache.found_damage(segment, checked.damaged, true);
             *bodies = checked.pages.into_iter().collect::<Result<_, _>>()?;
+            cache.found_damage(segment, checked.damaged, true);
         }
         self.stage = Stage::Merging;
         Ok(())

@@ -93,6 +93,9 @@ fn pages_beyond_mending_fail_the_store_and_never_read_as_zeros() {
     rig.sweep_all();
     rig.restart();
     rig.disk.unreadable.extend(&cell_of(&rig, 0)[..2]);
+    assert!(rig.store.map().load(0..1).is_none());
+    rig.pass(Duration::from_secs(58));
+    assert!(rig.store.failure().is_none() && rig.store.stalled_for(rig.now).as_secs() > 50);
     rig.wait_for(|store| {
         assert!(store.map().load(0..1).is_none());
         store.failure().cloned()
@@ -121,7 +124,21 @@ fn data_that_is_unreadable_in_the_log_is_moved_as_damaged_and_can_still_be_repai
 }
 
 #[test]
-fn a_disk_that_reads_nothing_for_a_while_loses_nothing_to_the_sweep() {
+fn writes_go_on_while_reads_fail_for_a_moment_and_nothing_is_lost() {
+    let mut rig = lived_in();
+    rig.disk.is_blind = true;
+    for block in 0..6 {
+        rig.store.map().load(0..BLOCKS);
+        rig.write([(block, block + 1)]);
+        rig.pass(Duration::from_secs(5));
+    }
+    rig.disk.is_blind = false;
+    rig.sweep_all();
+    assert_eq!(rig.read(0..BLOCKS), Vec::from_iter((0..BLOCKS).map(|it| (it, Some(it + 1)))));
+}
+
+#[test]
+fn a_disk_that_reads_nothing_fails_once_writes_wait_and_loses_nothing_to_the_sweep() {
     let mut rig = Rig::new(BLOCKS, Tuning::tiny());
     rig.write([(0, 1)]);
     rig.pass(Duration::from_secs(1));
