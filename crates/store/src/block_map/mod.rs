@@ -113,7 +113,7 @@ pub fn lookups() -> u64 {
     LOOKUPS.get()
 }
 
-fn count_lookup() {
+pub(crate) fn count_lookup() {
     if cfg!(debug_assertions) {
         LOOKUPS.set(LOOKUPS.get() + 1);
     }

@@ -7,6 +7,8 @@
 //! The head is a frame of one block, and has the changes too if they fit. So the position of a block's
 //! data is known as soon as it is written, whatever joins the commit afterwards.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +18,9 @@ use crate::paged::contents::Cursor;
 use crate::paged::entry::narrow;
 
 pub(crate) const HEAD_BLOCKS: u64 = 2;
-/// Changes of up to this size go into the head, beside [`MOST_NEW_ZONES`].
+/// Changes of up to this size go into the head, beside [`MOST_ZONE_RUNS`].
 const INLINE_BYTES: usize = 2400;
-pub(crate) const MOST_NEW_ZONES: u64 = 512;
+pub(crate) const MOST_ZONE_RUNS: usize = 192;
 /// The log is given so many zones before it needs them, so that a start can look beyond a damaged head.
 pub(crate) const ZONES_AHEAD: u64 = 3;
 
@@ -26,7 +28,7 @@ pub(crate) const ZONES_AHEAD: u64 = 3;
 pub(crate) struct Head {
     pub(crate) chain: CommitHead,
     /// The log goes on in these. Only the head itself lies in zones that earlier commits have added.
-    pub(crate) zones: Vec<u32>,
+    pub(crate) zones: Vec<Range<u32>>,
     pub(crate) data_blocks: u32,
     /// The length and the hash of the frame after the data.
     pub(crate) more: Option<(u32, u64)>,
@@ -57,7 +59,11 @@ impl Commit {
             .then(|| format::frame_with_parity(!store_id, &(), &self.changes));
         let head = Head {
             chain: self.chain,
-            zones: self.zones.clone(),
+            zones: self
+                .zones
+                .chunk_by(|a, b| a + 1 == *b)
+                .map(|it| it[0]..it[0] + narrow(it.len()))
+                .collect(),
             data_blocks: narrow(self.data.len()),
             more: more.as_ref().map(|(frame, hash)| (narrow(frame.len() / BLOCK_BYTES), *hash)),
         };

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::block_map::count_lookup;
 use crate::disk::Disk;
 use crate::paged::contents::Contents;
 use crate::paged::contents::rows::{Row, Rows};
@@ -27,12 +28,18 @@ impl View<'_> {
 
     fn row(&self, block: u32) -> Row<'_> {
         assert!(self.blocks.contains(&block), "block {block} has not been loaded");
+        count_lookup();
         let part = &self.parts[self.parts.partition_point(|it| it.blocks.end <= block)];
         part.row(&self.contents.recent, block)
     }
 
     fn walk(&self, mut visit: impl FnMut(Row)) {
-        self.parts.iter().for_each(|part| part.walk(&self.contents.recent, &mut visit));
+        for part in &self.parts {
+            part.walk(&self.contents.recent, |row| {
+                count_lookup();
+                visit(row);
+            });
+        }
     }
 
     fn entry_in(&self, row: Row, version: VersionId) -> Option<Entry> {

@@ -4,14 +4,14 @@ use bytes::Bytes;
 use twox_hash::XxHash3_64;
 
 use crate::disk::{Disk, DiskError, File, Op};
-use crate::format::{Checkpoint, Superblock};
+use crate::format::{Checkpoint, RING_START, Superblock};
 use crate::opening::run_all;
 use crate::paged::contents::Contents;
 use crate::paged::contents::directory::{Age, Segment};
 use crate::paged::contents::recent::Recent;
 use crate::paged::contents::versions::Versions;
 use crate::paged::contents::zones::Zones;
-use crate::paged::entry::narrow;
+use crate::paged::entry::{Units, narrow};
 use crate::paged::log::dump;
 use crate::paged::log::layout::ZONES_AHEAD;
 use crate::paged::page::{self, Item, Packer};
@@ -39,6 +39,11 @@ pub fn create(
     let superblock = first_superblock(store_id, narrow(volume_bytes / BLOCK_BYTES as u64));
     let mut builder = Builder::new(disk, superblock, Versions::default(), tuning);
     builder.contents.notes.put(note.0, &note.1);
+    // So that the first write need not wait for them.
+    let slots = Units::of(File::Blocks, (RING_START..RING_START + tuning.growth_blocks).into());
+    (builder.contents.reserved, builder.contents.free) = (slots.clone(), slots);
+    let (offset, bytes) = (offset_of(RING_START), offset_of(tuning.growth_blocks));
+    builder.disk.run(Op::Reserve { file: File::Blocks, offset, bytes })?;
     let mut superblock = builder.finish()?;
     run_all(disk, superblock.rewrite_durably(1))
 }

@@ -18,6 +18,8 @@ use crate::{BLOCK_BYTES, OpenError, checksum};
 
 /// 4 MiB, which is small enough for the daemon to reuse its buffers.
 const READ_BLOCKS: u64 = 1024;
+/// No honest commit adds so many.
+const MOST_NEW_ZONES: usize = 1 << 16;
 
 pub(super) struct Tail {
     /// Those whose frames are intact, in an unbroken chain.
@@ -130,7 +132,8 @@ impl Reader<'_> {
         };
         let (head, inline, hash) =
             format::unframe::<Head>(store_id, &frame).expect("it was just seen");
-        self.zones.extend(&head.zones);
+        let zones = Vec::from_iter(head.zones.into_iter().flatten().take(MOST_NEW_ZONES));
+        self.zones.extend(&zones);
         let data_end = data_start + u64::from(head.data_blocks);
         let data = self.blocks(data_start..data_end);
         let (mut changes, mut end) = (Bytes::copy_from_slice(inline), data_end);
@@ -159,7 +162,7 @@ impl Reader<'_> {
                 may_be_torn |= found.is_ok();
             }
         }
-        let commit = Commit { chain: head.chain, zones: head.zones, changes, data: Vec::new() };
+        let commit = Commit { chain: head.chain, zones, changes, data: Vec::new() };
         Ok(Some(Found { commit, end: Position { block: end, hash }, damaged, may_be_torn, mends }))
     }
 }

@@ -8,7 +8,7 @@ use crate::paged::contents::change::Change;
 use crate::paged::entry::Units;
 use crate::paged::io::{Done, Reader, Writer};
 use crate::paged::log::checkpoint::Wishes;
-use crate::paged::log::layout::{HEAD_BLOCKS, MOST_NEW_ZONES, ZONES_AHEAD};
+use crate::paged::log::layout::{HEAD_BLOCKS, MOST_ZONE_RUNS, ZONES_AHEAD};
 use crate::paged::map::Map;
 use crate::paged::rules::Rule;
 use crate::paged::space::needs;
@@ -247,14 +247,14 @@ impl Store {
         let lacking = |ahead: u64| {
             (next_head_end + ahead * length).saturating_sub(zones.end()).div_ceil(length)
         };
-        let (needed, wanted) = (lacking(0), lacking(ZONES_AHEAD).min(MOST_NEW_ZONES));
-        if needed > MOST_NEW_ZONES {
-            return Err(DiskError::Io("a commit is larger than the log allows".into()));
-        }
         self.last_commit = now;
-        self.demand.lacks_zones = needed > self.space.available(File::Log);
+        self.demand.lacks_zones = lacking(0) > self.space.available(File::Log);
         if !self.demand.lacks_zones {
-            let zones = self.space.take(File::Log, wanted).iter().collect();
+            let zones = self.space.take(File::Log, lacking(ZONES_AHEAD));
+            if zones.ranges().count() > MOST_ZONE_RUNS {
+                return Err(DiskError::Io("a commit is larger than the log allows".into()));
+            }
+            let zones = zones.iter().collect();
             self.commits.close(
                 zones,
                 &mut self.contents,
