@@ -222,7 +222,9 @@ impl Store {
         let step = (log.reserved / 4).min(MAX_LOG_STEP_BLOCKS);
         let needed = self.log_needed(blocks);
         // Beyond its limit it grows only for a write that the sweep cannot make room for.
-        let below_limit = pace.limit.max(needed + 2 * blocks).saturating_sub(log.reserved);
+        let limit =
+            if self.sweep.is_blind() { self.tuning.paging.max_log_blocks } else { pace.limit };
+        let below_limit = limit.max(needed + 2 * blocks).saturating_sub(log.reserved);
         let allowed = available + below_limit.div_ceil(self.zone_blocks());
         let is_sweeps_turn = is_making_room && !self.space.is_tight() && !self.demand.lacks_zones;
         let least = if is_sweeps_turn { zones(needed).min(allowed) } else { zones(needed) };

@@ -135,6 +135,10 @@ impl Sweep {
         self.is_awaited || self.pace.is_pressed()
     }
 
+    pub(crate) fn is_blind(&self) -> bool {
+        self.blind_since.is_some()
+    }
+
     pub(crate) fn is_moving(&self) -> bool {
         self.outputs().any(Output::is_moving)
     }

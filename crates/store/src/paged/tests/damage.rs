@@ -141,7 +141,6 @@ fn writes_go_on_while_reads_fail_for_a_moment_and_nothing_is_lost() {
 fn a_disk_that_reads_nothing_fails_once_writes_wait_and_loses_nothing_to_the_sweep() {
     let mut rig = Rig::new(BLOCKS, Tuning::tiny());
     rig.write([(0, 1)]);
-    rig.pass(Duration::from_secs(1));
     rig.disk.is_blind = true;
     rig.disk.capacity = Some(0);
     rig.wait_for(|store| {

@@ -195,6 +195,8 @@ fn play() -> Rig {
         rig.store.log(Record::Append { key: NoteKey(1, 2), bytes: vec![round].into() });
         rig.pass(Duration::from_millis(if round < 20 { 30 } else { 1 }));
     }
+    rig.store.log(Record::Share { from: VersionId(1), to: first, blocks: (0..3).into() });
+    rig.commit();
     rig
 }
 
