@@ -35,6 +35,7 @@ mod hold;
 mod holes;
 mod import;
 mod interrupted_resync;
+mod joining;
 mod last_disk;
 mod late_writes;
 mod leased_stamp;

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from guests import Guest, until
 from till import ADDRESS, Till, stored_sales
 
-SET = f"twinvol service set depot --mount /srv/depot --start postgresql --address {ADDRESS}/24"
+SET = f"twinvol service set depot --mount /srv/depot --mkdir --start postgresql --address {ADDRESS}/24"
 DATABASE = "postgresql@15-main"
 
 
@@ -23,29 +23,29 @@ class Depot:
         return self.b if guest is self.a else self.a
 
     def install(self, package):
-        def make_node(guest):
+        def prepare(guest):
             guest.power_on()
             guest.await_boot()
             # Or each command would start a session manager, which is slow under emulation.
             guest.run("sed -i /pam_systemd/d /etc/pam.d/*")
             with package.open() as file:
                 guest.run("cat >/root/twinvol.deb; dpkg -i /root/twinvol.deb", stdin=file)
-            return guest.run(f"""
+            guest.run("""
                 mkfs.ext4 -q -L twinvol-depot /dev/vdb
                 echo 'LABEL=twinvol-depot /var/lib/twinvol/depot/data ext4 nofail,x-systemd.before=twinvol@depot.service 0 2' >>/etc/fstab
-                systemctl daemon-reload; mount --mkdir /var/lib/twinvol/depot/data
-                twinvol init /var/lib/twinvol/depot --volume depot --node {guest.name} --size 2GiB \
-                    --listen 0.0.0.0:7788 --peer {self.other(guest).name}.example:7788 --nbd unix:/run/twinvol/depot.sock
-                mkdir /srv/depot""")
+                systemctl daemon-reload; mount --mkdir /var/lib/twinvol/depot/data; systemctl stop postgresql""")
 
-        keys = dict(zip(self.guests, self.on_both(make_node)))
-        start = "twinvol trust depot {}; systemctl enable --now twinvol@depot; systemctl stop postgresql"
-        self.on_both(lambda guest: guest.run(start.format(keys[self.other(guest)])))
+        self.on_both(prepare)
+        token = self.a.run("""
+            twinvol init /var/lib/twinvol/depot --volume depot --node a --size 2GiB \
+                --listen 0.0.0.0:7788 --peer b.example:7788 --nbd unix:/run/twinvol/depot.sock >&2
+            twinvol invite depot""")
+        self.b.run(f"twinvol join /var/lib/twinvol/depot {token}")
         self.await_state("connected")
 
     def open(self):
         self.a.run(f"""
-            twinvol service set depot --mount /srv/depot --address {ADDRESS}/24 --format ext4
+            twinvol service set depot --mount /srv/depot --mkdir --address {ADDRESS}/24 --format ext4
             twinvol service start depot
             cp -a /var/lib/postgresql/15/main /srv/depot/pg""")
         for guest in self.guests:

@@ -38,25 +38,25 @@ def bad_input(depot):
         (f"{plain} /srv/absent", "there is no directory /srv/absent"),
         (f"{plain} /run", "something is mounted on /run"),
         (f"{plain} /etc", "/etc is not empty"),
-        (f"{plain} /srv/depot --format ext4 --start absent", 'no unit "absent"'),
-        (f"{plain} /srv/depot --format ext4 --start ssh", "ssh.service is running"),
-        (f"{plain} /srv/depot --format ext4 --address 192.0.2.254/24", "another machine has the address"),
-        (f"{plain} /srv/depot --format ext4 --address 192.0.2.1/24", "is this machine's own"),
-        (f"{plain} /srv/depot", "the volume has no file system; add"),
+        (f"{plain} /srv/depot --mkdir --format ext4 --start absent", 'no unit "absent"'),
+        (f"{plain} /srv/depot --mkdir --format ext4 --start ssh", "ssh.service is running"),
+        (f"{plain} /srv/depot --mkdir --format ext4 --address 192.0.2.254/24", "another machine has the address"),
+        (f"{plain} /srv/depot --mkdir --format ext4 --address 192.0.2.1/24", "is this machine's own"),
+        (f"{plain} /srv/depot --mkdir", "the volume has no file system; add"),
         (
             f"""udevadm settle; rmmod nbd; echo 'install nbd /bin/false' >/etc/modprobe.d/no.conf
-            trap 'rm /etc/modprobe.d/no.conf' EXIT; {plain} /srv/depot --format ext4""",
+            trap 'rm /etc/modprobe.d/no.conf' EXIT; {plain} /srv/depot --mkdir --format ext4""",
             "this kernel has no nbd module",
         ),
         (
             f"""modprobe nbd; nbd-client -unix /run/twinvol/depot.sock -N depot /dev/nbd0
-            trap 'nbd-client -d /dev/nbd0' EXIT; {plain} /srv/depot --format ext4""",
+            trap 'nbd-client -d /dev/nbd0' EXIT; {plain} /srv/depot --mkdir --format ext4""",
             "uses the volume on a",
         ),
         ("twinvol service move depot b", "this node has no service"),
     ]:
         refused(a, script, words)
-    a.run("test ! -e /etc/twinvol; ! ls /etc/systemd/system/*/twinvol-service*")
+    a.run("test ! -e /etc/twinvol; test ! -e /srv/depot; ! ls /etc/systemd/system/*/twinvol-service*")
     assert depot.status(a)["used_bytes"] == 0
 
 
@@ -119,6 +119,18 @@ def strike_daemon(depot, seller, faults):
 def killed_daemon(depot, seller, standby):
     faults = [("a crash", signal("KILL")), ("a restart", "systemctl restart twinvol@depot")]
     strike_daemon(depot, seller, faults * 3)
+
+
+@scenario
+def upgrade(depot, seller, standby):
+    """Each daemon runs the new file afterwards. A package that replaces 0.1.0 restarts nothing."""
+    install = "dpkg -i /root/twinvol.deb"
+    is_new = "test /proc/$(systemctl show -P MainPID twinvol@depot)/exe -ef /usr/bin/twinvol"
+    standby.run("sed -i '/^Package: twinvol$/,/^Version/s/^Version: .*/Version: 0.1.0+1/' /var/lib/dpkg/status")
+    assert "does not mirror" in standby.run(f"{install}; ! {is_new}")
+    standby.run(f"{install}; {is_new}")
+    assert depot.settle()[0] is seller
+    strike_daemon(depot, seller, [("an upgrade", f"{install}; {is_new}")])
 
 
 @scenario

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -15,6 +16,7 @@ use rustls::{
     DistinguishedName, Error, OtherError, PeerIncompatible, ServerConfig, ServerConnection,
     SignatureScheme,
 };
+use twinvol_host::directory::invitation::Invitation;
 use twinvol_host::directory::keys::{PublicKey, SecretKey};
 
 /// Covers only the frames and the greeting, in which the nodes agree on the rest. So it stays the same
@@ -49,6 +51,14 @@ pub enum Mismatch {
     Version,
 }
 
+/// The way in for a node that has a token.
+#[derive(Debug)]
+pub struct Door {
+    pub invitation: Invitation,
+    /// Gets the key that such a node has proved to hold.
+    pub newcomers: SyncSender<(Invitation, PublicKey)>,
+}
+
 /// This node's key, and the keys that it accepts.
 pub struct Credentials {
     pub key: SecretKey,
@@ -67,7 +77,16 @@ pub fn provider() -> Arc<CryptoProvider> {
 
 impl Credentials {
     pub fn new(key: &SecretKey, trusted: &[PublicKey]) -> Result<Credentials, Error> {
-        let mut credentials = Credentials::speaking(PROTOCOL, key, trusted)?;
+        Credentials::with_door(key, trusted, None)
+    }
+
+    /// The invitation's key passes the handshake too. It is not trusted, and must get no link.
+    pub fn with_door(
+        key: &SecretKey,
+        trusted: &[PublicKey],
+        door: Option<Door>,
+    ) -> Result<Credentials, Error> {
+        let mut credentials = Credentials::build(PROTOCOL, key, trusted, door)?;
         Arc::make_mut(&mut credentials.server).alpn_protocols.push(KEY_CHECK.into());
         Ok(credentials)
     }
@@ -78,9 +97,19 @@ impl Credentials {
         key: &SecretKey,
         trusted: &[PublicKey],
     ) -> Result<Credentials, Error> {
+        Credentials::build(protocol, key, trusted, None)
+    }
+
+    fn build(
+        protocol: &str,
+        key: &SecretKey,
+        trusted: &[PublicKey],
+        door: Option<Door>,
+    ) -> Result<Credentials, Error> {
         let provider = provider();
         let algorithms = provider.signature_verification_algorithms;
-        let pins = Arc::new(Pins { own: key.public(), trusted: trusted.to_vec(), algorithms });
+        let pins =
+            Arc::new(Pins { own: key.public(), trusted: trusted.to_vec(), door, algorithms });
         let signer = aws_lc_rs::sign::any_eddsa_type(&key.to_pkcs8())?;
         let certified = Arc::new(CertifiedKey::new(vec![pins.own.to_spki().into()], signer));
 
@@ -115,6 +144,12 @@ impl Credentials {
 
     pub fn trusted(&self) -> &[PublicKey] {
         &self.pins.trusted
+    }
+
+    /// If the other side has come in by it, under whatever protocol.
+    pub fn door_of(&self, tls: &rustls::Connection) -> Option<&Door> {
+        let key = PublicKey::from_spki(tls.peer_certificates()?.first()?)?;
+        self.pins.door.as_ref().filter(|it| it.invitation.key == key && !tls.is_handshaking())
     }
 
     pub fn dial(&self) -> io::Result<rustls::Connection> {
@@ -171,6 +206,7 @@ pub(crate) fn peer_key_speaking(
 struct Pins {
     own: PublicKey,
     trusted: Vec<PublicKey>,
+    door: Option<Door>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -179,6 +215,7 @@ impl Pins {
         let mismatch = match PublicKey::from_spki(spki).ok_or(CertificateError::BadEncoding)? {
             key if key == self.own => Mismatch::OwnKey,
             key if self.trusted.contains(&key) => return Ok(()),
+            key if self.door.as_ref().is_some_and(|it| it.invitation.key == key) => return Ok(()),
             key => Mismatch::UntrustedKey(key),
         };
         Err(CertificateError::Other(OtherError(Arc::new(mismatch))).into())

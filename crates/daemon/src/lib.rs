@@ -177,6 +177,9 @@ pub fn serve(directory: &Directory) -> Result<()> {
             Ok(node.call(|answer| Call::ListenForClients(socket, answer)).wait()??)
         })?;
     }
+    if directory.invitation().is_some() {
+        control::keyring::reload_soon(handle.clone(), roster.clone())?;
+    }
     serve_control(control_listens.then_some(control_listener), &handle, &roster)?;
     log!(
         "node {} of volume {} ({}) is at {}; listening on {}, peer at {}",
@@ -290,14 +293,14 @@ fn serve_control(first: Option<Socket>, handle: &Handle, roster: &Roster) -> io:
         if let Some(old) = last.replace(socket.try_clone()?) {
             old.shutdown(Shutdown::Read)?;
         }
-        control::server::start(socket, node.clone(), node.directory.clone(), operators.clone())
+        control::server::start(socket, node.clone(), operators.clone())
     };
     let listens = first.map(&mut start).transpose()?.is_some();
     let (node, roster, path) = (handle.clone(), roster.clone(), handle.directory.control_socket());
     handle.ports.keep_socket(path, ports::CONTROL, listens, move |socket| {
         let _each_caller_is_checked_too = keep_control_private(&node.directory);
         // A command that has changed them meanwhile found no daemon to tell.
-        if let Err(error) = control::server::reload_keys(&node, &node.directory, &roster) {
+        if let Err(error) = control::keyring::reload(&node, &roster) {
             log!("WARNING: cannot reload the keys: {error:#}");
         }
         Ok(start(socket)?)

@@ -77,7 +77,7 @@ fn check_machine(name: &str) -> Result<()> {
 fn check_mount_point(settings: &Settings, in_use: Option<&Plan>) -> Result<String> {
     let given = &settings.plan.mount;
     let path = fs::canonicalize(given).ok().filter(|it| it.is_dir());
-    let path = path.with_context(|| format!("there is no directory {given}; make it first"))?;
+    let path = path.with_context(|| format!("there is no directory {given}; add --mkdir"))?;
     let point = path.to_str().context("the mount point's name must be UTF-8")?;
     if in_use.is_some_and(|it| it.mount == point) {
         return Ok(point.to_owned());

@@ -8,6 +8,7 @@ use twinvol_mirror::CopyId;
 
 use super::args::{Audit, Consent, Export, Hold, Init, Node, Pace, Resolve, copy_id};
 use super::fleet::FleetCommand;
+use super::joining::{Invite, Join};
 use super::operators::OperatorCommand;
 use super::service::ServiceCommand;
 
@@ -25,6 +26,12 @@ pub(crate) struct Cli {
 pub(super) enum Command {
     /// Create a node, and print its public key; what its old data disk holds is kept
     Init(Box<Init>),
+    /// Print a token with which the other node joins this one; it works once, and expires
+    Invite(Invite),
+    /// Create a node from the other's token, in place of init and trust
+    ///
+    /// It gets the other node's volume, settings and operators. What its old data disk holds is kept.
+    Join(Box<Join>),
     /// Accept the other node's public key
     Trust {
         #[command(flatten)]

@@ -18,6 +18,7 @@ mod fleet;
 mod health;
 mod hold;
 mod inspect;
+mod joining;
 mod manual;
 mod operators;
 mod recovery;
@@ -71,6 +72,8 @@ fn exit(status: i32) -> ! {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Init(args) => setup::init(*args),
+        Command::Invite(args) => joining::invite(args),
+        Command::Join(args) => joining::join(*args),
         Command::Trust { node, key } => node.edit(|it| setup::trust(it, key)),
         Command::Untrust { node, key } => node.edit(|it| setup::untrust(it, key)),
         Command::Key(node) => setup::key(&node.directory()),

@@ -14,6 +14,7 @@ use twinvol_host::directory::keys::{PublicKey, SecretKey};
 use twinvol_host::directory::operators::check_operators;
 use twinvol_host::directory::settings::{NbdAddress, NbdTls, Settings};
 use twinvol_host::system::service;
+use twinvol_host::units;
 
 use super::args::Init;
 
@@ -32,10 +33,7 @@ pub(super) fn init(args: Init) -> Result<()> {
         size: args.size,
         listen: Addresses::new(args.listen).context("--listen")?,
         peer: Addresses::new(args.peer).context("--peer")?,
-        nbd: match args.nbd {
-            NbdAddress::Unix(path) => NbdAddress::Unix(absolute(path)?),
-            tcp @ NbdAddress::Tcp(_) => tcp,
-        },
+        nbd: from_here(args.nbd)?,
         nbd_insecure: args.nbd_insecure,
         nbd_tls,
         http: args.http,
@@ -58,16 +56,27 @@ pub(super) fn init(args: Init) -> Result<()> {
         machine_resync_per_second: None,
         disk_engine: None,
     };
+    say!("{}", create(&args.directory.directory(), &settings)?);
+    Ok(())
+}
+
+/// In the settings, a relative path would count from the node's directory.
+pub(super) fn from_here(nbd: NbdAddress) -> Result<NbdAddress> {
+    Ok(match nbd {
+        NbdAddress::Unix(path) => NbdAddress::Unix(absolute(path)?),
+        tcp @ NbdAddress::Tcp(_) => tcp,
+    })
+}
+
+pub(super) fn create(directory: &Directory, settings: &Settings) -> Result<PublicKey> {
     // `serve` checks these again, but a mistake is cheaper to correct now.
     if let NbdAddress::Tcp(address) = &settings.nbd {
         settings.check_nbd_exposure(address.resolve()?[0])?;
     }
-    let directory = args.directory.directory();
     directory.check_mount()?;
     service::owner::take_for_new(directory.path(), &directory.data())?;
     settings.nbd_tls.as_ref().map(clients::tls::load).transpose()?;
-    let (key, has_kept_store) = directory.init(&settings)?;
-    say!("{key}");
+    let (key, has_kept_store) = directory.init(settings)?;
     if has_kept_store {
         eprintln!(
             "The data in {} is kept, and the key is new. Go on as the guide says under \"A new server \
@@ -81,7 +90,17 @@ pub(super) fn init(args: Init) -> Result<()> {
     if let Some(warning) = directory.try_memos_pace() {
         eprintln!("Warning: {warning}.");
     }
-    Ok(())
+    let disk =
+        rustix::fs::statvfs(directory.data()).map(|it| it.f_blocks.saturating_mul(it.f_frsize));
+    if let Some(disk) = disk.ok().filter(|bytes| (1..settings.size.0).contains(bytes)) {
+        eprintln!(
+            "Warning: the disk of {} has {}, which is smaller than the volume's {}. Writes fail once it is full.",
+            directory.data().display(),
+            units::size(disk),
+            units::size(settings.size.0)
+        );
+    }
+    Ok(key)
 }
 
 pub(super) fn key(directory: &Directory) -> Result<()> {
@@ -102,6 +121,7 @@ pub(super) fn trust(directory: &Directory, key: PublicKey) -> Result<()> {
         check_operators(&directory.settings()?.operators, &trusted)?;
         directory.set_trusted_keys(&trusted)?;
     }
+    directory.withdraw_invitation()?;
     reload(directory)
 }
 

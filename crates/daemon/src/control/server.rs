@@ -8,12 +8,10 @@ use socket2::Socket;
 use twinvol_admin::control::admin::Roster;
 use twinvol_admin::control::{Query, Response, read_query, write_line};
 use twinvol_admin::report::diff;
-use twinvol_admin::tls::Credentials;
-use twinvol_host::directory::Directory;
 use twinvol_host::system::net;
 use twinvol_mirror::{Answer, Asker, Command, Comparison, Whose};
 
-use super::{caller, events, export, service};
+use super::{caller, events, export, keyring, service};
 use crate::Handle;
 
 const MAX_CONNECTIONS: usize = 64;
@@ -21,25 +19,15 @@ const QUERY_LIMIT: Duration = Duration::from_secs(5);
 /// A caller that reads nothing would otherwise keep its thread for ever.
 const SEND_LIMIT: Duration = Duration::from_secs(600);
 
-pub(crate) fn start(
-    listener: Socket,
-    handle: Handle,
-    directory: Directory,
-    roster: Roster,
-) -> io::Result<()> {
+pub(crate) fn start(listener: Socket, handle: Handle, roster: Roster) -> io::Result<()> {
     net::serve_on_threads("control", listener, MAX_CONNECTIONS, move |socket| {
-        let response = respond(&socket, &handle, &directory, &roster)
+        let response = respond(&socket, &handle, &roster)
             .unwrap_or_else(|error| Response::Error(format!("{error:#}")));
         let _nobody_left_to_tell = write_line(&mut &socket, &response);
     })
 }
 
-fn respond(
-    socket: &Socket,
-    handle: &Handle,
-    directory: &Directory,
-    roster: &Roster,
-) -> Result<Response> {
+fn respond(socket: &Socket, handle: &Handle, roster: &Roster) -> Result<Response> {
     let uid = caller::admit(socket)?;
     socket.set_read_timeout(Some(QUERY_LIMIT))?;
     socket.set_write_timeout(Some(SEND_LIMIT))?;
@@ -71,17 +59,9 @@ fn respond(
         Query::Runner(report) => {
             service::follow_runner(handle, report, socket).map(|()| Response::Done)
         }
-        Query::ReloadKeys => reload_keys(handle, directory, roster).map(|()| Response::Done),
+        Query::ReloadKeys => keyring::reload(handle, roster).map(|()| Response::Done),
         query => answer(query, &asker(), handle),
     }
-}
-
-pub(crate) fn reload_keys(handle: &Handle, directory: &Directory, roster: &Roster) -> Result<()> {
-    let directory = directory.clone();
-    let read = move || anyhow::Ok((directory.settings()?, directory.key()?));
-    let (settings, key) = handle.apart.spawn("keys", read).wait()??;
-    roster.replace(&key, &settings.operators)?;
-    handle.set_credentials(Credentials::new(&key, &settings.trusted_keys)?)
 }
 
 /// The queries that need only the node. The caller has checked that `asker` may ask this.

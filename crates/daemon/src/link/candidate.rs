@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use mio::Token;
-use twinvol_admin::tls;
+use twinvol_admin::tls::{self, Credentials, Door};
 use twinvol_host::directory::addresses::MAX_PATHS;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::system::net::Stream;
 
 use super::connection::{Connection, LinkName};
 use super::frame::{self, Inbox, Received, Signal};
-use super::packets;
+use super::{key_proof, packets};
 
 /// Each origin has its own bounds, so a flood of one kind leaves room for the others.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -146,6 +146,7 @@ impl Candidate {
         now: Duration,
         stance: Stance,
         stands_back: bool,
+        credentials: &Credentials,
         scratch: &mut [u8],
     ) -> io::Result<Option<Choice>> {
         if now >= self.expires {
@@ -157,6 +158,9 @@ impl Candidate {
             self.stream.receive(scratch, |bytes| inbox.feed(bytes).map_err(io::Error::other))?;
         }
         let connection = self.stream.tls().expect("a candidate has TLS");
+        if let Some(door) = credentials.door_of(connection) {
+            return self.receive_newcomer(door).map(|()| None);
+        }
         if tls::has_passed_key_check(connection) {
             self.say(Signal::Confirm)?;
             return Err(io::Error::other("it was only a check of a key"));
@@ -167,6 +171,19 @@ impl Candidate {
         };
         self.stream.flush()?;
         Ok(choice)
+    }
+
+    /// It is told that its token is good, and may then prove its own key. See `key_check`.
+    fn receive_newcomer(&mut self, door: &Door) -> io::Result<()> {
+        if door.invitation.has_expired() {
+            return Err(io::Error::other("its token has expired"));
+        }
+        self.has_offered = self.has_offered || self.say(Signal::Confirm)?;
+        let Some(received) = self.inbox.pop() else { return Ok(()) };
+        let Received::KeyProof(proof) = received else { return Err(out_of_turn()) };
+        let key = key_proof::check(self.stream.tls().expect("a candidate has TLS"), &proof)?;
+        let _another_came_first = door.newcomers.try_send((door.invitation, key));
+        Err(io::Error::other("it has only brought its key"))
     }
 
     fn converse(

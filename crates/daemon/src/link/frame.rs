@@ -88,7 +88,7 @@ impl Outbox {
     }
 
     pub fn push_key_proof(&mut self, proof: [u8; KEY_PROOF_BYTES]) {
-        self.own.push_back([&KEY_PROOF[..], &proof].concat());
+        self.own.push_back(of_key_proof(proof));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -225,6 +225,10 @@ impl Inbox {
         self.payload_left = length;
         Ok(true)
     }
+}
+
+pub(super) fn of_key_proof(proof: [u8; KEY_PROOF_BYTES]) -> Vec<u8> {
+    [&KEY_PROOF[..], &proof].concat()
 }
 
 #[cfg(test)]

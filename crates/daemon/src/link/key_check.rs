@@ -3,23 +3,35 @@
 //! The question is a handshake with that key on the link's port, under a protocol name of its own,
 //! so it never competes to be the link. A TLS client ends its handshake before the server has judged
 //! its key, and silence proves nothing. So a peer that accepts the key says *confirm*, and hangs up.
+//!
+//! A node that joins asks in the same way with its token's key. The peer then stays for the proof of
+//! the key that it is to trust.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use twinvol_admin::tls::Credentials;
-use twinvol_admin::tls::{KEY_CHECK, Mismatch};
+use twinvol_admin::tls::{Credentials, KEY_CHECK, Mismatch};
 use twinvol_host::directory::keys::SecretKey;
 use twinvol_host::directory::settings::{HostPort, Settings};
 use twinvol_host::system::net::{Impatient, connect_by};
 
-use super::frame::Signal;
+use super::frame::{self, Signal};
+use super::key_proof;
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Succeeds only if the peer has accepted `key`. It blocks, so it is not for the event loop.
 pub fn ask_peer(settings: &Settings, key: &SecretKey) -> Result<()> {
+    ask(settings, key, None)
+}
+
+/// Asks the peer to trust `own`. Only [`ask_peer`] shows that it does.
+pub fn introduce(settings: &Settings, tokens: &SecretKey, own: &SecretKey) -> Result<()> {
+    ask(settings, tokens, Some(own))
+}
+
+fn ask(settings: &Settings, key: &SecretKey, to_prove: Option<&SecretKey>) -> Result<()> {
     let peer = &settings.peer;
     let mut addresses = Vec::from_iter(peer.iter().flat_map(HostPort::resolve).flatten());
     if addresses.is_empty() {
@@ -29,17 +41,25 @@ pub fn ask_peer(settings: &Settings, key: &SecretKey) -> Result<()> {
     let socket = connect_by(&addresses, deadline)
         .map_err(|error| anyhow!("the other node cannot be reached at {peer} ({error})"))?;
     let credentials = Credentials::speaking(KEY_CHECK, key, &settings.trusted_keys)?;
-    let rustls::Connection::Client(mut tls) = credentials.dial()? else {
+    let mut connection = credentials.dial()?;
+    let rustls::Connection::Client(tls) = &mut connection else {
         unreachable!("dialling makes a client")
     };
     let (mut socket, mut answer) = (Impatient { socket: &socket, deadline }, [0; _]);
-    rustls::Stream::new(&mut tls, &mut socket).read_exact(&mut answer).map_err(|error| {
-        match credentials.explain(&error) {
+    rustls::Stream::new(tls, &mut socket).read_exact(&mut answer).map_err(
+        |error| match credentials.explain(&error) {
             Some(Mismatch::Version) => anyhow!("the other node's version is too old to be asked"),
             Some(mismatch) => mismatch.into(),
             None => anyhow!("the other node does not answer at {peer} ({error})"),
-        }
-    })?;
+        },
+    )?;
     ensure!(answer == Signal::Confirm.frame(), "the other node's answer makes no sense");
+    if let Some(own) = to_prove {
+        let proof = frame::of_key_proof(key_proof::make(&connection, own));
+        connection.writer().write_all(&proof)?;
+        connection.complete_io(&mut socket)?;
+        // It would not read a proof that came together with the connection's end.
+        let _it_hangs_up = socket.read(&mut answer);
+    }
     Ok(())
 }

@@ -167,7 +167,13 @@ impl Rendezvous {
             let stands_back = self.stands_back(now, candidate);
             let (own_key, link) = (self.credentials.own_key(), live.map(|it| (it.name, it.layout)));
             let stance = Stance { own_key, addresses: self.routes.len(), wish, link };
-            match self.candidates[index].advance(now, stance, stands_back, scratch) {
+            match self.candidates[index].advance(
+                now,
+                stance,
+                stands_back,
+                &self.credentials,
+                scratch,
+            ) {
                 Ok(None) => index += 1,
                 Ok(Some(choice)) => {
                     let connection = self.candidates.remove(index).into_connection();

@@ -3,6 +3,7 @@
 //! ```text
 //! twinvol.toml   settings and trusted keys; written last, so it marks a finished `init`
 //! key            the secret key; `key.next` is its successor during a rotation
+//! invitation     the public half of a token, until it is used
 //! data/          the store's files; appears whole or not at all
 //! data-mount     where the data disk is mounted, if the data has a disk of its own
 //! audit.log      what happened and who asked for it, hash-chained
@@ -18,6 +19,7 @@ pub mod addresses;
 pub mod ballast;
 mod devices;
 mod host_port;
+pub mod invitation;
 pub mod keys;
 pub mod memo;
 mod mount;
@@ -50,6 +52,7 @@ const SETTINGS: &str = "twinvol.toml";
 const SERVICE: &str = "service";
 const KEY: &str = "key";
 const NEXT_KEY: &str = "key.next";
+const INVITATION: &str = "invitation";
 const DATA: &str = "data";
 const DATA_MOUNT: &str = "data-mount";
 const AUDIT_LOG: &str = "audit.log";
@@ -156,8 +159,8 @@ impl Directory {
         let inode = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
         let Some(holder) = inode(&path.with_file_name(".")) else { return false };
         let own = [
-            SETTINGS, KEY, NEXT_KEY, DATA, DATA_MOUNT, AUDIT_LOG, MEMO, MEMO_STAMP, LOCK, CONTROL,
-            BALLAST, STOPPED, SERVICE,
+            SETTINGS, KEY, NEXT_KEY, INVITATION, DATA, DATA_MOUNT, AUDIT_LOG, MEMO, MEMO_STAMP,
+            LOCK, CONTROL, BALLAST, STOPPED, SERVICE,
         ];
         inode(&self.data()) == Some(holder)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))

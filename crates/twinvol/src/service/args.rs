@@ -61,6 +61,9 @@ pub(crate) struct Set {
     /// An empty directory on which to mount the volume
     #[arg(long, value_name = "PATH", value_hint = clap::ValueHint::DirPath)]
     pub(super) mount: String,
+    /// Make that directory, if it is missing
+    #[arg(long)]
+    pub(super) mkdir: bool,
     /// A systemd unit that uses it, and can then start in no other way; may be repeated
     #[arg(long, value_name = "UNIT")]
     pub(super) start: Vec<String>,

@@ -2,6 +2,8 @@
 
 mod args;
 
+use std::fs;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -117,7 +119,13 @@ fn set(args: Set) -> Result<()> {
         plan,
         fence: args.fence,
     };
-    let set = twinvol_runner::set(settings, args.format.as_deref(), &circumstances)?;
+    let mount = settings.plan.mount.clone();
+    let is_new = args.mkdir && !Path::new(&mount).exists();
+    if is_new {
+        fs::create_dir(&mount).with_context(|| format!("cannot make {mount}"))?;
+    }
+    let set = twinvol_runner::set(settings, args.format.as_deref(), &circumstances)
+        .inspect_err(|_| drop(is_new.then(|| fs::remove_dir(&mount))))?;
     ensure!(
         await_report(&directory, |it| known_plan(it) == Some(&set.plan))?.is_some(),
         "the service is set, but its runner does not report; see `journalctl -u twinvol-service@{}`",

@@ -25,13 +25,17 @@ pub fn locate(directory: &Path) -> PathBuf {
     if is_name && !is_here() && installed.exists() { installed } else { directory.to_owned() }
 }
 
+/// The unit that would run the node in `directory`.
+pub fn unit(directory: &Path) -> Option<String> {
+    let name = directory.file_name().filter(|_| directory.parent() == Some(Path::new(NODES)))?;
+    Some(format!("twinvol@{}", name.display()))
+}
+
 /// What an operator types to start the node in `directory`.
 pub fn start_command(directory: &Path) -> String {
-    match (directory.parent(), directory.file_name()) {
-        (Some(parent), Some(name)) if parent == Path::new(NODES) => {
-            format!("systemctl start twinvol@{}", name.display())
-        }
-        _ => format!("twinvol serve {}", directory.display()),
+    match unit(directory) {
+        Some(unit) => format!("systemctl start {unit}"),
+        None => format!("twinvol serve {}", directory.display()),
     }
 }
 
