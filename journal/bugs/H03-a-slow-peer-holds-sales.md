@@ -94,6 +94,8 @@ And the lossy link, which must be left, allows three times as many writes. `a_di
 
 ## What is left
 
+For the only writer, which is what a depot has, this is fixed by [its impatience](../impatience.md). `the_only_writer_leaves_a_lossy_link_even_with_a_slower_disk` is the lossy case below, and passes. All that follows holds only while both nodes write, or with `patience = "0s"`.
+
 An independent tester found that `PEER_LAGS` can stay away at 10% loss. With a writer that paused for 100 ms between sales, writes took 29 to 43 ms on average and health was OK in most samples. With busy CPUs the first warning took 6 to 29 s, and came and went.
 For that reason `health_warns_of_a_link_that_loses_packets` failed 7 of 20 runs when five copies shared two cores with 24 busy loops. It passed 36 of 36 on 32 cores at a load of 100.
 

@@ -33,6 +33,7 @@ mod guide;
 mod hangs;
 mod hold;
 mod holes;
+mod impatience;
 mod import;
 mod interrupted_resync;
 mod joining;

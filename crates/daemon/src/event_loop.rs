@@ -107,6 +107,8 @@ enum Phase {
 enum Asker {
     Once(Sender<Report>),
     Reader(Producer<News>),
+    /// Those that there are already.
+    Readers,
 }
 
 pub(super) struct EventLoop {
@@ -135,6 +137,7 @@ pub(super) struct EventLoop {
     phase: Phase,
     stop_limit: Duration,
     next_tidy: Duration,
+    next_link_look: Duration,
     /// Syncs and reads so far, at the last tidy. If they are the same at the next, the node is idle.
     work_at_tidy: u64,
     resync_rate: ResyncRate,
@@ -216,6 +219,7 @@ impl EventLoop {
             // Long enough to find that the disk is hung or the link is cut, and to act on it.
             stop_limit: config.periods().stop(),
             next_tidy: Duration::ZERO,
+            next_link_look: Duration::ZERO,
             work_at_tidy: 0,
             resync_rate: ResyncRate::default(),
             syncs: Syncs::default(),
@@ -355,8 +359,19 @@ impl EventLoop {
         self.keep_touched_files();
         self.link.receive(now, &mut self.scratch, |event| self.node.handle(now, event));
         self.node.handle(now, Event::LinkRead { by: self.now() });
+        self.look_at_link(now);
         self.tend_disk(now);
         Ok(now)
+    }
+
+    fn look_at_link(&mut self, now: Duration) {
+        if now >= self.next_link_look
+            && self.node.watches_link(now)
+            && let Some(delivery) = self.link.delivery()
+        {
+            self.next_link_look = now + STALE_LOOK;
+            self.node.handle(now, Event::Delivery(delivery));
+        }
     }
 
     /// Tells the node what the disk has finished, and starts the sync of a commit that is written.
@@ -402,13 +417,10 @@ impl EventLoop {
     fn do_chores(&mut self, now: Duration) -> Duration {
         let service_due = self.service.follow(now, &mut self.node, || self.link.hears_peer(now));
         let is_news = self.observers.follow(now, &mut self.node);
-        let is_sure = !self.node.is_unsure();
-        if is_news || (is_sure && now >= self.next_tidy && self.observers.has_readers()) {
-            self.observers.post_report(self.report(now));
+        if is_news || (now >= self.next_tidy && self.observers.has_readers()) {
+            self.askers.push((now, Asker::Readers));
         }
-        if is_sure {
-            self.give_reports(now);
-        }
+        self.give_reports(now);
         if now >= self.next_tidy {
             self.tidy(now);
         }
@@ -437,7 +449,7 @@ impl EventLoop {
         .into_iter()
         .chain(self.last_look.as_ref().map(|it| it.0).filter(|&until| until > now))
         .chain(budget.map(|wait| now + wait))
-        .chain(self.askers.first().filter(|_| is_sure).map(|_| now))
+        .chain(self.askers.iter().any(|(asked, _)| *asked > now).then_some(now))
         .fold(self.next_tidy, Duration::min)
     }
 
@@ -453,9 +465,11 @@ impl EventLoop {
     /// A report is from a turn that began after it was asked for. The process may have stood still
     /// since the start of the turn in which it took the call, and its lease would then seem to hold.
     fn give_reports(&mut self, now: Duration) {
-        for (_, asker) in Vec::from_iter(self.askers.extract_if(.., |(asked, _)| *asked <= now)) {
+        let is_due = |&mut (asked, _): &mut _| asked <= now && self.node.may_report(asked);
+        for (_, asker) in Vec::from_iter(self.askers.extract_if(.., is_due)) {
             match asker {
                 Asker::Once(answer) => drop(answer.send(self.report(now))),
+                Asker::Readers => self.observers.post_report(self.report(now)),
                 Asker::Reader(reader) => self.observers.add_reader(reader, self.report(now)),
             }
         }
@@ -676,7 +690,7 @@ impl EventLoop {
         if self.gauge.meter.is_stuck() {
             self.probe_disk();
         }
-        let status = self.node.status();
+        let status = self.node.settled_status();
         self.supervisor.show(summary::state_name(status.state));
         let resyncing = Progress::applies_to(&status);
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
@@ -703,7 +717,7 @@ impl EventLoop {
 
     /// All that is quick to find. [`Handle::complete`] adds the rest, on the asker's thread.
     fn report(&self, now: Duration) -> Report {
-        let mut status = self.node.status();
+        let mut status = self.node.settled_status();
         let mut findings: Vec<_> = self
             .node
             .problems()

@@ -142,8 +142,10 @@ impl Observers {
             self.to_log.send(Job::Append(deeds)).expect("the log's thread outlives the loop");
         }
         self.answer_deciders(now, node);
-        let state = node.state();
-        if node.is_unsure() || std::mem::replace(&mut self.state, state) == state {
+        let state = node.settled_state();
+        if (state != State::Connected && node.is_unsure())
+            || std::mem::replace(&mut self.state, state) == state
+        {
             return false;
         }
         self.state_since_unix_seconds = units::unix_time().as_secs();

@@ -44,6 +44,8 @@ pub(super) fn init(args: Init) -> Result<()> {
         hold_grace: None,
         auto_merge: args.auto_merge.then_some(true),
         link_timeout: None,
+        patience: None,
+        peer_patience: None,
         disk_timeout: None,
         last_disk_timeout: None,
         peer_search: None,

@@ -37,7 +37,7 @@ use std::ops::{Index, IndexMut};
 pub use content::{CELLS, Layout, WriteId};
 pub use coverage::Coverage;
 pub use pair::Pair;
-pub use world::{Backup, CLIENTS, Outcome, Setup, World};
+pub use world::{Backup, CLIENTS, Outcome, Setup, TWIN, World};
 
 /// One of the two nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

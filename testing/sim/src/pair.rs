@@ -44,7 +44,7 @@ impl Pair {
     }
 
     pub fn status(&self, side: Side) -> Status {
-        self.node(side).expect("the node is running").status()
+        self.node(side).expect("the node is running").settled_status()
     }
 
     /// Runs until `done`, and panics if that never comes.

@@ -1,7 +1,7 @@
 //! A short form of `make sim`.
 
 use twinvol_sim::runner;
-use twinvol_sim::schedule::{COLD_MAP_SEEDS, Kind, TRIM_SEEDS};
+use twinvol_sim::schedule::{COLD_MAP_SEEDS, IMPATIENT_SEEDS, Kind, TRIM_SEEDS};
 use twinvol_sim::search::Search;
 
 /// In every fourth, a full disk refuses even reserved space. That leaves 3,000 in which it does not.
@@ -76,6 +76,11 @@ fn schedules_keep_every_promise_when_the_map_answers_later() {
 #[test]
 fn schedules_keep_every_promise_with_discards_and_allocated_zeros() {
     run_some_of_each_kind(TRIM_SEEDS);
+}
+
+#[test]
+fn schedules_keep_every_promise_when_the_only_writer_is_impatient() {
+    run_some_of_each_kind(IMPATIENT_SEEDS);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::fmt::{Display, Write};
 
 use twinvol_host::units::{self, block_bytes};
-use twinvol_mirror::{Access, Freshness, State};
+use twinvol_mirror::{Access, Freshness, Hindrance, State};
 
 use crate::report::Report;
 use crate::report::health::{CHECKS, Health};
@@ -112,6 +112,15 @@ pub fn render(report: &Report) -> String {
     for freshness in FRESHNESSES {
         let applies = freshness == status.freshness;
         page.sample("", &[("freshness", freshness_name(freshness))], u8::from(applies));
+    }
+    page.family("hindrance", "gauge", "1 for what keeps this node's writes from the other node");
+    for cause in Hindrance::ALL {
+        page.sample("", &[("cause", cause.name())], u8::from(status.hindrance == Some(cause)));
+    }
+    page.family("hindrances", "counter", "Separations that the link or the other node caused");
+    for cause in Hindrance::ALL {
+        let times = status.counters.hindrances_total.get(&cause).copied().unwrap_or(0);
+        page.sample("_total", &[("cause", cause.name())], times);
     }
     page.family("health", "gauge", "1 for the headline of `twinvol status`");
     for health in Health::ALL {

@@ -93,6 +93,7 @@ pub fn render(report: &Report) -> String {
     row("node", &status.node);
     let since = report.state_since_unix_seconds.map(|time| format!(", since {}", ago(time)));
     row("state", &format!("{}{}", state_name(status.state), since.unwrap_or_default()));
+    status.hindrance.iter().for_each(|cause| row("cause", cause.describe()));
     row("data", &wrap(&describe_freshness(status)));
     if let Some(time) = status.last_current_unix_seconds.filter(|_| !status.linked) {
         row("current", &format!("last at {}", ago(time)));

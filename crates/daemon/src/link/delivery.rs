@@ -18,6 +18,8 @@ pub(super) struct Deliveries {
     /// The sums until then, and at the last look.
     earlier: Delivery,
     latest: Delivery,
+    last: TcpInfo,
+    widest_window_bytes: u64,
     knocker: Knocker,
 }
 
@@ -34,8 +36,16 @@ impl Deliveries {
             *self = Deliveries { earlier: self.latest, ..Deliveries::default() };
         }
         let (_, first) = *self.watched.get_or_insert((in_use.token, tcp));
-        let has_arrived =
-            tcp.is_shut || (stream.is_writable() && tcp.acknowledged_bytes >= self.awaited_bytes);
+        // A kernel whose process does not read takes its last bytes in dribbles, as a narrow link would.
+        self.widest_window_bytes = self.widest_window_bytes.max(tcp.window_bytes);
+        let left_bytes = tcp.given_bytes.saturating_sub(tcp.acknowledged_bytes);
+        let has_moved =
+            tcp.acknowledged_bytes > std::mem::replace(&mut self.last, tcp).acknowledged_bytes;
+        let is_cramped = tcp.window_bytes < left_bytes.min(self.widest_window_bytes / 2)
+            && (has_moved || tcp.window_bytes == 0);
+        let has_arrived = tcp.is_shut
+            || is_cramped
+            || (stream.is_writable() && tcp.acknowledged_bytes >= self.awaited_bytes);
         if has_arrived {
             self.awaited_bytes = tcp.given_bytes;
         }

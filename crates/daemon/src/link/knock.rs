@@ -63,3 +63,27 @@ impl Knocker {
         Some(silence.before)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// `tcp` has been all that there is to see for a while.
+    fn is_answered(tcp: TcpInfo, door: SocketAddr) -> bool {
+        let mut knocker = Knocker::default();
+        (0..200).any(|_| {
+            std::thread::sleep(Duration::from_millis(1));
+            knocker.look(tcp, false, Some(door)).is_some()
+        })
+    }
+
+    #[test]
+    fn a_kernel_answers_for_a_process_that_does_not_run_but_that_excuses_no_gap() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let door = listener.local_addr().unwrap();
+        assert!(is_answered(TcpInfo::default(), door));
+        assert!(!is_answered(TcpInfo { scattered_bytes: 1, ..TcpInfo::default() }, door));
+    }
+}

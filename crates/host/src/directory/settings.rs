@@ -70,6 +70,10 @@ pub struct Settings {
     #[serde(default, with = "humantime_serde")]
     pub link_timeout: Option<Duration>,
     #[serde(default, with = "humantime_serde")]
+    pub patience: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
+    pub peer_patience: Option<Duration>,
+    #[serde(default, with = "humantime_serde")]
     pub disk_timeout: Option<Duration>,
     #[serde(default, with = "humantime_serde")]
     pub last_disk_timeout: Option<Duration>,
@@ -116,8 +120,16 @@ pub const OPTIONAL_KEYS: &str = r#"
 # auto_merge = false
 
 # Silence on the link for this long is a cut. Use the same value on both nodes.
-# Writes also wait for this long, or 5s if that is less, when the other node is killed.
+# While both nodes write, writes also wait for this long, or 5s if that is less, when one is killed.
 # link_timeout = "700ms"
+
+# While only this node's clients write, it goes on alone once a write has waited this long for the
+# link. With "0s" it waits as two writers do: for the link timeout, and for seconds beside a slow peer.
+# patience = "30ms"
+
+# The same while the link delivers, and it is the other node's process or disk that is late. After
+# 2.5 times as long, the only writer leaves a disk of its own that hangs, and writes to the other's.
+# peer_patience = "250ms"
 
 # A disk that completes nothing for this long takes its node out of the pair.
 # disk_timeout = "5s"
@@ -196,6 +208,8 @@ impl Settings {
         let hour = Duration::from_secs(3600);
         for (name, value, least) in [
             ("link_timeout", self.link_timeout, Duration::from_millis(50)),
+            ("patience", self.patience, Duration::ZERO),
+            ("peer_patience", self.peer_patience, Duration::from_millis(30)),
             ("disk_timeout", self.disk_timeout, Duration::from_millis(100)),
             ("last_disk_timeout", self.last_disk_timeout, Duration::ZERO),
             ("hold_grace", self.hold_grace, Duration::ZERO),
@@ -229,6 +243,8 @@ impl Settings {
         let default = Config::default();
         Config {
             link_timeout: self.link_timeout.unwrap_or(default.link_timeout),
+            patience: self.patience.unwrap_or(default.patience),
+            peer_patience: self.peer_patience.unwrap_or(default.peer_patience),
             disk_timeout: self.disk_timeout.unwrap_or(default.disk_timeout),
             last_disk_timeout: self.last_disk_timeout.unwrap_or(default.last_disk_timeout),
             peer_search: self.peer_search.unwrap_or(default.peer_search),

@@ -33,6 +33,15 @@ impl<'a> Durability<'a> {
         wait.is_in_feed() && !wait.is_confirmed() && self.commit >= wait.commit
     }
 
+    /// It is durable on the peer, and not here.
+    pub(crate) fn waits_for_own_disk(self, wait: &Wait, on_peer: OnPeer) -> bool {
+        self.commit < wait.commit && wait.place.is_some_and(|place| place <= on_peer.durable)
+    }
+
+    pub(crate) fn memo_has_saved(self, save: SaveId) -> bool {
+        self.memo.saves.is_durable(save)
+    }
+
     pub(crate) fn may_answer(self, wait: &Wait) -> bool {
         matches!(wait.stage, Stage::Confirmed(save) if self.memo.saves.need_not_wait_for(save))
     }

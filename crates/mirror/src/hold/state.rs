@@ -124,6 +124,8 @@ pub(crate) struct Hold {
     ousted: Vec<ClientId>,
     /// The last write since the start was by a client of this node.
     wrote_last: bool,
+    /// See [`Self::take_writers`].
+    writers: [bool; 2],
     /// What the store held when it was opened, until that counts.
     found_layout: Option<&'static str>,
 }
@@ -165,6 +167,7 @@ impl Hold {
             may_have_rivals: false,
             ousted: Vec::new(),
             wrote_last: false,
+            writers: [false; 2],
             found_layout: None,
         };
         hold.follow_access();
@@ -391,7 +394,12 @@ impl Hold {
 
     /// This node is about to get what the peer's clients have written.
     pub(crate) fn peer_wrote_last(&mut self) {
-        self.wrote_last = false;
+        (self.wrote_last, self.writers[1]) = (false, true);
+    }
+
+    /// Whether this node's clients have written since the last call, and whether the peer's have.
+    pub(crate) fn take_writers(&mut self) -> [bool; 2] {
+        std::mem::take(&mut self.writers)
     }
 
     pub(crate) fn wrote_last(&self) -> bool {
@@ -826,6 +834,7 @@ impl Hold {
     /// One of this node's clients has written, or else one of the peer's. It is the same commit.
     pub(crate) fn written_by(&mut self, versions: &mut Versions, client: Option<ClientId>) {
         self.wrote_last = client.is_some();
+        self.writers[usize::from(client.is_none())] = true;
         let Some(client) = client else {
             if self.is_exclusive() && self.reassign(|it| it.role == Role::Gone, Role::Fenced) > 0 {
                 self.save(versions);

@@ -44,6 +44,8 @@ pub(super) struct Look {
     /// What a fair peer may add to the writes that were answered.
     pub(super) earned: Duration,
     pub(super) link_stalls: bool,
+    /// TCP may repair each loss within the fair delay, but a failing fibre is worth a warning all the same.
+    pub(super) link_is_lossy: bool,
 }
 
 impl Lag {
@@ -73,7 +75,7 @@ impl Lag {
         }
         if span.length >= SPAN && (writes.answered > 0 || writes.waiting.is_none()) {
             let Span { length, waited, allowed, .. } = std::mem::take(span);
-            if waited >= allowed + length / BAD_PART {
+            if waited >= allowed + length / BAD_PART || look.link_is_lossy {
                 self.count_until[0] = now + WITHIN;
                 self.count_until.rotate_left(1);
                 if now < self.count_until[0] || self.lasts(now) {

@@ -7,6 +7,10 @@
 //! The holder counts a lease from when it asked, and the granter from when it heard that. So no delay
 //! or pause can make it end later for the holder, and the clocks need only run at about the same rate.
 //!
+//! No node grants more than is left of its patience. So the only writer's leases are *short*, and its peer
+//! asks for one whenever a read or a report needs it. Even one of no length shows that nothing had been
+//! written alone when it was asked for, which is all that an earlier read needs.
+//!
 //! Only the holder's own word ends it sooner: a goodbye, or a new meeting. A connection that is reset
 //! or refused proves nothing, since a firewall can do that to one node alone.
 
@@ -30,6 +34,10 @@ pub(crate) struct Lease {
     held_until: Option<Duration>,
     /// It asks again by then, even if heartbeats are rarer.
     pub(crate) next_ask: Duration,
+    /// The latest moment that a read or a report needs it for.
+    wanted_for: Option<Duration>,
+    /// When it asked on their account, until that is answered.
+    pub(crate) awaited_since: Option<Duration>,
 }
 
 /// What it has granted.
@@ -60,6 +68,25 @@ impl Lease {
         self.until().is_some_and(|until| time < until)
     }
 
+    pub(crate) fn is_short(&self, usual: Duration) -> bool {
+        self.granted.is_some_and(|(_, length)| length < usual / 2)
+    }
+
+    pub(crate) fn want(&mut self, time: Duration) {
+        self.wanted_for = self.wanted_for.max(Some(time));
+    }
+
+    /// It should ask at once. Steady reads have it ask early, and so never wait.
+    pub(crate) fn is_wanted(&self, usual: Duration) -> bool {
+        self.wanted_for.is_some_and(|time| self.runs_low(time))
+            && self.awaited_since.is_none()
+            && self.is_short(usual)
+    }
+
+    fn runs_low(&self, time: Duration) -> bool {
+        self.granted.is_none_or(|(until, length)| time + length / 2 >= until)
+    }
+
     /// If it has none now.
     pub(crate) fn lacked_since(&self) -> Option<Duration> {
         self.held_until.or(self.first_asked)
@@ -73,7 +100,9 @@ impl Lease {
     ) -> Result<(), LinkLoss> {
         require(self.first_asked.is_some() && asked_at <= now)?;
         let until = asked_at + length - length / SPARE_PART;
+        let until = until.max(self.until().unwrap_or_default());
         self.granted = Some((until, length));
+        self.awaited_since.take_if(|since| micros(*since) <= micros(asked_at));
         if now < until {
             self.held_until = Some(until);
         }
@@ -88,7 +117,9 @@ impl Lease {
     }
 
     pub(crate) fn ask(&mut self, out: &mut Out, length: Duration) {
-        let is_urgent = self.granted.is_none_or(|(until, length)| out.now + length / 2 >= until);
+        let is_wanted = self.is_wanted(length);
+        let is_urgent = is_wanted || (!self.is_short(length) && self.runs_low(out.now));
+        self.awaited_since = self.awaited_since.or(is_wanted.then_some(out.now));
         self.first_asked.get_or_insert(out.now);
         self.next_ask = out.now + length / ASKS_PER_LEASE;
         out.send(Lane::Control, LeaseMessage::Ask { at_micros: micros(out.now), is_urgent });
@@ -97,6 +128,7 @@ impl Lease {
 
 impl Grant {
     pub(crate) fn is_asked(&mut self, now: Duration, at_micros: u64, is_urgent: bool) {
+        let is_urgent = is_urgent || self.asked.as_ref().is_some_and(|it| it.is_urgent);
         self.asked = Some(Ask { at_micros, heard: now, is_dated: false, is_urgent });
     }
 
@@ -104,8 +136,8 @@ impl Grant {
         self.asked = None;
     }
 
-    pub(crate) fn answer(&mut self, out: &mut Out, length: Duration, heartbeat_is_due: bool) {
-        if let Some(ask) = self.asked.take_if(|it| heartbeat_is_due || it.is_urgent) {
+    pub(crate) fn answer(&mut self, out: &mut Out, length: Duration, is_due: bool) {
+        if let Some(ask) = self.asked.take_if(|it| is_due || it.is_urgent) {
             self.until = self.until.max(ask.heard + length);
             let (asked_at_micros, length_micros) = (ask.at_micros, micros(length));
             out.send(Lane::Control, LeaseMessage::Grant { asked_at_micros, length_micros });

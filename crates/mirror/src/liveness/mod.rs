@@ -3,17 +3,28 @@
 //! `periods` has the length of every wait, each under its own name, and `timers` the moments from
 //! which they count. `lease` says when a node may count as connected. `patience` says when it leaves
 //! a slow peer, with what `width` has measured, and `lag` when it only warns.
+//!
+//! A node whose clients are the only `writers` leaves much sooner. `impatience` says when, by the link's
+//! `carriage` and the clients' `pace`, and `relapses` when it tries again.
 
+mod carriage;
+mod impatience;
 mod lag;
 mod lease;
+mod pace;
 mod patience;
 mod periods;
+mod relapses;
 mod reprieve;
 mod timers;
 mod width;
+mod writers;
 
+pub(crate) use self::carriage::Carriage;
+pub(crate) use self::impatience::{Impatience, Turn};
 pub(crate) use self::lease::{Grant, Lease};
 pub(crate) use self::patience::{Patience, Situation};
 pub use self::periods::Periods;
 pub(crate) use self::reprieve::Reprieve;
 pub(crate) use self::timers::Timers;
+pub(crate) use self::writers::Writers;

@@ -23,7 +23,7 @@ use crate::versions::Versions;
 use crate::writes::{Progress, Waiting};
 
 /// A fair link carries at least this much, which is a third of 100 Mbit/s,
-const FAIR_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+pub(super) const FAIR_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// and a fair peer adds at most this to a write for each round trip,
 const FAIR_DELAY: Duration = Duration::from_millis(20);
 /// and this many times what a commit takes here.
@@ -52,7 +52,7 @@ pub(crate) struct Patience {
     pub(crate) width: Width,
     lag: Lag,
     /// How long a commit last took here, and the one that is being timed.
-    commit_time: Duration,
+    pub(crate) commit_time: Duration,
     timed: Option<(Ticket, Duration)>,
     /// The queued writes have nowhere to go until the peer answers.
     pub(crate) holds_writes: bool,
@@ -75,6 +75,7 @@ pub(crate) struct Situation {
     pub(crate) has_session: bool,
     pub(crate) follows: bool,
     pub(crate) is_connected: bool,
+    pub(crate) link_is_lossy: bool,
     /// The wait says nothing about the peer.
     pub(crate) is_own_fault: bool,
     /// It could not serve current data alone.
@@ -107,12 +108,12 @@ fn fair_time(bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / FAIR_BYTES_PER_SECOND)
 }
 
-fn head_start(waiting: Waiting) -> Duration {
+pub(super) fn head_start(waiting: Waiting) -> Duration {
     fair_time(waiting.bytes as u64).min(MOST_FOR_ONE_REQUEST)
 }
 
 /// Writes that are under way together share one delay.
-fn rounds(writes: Progress) -> f64 {
+pub(super) fn rounds(writes: Progress) -> f64 {
     writes.answered as f64 / (writes.answered + writes.under_way).max(1) as f64
 }
 
@@ -299,6 +300,7 @@ impl Patience {
                 excused: fair_time(self.traffic.outward - outward_before) + progress.for_clients,
                 earned: delay.mul_f64(rounds(progress)),
                 link_stalls: now < self.traffic.stalls_until,
+                link_is_lossy: situation.link_is_lossy,
             };
             self.lag.note(now, &look, progress);
         }

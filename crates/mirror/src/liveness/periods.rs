@@ -10,6 +10,8 @@ use crate::api::Config;
 #[derive(Clone, Copy, Debug)]
 pub struct Periods {
     link_timeout: Duration,
+    patience: Duration,
+    peer_patience: Duration,
     disk_timeout: Duration,
     last_disk_timeout: Duration,
     peer_search: Duration,
@@ -18,8 +20,23 @@ pub struct Periods {
 impl Config {
     /// The waits that follow from these settings.
     pub fn periods(&self) -> Periods {
-        let Config { link_timeout, disk_timeout, last_disk_timeout, peer_search, .. } = *self;
-        Periods { link_timeout, disk_timeout, last_disk_timeout, peer_search }
+        let Config {
+            link_timeout,
+            patience,
+            peer_patience,
+            disk_timeout,
+            last_disk_timeout,
+            peer_search,
+            ..
+        } = *self;
+        Periods {
+            link_timeout,
+            patience,
+            peer_patience,
+            disk_timeout,
+            last_disk_timeout,
+            peer_search,
+        }
     }
 }
 
@@ -32,6 +49,16 @@ impl Periods {
 
     pub(crate) fn heartbeat(self) -> Duration {
         self.link_timeout / 7
+    }
+
+    /// After this much silence, a node looks at whether the link still delivers.
+    pub(crate) fn missed_heartbeats(self) -> Duration {
+        2 * self.heartbeat()
+    }
+
+    /// So it does once a write has waited for this long.
+    pub(crate) fn held_up(self) -> Duration {
+        Duration::from_millis(2)
     }
 
     /// The lease that this node grants. Writes wait this long for a peer that is killed, and after a
@@ -121,6 +148,29 @@ impl Periods {
     /// A meeting waits this long for the peer to number its writes anew.
     pub(crate) fn renumbering(self) -> Duration {
         self.link_timeout
+    }
+}
+
+/// The only writer.
+impl Periods {
+    /// How long its writes wait for the link. With zero, it is no different from any other node.
+    pub(crate) fn for_link(self) -> Duration {
+        self.patience
+    }
+
+    /// The same while the link delivers.
+    pub(crate) fn for_peer(self) -> Duration {
+        self.peer_patience.max(self.patience)
+    }
+
+    /// While it waits, it pings its peer so often. That also shows TCP a lost packet, each way.
+    pub(crate) fn ping(self) -> Duration {
+        (self.patience / 8).clamp(Duration::from_millis(1), Duration::from_millis(4))
+    }
+
+    /// On a shared volume, it is that once the peer's clients have not written for this long.
+    pub(crate) fn quiet(self) -> Duration {
+        Duration::from_secs(2).max(self.link_timeout)
     }
 }
 

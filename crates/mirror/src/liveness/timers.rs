@@ -8,6 +8,7 @@ pub(crate) struct Timers {
     pub(crate) last_run: Option<Duration>,
     pub(crate) last_heard: Duration,
     pub(crate) next_heartbeat: Duration,
+    pub(crate) pinged_at: Duration,
     /// The peer may have gone on without this node. So it holds its clients' requests until it has
     /// met the peer, or this time has come.
     pub(crate) looking_until: Option<Duration>,

@@ -104,7 +104,7 @@ impl Trial {
 }
 
 impl Width {
-    pub(super) fn is_narrow(&self) -> bool {
+    pub(crate) fn is_narrow(&self) -> bool {
         self.failed_trials >= NARROW_TRIALS
     }
 

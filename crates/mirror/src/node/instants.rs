@@ -30,15 +30,15 @@ impl Node {
         instants.is_survivor || (instants.baton.is_here() && has_stayed)
     }
 
-    /// As far as this node has heard.
-    pub(super) fn backup_flaw(&self) -> Option<BackupFlaw> {
+    /// As far as this node had heard by that time.
+    pub(super) fn backup_flaw(&self, time: Duration) -> Option<BackupFlaw> {
         let versions = &self.parts.versions;
         let has_all = self.is_current()
             && !self.phase.session().is_some_and(Session::is_diverged)
-            && !self.lacks_lease();
+            && !self.lacks_lease_for(time);
         if versions.memo().losses().next().is_some() {
             Some(BackupFlaw::Loss)
-        } else if self.freshness().0 == Freshness::Behind {
+        } else if self.freshness_at(time).0 == Freshness::Behind {
             Some(BackupFlaw::Behind)
         } else if self.writes_out_of_reach().is_some_and(|it| it.blocks.is_some()) {
             Some(BackupFlaw::OutOfReach)
@@ -88,7 +88,7 @@ impl Node {
 
     /// A night's backup must not fail for a hiccup, so it waits while the answer is about to change.
     pub(super) fn try_instant(&mut self, owner: Owner, asked_at: Duration) {
-        let (source, flaw) = (self.source(), self.backup_flaw());
+        let (source, flaw) = (self.source(), self.backup_flaw(self.settled_at()));
         // The peer may have left the link already, and have sold and been backed up since.
         let is_unchecked = flaw.is_none()
             && !self.backups_go_on()
@@ -98,7 +98,10 @@ impl Node {
         let has_unsaved_loss = self.parts.versions.memo().has_unsaved_loss();
         let is_serving = self.stopping.is_none() && !self.disk.is_out();
         let may_hear_soon = is_unchecked || self.lacks_lease() || self.expects_verdict();
+        let was_just_left = self.memory.peer_is_impatient
+            && self.parts.out.now < self.timers.parted_at + self.periods().search();
         let is_unsettled = source == Source::Wait
+            || (source == Source::Peer && was_just_left)
             || has_unsaved_loss
             || (flaw == Some(BackupFlaw::Apart) && may_hear_soon);
         let (Parts { versions, out, .. }, instants) = (&mut self.parts, &mut self.instants);

@@ -14,7 +14,7 @@ impl Node {
             link: self.parts.out.link,
             heard_at: self.timers.last_heard,
             data: self.data(),
-            is_level: self.state() == State::Connected,
+            is_level: self.settled_state() == State::Connected,
             holder: holder.map(|client| client.name),
         }
     }
@@ -24,7 +24,7 @@ impl Node {
         let knows_of_peers_writes = || {
             versions.memo().expected().is_some() || self.copies().iter().any(|copy| copy.replica)
         };
-        match self.freshness().0 {
+        match self.freshness_at(self.settled_at()).0 {
             _ if matches!(self.state(), State::Failed | State::Joining) => Data::Unusable,
             _ if versions.is_suspect() => Data::Unusable,
             Freshness::Current => Data::Current,

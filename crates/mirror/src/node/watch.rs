@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::state::Node;
-use crate::api::{LinkLoss, State};
+use crate::api::{Hindrance, LinkLoss, State};
 use crate::liveness::{Grant, Situation};
 use crate::parts::Parts;
 use crate::reads::Source;
@@ -24,7 +24,7 @@ impl Node {
                 self.lease.take(now, asked_at, length)
             }
             LeaseMessage::Goodbye => {
-                self.grant = Grant::default();
+                (self.grant, self.memory.has_heard_goodbye) = (Grant::default(), true);
                 Err(LinkLoss::Closed)
             }
         }
@@ -34,11 +34,16 @@ impl Node {
     pub(super) fn renew_leases(&mut self, heartbeat_is_due: bool) {
         let (needs_lease, length) = (self.needs_lease(), self.periods().lease());
         let out = &mut self.parts.out;
-        if needs_lease && (heartbeat_is_due || out.now >= self.lease.next_ask) {
+        if needs_lease
+            && (heartbeat_is_due || out.now >= self.lease.next_ask || self.lease.is_wanted(length))
+        {
             self.lease.ask(out, length);
         }
         if !self.patience.is_running_out {
-            self.grant.answer(out, length, heartbeat_is_due);
+            match self.memory.is_impatient {
+                true => self.grant.answer(out, length.min(self.impatience.left()), true),
+                false => self.grant.answer(out, length, heartbeat_is_due),
+            }
         }
     }
 
@@ -55,7 +60,41 @@ impl Node {
 
     /// For all that it knows, the peer has let go of the link and has written since.
     pub fn lacks_lease(&self) -> bool {
-        self.needs_lease() && !self.lease.covers(self.parts.out.now)
+        self.lacks_lease_for(self.parts.out.now)
+    }
+
+    pub(super) fn lacks_lease_for(&self, time: Duration) -> bool {
+        self.needs_lease() && !self.lease.covers(time)
+    }
+
+    /// The present, or between two short leases, the last moment of the first.
+    pub(super) fn settled_at(&self) -> Duration {
+        let (now, periods) = (self.parts.out.now, self.periods());
+        let is_recent = |time: Duration, limit| now < time.max(self.timers.woke_at) + limit;
+        let is_between = |&until: &Duration| {
+            self.lease.is_short(periods.lease())
+                && until <= now
+                && is_recent(until, periods.lease())
+                && self.lease.awaited_since.is_none_or(|since| is_recent(since, periods.lease()))
+        };
+        let until = self.lease.until().filter(is_between);
+        until.map_or(now, |until| until.saturating_sub(Duration::from_nanos(1)))
+    }
+
+    /// Whether [`Self::settled_status`] may answer a question that was asked at that time. If not, the next
+    /// turn asks the peer, and it may within the link timeout.
+    pub fn may_report(&mut self, asked_at: Duration) -> bool {
+        if !self.lacks_lease_for(asked_at) {
+            return self.settled_at() < self.parts.out.now || !self.is_unsure();
+        }
+        self.want_lease(asked_at);
+        self.settled_at() == self.parts.out.now && !self.is_unsure()
+    }
+
+    fn want_lease(&mut self, time: Duration) {
+        self.lease.want(time);
+        self.parts.out.goes_on |=
+            self.lease.is_wanted(self.periods().lease()) && self.needs_lease();
     }
 
     /// The peer may still take itself for connected, on a link that this node has lost.
@@ -91,10 +130,12 @@ impl Node {
             has_session: session.is_some(),
             follows: session.is_some_and(Session::follows),
             is_connected,
+            link_is_lossy: self.carriage.is_lossy(now),
             // An empty node has nothing to answer with, and a disk that stalls is not the peer's fault.
             is_own_fault: versions.ledger().empty || now <= self.timers.stalled_at,
             needs_peer: !can_serve_alone || session.is_some_and(Session::serves_through_peer),
         };
+        self.memory.write_waits_since = situation.writes.waiting.map(|it| it.since);
         // It keeps the link until it may write alone. A new meeting would hold the writes up all over
         // again, and without a link the peer would make its own alone, perhaps on a disk that hangs.
         let is_over = self.patience.is_over(versions, out, &situation) && now >= self.grant.until;
@@ -106,20 +147,59 @@ impl Node {
             self.lose_link(LinkLoss::Stuck);
             (self.timers.grace_until, self.timers.looking_until) = (now, None);
         }
-        is_over
+        is_over || self.check_impatience(situation.writes)
     }
 
     /// It has given up more than once in a row, or on a narrow link, so this is no hiccup, and no new try has gone well.
     pub(super) fn peer_is_slow(&self) -> bool {
         let is_on_trial = |since| self.parts.out.now < since + 2 * self.patience_limit();
-        self.patience
-            .rest_after_relapse()
-            .is_some_and(|until| is_on_trial(until) || self.state() != State::Connected)
+        self.impatience.keeps_leaving(self.parts.out.now)
+            || self
+                .patience
+                .rest_after_relapse()
+                .is_some_and(|until| is_on_trial(until) || self.settled_state() != State::Connected)
     }
 
     /// It still waits for a peer that holds its writes up.
     pub(super) fn peer_lags(&self) -> bool {
-        self.patience.peer_lags(self.parts.out.now) && self.state() == State::Connected
+        self.patience.peer_lags(self.parts.out.now) && self.settled_state() == State::Connected
+    }
+
+    /// Why writes wait for a peer that is not silent.
+    pub(super) fn cause_of_delay(&self) -> Hindrance {
+        if self.patience.width.is_narrow() {
+            Hindrance::NarrowLink
+        } else if self.carriage.is_lossy(self.parts.out.now) {
+            Hindrance::LossyLink
+        } else if self.carriage.is_full() {
+            Hindrance::NarrowLink
+        } else {
+            Hindrance::SlowPeer
+        }
+    }
+
+    /// `None` if a node has ended the link for a reason of its own.
+    pub(super) fn cause_of(&self, loss: LinkLoss) -> Option<Hindrance> {
+        let lately = self.parts.out.now.saturating_sub(self.periods().missed_heartbeats());
+        match loss {
+            LinkLoss::Silent if self.carriage.has_delivered_since(lately) => {
+                Some(Hindrance::SlowPeer)
+            }
+            LinkLoss::Silent => Some(Hindrance::Cut),
+            _ if self.peer_may_have_left_early(loss) => None,
+            LinkLoss::Closed if !self.memory.has_heard_goodbye => Some(Hindrance::Cut),
+            LinkLoss::Stuck => Some(self.cause_of_delay()),
+            _ => None,
+        }
+    }
+
+    /// The driver should give it an [`Event::Delivery`] before each poll, though once a millisecond is enough.
+    pub fn watches_link(&self, now: Duration) -> bool {
+        let periods = self.periods();
+        self.memory.write_waits_since.is_some_and(|since| now >= since + periods.held_up())
+            || self.impatience.link_is_behind()
+            || self.is_putting_off_feed()
+            || now >= self.timers.last_heard + periods.missed_heartbeats()
     }
 
     fn can_serve_alone(&self) -> bool {

@@ -105,6 +105,8 @@ impl Session {
             readable: Readable::default(),
             leaving: Leaving::default(),
             recording: Recording::default(),
+            is_impatient: false,
+            is_resting: false,
             our_pulse: None,
             peers_pulse: None,
             total_blocks: 0,

@@ -28,6 +28,8 @@ impl Session {
             used_bytes: versions.store().used_bytes(),
             is_short_of_space: versions.is_out_of_room(),
             last_own_write_unix_seconds: versions.ledger().last_own_write_unix_seconds,
+            is_impatient: self.is_impatient,
+            wants_feed: self.holds_clients(versions) && parts.writes.oldest_queued().is_some(),
         };
         let is_news = self.our_pulse.is_none_or(|last| {
             Pulse {
@@ -71,6 +73,18 @@ impl Session {
     /// the peer has said.
     pub(crate) fn peers_volume_has_holes(&self) -> Option<bool> {
         self.peers_pulse.map(|pulse| pulse.holes[0] > 0)
+    }
+
+    pub(crate) fn peer_is_impatient(&self) -> Option<bool> {
+        self.peers_pulse.map(|pulse| pulse.is_impatient)
+    }
+
+    /// This node's feed has yet to start, and no write or decision on either node waits for that.
+    pub(crate) fn may_put_off_feed(&self) -> bool {
+        self.outbound.as_ref().is_some_and(|feed| !feed.is_mirroring())
+            && self.met.ours.wrote.is_some()
+            && !self.has_decision()
+            && !self.peers_pulse.is_some_and(|pulse| pulse.wants_feed)
     }
 
     pub(crate) fn received_by_peer(&self) -> Option<u64> {

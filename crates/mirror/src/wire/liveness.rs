@@ -35,7 +35,19 @@ pub(crate) struct Pulse {
     pub(crate) used_bytes: u64,
     #[n(8)]
     pub(crate) last_own_write_unix_seconds: Option<u64>,
+    /// The sender may leave at any hiccup, and is then back at once.
+    #[n(9)]
+    #[cbor(default)]
+    pub(crate) is_impatient: bool,
+    /// The sender's writes wait for the receiver's feed to start.
+    #[n(10)]
+    #[cbor(default)]
+    pub(crate) wants_feed: bool,
 }
+
+/// It is answered at once, with a heartbeat.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ping;
 
 /// See `liveness::lease`.
 #[derive(Debug, Encode, Decode, EnumCount, EnumDiscriminants)]

@@ -100,6 +100,7 @@ families! {
     #[serde(with = "tagged")] Recording(super::decision::RecordingMessage): several,
     #[serde(with = "tagged")] Service(super::service::ServiceNote): one,
     #[serde(with = "tagged")] Backup(super::backups::BackupMessage): several,
+    Ping(super::liveness::Ping): one,
 }
 
 impl Program {

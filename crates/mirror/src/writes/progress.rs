@@ -19,6 +19,8 @@ pub(crate) struct Progress {
     /// How many have succeeded since the last look, and if any has, how many are still under way.
     pub(crate) answered: usize,
     pub(crate) under_way: usize,
+    /// The data of those that have been answered.
+    pub(crate) bytes: u64,
     /// How long a wait has been that has just ended, and that was for a follower's client to be seen.
     pub(crate) for_clients: Duration,
     /// How long the slowest of those that have succeeded took.
@@ -64,6 +66,7 @@ impl Writes {
                 }
             },
             answered: std::mem::take(&mut self.answered),
+            bytes: std::mem::take(&mut self.answered_bytes),
             for_clients: std::mem::take(&mut self.for_clients),
             took: std::mem::take(&mut self.took),
         }

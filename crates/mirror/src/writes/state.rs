@@ -11,7 +11,7 @@ use super::unseen::Unseen;
 use super::write::Write;
 use crate::api::{ClientId, Notice, RequestError, RequestId, SaveId};
 use crate::change::overlap;
-use crate::durability::{FeedPlace, Wait};
+use crate::durability::{FeedPlace, OnPeer, Wait};
 use crate::origin::Origin;
 use crate::out::Out;
 use crate::versions::Versions;
@@ -75,6 +75,8 @@ pub(crate) struct Writes {
     pub(super) has_refused_late: bool,
     /// See [`Progress::answered`].
     pub(super) answered: usize,
+    /// See [`Progress::bytes`].
+    pub(super) answered_bytes: u64,
     /// See [`Progress::took`].
     pub(super) took: Duration,
     /// The last that this call of [`Self::run`] has given out.
@@ -126,6 +128,11 @@ impl Writes {
     pub(crate) fn first_waits_for_peer(&self, versions: &Versions) -> bool {
         let first = self.applied.get(self.applied.partition_point(|it| it.wait.is_confirmed()));
         first.is_some_and(|it| versions.durability().waits_for_peer(&it.wait))
+    }
+
+    /// Some write is durable on the peer, and not here.
+    pub(crate) fn wait_for_own_disk(&self, versions: &Versions, on_peer: OnPeer) -> bool {
+        self.applied.iter().any(|it| versions.durability().waits_for_own_disk(&it.wait, on_peer))
     }
 
     pub(crate) fn oldest_queued(&self) -> Option<Duration> {
@@ -214,6 +221,7 @@ impl Writes {
         if let Origin::Client(caller) = write.origin {
             self.interrupted.retain(|(id, _)| *id != caller.id);
             self.answered += usize::from(result.is_ok());
+            self.answered_bytes += write.span.body.data_bytes() as u64;
             self.took = self.took.max(out.now.saturating_sub(write.arrived));
             if result == Err(RequestError::Overtaken)
                 && !std::mem::replace(&mut self.has_refused_late, true)

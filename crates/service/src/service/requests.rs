@@ -111,7 +111,14 @@ impl Service {
     /// The link has ended, and with it all that was agreed on it.
     pub(super) fn part(&mut self) {
         (self.ours.claim, self.ours.consent, self.ours.bid) = (None, None, None);
-        let Some(request) = self.ours.request.take() else { return };
+        // A start that has begun here needs the peer no more. Its own writes may be what ended the link.
+        let is_up = self.stage().is_up();
+        let needs_peer = |goal: &Goal| match goal {
+            Goal::Anywhere => !is_up,
+            Goal::On(node) => !is_up || *node != self.name,
+            Goal::Nowhere => true,
+        };
+        let Some(request) = self.ours.request.take_if(|it| needs_peer(&it.goal)) else { return };
         self.answer = Some(Err(Refusal::LinkLost));
         // A stop that the peer may not have heard must not reach it hours later.
         if request.goal == Goal::Nowhere && self.record.wish.is_stopped {

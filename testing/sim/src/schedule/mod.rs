@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use twinvol_mirror::{Command, CopyId, Export, LosersClients, Resolution, State};
+use twinvol_mirror::{Command, Config, CopyId, Export, LosersClients, Resolution, State};
 
 use self::faults::Mend;
 use crate::content::CELLS;
@@ -29,6 +29,9 @@ pub const COLD_MAP_SEEDS: u64 = 1_000_000_000_000;
 
 /// From this seed on, they also have discards and allocated zeros, and only every third has that map.
 pub const TRIM_SEEDS: u64 = 2_000_000_000_000;
+
+/// From this seed on, the only writer is impatient too, and some links lose packets.
+pub const IMPATIENT_SEEDS: u64 = 5_000_000_000_000;
 
 /// The kinds of schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -300,6 +303,12 @@ fn plan(kind: Kind, seed: u64, trace: bool, records: bool) -> Schedule {
         4 => setup.config.carried_bytes_per_day = 4_000_000,
         _ => {}
     }
+    if seed >= IMPATIENT_SEEDS {
+        // With a tenth of the usual patience, it leaves at every step of everything.
+        let (usual, part) = (Config::default(), pick(&mut rng, &[1, 1, 10]));
+        setup.config.patience = usual.patience / part;
+        setup.lost_percent = pick(&mut rng, &[0, 0, 0, 2, 10]);
+    }
     setup.trace |= trace;
     let chosen = |&(act, percent, most): &(Act, u8, u32)| {
         (rng.u8(..100) < percent).then(|| (act, rng.u32(1..=most)))
@@ -408,7 +417,8 @@ impl Schedule {
     fn wait(&mut self) {
         let world = &self.world;
         let changing = Side::BOTH.iter().filter_map(|&side| world.node(side)).any(|node| {
-            !node.wants_link() && !matches!(node.state(), State::Connected | State::Diverged)
+            !node.wants_link()
+                && !matches!(node.settled_state(), State::Connected | State::Diverged)
         });
         let round = world.setup.link_latency + world.setup.disk_latency[self.rng.usize(..2)];
         let time = match self.rng.u8(..if changing { 13 } else { 16 }) {

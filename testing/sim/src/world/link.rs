@@ -4,19 +4,29 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use twinvol_mirror::{Event, Lane, LinkId, Node};
+use twinvol_mirror::{Delivery, Event, Lane, LinkId, Node};
 
+use super::delivery::Tally;
 use super::{Due, World, trace};
 use crate::Side::{self, A, B};
 
 /// How long a driver waits before it dials again, after the immediate first try.
 const REDIAL: Duration = Duration::from_millis(50);
+/// How long a lost packet waits to be sent again. That doubles each time.
+const RESEND: Duration = Duration::from_millis(6);
+const USUAL_BUFFER_BYTES: usize = 256 << 10;
 
 enum Packet {
     /// The last of the handshake: the receiver's end of the connection is ready.
     Open,
     Message(Lane, Bytes),
     Reset,
+}
+
+impl Packet {
+    fn bytes(&self) -> usize {
+        if let Packet::Message(_, bytes) = self { bytes.len() } else { 0 }
+    }
 }
 
 /// What is on its way to one node. Connections share the queue, as they share the fibre.
@@ -30,6 +40,7 @@ struct Direction {
     relay: Option<Relay>,
     /// So many bytes have left the sender, and nothing overtakes them. If unknown, it is left to chance.
     buffer_bytes: Option<usize>,
+    tally: Tally,
 }
 
 /// It passes on at once all that was sent together, and then pauses for as long as that would have taken.
@@ -55,10 +66,9 @@ impl Relay {
 
 /// How many begin within the first `bytes` of the queue.
 fn packets_within(queue: &VecDeque<(Duration, LinkId, Packet)>, bytes: usize) -> usize {
-    let starts = queue.iter().scan(0, |end, (.., packet)| {
-        let length = if let Packet::Message(_, it) = packet { it.len() } else { 0 };
-        Some(std::mem::replace(end, *end + length))
-    });
+    let starts = queue
+        .iter()
+        .scan(0, |end, (.., packet)| Some(std::mem::replace(end, *end + packet.bytes())));
     starts.take_while(|&start| start < bytes).count()
 }
 
@@ -124,6 +134,36 @@ impl World {
         self.setup.link_latency = typical;
     }
 
+    pub fn lose_packets(&mut self, percent: u32) {
+        self.trace(format_args!("the link now loses {percent}% of its packets"));
+        self.disturb();
+        self.setup.lost_percent = percent;
+    }
+
+    fn time_to_resend(&mut self, to: Side) -> Duration {
+        let mut time = Duration::ZERO;
+        while self.setup.lost_percent > 0
+            && time < self.setup.config.link_timeout / 8
+            && self.rng.u32(..100) < self.setup.lost_percent
+        {
+            self.link.towards[to].tally.loses_packet();
+            time = 2 * time + RESEND;
+        }
+        time
+    }
+
+    /// As a driver asks its kernel, while the node wants to know.
+    pub(super) fn look_at_delivery(&mut self, side: Side) -> Option<Delivery> {
+        let watches = self.node(side)?.watches_link(self.clock(side, self.now));
+        let id = self.link.held[side].filter(|_| watches)?;
+        let is_open = !self.link.is_blocked() && self.machines[side.peer()].powered;
+        let Direction { tally, queue, .. } = &mut self.link.towards[side.peer()];
+        let has_socket = self.link.held[side.peer()] == Some(id)
+            || matches!(queue.front(), Some((_, _, Packet::Open)));
+        let bytes = || queue.iter().map(|(.., packet)| packet.bytes()).sum();
+        Some(tally.look(self.now, is_open && has_socket, 2 * self.setup.link_latency, bytes))
+    }
+
     /// Something between the nodes resets their connection.
     pub fn reset_link(&mut self) {
         self.trace(format_args!("link reset"));
@@ -152,7 +192,7 @@ impl World {
         }
         let relay = self.link.towards[from.peer()].relay.as_mut();
         let sent = relay.map_or(self.now, |it| it.passes_at(self.now, bytes.len()));
-        let due = sent + self.delay(self.setup.link_latency);
+        let due = sent + self.delay(self.setup.link_latency) + self.time_to_resend(from.peer());
         let Direction { queue, buffer_bytes, .. } = &mut self.link.towards[from.peer()];
         let later_lane = |packet: &Packet| matches!(packet, Packet::Message(l, _) if *l > lane);
         let passable = queue.iter().rev().take_while(|(_, _, packet)| later_lane(packet)).count();
@@ -160,6 +200,16 @@ impl World {
             Some(bytes) => passable.min(queue.len() - packets_within(queue, bytes)),
             None if self.rng.bool() => passable,
             None => self.rng.usize(..=passable),
+        };
+        // An impatient node would notice what no driver does: that a message waits behind a whole queue, or
+        // takes the place of one that is crossing, and with that its time.
+        let passed = match self.setup.config.patience.is_zero() {
+            true => passed,
+            false => (passed.max(
+                queue.len() - packets_within(queue, buffer_bytes.unwrap_or(USUAL_BUFFER_BYTES)),
+            ))
+            .min(passable)
+            .min(queue.len().saturating_sub(1)),
         };
         queue.insert(queue.len() - passed, (due, id, Packet::Message(lane, bytes)));
         self.expect_arrival(from.peer());
@@ -201,10 +251,7 @@ impl World {
             && !direction.arrival_due
         {
             direction.arrival_due = true;
-            let bytes = match packet {
-                Packet::Message(_, bytes) => bytes.len(),
-                Packet::Open | Packet::Reset => 0,
-            };
+            let bytes = packet.bytes();
             // A long message is heard of all the while; `arrive` says so for each block of it.
             let pace = direction.time_per_block.unwrap_or(self.setup.link_time_per_block);
             let blocks =
@@ -219,6 +266,7 @@ impl World {
                 true => pace.mul_f64(bytes as f64 / twinvol_store::BLOCK_BYTES as f64),
                 false => pace * blocks,
             };
+            self.link.towards[to].tally.crosses(start..start + time, bytes);
             self.schedule_at(start + time, Due::Arrival(to));
         }
     }
@@ -237,6 +285,7 @@ impl World {
             return;
         }
         let Some((_, id, packet)) = direction.queue.pop_front() else { return };
+        direction.tally.arrives(packet.bytes());
         let held = self.link.held[to] == Some(id);
         match packet {
             Packet::Open if self.answers_dial(to) => {
@@ -324,6 +373,7 @@ impl World {
             for side in Side::BOTH {
                 // What older connections left behind has long been given up on.
                 self.link.towards[side].queue.clear();
+                self.link.towards[side].tally.connects();
                 self.give_up_long_message(side);
                 self.enqueue(side, self.link.last_id, Packet::Open);
             }

@@ -2,6 +2,7 @@
 
 mod clients;
 mod connections;
+mod delivery;
 mod faults;
 mod link;
 mod memo;
@@ -33,6 +34,9 @@ use crate::{Coverage, Side};
 /// How many seconds each node's clock is ahead of the time since it started.
 pub(crate) const CLOCK_LEADS: [u64; 2] = [1, 1001];
 
+/// See [`Setup::new`].
+pub const TWIN: &str = "TWINVOL_SIM_IMPATIENT";
+
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -42,6 +46,8 @@ pub struct Setup {
     pub disk_latency: [Duration; 2],
     pub link_latency: Duration,
     pub link_time_per_block: Duration,
+    /// Of the messages, each of which is one packet.
+    pub lost_percent: u32,
     /// How long a node may leave events waiting, so that they reach it in bursts.
     pub burst: Duration,
     /// How long after a pause the driver may take to read its clients' sockets.
@@ -68,8 +74,12 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// Its nodes wait for each other, so that a test can keep a write in flight for as long as it needs.
+    /// With [`TWIN`] in the environment, they have the patience that a daemon has.
     pub fn new(seed: u64, layout: Layout) -> Setup {
+        let is_twin = std::env::var_os(TWIN).is_some();
         let config = Config {
+            patience: if is_twin { Config::default().patience } else { Duration::ZERO },
             store: Tuning::tiny(),
             resync_batch_blocks: 2,
             scrub_bytes_per_second: 0,
@@ -83,6 +93,7 @@ impl Setup {
             disk_latency: [Duration::from_micros(500); 2],
             link_latency: Duration::from_micros(300),
             link_time_per_block: Duration::from_micros(30),
+            lost_percent: 0,
             burst: Duration::ZERO,
             socket_delay: Duration::ZERO,
             programs: [0, 1, 2],
@@ -282,7 +293,7 @@ impl World {
     }
 
     pub fn state(&self, side: Side) -> Option<State> {
-        self.node(side).map(|node| node.state())
+        self.node(side).map(|node| node.settled_state())
     }
 
     pub fn both_are(&self, state: State) -> bool {
@@ -505,6 +516,7 @@ impl World {
             return;
         }
         let (space, lookups) = (self.measure_space(side), twinvol_store::lookups());
+        let delivery = self.look_at_delivery(side).map(Event::Delivery);
         let machine = &mut self.machines[side];
         let node = machine.node.as_mut().expect("it was just seen");
         let mut effects = std::mem::take(&mut self.effects);
@@ -513,7 +525,7 @@ impl World {
                 self.oracle.took_message(*link);
             }
         }
-        for event in space.into_iter().chain(machine.inbox.drain(..)) {
+        for event in space.into_iter().chain(machine.inbox.drain(..)).chain(delivery) {
             if let Event::Command { id, command: Command::Accept } = event
                 && !node.status().losses.is_empty()
             {

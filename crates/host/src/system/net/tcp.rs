@@ -23,6 +23,8 @@ pub struct TcpInfo {
     pub is_shut: bool,
     /// Its timer has run out, and nothing new has been acknowledged since.
     pub is_backing_off: bool,
+    /// The room that it has, beyond what it has acknowledged.
+    pub window_bytes: u64,
     pub least_round_trip: Duration,
     /// Smoothed, with the time in queues.
     pub round_trip: Duration,
@@ -58,6 +60,7 @@ impl TcpInfo {
             // Bytes also stay unsent if this machine has lost its route or its carrier.
             is_shut: unacked == 0 && snd_wnd < notsent_bytes.min(snd_mss),
             is_backing_off: retransmits > 0,
+            window_bytes: snd_wnd,
             least_round_trip: Duration::from_micros(min_rtt.min(rtt)),
             round_trip: Duration::from_micros(rtt),
         })

@@ -1,5 +1,7 @@
 //! Whether the volume has every acknowledged write.
 
+use std::time::Duration;
+
 use super::problems::Problems;
 use crate::api::{Freshness, Problem, Status};
 use crate::node::state::{Node, Phase};
@@ -28,12 +30,8 @@ impl Node {
 
     pub(super) fn show_freshness(&self, status: &mut Status) {
         let (versions, ledger) = (&self.parts.versions, self.parts.versions.ledger());
-        let (freshness, freshness_reason) = self.freshness();
-        status.freshness = freshness;
-        status.freshness_reason = freshness_reason;
         status.last_current_unix_seconds = self.memory.last_current_unix_seconds;
         status.outdated = versions.is_suspect() && !ledger.empty;
-        status.backup_flaw = self.backup_flaw();
     }
 
     pub(super) fn report_old_disk(&self, problems: &mut Problems) {
@@ -49,7 +47,7 @@ impl Node {
         );
     }
 
-    pub(crate) fn freshness(&self) -> (Freshness, String) {
+    pub(crate) fn freshness_at(&self, time: Duration) -> (Freshness, String) {
         let (versions, session) = (&self.parts.versions, self.phase.session());
         let missing = session
             .filter(|session| session.is_fed())
@@ -60,7 +58,7 @@ impl Node {
             || (behind_by.is_some() && versions.changed().is_empty());
         let (freshness, reason) = if session.is_some_and(Session::is_diverged) {
             (Freshness::PossiblyBehind, "both nodes wrote, so this volume lacks the other's writes")
-        } else if self.lacks_lease() {
+        } else if self.lacks_lease_for(time) {
             (
                 Freshness::PossiblyBehind,
                 "the other node is linked, but its answers are so late that it may have gone on alone",

@@ -1,16 +1,27 @@
 //! How the node stands to its peer.
 
+use std::time::Duration;
+
 use super::problems::Problems;
-use crate::api::{Problem, State, Status};
+use crate::api::{Hindrance, Problem, State, Status};
 use crate::node::state::Node;
 use crate::session::Session;
 use crate::wire::{DiskState, Fitness};
 
 impl Node {
     pub fn state(&self) -> State {
+        self.state_at(self.parts.out.now)
+    }
+
+    /// See [`Self::settled_status`].
+    pub fn settled_state(&self) -> State {
+        self.state_at(self.settled_at())
+    }
+
+    pub(super) fn state_at(&self, time: Duration) -> State {
         match self.state_on_link() {
             State::Connected if self.lease.until().is_none() => State::Resyncing,
-            State::Connected if self.lacks_lease() => State::Separated,
+            State::Connected if self.lacks_lease_for(time) => State::Separated,
             state => state,
         }
     }
@@ -28,9 +39,8 @@ impl Node {
     }
 
     pub(super) fn show_link(&self, status: &mut Status) {
-        let (session, state) = (self.phase.session(), self.state());
+        let session = self.phase.session();
         let ledger = self.parts.versions.ledger();
-        status.state = state;
         status.volume = ledger.identity.volume.clone();
         status.node = ledger.identity.node.clone();
         status.size_bytes = ledger.identity.size_bytes;
@@ -38,10 +48,19 @@ impl Node {
         status.peer_version = self.memory.peers_release.clone();
         status.protocol = self.parts.out.protocol();
         status.linked = self.parts.out.link.is_some();
+        status.hindrance = self.hindrance();
         status.rule = self.memory.last_rule;
         status.serving_through_peer = session.is_some_and(Session::serves_through_peer);
         status.peer_outdated = session
             .is_some_and(|it| it.is_diverged() && it.met().theirs.fitness == Fitness::Outdated);
+    }
+
+    fn hindrance(&self) -> Option<Hindrance> {
+        if self.peer_is_slow() || !self.phase.session().is_some_and(Session::is_mirroring) {
+            self.memory.hindrance
+        } else {
+            self.peer_lags().then(|| self.cause_of_delay())
+        }
     }
 
     pub(super) fn report_peer(&self, problems: &mut Problems) {
@@ -57,17 +76,29 @@ impl Node {
             peers_disk == Some(DiskState::Out),
             "the other node's disk takes no writes, so they are on one disk only; see `twinvol status` there",
         );
-        problems.report(
-            Problem::PeerSlow,
-            self.peer_is_slow(),
-            "the link or the other node was so slow that it held up this node's clients, so this node goes on \
-             alone between tries, until one has gone well for a while; check the link, and the other node's disk and load",
-        );
-        problems.report(
-            Problem::PeerLags,
-            self.peer_lags(),
-            "this node's writes keep waiting for the link or the other node, but are still on both disks; \
-             check the link for lost packets and for its speed each way, and the other node's disk and load",
-        );
+        let (cause, advice) = explain(self.hindrance());
+        if self.peer_is_slow() {
+            let sentence = format!(
+                "{cause}: mirroring was so slow that it held up this node's clients, so this node goes on \
+                 alone between tries, until one has gone well for a while; {advice}"
+            );
+            problems.report(Problem::PeerSlow, true, &sentence);
+        }
+        if self.peer_lags() {
+            let sentence = format!(
+                "{cause}, so this node's writes keep waiting, but are still on both disks; {advice}"
+            );
+            problems.report(Problem::PeerLags, true, &sentence);
+        }
     }
+}
+
+fn explain(hindrance: Option<Hindrance>) -> (&'static str, &'static str) {
+    let hindrance = hindrance.unwrap_or(Hindrance::SlowPeer);
+    let advice = match hindrance {
+        Hindrance::Cut | Hindrance::LossyLink => "check the fibre, its plugs and the switches",
+        Hindrance::NarrowLink => "check the link's speed each way, and what else uses it",
+        Hindrance::SlowPeer => "check the other node's disk and load, and the link's round trip",
+    };
+    (hindrance.describe(), advice)
 }

@@ -12,6 +12,8 @@ mod losses;
 mod problems;
 mod refusals;
 
+use std::time::Duration;
+
 use self::problems::Problems;
 use super::state::Node;
 use crate::api::{Problem, Status};
@@ -43,9 +45,22 @@ const REPORTED: &[fn(&Node, &mut Problems)] = &[
 ];
 
 impl Node {
+    /// Of this very moment. Beside an impatient peer, that is mostly one without a lease.
     pub fn status(&self) -> Status {
+        self.status_at(self.parts.out.now)
+    }
+
+    /// The same, but between two short leases it is as of the first. See [`Self::may_report`].
+    pub fn settled_status(&self) -> Status {
+        self.status_at(self.settled_at())
+    }
+
+    /// Whatever rests on the lease is as of that time.
+    fn status_at(&self, time: Duration) -> Status {
         let problems = self.problems().into_iter().map(|(_, sentence)| sentence).collect();
         let mut status = Status { problems, ..Status::default() };
+        (status.state, status.backup_flaw) = (self.state_at(time), self.backup_flaw(time));
+        (status.freshness, status.freshness_reason) = self.freshness_at(time);
         SHOWN.iter().for_each(|show| show(self, &mut status));
         status
     }

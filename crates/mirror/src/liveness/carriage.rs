@@ -1,0 +1,107 @@
+//! How well the link carries, by the word of this node's kernel.
+//!
+//! The peer's kernel acknowledges bytes even while its process or its disk stands still. So this tells
+//! a link that is to blame from a peer that is, which no message of the peer's own could do.
+
+use std::time::Duration;
+
+use crate::api::Delivery;
+
+/// Bytes are late if they have not all arrived after this, and two round trips.
+const LATE_AFTER: Duration = Duration::from_millis(2);
+/// After a longer gap between two looks, nothing says since when bytes have been on their way.
+const LONGEST_GAP: Duration = Duration::from_millis(12);
+/// A link is lossy if it has had to make good a loss so many times within this time.
+const LOSSES: usize = 3;
+const LOSSES_COUNT_FOR: Duration = Duration::from_millis(1200);
+
+#[derive(Default)]
+pub(crate) struct Carriage {
+    looked_at: Duration,
+    /// When all was last known to have arrived.
+    arrived_at: Duration,
+    /// Since when the bytes that are awaited now have been watched.
+    awaited_since: Duration,
+    /// `None` until the first look at this link.
+    acknowledged_bytes: Option<u64>,
+    /// The packets that count as lost, and the kernel's number at the last arrival. It takes one back
+    /// on hearing that it was sent again for nothing, so only what two arrivals agree on counts.
+    lost_packets: [u64; 2],
+    /// Until when each of the latest losses counts, the oldest first.
+    losses: [Duration; LOSSES],
+    /// Some of the awaited bytes have come late, and ahead of the rest. A kernel that has merely put
+    /// off its acknowledgement gives it for all at once.
+    is_trickling: bool,
+    was_trickling: bool,
+    round_trip: Duration,
+    news: Carried,
+}
+
+/// Since the last turn.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Carried {
+    pub(super) bytes: u64,
+    pub(super) has_arrived: bool,
+}
+
+impl Carriage {
+    pub(crate) fn link_up(&mut self) {
+        *self =
+            Carriage { losses: self.losses, round_trip: self.round_trip, ..Carriage::default() };
+    }
+
+    pub(crate) fn note(&mut self, now: Duration, delivery: Delivery) {
+        let Delivery { has_arrived, lost_packets, acknowledged_bytes, round_trip } = delivery;
+        let last_look = std::mem::replace(&mut self.looked_at, now);
+        if now > last_look + LONGEST_GAP {
+            (self.awaited_since, self.is_trickling, self.was_trickling) = (now, false, false);
+        }
+        let before = *self.acknowledged_bytes.get_or_insert_with(|| {
+            self.lost_packets = [lost_packets; 2];
+            acknowledged_bytes
+        });
+        let bytes = acknowledged_bytes.saturating_sub(before);
+        (self.acknowledged_bytes, self.round_trip) = (Some(before + bytes), round_trip);
+        self.news.bytes += bytes;
+        self.news.has_arrived |= has_arrived;
+        if !has_arrived {
+            let is_late = last_look > self.awaited_since + LATE_AFTER + 2 * round_trip;
+            return self.is_trickling |= bytes > 0 && is_late;
+        }
+        (self.arrived_at, self.awaited_since) = (now, now);
+        self.was_trickling = std::mem::take(&mut self.is_trickling);
+        let [counted, last] = self.lost_packets;
+        self.lost_packets = [counted.max(last.min(lost_packets)), lost_packets];
+        if self.lost_packets[0] > counted {
+            self.losses[0] = now + LOSSES_COUNT_FOR;
+            self.losses.rotate_left(1);
+        }
+    }
+
+    pub(super) fn take_news(&mut self) -> Carried {
+        std::mem::take(&mut self.news)
+    }
+
+    /// The shortest, so that a queue does not pass for distance.
+    pub(super) fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub(crate) fn has_delivered_since(&self, time: Duration) -> bool {
+        self.arrived_at > time
+    }
+
+    pub(crate) fn is_lossy(&self, now: Duration) -> bool {
+        now < self.losses[0]
+    }
+
+    /// It is lossy, and the last loss is more recent than that.
+    pub(super) fn is_losing(&self, now: Duration, within: Duration) -> bool {
+        self.is_lossy(now) && now + LOSSES_COUNT_FOR < self.losses[LOSSES - 1] + within
+    }
+
+    /// Bytes queue for it, so it carries all that it can.
+    pub(crate) fn is_full(&self) -> bool {
+        self.is_trickling || self.was_trickling
+    }
+}

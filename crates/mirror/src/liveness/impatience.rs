@@ -1,0 +1,240 @@
+//! When the only writer stops waiting for its peer.
+//!
+//! Its lone writes make no divergence, so it is *impatient*. The time for which a write waits for the
+//! peer is a *debt*, and whatever gets done pays that off at the fair rate. So a queue that moves is no
+//! fault. The node leaves when a debt reaches its limit, and there are two tiers of those:
+//!
+//! - The link gets `patience`. No sound link is ever silent for that long.
+//! - While the link delivers, the peer gets `peer_patience`. A machine that is merely busy stands still
+//!   for longer than any link does.
+//!
+//! Leaving is only a cut, which may come at any moment, so safety rests on none of this but the lease.
+
+use std::time::Duration;
+
+use super::carriage::Carriage;
+use super::pace::Pace;
+use super::patience::{FAIR_BYTES_PER_SECOND, head_start, rounds};
+use super::periods::Periods;
+use super::relapses::Relapses;
+use crate::api::Hindrance;
+use crate::writes::Progress;
+
+/// Each limit is longer by so many.
+const ROUND_TRIPS: u32 = 4;
+/// What has lately happened to this node may happen to its peer. So that may be this many times as
+/// late as a commit or a turn has been here,
+const PEERS_HICCUP: u32 = 5;
+/// and its kernel this many times as late as a turn.
+const KERNELS_HICCUP: u32 = 2;
+const HICCUPS_HALVE_IN: Duration = Duration::from_secs(2);
+/// A peer that answers no ping is waiting for a core. Only this part of that time is added up.
+const UNHEARD_PART: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Impatience {
+    debts: Debts,
+    limits: Limits,
+    was_waiting: bool,
+    looked_at: Duration,
+    received_bytes: u64,
+    /// Until then, a new link's first deliveries do not make up for the loss of the last.
+    is_broken_until: Duration,
+    commits: Hiccups,
+    turns: Hiccups,
+    pace: Pace,
+    relapses: Relapses,
+}
+
+#[derive(Default)]
+struct Debts {
+    /// Of the oldest write, since the link last delivered.
+    link: Duration,
+    /// How far a link that is full or lossy has fallen behind the clients. They may hold their
+    /// further writes back, so that none is seen to wait long.
+    link_in_all: Duration,
+    /// Of the oldest write.
+    peer: Duration,
+    /// Of all writes together, beyond what a fair peer adds to each.
+    peer_in_all: Duration,
+}
+
+#[derive(Default)]
+struct Limits {
+    link: Duration,
+    peer: Duration,
+}
+
+/// The longest of late.
+#[derive(Default)]
+struct Hiccups {
+    longest: Duration,
+    halves_at: Duration,
+}
+
+/// How the node stands at the end of a turn.
+pub(crate) struct Turn {
+    pub(crate) now: Duration,
+    /// Nothing waits in it, unless the node is impatient.
+    pub(crate) writes: Progress,
+    pub(crate) commit_time: Duration,
+    pub(crate) received_bytes: u64,
+    pub(crate) last_heard: Duration,
+    pub(crate) has_link: bool,
+    pub(crate) is_mirroring: bool,
+}
+
+impl Hiccups {
+    fn note(&mut self, now: Duration, length: Duration) -> Duration {
+        if now >= self.halves_at || length > self.longest {
+            (self.longest, self.halves_at) = (length.max(self.longest / 2), now + HICCUPS_HALVE_IN);
+        }
+        self.longest
+    }
+}
+
+fn time_for(bytes: u64, bytes_per_second: f64) -> Duration {
+    match bytes {
+        0 => Duration::ZERO,
+        _ => Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1.0)),
+    }
+}
+
+impl Impatience {
+    /// The wait so far was this node's own doing.
+    pub(crate) fn start_afresh(&mut self) {
+        (self.debts, self.was_waiting) = Default::default();
+    }
+
+    pub(crate) fn link_up(&mut self) {
+        self.received_bytes = 0;
+        self.relapses.link_up();
+    }
+
+    /// Accounts for the time since the last turn. Says why, if the clients have waited long enough.
+    pub(crate) fn is_over(
+        &mut self,
+        turn: &Turn,
+        periods: Periods,
+        carriage: &mut Carriage,
+    ) -> Option<Hindrance> {
+        let now = turn.now;
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
+        // While a write waits it looks more often than this, unless it stands still itself.
+        let overslept = elapsed.saturating_sub(2 * periods.ping()) * u32::from(self.was_waiting);
+        self.set_limits(turn, periods, overslept, carriage.round_trip());
+        self.pace.note(now, turn.writes.bytes, turn.is_mirroring);
+        self.settle(turn, periods, elapsed - overslept, carriage);
+        if turn.is_mirroring && self.debts.peer < self.limits.link / 2 {
+            self.relapses.goes_well(elapsed);
+        }
+
+        let (Debts { link, link_in_all, peer, peer_in_all }, limits) = (&self.debts, &self.limits);
+        let blames_link = *link.max(link_in_all) >= limits.link;
+        let waiting = turn.writes.waiting?;
+        let is_over = blames_link || *peer.max(peer_in_all) >= limits.peer + head_start(waiting);
+        is_over.then(|| match () {
+            _ if !turn.has_link => Hindrance::Cut,
+            _ if carriage.is_lossy(now) => Hindrance::LossyLink,
+            _ if carriage.is_full() => Hindrance::NarrowLink,
+            _ if !blames_link => Hindrance::SlowPeer,
+            _ if self.relapses.has_just_rested() => Hindrance::NarrowLink,
+            _ => Hindrance::Cut,
+        })
+    }
+
+    fn set_limits(&mut self, turn: &Turn, periods: Periods, overslept: Duration, trip: Duration) {
+        let late_turn = self.turns.note(turn.now, overslept);
+        let late_commit = self.commits.note(turn.now, turn.commit_time);
+        let for_kernel = (late_turn * KERNELS_HICCUP).min(periods.for_peer());
+        let for_peer = late_turn.max(late_commit) * PEERS_HICCUP;
+        self.limits = Limits {
+            link: periods.for_link().max(for_kernel) + trip * ROUND_TRIPS,
+            peer: (periods.for_peer() * self.relapses.leniency()).max(for_peer)
+                + trip * ROUND_TRIPS,
+        };
+    }
+
+    fn settle(
+        &mut self,
+        turn: &Turn,
+        periods: Periods,
+        elapsed: Duration,
+        carriage: &mut Carriage,
+    ) {
+        let (now, writes, carried) = (turn.now, turn.writes, carriage.take_news());
+        let inward =
+            turn.received_bytes - std::mem::replace(&mut self.received_bytes, turn.received_bytes);
+        let was_waiting = std::mem::replace(&mut self.was_waiting, writes.waiting.is_some());
+        if !turn.has_link && self.was_waiting {
+            self.is_broken_until = now + self.limits.link;
+        }
+        let fair_rate = self.pace.fair_rate();
+        let fair_time = |bytes| time_for(bytes, fair_rate.max(FAIR_BYTES_PER_SECOND));
+        let after = |debt: Duration, grows: bool, by, paid| match grows {
+            true => (debt + by).saturating_sub(paid),
+            false => debt.saturating_sub(paid + by),
+        };
+        let (debts, age) = (&mut self.debts, writes.waiting.map(|it| now.saturating_sub(it.since)));
+        let age = age.unwrap_or(if writes.is_busy { Duration::MAX } else { Duration::ZERO });
+
+        // The acknowledgements may be queued behind what comes in.
+        let bytes = carried.bytes + inward;
+        let is_unheard = was_waiting && now > turn.last_heard + 3 * periods.ping();
+        // On a lossy link, the peer's answers may be what waits for TCP's timer.
+        let is_strained = carriage.is_full()
+            || (is_unheard && carriage.is_lossy(now))
+            || carriage.is_losing(now, 2 * self.limits.link);
+        debts.link = match carried.has_arrived && !is_strained && now >= self.is_broken_until {
+            true => Duration::ZERO,
+            false => after(debts.link, was_waiting, elapsed, fair_time(bytes)).min(age),
+        };
+        debts.link_in_all = after(
+            debts.link_in_all,
+            was_waiting && is_strained,
+            elapsed,
+            time_for(bytes, fair_rate),
+        );
+
+        let bytes = writes.bytes + if carriage.is_full() { carried.bytes } else { 0 };
+        let paid = fair_time(bytes) + writes.for_clients;
+        debts.peer = after(debts.peer, was_waiting, elapsed, paid).min(age);
+        let elapsed = if is_unheard { elapsed / UNHEARD_PART } else { elapsed };
+        let fair_delay = self.limits.link.max(self.commits.longest * PEERS_HICCUP);
+        let earned =
+            if writes.answered > 0 { fair_delay.mul_f64(rounds(writes)) } else { Duration::ZERO };
+        debts.peer_in_all = after(debts.peer_in_all, was_waiting, elapsed, paid + earned);
+    }
+
+    pub(crate) fn leave(&mut self, now: Duration, cause: Hindrance) {
+        self.relapses.add(now, cause);
+        self.start_afresh();
+    }
+
+    /// It will not leave any sooner, so a lease that it grants for this long costs it nothing.
+    pub(crate) fn left(&self) -> Duration {
+        let (Debts { link, link_in_all, peer, peer_in_all }, limits) = (&self.debts, &self.limits);
+        (limits.link.saturating_sub(*link.max(link_in_all)))
+            .min(limits.peer.saturating_sub(*peer.max(peer_in_all)))
+    }
+
+    pub(crate) fn link_is_behind(&self) -> bool {
+        !self.debts.link_in_all.is_zero()
+    }
+
+    /// How long the peer may stand still, as things are.
+    pub(crate) fn for_peer(&self) -> Duration {
+        self.limits.peer
+    }
+
+    /// For a feed that has yet to start.
+    pub(crate) fn puts_off_feed(&mut self, now: Duration) -> bool {
+        let is_resting = self.relapses.is_resting(now);
+        is_resting.then(|| self.relapses.note_rest());
+        is_resting
+    }
+
+    pub(crate) fn keeps_leaving(&self, now: Duration) -> bool {
+        self.relapses.are_worrying(now)
+    }
+}

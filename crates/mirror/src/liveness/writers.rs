@@ -1,0 +1,22 @@
+//! Whose clients write to a shared volume. It is a guess, which the two nodes need not agree on.
+
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct Writers {
+    ours_wrote_at: Option<Duration>,
+    /// The peer's clients count as writing until then.
+    theirs_write_until: Option<Duration>,
+}
+
+impl Writers {
+    pub(crate) fn note(&mut self, now: Duration, [ours, theirs]: [bool; 2], quiet: Duration) {
+        self.ours_wrote_at = ours.then_some(now).or(self.ours_wrote_at);
+        self.theirs_write_until = theirs.then_some(now + quiet).or(self.theirs_write_until);
+    }
+
+    /// This node's wrote last, after the peer's had been quiet. That does not lapse.
+    pub(crate) fn are_only_ours(&self) -> bool {
+        self.ours_wrote_at > self.theirs_write_until
+    }
+}

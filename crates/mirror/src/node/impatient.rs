@@ -1,0 +1,150 @@
+//! The only writer: when a node counts as that, and how it leaves a peer, or its own disk, early.
+
+use std::time::Duration;
+
+use super::state::{DiskHealth, Node, OwnHang, Phase};
+use crate::api::{Hindrance, Lane, LinkLoss};
+use crate::liveness::{Lease, Turn};
+use crate::session::Session;
+use crate::wire::{Message, Ping};
+use crate::writes::Progress;
+
+/// Its own disk gets this many times as long as the peer does, since to leave that costs more: once it
+/// has written through its peer, it serves nothing alone until the disk is back and has caught up.
+const OWN_DISKS_SHARE: f64 = 2.5;
+
+impl Node {
+    /// Only its clients write, or there is a divergence already, and it could go on alone. If both nodes
+    /// think so, a hiccup may cost a divergence, and no more.
+    fn should_be_impatient(&self) -> bool {
+        let (versions, hold, session) =
+            (&self.parts.versions, &self.parts.hold, self.phase.session());
+        let is_only_writer = match hold.is_exclusive() {
+            true => hold.holds() && !session.is_some_and(Session::peer_holds),
+            false => self.memory.writers.are_only_ours(),
+        };
+        !self.periods().for_link().is_zero()
+            && self.timers.looking_until.is_none()
+            && match session {
+                Some(it) if it.has_decision() || it.serves_through_peer() => false,
+                Some(it) => is_only_writer || it.is_diverged(),
+                None => is_only_writer && !versions.is_behind_replica(),
+            }
+            // A lone write would keep it from ever serving through that peer.
+            && self.disk == DiskHealth::Good
+            && !versions.is_nearly_full()
+            && !versions.is_suspect()
+            && !versions.ledger().empty
+    }
+
+    /// After clients have been served. Returns true if it has left, and they must be served again.
+    pub(super) fn check_impatience(&mut self, writes: Progress) -> bool {
+        let (now, periods) = (self.parts.out.now, self.periods());
+        self.memory.writers.note(now, self.parts.hold.take_writers(), periods.quiet());
+        let is_impatient = self.should_be_impatient();
+        self.memory.is_impatient = is_impatient;
+        let session = self.phase.session();
+        let turn = Turn {
+            now,
+            writes: Progress { waiting: writes.waiting.filter(|_| is_impatient), ..writes },
+            commit_time: self.patience.commit_time,
+            received_bytes: self.parts.out.received_bytes,
+            last_heard: self.timers.last_heard,
+            has_link: self.parts.out.link.is_some(),
+            is_mirroring: session.is_some_and(Session::is_mirroring),
+        };
+        let Some(cause) = self.impatience.is_over(&turn, periods, &mut self.carriage) else {
+            return false;
+        };
+        let store = self.parts.versions.store();
+        let disk_may_fail =
+            store.failure().is_some() || store.stalled_for(now) > periods.for_link();
+        if now < self.grant.until || disk_may_fail {
+            return false;
+        }
+        self.impatience.leave(now, cause);
+        self.patience.start_afresh();
+        // Without a goodbye, the peer waits for the next meeting as it would in a silent cut.
+        self.lease = Lease::default();
+        let loss = if cause == Hindrance::Cut { LinkLoss::Silent } else { LinkLoss::Stuck };
+        self.lose_link_to(loss, Some(cause));
+        self.timers.grace_until = now;
+        true
+    }
+
+    /// Before the session's turn.
+    pub(super) fn set_mood(&mut self) {
+        let Phase::Session(session) = &mut self.phase else { return };
+        let now = self.parts.out.now;
+        self.memory.peer_is_impatient =
+            session.peer_is_impatient().unwrap_or(self.memory.peer_is_impatient);
+        let is_impatient = self.memory.is_impatient;
+        let is_resting =
+            is_impatient && session.may_put_off_feed() && self.impatience.puts_off_feed(now);
+        (session.is_impatient, session.is_resting) = (is_impatient, is_resting);
+    }
+
+    /// It is writing alone, and is back at once if this was a hiccup.
+    pub(super) fn peer_may_have_left_early(&self, loss: LinkLoss) -> bool {
+        loss == LinkLoss::Closed && self.memory.peer_is_impatient && !self.memory.has_heard_goodbye
+    }
+
+    pub(super) fn is_putting_off_feed(&self) -> bool {
+        self.phase.session().is_some_and(|it| it.is_resting)
+    }
+
+    /// Those of a rest show whether the link loses packets even without a load.
+    fn next_ping(&self) -> Option<Duration> {
+        let since = self.memory.write_waits_since.filter(|_| self.memory.is_impatient);
+        let since = since.or(self.is_putting_off_feed().then_some(Duration::ZERO))?;
+        Some(since.max(self.timers.pinged_at) + self.periods().ping())
+    }
+
+    pub(super) fn ping(&mut self) {
+        if self.next_ping().is_some_and(|at| at <= self.parts.out.now) {
+            self.timers.pinged_at = self.parts.out.now;
+            // Until the peer has spoken, only its kernel can answer.
+            if !self.parts.out.offer(Lane::Control, Ping) {
+                self.parts.out.send(Lane::Control, Message::Heartbeat);
+            }
+        }
+    }
+
+    pub(super) fn impatient_deadline(&self) -> Option<Duration> {
+        let (ping, left) = (self.next_ping()?, self.impatience.left());
+        Some(if left.is_zero() { ping } else { ping.min(self.parts.out.now + left) })
+    }
+
+    /// Its disk counts as hung well before the disk timeout, if the peer has all that it has, and both
+    /// that disk and this node's memo have long been seen to work. Disks that stall together do not
+    /// come back in the same instant.
+    pub(super) fn watch_own_disk(&mut self) {
+        let (now, limit) =
+            (self.parts.out.now, self.impatience.for_peer().mul_f64(OWN_DISKS_SHARE));
+        let stalled_for = self.parts.versions.store().stalled_for(now);
+        if stalled_for <= limit / 4 {
+            return self.memory.own_hang = OwnHang::None;
+        }
+        let (versions, writes) = (&self.parts.versions, &self.parts.writes);
+        let can_stand_in = |it: &Session| {
+            it.is_level(versions)
+                && it.peers_holes() == Some(0)
+                && writes.wait_for_own_disk(versions, it.on_peer())
+        };
+        let may_leave = self.memory.is_impatient
+            && now < self.timers.last_heard + self.periods().missed_heartbeats()
+            && self.phase.session().is_some_and(can_stand_in);
+        self.memory.own_hang = match self.memory.own_hang {
+            OwnHang::Left => OwnHang::Left,
+            _ if !may_leave => OwnHang::None,
+            OwnHang::None => OwnHang::ProbingMemo(self.parts.versions.save_watermark()),
+            OwnHang::ProbingMemo(save) if versions.durability().memo_has_saved(save) => {
+                OwnHang::AloneSince(now)
+            }
+            OwnHang::AloneSince(since) if stalled_for > limit && now > since + limit / 2 => {
+                OwnHang::Left
+            }
+            same => same,
+        };
+    }
+}

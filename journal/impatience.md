@@ -1,0 +1,56 @@
+# The only writer's impatience
+
+## The problem
+
+At 74529b7 a silent cut held every write for 0.7 s, a killed peer for 0.6 s, and a lossy or narrow link for 2 to 6 s ([H3](bugs/H03-a-slow-peer-holds-sales.md)). Through the storm, p99 was 525 ms.
+The wait buys two things: a peer that never reads old data as current, and no divergence from a blip. A node whose peer writes nothing needs only the first, and a short lease gives that. So no node grants a longer lease than is left of its patience, and the role can be a mere guess.
+
+## One tier or two
+
+A first trial, against 74529b7, at 5,000 writes/s on an overloaded machine. The longest wait in ms, as median (worst) of three:
+
+| Fault | 74529b7 | One tier | Two tiers |
+|---|---|---|---|
+| Silent cut | 717 (724) | 52 (64) | 36 (37) |
+| Killed peer | 600 (692) | 37 (41) | 34 (36) |
+| Stopped peer | 711 (713) | 40 (46) | 33 to 317 |
+| 40 quick flaps | 1,422 (1,666) | 61 (71) | 45 to 318 |
+| 5% loss | 2,002 (3,816) | 43 (52) | 36 (365) |
+| 100 kB/s | 3,628 (3,664) | 45 (48) | 67 (7,675) |
+
+| False splits in 15 s, by patience in ms | 15 | 30 | 50 | 100 | 30 and 250 |
+|---|---|---|---|---|---|
+| Steady 15,000/s | 9 | 2 | 0 | 0 | 0 |
+| Four busy loops on each of the peer's cores | 20 | 12 | 16 | 5 | 0 |
+
+For its first 50 ms a stopped peer looks like a busy one, so no single limit does. Two tiers were chosen, with TCP's acknowledgements to tell them apart.
+
+## What that trial had wrong
+
+Its long waits with two tiers have three causes in its code. They were found by reading it, and it was not run again.
+
+- It took a window of under two segments for a peer that does not read, which a new connection's can be. A window now counts only if it is what holds the bytes back.
+- One delivery bought the whole second tier, so each new link or repaired loss did. Now a delivery clears the link's debt only while the link is neither lossy, full nor just broken.
+- A client with a bounded queue hides its backlog, so no write was seen to wait long. Each tier now has a second debt, for all writes together.
+
+Its stopped peer was sometimes left after 33 ms, which is a false split in waiting. Without the short timers, a kernel whose process does not read put its acknowledgements off for 30 to 45 ms; with them, for 5 to 10.
+
+| Against that | Result |
+|---|---|
+| Pings of one or two full segments | 31 to 45 ms |
+| `TCP_QUICKACK` on the receiver | 35 to 37 ms |
+| A patience of 50 ms | Misses the target |
+| **A bare connection to the peer's port, after 9 ms of silence** | Chosen. A kernel answers that by itself |
+
+## The other choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| The fair rate | 4 MiB/s excused 1.3 s at 5% loss and 4.9 s on 100 Mbit/s. A setting is one that 300 depots must know of. The link's best rate would make a gigabit unfair after ten | Seven eighths of the load, but no more than has been mirrored, or than 64 MiB/s. A link that loses under an eighth of its speed is not told from a saturated one |
+| The old rule | The trial deleted it, so two writers left bad links later or never | It stays, and the new one only leaves sooner. That is more code, and leaves H3 open for two writers |
+| Rests | One try in 5 s took 40 s to get level. None costs 30 ms in every 60 | One in 1.4 s, with the link up. Mirroring earns tries back |
+| A peer that stalls at each start | Doubling its limit after a quick meeting failed in the simulator: the stall delays the next meeting too | It cannot be told from a limping disk, so it gets a long try ever more seldom |
+| Reports between short leases | Renewing every 10 ms wakes 300 idle pairs. Waiting for a lease that is still valid never ends behind a deep queue | A report is as of a moment after it was asked for, like a read |
+| The writer's own hung disk | Leaving as soon as the peer had the write split a pair whose disks came back a moment apart | The peer's disk and the memo must have worked for half the limit |
+
+An operator's `service start` failed if its first sale met a hiccup, in one of 300 schedules. A start that has begun now outlasts the link.
