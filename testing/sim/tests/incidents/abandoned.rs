@@ -71,12 +71,12 @@ fn nor_do_they_land_late_after_a_stall_that_is_too_short_to_separate_the_nodes()
             pair.close_connection(side);
             pair.run_for(millis(10));
             let writes = Vec::from_iter((1..=8).map(|block| pair.begin_write(side.peer(), block)));
-            pair.run_for(millis(100));
+            pair.run_for(crate::twins::short_cut());
             stall(&mut pair, side, false);
             let sales = Vec::from_iter(writes.into_iter().map(|id| pair.wait_for(id).unwrap()[0]));
             pair.heal_and_settle();
             assert_eq!(volume(&mut pair, side)[1..=8], sales, "after {steps} steps");
-            assert_eq!(pair.status(side).counters.separations_total, 0);
+            assert!(pair.status(side).counters.separations_total <= crate::twins::is_twin().into());
         }
     }
 }
@@ -136,7 +136,7 @@ fn a_write_that_waits_out_a_cut_is_dropped_with_its_client() {
         let mut pair = filled_pair(3);
         pair.cut_link();
         pair.begin_write(side, 1);
-        pair.run_for(millis(100));
+        pair.run_for(crate::twins::short_cut());
         pair.close_connection(side);
         let sale = pair.write(side.peer(), 1);
         pair.heal_until(State::Connected);

@@ -61,7 +61,7 @@ fn while_diverged_a_write_waits_for_the_peers_disk() {
         let mut pair = diverged_pair(1);
         pair.hang_disk(side.peer(), true);
         let write = pair.begin_write(side, 9);
-        pair.run_for(millis(2000));
+        pair.run_for(crate::twins::short_hang());
         assert_eq!(pair.take_outcome(write), None);
         pair.hang_disk(side.peer(), false);
         let sale = pair.wait_for(write).unwrap()[0];

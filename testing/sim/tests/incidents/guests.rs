@@ -38,7 +38,7 @@ fn a_disk_that_is_rescued_by_copying_does_not_diverge_over_its_writes_in_flight(
     let block = pair.layout().block(1);
     pair.cut_link();
     pair.start_write(A, block);
-    pair.run_for(millis(100));
+    pair.run_for(crate::twins::short_cut());
     pair.break_disk(A);
     pair.start_command(A, Command::Unfence);
     pair.run_for(millis(1000));

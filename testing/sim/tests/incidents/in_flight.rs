@@ -36,7 +36,7 @@ pub(crate) fn crash_with_a_write_only_here(pair: &mut Pair, side: Side, block: u
     pair.run_for(millis(500));
     pair.block_towards(side.peer(), true);
     pair.begin_write(side, block);
-    pair.run_for(millis(100));
+    pair.run_for(crate::twins::short_cut());
     pair.cut_link();
     pair.power_cycle(side);
     pair.separate();

@@ -160,7 +160,7 @@ fn nor_does_a_copy_of_trims_that_were_in_flight() {
     let mut pair = partly_used();
     pair.block_towards(B, true);
     pair.start_zero(A, 300 * 3..990 * 3);
-    pair.run_for(millis(100));
+    pair.run_for(crate::twins::short_cut());
     pair.lose_power(A);
     pair.write(B, 0);
     pair.limit_disk(B, Some(100));

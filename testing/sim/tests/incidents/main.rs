@@ -20,6 +20,7 @@ mod first_design;
 mod guests;
 mod history;
 mod holds;
+mod impatience;
 mod in_flight;
 mod last_disk;
 mod leases;
@@ -47,6 +48,7 @@ mod service;
 mod short_turns;
 mod sound_memos;
 mod stale_caches;
+mod twins;
 mod unseen;
 mod waking;
 

@@ -12,7 +12,7 @@ fn a_write_waits_for_the_peers_disk() {
         let mut pair = Pair::level(1);
         pair.hang_disk(side.peer(), true);
         let write = pair.begin_write(side, 1);
-        pair.run_for(millis(2000));
+        pair.run_for(crate::twins::short_hang());
         assert_eq!(pair.take_outcome(write), None);
         pair.hang_disk(side.peer(), false);
         let sale = pair.wait_for(write).unwrap()[0];

@@ -184,7 +184,7 @@ fn a_node_without_a_disk_prefers_a_slow_peer_to_errors_but_does_not_wait_for_eve
     assert!(pair.now() < began + LONGEST_WAIT, "{:?}", pair.now() - began);
 }
 
-fn roomy_on_a_link_of_100_mbit() -> Setup {
+pub(crate) fn roomy_on_a_link_of_100_mbit() -> Setup {
     let mut setup = Setup::new(1, Layout::dense(800));
     setup.link_time_per_block = Duration::from_micros(330);
     let store = &mut setup.config.store;
@@ -596,7 +596,11 @@ fn nor_do_they_with_a_dozen_writes_in_flight() {
 
 /// A makes one sale after another for 30 s, and every so many meet a `stall` of 200 ms. Returns how many
 /// it made, up to 2,500.
-fn sales_with_stalls(pair: &mut Pair, every: u32, stall: impl Fn(&mut Pair, bool)) -> u32 {
+pub(crate) fn sales_with_stalls(
+    pair: &mut Pair,
+    every: u32,
+    stall: impl Fn(&mut Pair, bool),
+) -> u32 {
     let (end, mut sales) = (pair.now() + millis(30_000), 0);
     while pair.now() < end && sales < 2500 {
         let sale = pair.begin_write(A, sales % 32);
@@ -616,7 +620,7 @@ fn sales_with_stalls(pair: &mut Pair, every: u32, stall: impl Fn(&mut Pair, bool
     sales
 }
 
-fn lose_packet(pair: &mut Pair, is_lost: bool) {
+pub(crate) fn lose_packet(pair: &mut Pair, is_lost: bool) {
     if is_lost { pair.cut_link() } else { pair.heal_link() }
 }
 

@@ -352,7 +352,7 @@ fn a_sale_that_a_restored_machine_had_acknowledged_does_not_pass_for_a_write_in_
         let write = pair.begin_write(seller, 1);
         pair.run_for(std::time::Duration::from_micros(seed * 50));
         pair.block_towards(seller.peer(), true);
-        pair.run_for(millis(100));
+        pair.run_for(crate::twins::short_cut());
         if pair.take_outcome(write).is_none() {
             continue;
         }
