@@ -193,7 +193,8 @@ fn kills_in_the_middle_of_decisions_under_load_leave_the_log_and_the_store_in_st
 
 #[test]
 fn a_release_that_reaches_the_peer_only_after_a_crash_still_says_who_asked() {
-    let pair = depot().config("peer_search = '50ms'\nlink_timeout = '30s'").start();
+    let pair =
+        depot().config("peer_search = '50ms'\npatience = '0s'\nlink_timeout = '30s'").start();
     diverge_by_turns(&pair, 0..10, 0..10);
     resolve(&pair.a, "a", &[]).ok();
     pair.wait_for("connected");
@@ -213,7 +214,9 @@ fn a_release_that_reaches_the_peer_only_after_a_crash_still_says_who_asked() {
 
 #[test]
 fn a_release_that_the_asked_node_loses_with_its_power_says_who_asked_wherever_it_is_logged() {
-    let pair = Servers::start(depot().config("peer_search = '50ms'\nlink_timeout = '30s'"));
+    let pair = Servers::start(
+        depot().config("peer_search = '50ms'\npatience = '0s'\nlink_timeout = '30s'"),
+    );
     diverge_by_turns(&pair, 0..10, 0..10);
     resolve(&pair.a, "a", &[]).ok();
     pair.wait_for("connected");

@@ -533,7 +533,7 @@ fn writes_abandoned_in_a_cut_too_short_to_separate_do_not_land_late() {
 
 /// The victim has taken the writes, and is paused while it waits for a peer that never gets them.
 fn half_done_at_a_pause(tills: Tills) {
-    let pair = depot().cuttable().config("link_timeout = '3s'").start();
+    let pair = depot().cuttable().config("patience = '0s'\nlink_timeout = '3s'").start();
     for side in Side::BOTH {
         let victim = pair.node(side);
         let mut stale = Stale::connect(victim);
@@ -611,7 +611,8 @@ fn abandoned_writes_make_no_divergence_on_a_node_that_wakes_without_its_peer() {
 /// The leader asks whether that client's write is still awaited, and every write waits for the answer.
 #[test]
 fn a_silent_tcp_client_of_the_follower_does_not_part_the_pair() {
-    let pair = depot().cuttable().nbd_over_tcp().config("link_timeout = '3s'").start();
+    let pair =
+        depot().cuttable().nbd_over_tcp().config("patience = '0s'\nlink_timeout = '3s'").start();
     let mut record = Record::default();
     let_lead(&pair, Side::A, &mut record, 0);
     let separations = pair.a.count("separations_total");

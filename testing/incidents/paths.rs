@@ -6,7 +6,7 @@ use crate::support::*;
 
 /// It never leaves a link, however busy the machine is. So writes go on only if another path takes them.
 fn patient_pair() -> Pair {
-    depot().two_paths().http().config("link_timeout = '5m'").start()
+    depot().two_paths().http().config("patience = '0s'\nlink_timeout = '5m'").start()
 }
 
 /// Until each node has these paths up, and uses the first of them.

@@ -17,7 +17,7 @@ struct LastSale {
 
 /// `a` acknowledges a sale of block 7 just after a cut, so `b` never hears that `a` has it.
 fn last_sale_before_a_cut(disk: &mut FaultyDisk) -> LastSale {
-    let config = "link_timeout = '4s'\ndisk_timeout = '60s'\npeer_search = '0s'";
+    let config = "patience = '0s'\nlink_timeout = '4s'\ndisk_timeout = '60s'\npeer_search = '0s'";
     let pair = depot().dir(Side::A, disk.join("a")).cuttable().config(config).start();
     let before = Record::written(&pair.a, 0..100);
     let snapshot = snapshot(&pair, &pair.a);
@@ -113,7 +113,10 @@ fn doubt_copies(node: &Node) -> Vec<Value> {
 
 #[test]
 fn a_sale_just_before_both_nodes_stop_outlasts_a_rollback_and_any_number_of_crashes() {
-    let pair = depot().cuttable().config("link_timeout = '3s'\npeer_search = '1s'").start();
+    let pair = depot()
+        .cuttable()
+        .config("patience = '0s'\nlink_timeout = '3s'\npeer_search = '1s'")
+        .start();
     let mut level = Record::written(&pair.a, 0..100);
     let snapshot = snapshot(&pair, &pair.b);
     let mut client = pair.a.client();
@@ -151,7 +154,11 @@ fn a_sale_just_before_both_nodes_stop_outlasts_a_rollback_and_any_number_of_cras
 
 #[test]
 fn a_write_in_flight_at_an_ordinary_crash_goes_into_a_doubt_copy_and_raises_no_alarm() {
-    let pair = depot().size_bytes(64 * MIB).cuttable().config("link_timeout = '3s'").start();
+    let pair = depot()
+        .size_bytes(64 * MIB)
+        .cuttable()
+        .config("patience = '0s'\nlink_timeout = '3s'")
+        .start();
     let mut level = Record::written(&pair.a, 0..100);
     let in_flight = crash_in_mid_write(&pair, &mut level, 7);
     pair.a.run("health", &[]).ok();
@@ -173,7 +180,8 @@ fn a_write_in_flight_at_an_ordinary_crash_goes_into_a_doubt_copy_and_raises_no_a
 #[test]
 fn a_copy_of_writes_in_flight_outlasts_its_disk_and_fleet_release_spares_it_unless_asked() {
     let fleet = Fleet::new();
-    let pair = fleet.enlist("york", depot().cuttable().config("link_timeout = '3s'"));
+    let pair =
+        fleet.enlist("york", depot().cuttable().config("patience = '0s'\nlink_timeout = '3s'"));
     let mut level = Record::written(&pair.a, 0..100);
     let in_flight = crash_in_mid_write(&pair, &mut level, 7).landed();
     pair.a.stop();

@@ -137,8 +137,10 @@ fn so_does_one_with_a_single_writer_behind_a_relay_that_pauses_after_each_piece(
 fn health_warns_of_a_link_that_loses_packets_while_the_pair_still_mirrors() {
     let disks = tempfile::TempDir::new_in("/dev/shm").unwrap();
     let on_disk = |builder: Builder, side: Side| builder.dir(side, disks.path().join(side.name()));
-    let pair =
-        Side::BOTH.into_iter().fold(depot().cuttable().size_bytes(16 * MIB), on_disk).start();
+    let pair = Side::BOTH
+        .into_iter()
+        .fold(depot().config("patience = '0s'").cuttable().size_bytes(16 * MIB), on_disk)
+        .start();
     let (mut client, began) = (pair.a.client(), Instant::now());
     pair.link().lose(10);
     while !pair.a.status()["findings"].to_string().contains("PEER_LAGS") {
@@ -166,7 +168,10 @@ fn a_node_that_restarts_beside_a_resting_peer_catches_up_before_it_answers() {
 /// The restart makes one node let go of the link long before the other finds it silent.
 #[test]
 fn a_node_is_not_connected_once_its_peer_has_sold_alone() {
-    let pair = depot().cuttable().config("link_timeout = '4s'\npeer_search = '0s'").start();
+    let pair = depot()
+        .cuttable()
+        .config("patience = '0s'\nlink_timeout = '4s'\npeer_search = '0s'")
+        .start();
     pair.link().cut();
     pair.a.kill();
     pair.a.start();
@@ -177,7 +182,7 @@ fn a_node_is_not_connected_once_its_peer_has_sold_alone() {
 /// A lease lasts for a link timeout, and a write gives its peer only two sevenths of that to come back.
 #[test]
 fn a_peer_that_stops_cleanly_gives_its_lease_back() {
-    let pair = depot().config("link_timeout = '5s'").start();
+    let pair = depot().config("patience = '0s'\nlink_timeout = '5s'").start();
     let mut record = Record::written(&pair.a, 0..10);
     pair.b.stop();
     let began = Instant::now();

@@ -55,7 +55,9 @@ pub(crate) const TIB: u64 = 1 << 40;
 pub(crate) fn depot() -> Builder {
     wait_for_turn();
     // Or else one incident's load would slow the resync of another.
-    Pair::builder(BINARY).config("machine_budget = 'off'")
+    let builder = Pair::builder(BINARY).config("machine_budget = 'off'");
+    // They also share a disk, on which one's load can stall a single node of another.
+    builder.config("peer_patience = '10s'")
 }
 
 /// Runs a program that must succeed, and returns what it printed.

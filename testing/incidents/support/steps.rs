@@ -12,7 +12,8 @@ use super::{BLOCK, FaultyDisk, Record, copy_dir, data_dir, text, tool};
 pub(crate) const PAUSE: &[&str] = &["--pause"];
 pub(crate) const RESUME: &[&str] = &["--resume"];
 /// Keeps a pair linked however long a test holds up one of its nodes.
-pub(crate) const NEVER_GIVE_UP: &str = "link_timeout = '60s'\ndisk_timeout = '60s'";
+pub(crate) const NEVER_GIVE_UP: &str =
+    "patience = '0s'\nlink_timeout = '60s'\ndisk_timeout = '60s'";
 
 /// Steps that most incidents have.
 pub(crate) trait Incident {
