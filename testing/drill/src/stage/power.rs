@@ -111,7 +111,12 @@ impl Stage<'_> {
             round.events.iter().find(|e| e.start > linked && e.what == What::PowerLoss(node));
         let lost = loss.map_or(NEVER, |event| event.start);
         let mut samples = round.samples.iter().filter(|s| s.node == node && s.start > linked);
-        if samples.any(|sample| sample.end < lost && sample.state == State::Separated) {
+        // The only writer may leave and be back between two samples.
+        let before = round.samples.iter().rfind(|s| s.node == node && s.start <= linked);
+        let has_parted = |state, times| {
+            state == State::Separated || before.is_some_and(|it| times > it.separations)
+        };
+        if samples.any(|it| it.end < lost && has_parted(it.state, it.separations)) {
             self.reach("links that timed out by themselves");
             return linked;
         }
