@@ -4,7 +4,7 @@
 //! |---|---|
 //! | A segment with a damaged block | At once |
 //! | One with trims, shares, dropped versions or blocks away from a free home | In a pass soon after those |
-//! | One with any change | When the cursor comes by, as `pace` has it |
+//! | One with any change | When the cursor comes by, as `pace` has it, or in a lull |
 
 mod merge;
 mod output;
@@ -78,6 +78,8 @@ struct Tidying {
     wanted: Option<u64>,
     due: Option<Duration>,
     cursor: Option<u32>,
+    /// They take the writes too, until none is called for any more.
+    is_thorough: bool,
 }
 
 #[derive(Default)]
@@ -122,6 +124,7 @@ impl Sweep {
     /// Something has been logged that a visit could merge. `is_untidy`: that would free space.
     pub(crate) fn hear(&mut self, logged: u64, is_untidy: bool) {
         self.news = Some(logged);
+        self.tidying.is_thorough &= is_untidy;
         if is_untidy {
             self.tidying.wanted = Some(logged);
         }
@@ -221,6 +224,11 @@ impl Sweep {
 
     fn tidy(&mut self, parts: &mut Parts) {
         let it = &mut self.tidying;
+        it.is_thorough &= it.wanted.is_some() || it.cursor.is_some();
+        if self.pace.take_lull(parts.now, parts.contents) {
+            (it.wanted, it.due, it.is_thorough) =
+                (Some(parts.commits.logged), it.cursor.is_none().then_some(parts.now), true);
+        }
         if let Some(logged) = it.wanted.filter(|_| it.cursor.is_none())
             && (parts.now >= *it.due.get_or_insert(parts.now + parts.paging.tidy_after)
                 || (self.is_awaited && logged <= parts.commits.vouched.at))
@@ -237,7 +245,11 @@ impl Sweep {
             if !self.may_begin(segment, parts) {
                 return;
             }
-            let is_due = parts.is_untidy(segment) || self.neighbours(segment, parts).len() > 1;
+            let has_puts =
+                || parts.contents.recent.has_puts_before(parts.cut().at, segment.blocks.clone());
+            let is_due = (self.tidying.is_thorough && has_puts())
+                || parts.is_untidy(segment)
+                || self.neighbours(segment, parts).len() > 1;
             let end = is_due.then(|| self.begin(segment, parts)).flatten();
             self.tidying.cursor =
                 Some(end.unwrap_or(segment.blocks.end)).filter(|&it| it < u32::MAX);

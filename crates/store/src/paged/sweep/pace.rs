@@ -82,11 +82,6 @@ impl Pace {
         if std::mem::take(&mut self.has_written) || is_first {
             self.lull = Some(now + paging.lull);
         }
-        // A few sales a night must not each cost a segment.
-        let is_worthwhile = contents.directory.pages <= CHEAP_PAGES + contents.recent.counts.puts;
-        if self.lull.take_if(|it| now >= *it).is_some() && is_worthwhile {
-            self.credit = segments;
-        }
         if self.pressure == 0.0 {
             self.ration = MOST_RATION;
         }
@@ -94,6 +89,14 @@ impl Pace {
             self.peaks = ([0, self.peaks.0[0]], now + paging.burst);
         }
         self.peaks.0[0] = self.peaks.0[0].max(contents.recent.counts.puts);
+    }
+
+    /// Says once that a lull has begun, if a lap is worth it. A few sales a night must not each cost a segment.
+    pub(super) fn take_lull(&mut self, now: Duration, contents: &Contents) -> bool {
+        let puts = contents.recent.counts.puts;
+        self.lull.take_if(|it| now >= *it).is_some()
+            && puts > 0
+            && contents.directory.pages <= CHEAP_PAGES + puts
     }
 
     pub(crate) fn is_pressed(&self) -> bool {
