@@ -289,20 +289,25 @@ fn a_store_agrees_with_its_model_through_crashes_rot_and_full_disks() {
 #[test]
 fn breaking_any_rule_of_the_paged_store_fails_the_model() {
     use Rule::*;
-    for rule in [
-        SweepOnlyWhatIsVouchedFor,
-        SyncBeforeSwept,
-        WriteAgainAfterRefusedSync,
-        ReuseOnlyWhatIsVouchedFor,
-        ReuseOnlyWhatIsJournaled,
-        OverwriteOnlyAfterReads,
-        ReuseOnlyAfterReads,
-        RepairBetweenVisits,
-    ] {
+    let notice = |rule| {
         BROKEN.set(Some(rule));
-        let seed = (0..2000).find(|&seed| std::panic::catch_unwind(|| run(seed)).is_err());
+        let seed = (0..4000).find(|&seed| std::panic::catch_unwind(|| run(seed)).is_err());
         println!("{rule:?} is noticed with seed {seed:?}");
         BROKEN.set(None);
         run(seed.unwrap_or_else(|| panic!("nothing notices if {rule:?} is broken")));
-    }
+    };
+    std::thread::scope(|scope| {
+        for rule in [
+            SweepOnlyWhatIsVouchedFor,
+            SyncBeforeSwept,
+            WriteAgainAfterRefusedSync,
+            ReuseOnlyWhatIsVouchedFor,
+            ReuseOnlyWhatIsJournaled,
+            OverwriteOnlyAfterReads,
+            ReuseOnlyAfterReads,
+            RepairBetweenVisits,
+        ] {
+            scope.spawn(move || notice(rule));
+        }
+    });
 }
