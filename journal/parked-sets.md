@@ -21,4 +21,4 @@ A cell has parity, and the map's scrub reads and mends it. Worse damage fails th
 ## The check
 
 The store's tests park dense and sparse sets, lose power at each step, and flip a bit in each block. Memory was not measured in a daemon.
-A store that showed no parked marks at all passed 300 random schedules, so `an_old_copys_map_is_shown_is_sent_to_a_new_disk_and_keeps_its_blocks_on_a_full_one` was written for the three callers.
+A store that showed no parked marks at all passed 300 random schedules, so `an_old_copys_map_is_shown_is_sent_to_a_new_disk_and_keeps_its_blocks_on_a_full_one` was written for the three callers. It fails on such a store.

@@ -11,7 +11,7 @@ Its clients waited for the feed's start, which follows all of the peer's marks. 
 
 Reads go through the peer from the verdict on, a flap sends only its own marks, and marks cross up to ten times as fast. [long-meeting](../long-meeting.md) has the figures.
 
-Tests: `a_node_that_is_behind_reads_its_peers_sales_before_all_the_marks_have_crossed` and `a_flap_after_a_long_cut_sends_only_its_own_marks`. Real daemons were timed before and after, and have no test.
+Tests: `a_node_that_is_behind_reads_its_peers_sales_before_all_the_marks_have_crossed` and `a_flap_after_a_long_cut_sends_only_its_own_marks` fail without the fix. Real daemons were timed before and after, and have no test.
 
 ## What is left
 

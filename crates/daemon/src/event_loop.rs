@@ -139,7 +139,7 @@ pub(super) struct EventLoop {
     next_tidy: Duration,
     next_link_look: Duration,
     /// Syncs and reads so far, at the last tidy. If they are the same at the next, the node is idle.
-    work_at_tidy: u64,
+    work_at_tidy: Option<u64>,
     resync_rate: ResyncRate,
     syncs: Syncs,
     /// Which files the store is in, and the damage that had been seen before it was in those.
@@ -220,7 +220,7 @@ impl EventLoop {
             stop_limit: config.periods().stop(),
             next_tidy: Duration::ZERO,
             next_link_look: Duration::ZERO,
-            work_at_tidy: 0,
+            work_at_tidy: None,
             resync_rate: ResyncRate::default(),
             syncs: Syncs::default(),
             home: config.home,
@@ -696,7 +696,8 @@ impl EventLoop {
         self.resync_rate.sample(now, resyncing.then_some(status.resync_remaining_blocks));
         self.tend_lifeline(status.used_bytes);
         let work = status.counters.disk_syncs_total + status.counters.client_reads_total;
-        if std::mem::replace(&mut self.work_at_tidy, work) == work && !resyncing {
+        // The first time, the start's buffers go back, whatever has been done since.
+        if self.work_at_tidy.replace(work).is_none_or(|before| before == work && !resyncing) {
             memory::give_back();
         } else {
             memory::suit_store_of(status.used_bytes);

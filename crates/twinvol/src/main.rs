@@ -33,7 +33,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use twinvol_host::directory::Directory;
-use twinvol_host::system::memory::{self, Allocator};
+use twinvol_host::system::memory::Allocator;
 use twinvol_host::system::service::{advice, locate, owner};
 use twinvol_mirror::Refusal;
 
@@ -43,8 +43,6 @@ use self::commands::{Cli, Command};
 static ALLOCATOR: Allocator = Allocator;
 
 fn main() -> ExitCode {
-    // First of all: the kernel may at any moment fill the fresh heap up to huge pages, by 24 MiB.
-    memory::suit_store_of(0);
     let command = match Cli::try_parse().map(|cli| cli.command) {
         Ok(Command::Health(node)) => return health::check(&node.directory()),
         Ok(command) => command,

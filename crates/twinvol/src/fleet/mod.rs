@@ -16,7 +16,7 @@ use twinvol_admin::report::CopyReport;
 use twinvol_host::directory::Directory;
 use twinvol_host::directory::keys::SecretKey;
 use twinvol_host::directory::settings::HostPort;
-use twinvol_host::system::{net, raise_open_file_limit};
+use twinvol_host::system::{memory, net, raise_open_file_limit};
 use twinvol_host::units;
 
 pub(super) use self::args::FleetCommand;
@@ -24,8 +24,10 @@ use self::args::{Action, Fleet, KeyFile, Resolve};
 use super::{confirm, print_json};
 
 pub(super) fn run(command: FleetCommand) -> Result<()> {
-    // There is a socket and a thread for each node.
+    // There is a socket and a thread for each node. Clearing huge pages for those threads' heaps
+    // would take a third of the time.
     raise_open_file_limit();
+    memory::suit_store_of(0);
     match command {
         FleetCommand::Keygen(file) => keygen(&file.path()?),
         FleetCommand::Line { node, pair, address } => line(&node.directory(), pair, address),
