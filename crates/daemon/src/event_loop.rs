@@ -261,6 +261,7 @@ impl EventLoop {
         let mut deadline = Duration::ZERO;
         loop {
             let timeout = deadline.saturating_sub(self.now());
+            self.waiter.note_load(self.node.writes_in_flight());
             let spin = !self.lifeline.as_ref().is_some_and(Lifeline::is_real_time);
             let gathered = self.waiter.wait(&mut self.poll, timeout, spin).and_then(|slept| {
                 self.lifeline.iter_mut().for_each(|lifeline| lifeline.give_way(slept));

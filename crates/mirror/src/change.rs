@@ -122,6 +122,14 @@ impl Span {
         Some(Span { offset, body: kind(length - kept) })
     }
 
+    /// The same for data.
+    pub(crate) fn split_data(&mut self, blocks: u32) -> Option<Span> {
+        let offset = offset_of(self.blocks().start) + offset_of(blocks);
+        let Body::Data(data) = &mut self.body else { return None };
+        let kept = usize::try_from(offset - self.offset).ok().filter(|&kept| kept < data.len())?;
+        Some(Span { offset, body: Body::Data(data.split_off(kept)) })
+    }
+
     /// The part of the body that falls into `block`, and where in the block it starts.
     fn part_in(&self, block: u32) -> (Range<usize>, usize) {
         let distance =

@@ -94,9 +94,9 @@ pub struct Settings {
     /// 755 us with it, against 634. Choose it only to rule out the kernel's io_uring; where that is
     /// refused, threads are used anyway. See `journal/write-path.md` and `journal/disk-engines.md`.
     pub disk_engine: Option<DiskEngine>,
-    /// Polling cut the median of one write from 634 to 407 us. It is off with fewer than four cores,
-    /// because it takes a whole one while clients write. Turn it on there only if a core is spare; that
-    /// was not measured. See `journal/write-path.md`.
+    /// Polling cuts the median of a lone write from 727 to 557 us. At 15,000 writes a second it cuts p99
+    /// from 2.3 to 2.0 ms, but takes a third of a core more, so it is off then, and with fewer than four
+    /// cores. Set it to poll there too, if a core is spare. See `journal/short-path.md`.
     #[serde(default, with = "humantime_serde")]
     pub busy_poll: Option<Duration>,
 }
@@ -167,8 +167,9 @@ pub const OPTIONAL_KEYS: &str = r#"
 # "io_uring" or "threads". Threads are also used wherever the kernel refuses io_uring.
 # disk_engine = "io_uring"
 
-# How long a busy node keeps looking for work before it sleeps. It cuts latency, and
-# takes a whole core while clients write. The default is "0s" with fewer than four cores.
+# How long a busy node keeps looking for work before it sleeps, unless others need the core.
+# It cuts latency, and takes a whole core while clients write. If this is not set, a node
+# looks for 200us, but only while few writes are in flight, and with four cores or more.
 # A service does not look while it has real-time priority, for a client on its own machine.
 # busy_poll = "200us"
 "#;

@@ -15,7 +15,8 @@ use crate::wire::{Forwarded, Label};
 
 impl Writes {
     pub(crate) fn push(&mut self, versions: &Versions, out: &mut Out, origin: Origin, span: Span) {
-        self.admit(versions, out, Write::new(origin, span, out.now));
+        let pieces = self.company.pieces_for(out.now, &span);
+        self.admit(versions, out, Write { pieces, ..Write::new(origin, span, out.now) });
     }
 
     pub(crate) fn push_forwarded(
@@ -39,8 +40,13 @@ impl Writes {
         } else if write.span.is_empty() {
             write.origin.reply_to_write(out, Ok(Tip::default()));
         } else {
+            self.company.note(out.now, &write.span.blocks());
             self.queue.push_back(write);
         }
+    }
+
+    pub(crate) fn count_under_way(&self) -> usize {
+        self.applied.len() + self.forwarded.len()
     }
 
     /// Half of what can be in doubt, so that one cut never makes the next session's writes wait. A lone

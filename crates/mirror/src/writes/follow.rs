@@ -70,6 +70,9 @@ impl Writes {
             .map_or((None, None, 0..0), |(place, write_number, blocks)| {
                 (Some(place), Some(write_number), blocks)
             });
+        if write.is_none() {
+            self.company.note(now, &blocks);
+        }
         self.await_disks(Applied {
             blocks,
             wait: Wait::new(versions.ticket(), place),

@@ -1,15 +1,44 @@
-//! A long trim is done in pieces, and answered after the last.
+//! A long trim is done in pieces, and answered after the last. So is a long write of data while there
+//! are short ones, which would otherwise wait behind all of it.
 //!
-//! If that one is mirrored, the reply says that all of the trim is on both disks. So the pieces that
+//! If that one is mirrored, the reply says that all of the request is on both disks. So the pieces that
 //! were made alone, or with an earlier peer, are then made again. They have taken effect, and so leave
 //! whatever has been written over them since: see `tries`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use twinvol_history::Tip;
+use twinvol_store::BLOCK_BYTES;
 
 use super::tries::Tries;
 use crate::change::Span;
+
+const SHORT_BYTES: usize = 64 << 10;
+const LONG_BYTES: usize = 1 << 20;
+/// 256 KiB.
+const DATA_BLOCKS: u32 = 64;
+/// Each piece takes a commit, so long writes that have the volume to themselves go whole.
+const COMPANY_LASTS: Duration = Duration::from_secs(10);
+
+/// Whether short writes have been made lately, through either node.
+#[derive(Default)]
+pub(super) struct Company {
+    until: Duration,
+}
+
+impl Company {
+    pub(super) fn note(&mut self, now: Duration, blocks: &Range<u32>) {
+        if (1..=SHORT_BYTES / BLOCK_BYTES).contains(&blocks.len()) {
+            self.until = now + COMPANY_LASTS;
+        }
+    }
+
+    pub(super) fn pieces_for(&self, now: Duration, span: &Span) -> Pieces {
+        let cuts_data = now < self.until && span.body.data_bytes() > LONG_BYTES;
+        Pieces { cuts_data, ..Pieces::default() }
+    }
+}
 
 struct Done {
     span: Span,
@@ -20,6 +49,7 @@ struct Done {
 
 #[derive(Default)]
 pub(super) struct Pieces {
+    pub(super) cuts_data: bool,
     /// What comes after the piece that is under way.
     rest: Option<Span>,
     done: Vec<Done>,
@@ -29,7 +59,8 @@ impl Pieces {
     /// Leaves at most so many blocks of a trim in `span`.
     pub(super) fn split(&mut self, span: &mut Span, blocks: u32) {
         if self.rest.is_none() {
-            self.rest = span.split_trim(blocks);
+            self.rest =
+                if self.cuts_data { span.split_data(DATA_BLOCKS) } else { span.split_trim(blocks) };
         }
     }
 

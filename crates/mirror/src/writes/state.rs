@@ -7,6 +7,7 @@ use std::time::Duration;
 use twinvol_history::{Generation, Tip, WriteNumber};
 
 use super::late::Late;
+use super::pieces::Company;
 use super::unseen::Unseen;
 use super::write::Write;
 use crate::api::{ClientId, Notice, RequestError, RequestId, SaveId};
@@ -63,6 +64,7 @@ pub(crate) struct Writes {
     pub(super) last_trial: u64,
     /// How many have begun.
     pub(super) sessions: u64,
+    pub(super) company: Company,
     pub(super) late: Late,
     pub(super) unseen: Unseen,
     /// See [`Self::end_turn`].
@@ -182,7 +184,7 @@ impl Writes {
         })
     }
 
-    /// Replies, unless it is a long trim with more to do.
+    /// Replies, unless more of its pieces are to be done.
     pub(super) fn succeed(
         &mut self,
         out: &mut Out,

@@ -63,7 +63,8 @@ impl Write {
     pub(super) fn would_begin_trim(&self, versions: &Versions) -> bool {
         !self.is_again
             && !self.pieces.has_begun()
-            && self.span.clone().split_trim(longest_trim(versions)).is_some()
+            && (self.pieces.cuts_data
+                || self.span.clone().split_trim(longest_trim(versions)).is_some())
     }
 
     /// No later write to its blocks passes it while it is parked. A forwarded one's client may go
