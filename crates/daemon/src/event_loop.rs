@@ -53,10 +53,9 @@ use super::waiter::Waiter;
 use super::{notices, token};
 use crate::service::ServiceDriver;
 
-/// The most that a turn reads of the link, and of one client. Short turns keep both nodes and both
+/// The most that a turn reads of the link, and of a large write. Short turns keep both nodes and both
 /// disks at work together; long ones send the clients' whole queues round in one convoy.
-const SCRATCH_BYTES: usize = 128 << 10;
-const CLIENT_READ_BYTES: usize = 64 << 10;
+const SCRATCH_BYTES: usize = 256 << 10;
 /// A turn looks for events again if its last look is older than this.
 const STALE_LOOK: Duration = Duration::from_millis(1);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
@@ -322,8 +321,7 @@ impl EventLoop {
     fn gather(&mut self) -> io::Result<Duration> {
         self.note_readiness();
         let start = self.now();
-        let scratch = &mut self.scratch[..CLIENT_READ_BYTES];
-        self.clients.receive(start, &self.node, self.poll.registry(), scratch);
+        self.clients.receive(start, &self.node, self.poll.registry(), &mut self.scratch);
         // The process may have been stopped since it looked, and what it has just read may be from
         // a client that gave up meanwhile. The node must not learn the time without learning that.
         let now = self.now();

@@ -26,6 +26,8 @@ use super::quota::{Load, MODEST, Quota};
 
 /// A payload longer than this must fit the quota before it is read.
 const SMALL_PAYLOAD_BYTES: usize = 64 << 10;
+/// The most that a turn reads of one client, except within a large payload.
+const READ_BYTES: usize = 64 << 10;
 /// A client makes progress whenever it has moved this much. A trickle does not count.
 const PROGRESS_BYTES: usize = 1 << 20;
 const WRITES_PER_TURN: usize = 4;
@@ -218,8 +220,9 @@ impl Client {
                 Event::NeedInput(_) if has_read || !self.stream.is_readable() => break,
                 Event::NeedInput(bytes) => {
                     has_read = true;
-                    if self.make_room(bytes, quota, scratch.len()) {
-                        self.read(now, scratch)?;
+                    if self.make_room(bytes, quota) {
+                        let most = bytes.max(READ_BYTES).min(scratch.len());
+                        self.read(now, &mut scratch[..most])?;
                     }
                 }
                 Event::Opening(export) => {
@@ -241,7 +244,7 @@ impl Client {
         Ok(())
     }
 
-    fn make_room(&mut self, needed: usize, quota: &mut Quota, read_bytes: usize) -> bool {
+    fn make_room(&mut self, needed: usize, quota: &mut Quota) -> bool {
         if self.reserved_bytes == 0 {
             let large = if needed > SMALL_PAYLOAD_BYTES { self.input.len() + needed } else { 0 };
             if !self.admit(quota, Load::request(large)) {
@@ -249,7 +252,7 @@ impl Client {
             }
             if large > 0 {
                 self.reserved_bytes = large;
-                self.input.reserve(needed + read_bytes);
+                self.input.reserve(needed + READ_BYTES);
                 self.charge(quota);
             }
         }
@@ -270,11 +273,7 @@ impl Client {
     }
 
     fn read_once(&mut self, scratch: &mut [u8]) -> io::Result<usize> {
-        let append = |bytes: &[u8]| {
-            self.input.extend_from_slice(bytes);
-            Ok(())
-        };
-        let count = match self.stream.receive(scratch, append) {
+        let count = match self.stream.receive_into(scratch, &mut self.input) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                 self.input_ended = true;
                 0

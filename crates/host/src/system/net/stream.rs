@@ -7,7 +7,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use bytes::Buf;
+use bytes::{Buf, BytesMut};
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -134,12 +134,8 @@ impl Stream {
         if !self.readable {
             return Ok(0);
         }
-        let count = match unless_blocked(self.socket.read(scratch))? {
-            Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            count => count.unwrap_or(0),
-        };
-        // A short read has emptied the socket, which saves asking again.
-        self.readable = count == scratch.len() || (self.input_ends && count > 0);
+        let outcome = self.socket.read(scratch);
+        let count = self.note_read(outcome, scratch.len())?;
         let mut received = &scratch[..count];
         let Some(tls) = &mut self.tls else {
             return sink(received).map(|()| count);
@@ -165,6 +161,34 @@ impl Stream {
                 waiting -= length;
             }
         }
+        Ok(count)
+    }
+
+    /// The same, to the end of `input`. Without TLS, the kernel puts it there if there is room.
+    pub fn receive_into(&mut self, scratch: &mut [u8], input: &mut BytesMut) -> io::Result<usize> {
+        let room = input.spare_capacity_mut().get_mut(..scratch.len());
+        let Some(room) = room.filter(|_| self.readable && self.tls.is_none()) else {
+            return self.receive(scratch, |bytes| {
+                input.extend_from_slice(bytes);
+                Ok(())
+            });
+        };
+        let count = self.note_read(self.socket.recv(room), scratch.len())?;
+        // SAFETY: the kernel has filled so much of the spare capacity.
+        #[allow(unsafe_code)]
+        unsafe {
+            input.set_len(input.len() + count)
+        };
+        Ok(count)
+    }
+
+    fn note_read(&mut self, outcome: io::Result<usize>, asked: usize) -> io::Result<usize> {
+        let count = match unless_blocked(outcome)? {
+            Some(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            count => count.unwrap_or(0),
+        };
+        // A short read has emptied the socket, which saves asking again.
+        self.readable = count == asked || (self.input_ends && count > 0);
         Ok(count)
     }
 
