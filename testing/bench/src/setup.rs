@@ -141,7 +141,11 @@ impl Subject {
             builder = builder.dir(side, dir);
         }
         builder = self.config.iter().fold(builder, |builder, toml| builder.config(toml));
-        let pair = if self.company.monitored { builder.http() } else { builder }.start();
+        let pair = if self.company.monitored { builder.http() } else { builder }.init();
+        // Debian's congestion control, whatever this machine has. BBR's timers are dear in a guest.
+        pair.link().route_with("congctl cubic");
+        pair.start();
+        pair.wait_for("connected");
         let company = Company::start(&self.company, &pair, dirs[0].path())?;
         Ok(Depot { _company: company, pair, memo_disks, _dirs: dirs, out: self.out.clone() })
     }
