@@ -43,6 +43,8 @@ Each column adds to those on its left. 3 changes only reads, and 4 only flaps. "
 
 A new replica's `Unknown` is now assigned from its `Missing`, which saves one of two unions. Its gain was lost in the noise: 2.07 and 3.16 s for the two divergences.
 
+The worst run was the last, at a load near 100. At 18 million, a write on the node that was behind waited 2.1 s. The divergence took 6.0 s to its first claim, and a read in it 174 ms.
+
 Two unions of whole sets went into slices, and were not timed. A `promote` stages the volume's marks together with the differences. A replica that misses much, and goes on as the peer's merge, gains its blocks before the meeting settles.
 
 ## What is left

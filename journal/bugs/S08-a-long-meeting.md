@@ -15,4 +15,4 @@ Tests: `a_node_that_is_behind_reads_its_peers_sales_before_all_the_marks_have_cr
 
 ## What is left
 
-That node's writes wait once for the marks: 0.3 to 0.7 s at 18 million, and 1.4 to 1.8 s at 500 million, on a busy machine. `a_node_that_is_behind_writes_before_all_the_marks_have_crossed` is expected to fail.
+That node's writes wait once for the marks: 0.3 to 2.1 s at 18 million, and 1.4 to 1.8 s at 500 million, on a busy machine. `a_node_that_is_behind_writes_before_all_the_marks_have_crossed` is expected to fail.
