@@ -12,6 +12,7 @@ use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, XattrFlags, statx};
 use twinvol_memo_file::{FILE_BYTES, Found, PAGE_BYTES, Pages, Saver, Slot, Writing};
 use twinvol_mirror::{Node, SaveId};
 
+use super::direct::PageWriter;
 use super::lease::Lease;
 use super::stamp::{Stamp, Turn, is_vouched_for, remove_stamp_left_behind, set_stamp};
 use super::times::{SLACK, TICKS, is_after, touched, written_at};
@@ -37,13 +38,15 @@ pub struct MemoFile {
     found: Slot,
     /// Its pages, until they are known to be durable.
     unsure: Pages,
+    writer: PageWriter,
     lease: Arc<Lease>,
 }
 
-/// A memo that is in the file, and not yet durable.
+/// A memo that is in the file, and has yet to be synced and stamped.
 pub struct Written {
     sequence: u64,
-    file: Arc<File>,
+    /// `None` if the write has made it durable.
+    file: Option<Arc<File>>,
     path: Arc<Path>,
     lease: Arc<Lease>,
     at: Duration,
@@ -85,6 +88,7 @@ impl MemoFile {
             touched_at,
             found: found.slot(),
             unsure: found.pages(),
+            writer: PageWriter::default(),
         };
         // Sales go on without this disk. The first write tries again, and reports the error.
         memo.file = memo.prepare().ok();
@@ -227,28 +231,33 @@ impl MemoFile {
             _ => self.sequence | 1,
         };
         let file = self.write_slot(writing);
-        let file = file.with_context(|| format!("cannot write {}", self.path.display()))?;
+        let (file, is_durable) =
+            file.with_context(|| format!("cannot write {}", self.path.display()))?;
         self.is_clock_ahead.get_or_insert_with(|| {
             file.metadata().is_ok_and(|found| changed_at(&found) > unix_time() + SLACK / 2)
         });
         let sequence = self.sequence;
         (self.file, self.sequence) = (Some(file.clone()), sequence + 1);
         lease.written(writing.id());
+        let file = (!is_durable).then_some(file);
         Ok(Written { sequence, file, path: self.path.clone(), lease: self.lease(), at })
     }
 
-    fn write_slot(&mut self, writing: &mut Writing) -> Result<Arc<File>> {
+    /// Also returns whether the slot is durable already.
+    fn write_slot(&mut self, writing: &mut Writing) -> Result<(Arc<File>, bool)> {
         let pages = writing.pages(self.sequence)?;
         let file = self.file.take().map_or_else(|| self.prepare(), Ok)?;
-        let write =
-            |pages: &Pages| pages.iter().try_for_each(|(at, page)| file.write_all_at(page, *at));
         if !self.unsure.is_empty() {
-            write(&self.unsure)?;
+            self.writer.write_to_cache(&file, &self.unsure)?;
             file.sync_data()?;
             self.unsure.clear();
         }
-        write(&pages)?;
-        Ok(file)
+        // If that hangs, no later memo can reach the cache. So there must be a word to take them.
+        let is_durable = self.lease.may_be_open() && self.writer.write_durably(&file, &pages)?;
+        if !is_durable {
+            self.writer.write_to_cache(&file, &pages)?;
+        }
+        Ok((file, is_durable))
     }
 
     /// It also makes durable what a daemon that was killed had written and not synced.
@@ -272,7 +281,8 @@ impl MemoFile {
 
 impl Written {
     pub fn sync(&self) -> Result<()> {
-        self.file.sync_data().with_context(|| format!("cannot sync {}", self.path.display()))?;
+        let synced = self.file.as_deref().map_or(Ok(()), File::sync_data);
+        synced.with_context(|| format!("cannot sync {}", self.path.display()))?;
         // Only now, so that not even a power loss leaves the stamp ahead of the memo.
         self.lease.saved(self.sequence, self.at);
         Ok(())

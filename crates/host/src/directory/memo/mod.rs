@@ -9,6 +9,7 @@
 //! the last save that became durable, and is dated as that. A restore skips it, which leaves it later
 //! than the memo, or changes it too. No power loss may set it back, and `lease` sees to that.
 
+mod direct;
 mod file;
 mod lease;
 mod pace;
