@@ -729,7 +729,8 @@ impl EventLoop {
         findings.extend(self.link.missed_paths().map(|it| health::PATH_DOWN.finding(it)));
         findings.extend(self.link.small_packets().map(|it| health::SMALL_PACKETS.finding(it)));
         findings.extend(self.observers.findings(now));
-        findings.extend(self.memo.finding(&self.syncs.took).filter(|_| !self.memo_shares_disk));
+        let has_own_wait = !self.memo_shares_disk && self.settings.trailing_memo != Some(true);
+        findings.extend(self.memo.finding(&self.syncs.took).filter(|_| has_own_wait));
         if self.is_displaced && !self.disk.is_given_up() {
             findings.push(health::DISK_DISPLACED.finding(DISPLACED));
         }
