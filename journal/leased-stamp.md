@@ -1,6 +1,6 @@
 # Leasing the stamp
 
-**This was built and taken out again, because it weakens a promise.** It is kept as `experiments/leased-stamp/leased-stamp.patch`, which applies to 67ecc11d.
+The first build weakened a promise, and was taken out. It is kept as `experiments/leased-stamp/leased-stamp.patch`, which applies to 67ecc11d. The second narrows that hole to [two cases](#what-is-left).
 
 ## The problem
 
@@ -24,6 +24,28 @@ One thread writes the memo and syncs it. A second takes over the writes once tha
 
 ## What each change gains
 
+A quiet machine with 32 cores and one virtual disk, release builds, `write-path --cases one --turns 3`, three runs in turn. The p50 of one write in flight, in µs: median (worst). The bare disk took 103 to 181, so differences under 10% mean nothing.
+
+| Each adds to the one before | Leader | Follower | Separated | Leader, over the bare disk |
+|---|---|---|---|---|
+| ec164fe5 | 1,519 (1,704) | 1,524 (1,851) | 1,022 (1,118) | 8.9 |
+| No look at the file's times | 1,386 (1,548) | 1,501 (1,548) | 910 (1,059) | 9.2 |
+| The lease, and one thread | 1,040 (1,246) | 1,016 (1,039) | 612 (711) | 7.4 |
+| [Carried commits](carried-commits.md), at 5ad41129 | 781 (805) | 801 (823) | 510 (511) | 5.2 |
+| One direct, durable write | 765 (783) | 799 (841) | 480 (534) | 5.3 |
+
+Each save checked with `fstat` that its file was still there. Since Linux 6.13 that gives the next write a new time, so its inode changes. A script that saves one page, 2,000 times each way, in turns:
+
+| Median; CPU, µs | After `fstat` | Without |
+|---|---|---|
+| `pwrite` and `fdatasync` | 265; 106 | 171; 64 |
+| `O_DIRECT` with `RWF_DSYNC` | 252; 104 | 175; 62 |
+
+In the product that first gain is within the noise. **The direct write gains nothing that could be measured on this disk.** It is kept since a disk with FUA then needs no flush, which was not measured.
+The ring was not tried again: in an earlier trial it gave 0.82 where a thread gave 0.81. Nor were writes of 512 bytes, which most disks would turn into a read and a write of 4 KiB.
+
+### The first build
+
 Both nodes shared one virtual disk, on 32 cores with a load average of 35 to 45. All variants ran at once, and took turns in bursts of 0.1 s: 40, 15 and 10 rounds for the three loads.
 Figures are medians in µs, with the worst tenth in brackets. 0.1.0 is a release build, and the others are optimised builds with assertions. Differences under 10% mean nothing.
 
@@ -39,28 +61,41 @@ Figures are medians in µs, with the worst tenth in brackets. 0.1.0 is a release
 The lease takes a fifth off a lone write. One thread by itself saves 1.6 sleeps, and no time that could be measured. At 15,000/s the worst rounds were worse with the lease, and 15 rounds on such a machine cannot say whether that is noise.
 Flushes are those of the whole device. In 30 further rounds the bare disk took 193 µs, 0.1.0 took 2,609, and this 2,007. So the target of five times the bare disk was **missed** here, presumably because each sleep waited for a core.
 
+## The hole
+
+A late memo beside an open stamp without its word passes for a restore. In the first build, the memo's file was still written while its disk stalled or failed. A power loss could then keep the new time and not the new slot. The node said `OLD_DISK`, and both reported a loss.
+That was at first taken for an acceptable cost. But 0.1.0 promises that a write which failed, landed late or was torn never passes for a restore.
+
+| Option | Outcome |
+|---|---|
+| Trust a time that lies before this boot | A restore from a rescue system is missed |
+| Trust a memo that is newer than a stamp which trails by 100 ms | A backup of that last moment is missed |
+| Save into two files by turns, each the other's stamp | A restore of one file, by one save, is missed |
+| **Beside a stamp that may be open, write the file only within 250 ms of the last durable save** | Chosen. A stall or an error counts as a lull, and the stamp must be durably closed first |
+
+Replies during a stall used to wait for the file's cache. Those memos now go to the word, where a start finds them. Order by time would be wrong there: a save that was stalled reaches the file after a newer one has reached the word. So the word's memo counts until one as new is in the file.
+
+## What is left
+
+| In one run | In the other |
+|---|---|
+| The process or its file system freezes for over 0.75 s between the look at the clock and the write. That lands, and the machine goes down before the stamp has been closed | The node is backed up at that save, and sells on. The machine goes down, and the backup is written over its files |
+| The power fails in a burst, and somebody runs `chmod` on the memo, or moves it | The same, and a backup of that burst is put back with its times |
+
+Release 0.1.0 tells each pair apart, by its sync. With the lease they leave the same files, so both raise the alarm. But it is only a possible loss, even beside a peer that was down, unless the node lacks a write that the two shared.
+The lease is renewed every 10 s, so a backup that is older than that is still a loss. The file that replaces the memo carries the doubt across restarts, as an attribute. On a file system without those it is a loss.
+
 ## What it costs
 
-A memo whose time is late beside an open stamp without its word passes for a restore. So there is a needless `OLD_DISK` if the machine restarts before a burst has been closed, and the memo's disk had stalled or failed for a second, or the memo is then touched.
-A node that loses power in a burst, and then has a backup written over its memo, leaves the same files.
+Quicker saves are more saves. With carried commits too, the memo's disk gets 645 GB a day at 1,000 writes/s, where it got 551, and 2,127 at 15,000, where it got 731. Those were runs of 2 s. [The benchmark](../docs/benchmark.md#the-memos-disk) has them beside the trailing memo.
 
-That was at first taken for an acceptable cost. But 0.1.0 promises that a write which failed, landed late or was torn never passes for a restore. A review pointed out that such a node sells nothing alone, and that a peer which was down should then report a false loss too. No test had that case, and the test of a torn save had been narrowed to an idle node.
-
-## What would close it
-
-None of these was tried. The two runs must leave different files.
-
-- Carry commits in the memo, and sync the stamp beside it. The stamp may then be one save ahead, and the carried bytes would have to make that harmless.
-- Use a file's birth, as a clean stop does ([W8](bugs/W08-a-cold-backup-passes-for-a-restore.md)): each burst saves into a new file, which no earlier backup has. A backup from the same burst still needs an answer.
-
-## A lesser cost
-
-A node that is killed in a burst and never starts again leaves its word, of one page, until the next boot.
+If the stamp's sector fails in a burst, the memo is not saved until that is mended, and health says `MEMO_LATE`. A node that is killed in a burst and never starts again leaves its word, of a few pages, until the next boot.
 
 ## How it was checked
 
-- `leased_stamp.rs` has real daemons. It fails if an open stamp vouches without its word, if the word is not kept up, if a word that was put back counts, and if the word never counts.
-- With the memo on its own ext4, a busy node was killed 40 times in a freeze of 1.4 s. Its file system was shut down 40 times, half of them with the journal flushed, and the word taken away. The stamp was open in all 80, and none raised the alarm.
+- `leased_stamp.rs` has real daemons. It fails if an open stamp vouches without its word, if the word is not kept up, if a word that was put back counts, and if the word never counts. Those were tried on the first build.
+- In the second, the test of a stall before a power loss fails if the file is written meanwhile, and that of a sale during a stall fails if a start ignores the word's memo.
+- In the first build, with the memo on its own ext4, a busy node was killed 40 times in a freeze of 1.4 s. Its file system was shut down 40 times, half of them with the journal flushed, and the word taken away. The stamp was open in all 80, and none raised the alarm.
 - The first build let a killed daemon's late write of the memo land beside the next daemon. The lock goes by the name of the writing thread, and the other one now wrote. A test in `hangs.rs` failed on that name.
 
 The simulator has no file times, so it sees none of this.
