@@ -16,7 +16,7 @@ fn quick() -> Builder {
 }
 
 /// The name of its word, while the stamp is open.
-fn lease(node: &Node) -> Option<String> {
+pub(crate) fn lease(node: &Node) -> Option<String> {
     let stamp = fs::read_to_string(node.settings.dir.join("memo-stamp")).ok()?;
     Some(format!("twinvol-stamp-{}", stamp.split_once(" open")?.1.trim()))
 }
