@@ -46,8 +46,15 @@ impl Place {
     }
 }
 
+/// Each names where the service is to end up, so one that a flap has cut short can be asked again.
 fn ask(directory: &Directory, ask: Ask) -> Result<()> {
-    client::ask(directory, &Query::Service(ask))?;
+    let (query, began) = (Query::Service(ask), Instant::now());
+    while let Err(error) = client::ask(directory, &query) {
+        let was_flap = error.to_string() == Refusal::LinkLost.to_string()
+            && began.elapsed() < PATIENCE
+            && await_report(directory, |it| it.status.state == State::Connected)?.is_some();
+        ensure!(was_flap, error);
+    }
     status(directory, false)
 }
 
