@@ -105,6 +105,7 @@ fn the_endangered_come_first_and_each_bad_node_fails_alone() {
     assert!(leeds.b.pause());
     Record::written(&leeds.a, 0..256);
     derby.b.stop();
+    fs::remove_file(derby.b.settings.dir.join("key")).unwrap();
     derby.b.run("rotate-key", &[]).ok();
     let new_key = derby.b.run("rotate-key", &["--finish", "--force"]).ok();
     derby.a.trust(new_key.trim());

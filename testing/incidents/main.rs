@@ -69,6 +69,7 @@ mod second_writer;
 mod security;
 mod separation;
 mod service;
+mod settings;
 mod slow_memo;
 mod starting;
 mod store;

@@ -55,7 +55,7 @@ impl Handle {
         let config = Config { home: files.home(), ..config.clone() };
         let store = Opened::open(&mut files, &config, stranded)
             .with_context(|| format!("cannot open the store in {}", data.display()))?;
-        let gauge = Gauge::start(data, &files, *reserve, self.waker.clone())?;
+        let gauge = Gauge::start(data, &files, reserve.clone(), self.waker.clone())?;
         let memo_shares_disk = directory.memo_shares_disk();
         let is_latest = attempts().last().is_some_and(|it| Arc::ptr_eq(it, &attempt));
         ensure!(is_latest, "a later attach has taken this one's place; see `twinvol status`");

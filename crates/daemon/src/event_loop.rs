@@ -19,6 +19,7 @@ use twinvol_admin::audit::writer::Log;
 use twinvol_admin::report::latency::Syncs;
 use twinvol_admin::report::{CopyReport, Damage, Progress, Report, health, summary};
 use twinvol_admin::tls::Credentials;
+use twinvol_host::directory::changes::Values;
 use twinvol_host::directory::settings::Settings;
 use twinvol_host::directory::{Directory, Space};
 use twinvol_host::disk::Engine;
@@ -31,7 +32,7 @@ use twinvol_host::system::service::Supervisor;
 use twinvol_host::units;
 use twinvol_mirror::{
     Answer, ClientId, Command, CommandId, Config, Effect, Event, Leave, Node, Notice, Problem,
-    Refusal, Reply, RequestError, RequestId,
+    Refusal, Reply, RequestError, RequestId, ScrubProgress,
 };
 use twinvol_store::Ticket;
 use twinvol_store::disk::{Op, OpId};
@@ -84,6 +85,7 @@ pub(super) struct Parts {
     pub(super) memo: MemoWriter,
     pub(super) memo_shares_disk: bool,
     pub(super) credentials: Credentials,
+    pub(super) values: Values,
     pub(super) nbd_listener: Socket,
     pub(super) nbd_tls: Option<super::clients::tls::Certificates>,
     /// The moment that the node's `now` counts from.
@@ -244,6 +246,7 @@ impl EventLoop {
         Ok((
             event_loop,
             Handle {
+                values: Arc::new(parts.values.into()),
                 calls: sender,
                 waker,
                 apart: parts.apart,
@@ -256,7 +259,8 @@ impl EventLoop {
         ))
     }
 
-    pub(super) fn run(mut self) -> Result<()> {
+    /// Returns how far the scrub has come.
+    pub(super) fn run(mut self) -> Result<ScrubProgress> {
         let mut deadline = Duration::ZERO;
         loop {
             let timeout = deadline.saturating_sub(self.now());
@@ -285,7 +289,7 @@ impl EventLoop {
                 }
                 Phase::Stopped { until } if now >= until || self.has_said_farewell() => {
                     log!("stopped");
-                    return Ok(());
+                    return Ok(self.node.scrub_progress());
                 }
                 Phase::Stopping { until } | Phase::Stopped { until } => {
                     deadline = deadline.min(until)
@@ -540,6 +544,17 @@ impl EventLoop {
                 self.node
                     .handle(now, Event::Request { id, client: OPERATOR, sent_after: now, request });
             }
+            Call::Retune(settings) => {
+                let config = settings.node_config(Duration::ZERO);
+                self.node.retune(&config);
+                self.link.set_periods(config.periods());
+                self.waiter.set_busy_poll(settings.busy_poll);
+                self.stop_limit = config.periods().stop();
+                if let Some(machine) = &mut self.machine {
+                    machine.retune(&settings, config.scrub_bytes_per_second);
+                }
+            }
+            Call::AuditSetting(act) => self.node.audit_setting(*act),
             Call::SetCredentials(credentials, answer) => {
                 log!("reloaded the keys");
                 self.link.set_credentials(credentials, answer);

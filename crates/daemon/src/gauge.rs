@@ -8,13 +8,13 @@ use std::{fs, io, thread};
 
 use mio::Waker;
 use twinvol_host::directory::Space;
-use twinvol_host::directory::settings::Reserve;
 use twinvol_host::disk::Files;
 use twinvol_host::system::queue::{self, Producer};
 use twinvol_mirror::Event;
 use twinvol_store::disk::File;
 
 use super::place::Place;
+use super::reserve::SharedReserve;
 use super::unsharing::{Unsharing, Warning};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -44,7 +44,7 @@ impl Gauge {
     pub(super) fn start(
         data: PathBuf,
         files: &Files,
-        reserve: Reserve,
+        reserve: SharedReserve,
         waker: Arc<Waker>,
     ) -> io::Result<Gauge> {
         let (sender, readings) = mpsc::channel();
@@ -57,10 +57,10 @@ impl Gauge {
             no_reserve: Warning::default(),
             place: place.clone(),
         };
-        let unsharing = Unsharing::start(&data, reserve, meter.no_reserve.clone())?;
+        let unsharing = Unsharing::start(&data, reserve.clone(), meter.no_reserve.clone())?;
         let busy_since = meter.busy_since.clone();
         let set_busy = move |since| *busy_since.lock().expect("nothing panics with it") = since;
-        sender.send(measure(&data, reserve)?).expect("the receiver is here");
+        sender.send(measure(&data, &reserve)?).expect("the receiver is here");
         thread::Builder::new().name("space".into()).spawn(move || {
             loop {
                 let asker = match requested.recv_timeout(INTERVAL) {
@@ -70,7 +70,7 @@ impl Gauge {
                 set_busy(Some(Instant::now()));
                 place.tend(&mut durable_home);
                 // If these fail, so does the disk, and the node finds that out for itself.
-                if let Ok(reading) = measure(&data, reserve) {
+                if let Ok(reading) = measure(&data, &reserve) {
                     let _it_has_been_replaced = sender.send(reading);
                     let _ = waker.wake();
                 }
@@ -127,7 +127,7 @@ impl Meter {
     }
 }
 
-fn measure(data: &Path, reserve: Reserve) -> io::Result<Event> {
+fn measure(data: &Path, reserve: &SharedReserve) -> io::Result<Event> {
     let found = rustix::fs::statvfs(data)?;
     Ok(Event::Space {
         available_bytes: found.f_bavail.saturating_mul(found.f_frsize),

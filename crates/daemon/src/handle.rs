@@ -10,10 +10,12 @@ use socket2::Socket;
 use twinvol_admin::report::{Report, health};
 use twinvol_admin::tls::Credentials;
 use twinvol_host::directory::Directory;
+use twinvol_host::directory::changes::Values;
+use twinvol_host::directory::settings::Settings;
 use twinvol_host::system::apart::Apart;
 use twinvol_host::system::queue::{self, Consumer, Producer};
 use twinvol_mirror::{
-    Answer, Asker, Command, Refusal, Reply, Request, RequestError, State, Witness,
+    Act, Answer, Asker, Command, Refusal, Reply, Request, RequestError, State, Witness,
 };
 
 use super::clients::tls::Certificates;
@@ -42,6 +44,8 @@ pub(super) enum Call {
     Command(Command, Option<Asker>, Sender<Result<Answer, Refusal>>),
     Request(Request, Sender<Result<Reply, RequestError>>),
     SetCredentials(Credentials, Sender<()>),
+    Retune(Box<Settings>),
+    AuditSetting(Box<Act>),
     /// The link's port at this place in `listen` has been opened.
     Listen(usize, Socket),
     ListenForClients(Socket, Sender<std::io::Result<()>>),
@@ -60,6 +64,8 @@ pub struct Handle {
     pub(super) directory: Directory,
     pub(super) opener: Arc<Opener>,
     pub(super) ports: Ports,
+    /// The settings as they were last read.
+    pub(super) values: Arc<Mutex<Values>>,
     pub(super) nbd_tls: Option<Certificates>,
     /// That of the disk which is in service.
     pub(super) meter: Arc<Mutex<Meter>>,

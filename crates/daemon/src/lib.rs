@@ -33,7 +33,9 @@ mod observers;
 mod opener;
 mod place;
 mod ports;
+mod reserve;
 mod resync_rate;
+mod scrub;
 mod service;
 mod token;
 mod unsharing;
@@ -61,7 +63,7 @@ use twinvol_host::system::clock::Moment;
 use twinvol_host::system::service::{Supervisor, owner};
 use twinvol_host::system::{self, memory, net, process};
 use twinvol_host::units;
-use twinvol_mirror::{Config, Node};
+use twinvol_mirror::{Config, Node, ScrubProgress};
 use twinvol_store::disk::{Disk, File};
 
 use self::event_loop::{EventLoop, Parts};
@@ -71,6 +73,7 @@ pub use self::handle::{Handle, Pending};
 use self::memo::MemoWriter;
 pub use self::observers::News;
 use self::opener::{Opener, Starter};
+use self::reserve::SharedReserve;
 
 pub fn serve(directory: &Directory) -> Result<()> {
     twinvol_host::log::flush_on_panic();
@@ -123,6 +126,8 @@ pub fn serve(directory: &Directory) -> Result<()> {
     // Only now, since a command that changed the keys earlier found no daemon to tell.
     let Settings { trusted_keys, operators, .. } = directory.settings()?;
     let credentials = Credentials::new(&directory.key()?, &trusted_keys)?;
+    let settings = Settings { trusted_keys, operators, ..settings };
+    let values = control::settings::values(&settings, credentials.own_key())?;
 
     supervisor.recovering();
     let origin = Moment::now();
@@ -142,7 +147,8 @@ pub fn serve(directory: &Directory) -> Result<()> {
     let config =
         Config { memo_born, memo_may_be_own, boot, ..settings.node_config(units::unix_time()) };
     let _its_outcome_says_why = go_on.send((config, memo_bytes));
-    let Recovered { node, config, engine, gauge, memo_shares_disk } = recovery.wait()??;
+    let Recovered { node, reserve, config, engine, gauge, memo_shares_disk } =
+        recovery.wait()??;
     let stranded = node.stranded();
 
     let parts = Parts {
@@ -154,6 +160,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         memo,
         memo_shares_disk,
         credentials,
+        values,
         nbd_listener,
         nbd_tls,
         origin,
@@ -165,11 +172,11 @@ pub fn serve(directory: &Directory) -> Result<()> {
             identity: settings.identity(),
             config: config.clone(),
             stranded,
-            reserve: settings.reserve.unwrap_or_default(),
+            reserve,
         },
     };
     let (event_loop, handle) = EventLoop::new(parts, supervisor, &settings, &config)?;
-    let roster = Roster::new(&directory.key()?, &operators)?;
+    let roster = Roster::new(&directory.key()?, &settings.operators)?;
     open_ports(&settings, &handle, &roster)?;
     if let NbdAddress::Unix(path) = settings.nbd.clone() {
         let node = handle.clone();
@@ -178,7 +185,7 @@ pub fn serve(directory: &Directory) -> Result<()> {
         })?;
     }
     if directory.invitation().is_some() {
-        control::keyring::reload_soon(handle.clone(), roster.clone())?;
+        control::settings::reload_soon(handle.clone(), roster.clone())?;
     }
     serve_control(control_listens.then_some(control_listener), &handle, &roster)?;
     log!(
@@ -190,15 +197,18 @@ pub fn serve(directory: &Directory) -> Result<()> {
         settings.listen,
         settings.peer
     );
-    event_loop.run()?;
-    note_stop(directory.clone(), &handle.apart);
+    scrub::save_now_and_then(handle.clone());
+    let scrub = event_loop.run()?;
+    note_stop(directory.clone(), scrub, &handle.apart);
     Ok(())
 }
 
 /// A disk that hangs must not hold up the end.
-fn note_stop(directory: Directory, apart: &Apart) {
+fn note_stop(directory: Directory, scrub: ScrubProgress, apart: &Apart) {
     let (done, is_done) = mpsc::channel();
-    let _not_awaited = apart.spawn("stop", move || done.send(directory.note_stop()));
+    let _not_awaited = apart.spawn("stop", move || {
+        done.send((directory.note_stop(), directory.set_scrub_progress(&scrub)))
+    });
     let _or_the_times_decide = is_done.recv_timeout(Duration::from_secs(1));
 }
 
@@ -218,6 +228,7 @@ fn open_store(directory: &Directory, settings: &Settings, lock: &Lock) -> Result
 }
 
 struct Recovered {
+    reserve: SharedReserve,
     node: Node,
     config: Config,
     engine: Engine,
@@ -235,19 +246,20 @@ fn recover(
 ) -> Result<Recovered> {
     let config = Config { home: files.home(), ..config };
     directory.forget_stop()?;
-    let node = Node::open(&mut files, config.clone(), memo, Box::new(keys::random_number))
+    let mut node = Node::open(&mut files, config.clone(), memo, Box::new(keys::random_number))
         .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
     directory.check_identity(settings, node.identity())?;
     directory.note_mount();
     directory.keep_ballast();
-    let reserve = settings.reserve.unwrap_or_default();
+    node.resume_scrub(directory.scrub_progress());
+    let reserve = SharedReserve::new(settings.reserve.unwrap_or_default());
     // Only now, so that a store which is refused is left untouched.
     files
         .rewrite(&directory.data(), |disk_bytes| reserve.bytes_of(disk_bytes))
         .with_context(|| format!("cannot copy the store in {}", directory.data().display()))?;
-    let gauge = Gauge::start(directory.data(), &files, reserve, starter.waker.clone())?;
+    let gauge = Gauge::start(directory.data(), &files, reserve.clone(), starter.waker.clone())?;
     let (engine, memo_shares_disk) = (starter.engine(files)?, directory.memo_shares_disk());
-    Ok(Recovered { node, config, engine, gauge, memo_shares_disk })
+    Ok(Recovered { node, reserve, config, engine, gauge, memo_shares_disk })
 }
 
 fn take_lock(directory: &Directory, settings: &Settings) -> Result<Lock> {
@@ -300,7 +312,7 @@ fn serve_control(first: Option<Socket>, handle: &Handle, roster: &Roster) -> io:
     handle.ports.keep_socket(path, ports::CONTROL, listens, move |socket| {
         let _each_caller_is_checked_too = keep_control_private(&node.directory);
         // A command that has changed them meanwhile found no daemon to tell.
-        if let Err(error) = control::keyring::reload(&node, &roster) {
+        if let Err(error) = control::settings::reload(&node, &roster, None) {
             log!("WARNING: cannot reload the keys: {error:#}");
         }
         Ok(start(socket)?)

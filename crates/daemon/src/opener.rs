@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use mio::Waker;
 use twinvol_host::directory::Lock;
-use twinvol_host::directory::settings::Reserve;
 use twinvol_host::disk::{self, DiskEngine, Engine, Files};
 use twinvol_mirror::{Config, Identity, Opened};
 
 use super::gauge::Gauge;
+use super::reserve::SharedReserve;
 
 /// What it takes to open a store for this node. Its descriptors are the same in every table.
 pub(super) struct Opener {
@@ -19,7 +19,7 @@ pub(super) struct Opener {
     pub(super) identity: Identity,
     pub(super) config: Config,
     pub(super) stranded: twinvol_mirror::Stranded,
-    pub(super) reserve: Reserve,
+    pub(super) reserve: SharedReserve,
 }
 
 /// What it takes to put a store's files into service.

@@ -20,10 +20,11 @@ use nix::libc;
 use rustix::fs::{Advice, FallocateFlags, IFlags, XattrFlags};
 use rustix::io::Errno;
 use twinvol_admin::report::health::{self, Finding};
-use twinvol_host::directory::settings::Reserve;
 use twinvol_host::disk::shared_ranges;
 use twinvol_host::units::size;
 use twinvol_store::disk::File;
+
+use super::reserve::SharedReserve;
 
 /// A backup may be made, or removed, at any time.
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -56,7 +57,7 @@ struct Worker {
     /// Btrfs copies what is older than the last snapshot at its next write, even once nothing shares it.
     /// Only root can ask whether that is so, or whether it was a snapshot that shared the files.
     was_shared: bool,
-    reserve: Reserve,
+    reserve: SharedReserve,
     warning: Warning,
     is_wanted: Receiver<()>,
     /// Slices that could not be copied. A bad sector would hold up the node's writes at each try.
@@ -82,7 +83,7 @@ impl Unsharing {
     /// It waits for the disk, so it is not for the event loop. Other file systems need nothing.
     pub(super) fn start(
         data: &Path,
-        reserve: Reserve,
+        reserve: SharedReserve,
         warning: Warning,
     ) -> io::Result<Option<Unsharing>> {
         let kind = rustix::fs::statfs(data)?.f_type;

@@ -61,6 +61,12 @@ impl Waiter {
         }
     }
 
+    pub(super) fn set_busy_poll(&mut self, busy_poll: Option<Duration>) {
+        let new = Waiter::new(self.origin, busy_poll);
+        (self.busy_poll, self.usual_wait) = (new.busy_poll, new.usual_wait);
+        self.writes_in_flight = new.writes_in_flight;
+    }
+
     /// What the last wait or look found, and a time before which none of it had happened.
     pub(super) fn events(&self) -> (impl Iterator<Item = &Event>, Duration) {
         (self.events.iter(), self.quiet)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use twinvol_store::{BLOCK_BYTES, Slice, VersionId};
 
+use crate::api::ScrubProgress;
 use crate::out::Out;
 use crate::reader::{Job, Reader};
 use crate::versions::Versions;
@@ -14,7 +15,9 @@ const REST_BETWEEN_PASSES: Duration = Duration::from_secs(60);
 pub(crate) struct Scrub {
     /// `None` for the volume, whichever version that is. It comes first, and then the others.
     version: Option<VersionId>,
-    next_block: u32,
+    pub(crate) progress: ScrubProgress,
+    /// This pass began in an earlier run, so the next follows with no rest.
+    is_resumed: bool,
     /// `None` while a read is under way.
     due: Option<Duration>,
     pause: Duration,
@@ -22,7 +25,17 @@ pub(crate) struct Scrub {
 
 impl Scrub {
     pub(crate) fn new() -> Scrub {
-        Scrub { version: None, next_block: 0, due: Some(Duration::ZERO), pause: Duration::ZERO }
+        let (progress, due) = (ScrubProgress::default(), Some(Duration::ZERO));
+        Scrub { version: None, progress, is_resumed: false, due, pause: Duration::ZERO }
+    }
+
+    pub(crate) fn resume(&mut self, progress: ScrubProgress) {
+        (self.progress, self.is_resumed) = (progress, progress.read_bytes > 0);
+    }
+
+    /// Its pause may be that of another rate.
+    pub(crate) fn hurry(&mut self) {
+        (self.due, self.pause) = (self.due.map(|_| Duration::ZERO), Duration::ZERO);
     }
 
     pub(crate) fn deadline(&self, versions: &Versions, out: &Out) -> Option<Duration> {
@@ -44,19 +57,33 @@ impl Scrub {
         // wake-ups.
         let blocks = if clients_are_writing { 4 } else { 128 };
         let (contents, volume) = (versions.contents(), versions.volume());
-        let slice = versions.map().slice(self.version.unwrap_or(volume), self.next_block, blocks);
+        let others = || contents.versions().into_iter().filter(|&it| it != volume);
+        let progress = &mut self.progress;
+        if let (None, Some(finished)) = (self.version, progress.finished_versions.checked_sub(1)) {
+            self.version = others().nth(finished);
+            if self.version.is_none() {
+                (progress.finished_versions, progress.next_block, progress.read_bytes) = (0, 0, 0);
+            }
+        }
+        let slice =
+            versions.map().slice(self.version.unwrap_or(volume), progress.next_block, blocks);
         let Some(Slice { entries, next }) = slice else { return };
         // A copy that has given blocks up yields no entries for them, and so would give no pause.
         let passed = entries.len().max(if next.is_some() { blocks } else { 0 });
         let bytes = (passed * BLOCK_BYTES) as u64;
         self.pause =
             Duration::from_micros(bytes * 1_000_000 / versions.config().scrub_bytes_per_second);
-        self.next_block = next.unwrap_or(0);
+        progress.next_block = next.unwrap_or(0);
+        progress.read_bytes += (entries.len() * BLOCK_BYTES) as u64;
         if next.is_none() {
-            let is_later = |&version: &VersionId| version != volume && Some(version) > self.version;
-            self.version = contents.versions().into_iter().find(is_later);
+            self.version = others().find(|&it| Some(it) > self.version);
+            progress.finished_versions += 1;
             if self.version.is_none() {
-                self.pause += REST_BETWEEN_PASSES;
+                let last_pass_unix_seconds = Some(versions.unix_time().as_secs());
+                *progress = ScrubProgress { last_pass_unix_seconds, ..ScrubProgress::default() };
+                if !std::mem::take(&mut self.is_resumed) {
+                    self.pause += REST_BETWEEN_PASSES;
+                }
             }
         }
         self.due = None;

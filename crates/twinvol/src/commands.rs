@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Parser, Subcommand};
+use twinvol_host::directory::changes::Assignment;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_mirror::CopyId;
 
@@ -38,6 +39,14 @@ pub(super) enum Command {
         node: Node,
         /// As `init` or `key` printed it on the other node
         key: PublicKey,
+    },
+    /// Change settings in twinvol.toml; timeouts, rates and the reserve need no restart
+    Set {
+        #[command(flatten)]
+        node: Node,
+        /// Like scrub_per_second=4MiB; with nothing after the =, the default
+        #[arg(value_name = "KEY=VALUE", required = true)]
+        settings: Vec<Assignment>,
     },
     /// Run the node, in the foreground
     Serve(Node),

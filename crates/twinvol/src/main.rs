@@ -23,6 +23,7 @@ mod manual;
 mod operators;
 mod recovery;
 mod service;
+mod set;
 mod setup;
 mod version;
 
@@ -74,6 +75,7 @@ fn run(command: Command) -> Result<()> {
         Command::Join(args) => joining::join(*args),
         Command::Trust { node, key } => node.edit(|it| setup::trust(it, key)),
         Command::Untrust { node, key } => node.edit(|it| setup::untrust(it, key)),
+        Command::Set { node, settings } => node.edit(|it| set::set(it, &settings)),
         Command::Key(node) => setup::key(&node.directory()),
         Command::RotateKey { node, finish: false, .. } => node.edit(setup::begin_rotation),
         Command::RotateKey { node, finish: true, force } => {

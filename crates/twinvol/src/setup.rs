@@ -163,6 +163,7 @@ pub(super) fn finish_rotation(directory: &Directory, force: bool) -> Result<()> 
         );
     }
     let old = directory.key();
+    old.iter().try_for_each(|old| directory.name_successor(old, next.public()))?;
     directory.switch_to_next_key()?;
     reload(directory)?;
     say!("{}", next.public());

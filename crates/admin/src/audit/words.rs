@@ -84,6 +84,10 @@ fn describe(act: &Act) -> String {
                 who(asker.as_ref())
             )
         }
+        Act::Setting { asker, key, old, new } => {
+            let [old, new] = [old, new].map(|it| it.as_deref().unwrap_or("the default"));
+            format!("{} changed {key} from {old} to {new}", who(asker.as_ref()))
+        }
         Act::TakeBackups { asker } => {
             format!("{} said that the other node gives no backups", who(asker.as_ref()))
         }

@@ -66,6 +66,7 @@ impl Connection {
                 | Query::ReleaseHold(_)
                 | Query::Unfence(_)
                 | Query::TakeBackups
+                | Query::ReloadKeys
                 | Query::Empty
                 | Query::Service(_)
                 | Query::Attach

@@ -9,6 +9,8 @@ pub mod client;
 use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
+use twinvol_host::directory::changes::Assignment;
+use twinvol_host::directory::succession::Succession;
 use twinvol_mirror::{
     Acceptance, BackupFlaw, CopyId, DivergenceId, Preview, Resolution, ShownClients, Verification,
     Witness,
@@ -63,7 +65,11 @@ pub enum Query {
     Export {
         copy: Option<CopyId>,
     },
+    /// Takes up the keys and the settings that are in the node's directory.
     ReloadKeys,
+    /// For the admin API. A command on the node changes the file itself.
+    Set(Vec<Assignment>),
+    Succession,
     /// Answered by any number of `Event`. With `only_now` they end, in `Done`.
     Events {
         only_now: bool,
@@ -101,6 +107,7 @@ pub enum Response {
     Verified(Verification),
     Event(Event),
     Witness(Witness),
+    Succession(Succession),
     Brief(twinvol_service::runner::Brief),
     Flawed(BackupFlaw),
     /// The bytes themselves follow the line.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use twinvol_host::directory::changes::Assignment;
 use twinvol_host::directory::keys::SecretKey;
 use twinvol_host::units::blocks;
 use twinvol_mirror::{CopyId, LosersClients, Preview, Refusal, Resolution, State};
@@ -222,6 +223,24 @@ pub fn plan_releases(
         } else {
             steps.extend(copies.into_iter().map(|copy| release(pair, copy)));
         }
+    }
+    steps
+}
+
+/// A step for each node.
+pub fn plan_settings(pairs: &[Pair], assignments: &[Assignment]) -> Vec<Step> {
+    let words = Vec::from_iter(assignments.iter().map(Assignment::to_string)).join(" ");
+    let mut steps = Vec::new();
+    for pair in pairs {
+        for (node, report) in pair.answering() {
+            let action = format!("set {words} on {}", report.status.node);
+            let order = (node.clone(), Query::Set(assignments.to_vec()));
+            steps.push(Step::planned(&pair.pair, action, "with no restart".into(), order));
+        }
+        steps.extend(pair.nodes.iter().filter_map(|node| {
+            let reason = format!("{}: {}", node.name(), node.error.as_ref()?);
+            Some(Step::none(&pair.pair, Outcome::Failed, reason))
+        }));
     }
     steps
 }

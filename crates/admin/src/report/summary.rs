@@ -163,6 +163,13 @@ pub fn render(report: &Report) -> String {
     if !report.read_only_uri.is_empty() {
         row("readers", &report.read_only_uri);
     }
+    if let Some(scrub) = status.scrub {
+        let last =
+            scrub.last_pass_unix_seconds.map(|time| format!("; the last ended at {}", ago(time)));
+        let pass =
+            format!("{} read in this pass{}", size(scrub.read_bytes), last.unwrap_or_default());
+        row("scrub", &wrap(&pass));
+    }
     match status.backup_flaw {
         Some(flaw) => row("backups", &wrap(&format!("refused, since {flaw}"))),
         None if report.backup_uri.is_empty() => {}

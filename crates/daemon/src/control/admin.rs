@@ -10,6 +10,7 @@ use socket2::Socket;
 use twinvol_admin::control::admin::Roster;
 use twinvol_admin::control::admin::lobby::{Guest, Lobby};
 use twinvol_admin::control::{Query, Response, read_query, write_line};
+use twinvol_host::directory::changes::check_for_afar;
 use twinvol_host::directory::keys::PublicKey;
 use twinvol_host::directory::operators::Operator;
 use twinvol_host::system::net::Impatient;
@@ -54,7 +55,13 @@ fn serve(guest: Guest, key: PublicKey, roster: &Roster, handle: &Handle) -> io::
         let operator = roster.operator(key).context("this key has just been revoked here")?;
         authorise(&operator, &query)?;
         let asker = Asker::new(&operator.name, &format!("key {key} from {from}"), None);
-        super::server::answer(query, &asker, handle)
+        match query {
+            Query::Set(all) => {
+                super::settings::edit(handle, roster, &asker, move |it| it.assign(&all))
+                    .map(|()| Response::Done)
+            }
+            query => super::server::answer(query, &asker, handle),
+        }
     };
     let response = respond().unwrap_or_else(|error| Response::Error(format!("{error:#}")));
     stream.sock.deadline = Instant::now() + SEND_LIMIT;
@@ -67,17 +74,20 @@ fn serve(guest: Guest, key: PublicKey, roster: &Roster, handle: &Handle) -> io::
 /// In particular, no operator can read the volume's contents or change keys from afar.
 fn authorise(operator: &Operator, query: &Query) -> Result<()> {
     match query {
-        Query::Status | Query::Preview(_) => {}
+        Query::Status | Query::Preview(_) | Query::Succession => {}
         Query::Diff { max_ranges } => {
             ensure!(*max_ranges <= MAX_RANGES, "ask for at most {MAX_RANGES} ranges");
         }
-        Query::ResolveExactly(..) | Query::Release(_) => ensure!(
+        Query::ResolveExactly(..) | Query::Release(_) | Query::Set(_) => ensure!(
             !operator.read_only,
             "operator {}'s key is read-only on this node; use one that was added without \
              --read-only",
             operator.name
         ),
         _ => bail!("the admin API does not offer this; run the command on the node itself"),
+    }
+    if let Query::Set(assignments) = query {
+        check_for_afar(assignments)?;
     }
     Ok(())
 }
@@ -115,6 +125,10 @@ mod tests {
             (Query::Export { copy: None }, [false, false]),
             (Query::Sudo { user: "root".into(), query: Query::Empty.into() }, [false, false]),
             (Query::Promote { copy: CopyId(1), force: false }, [false, false]),
+            (Query::Succession, [true, true]),
+            (Query::Set(vec!["reserve=5%".parse().unwrap()]), [false, true]),
+            (Query::Set(vec!["nbd_insecure=true".parse().unwrap()]), [false, false]),
+            (Query::TakeBackups, [false, false]),
             (Query::Withdraw, [false, false]),
             (Query::PreviewAccept, [false, false]),
             (Query::Accept(acceptance), [false, false]),

@@ -5,6 +5,6 @@ pub(crate) mod admin;
 mod caller;
 mod events;
 mod export;
-pub(crate) mod keyring;
 pub(crate) mod server;
 mod service;
+pub(crate) mod settings;

@@ -11,7 +11,7 @@ use twinvol_admin::report::diff;
 use twinvol_host::system::net;
 use twinvol_mirror::{Answer, Asker, Command, Comparison, Whose};
 
-use super::{caller, events, export, keyring, service};
+use super::{caller, events, export, service, settings};
 use crate::Handle;
 
 const MAX_CONNECTIONS: usize = 64;
@@ -59,7 +59,9 @@ fn respond(socket: &Socket, handle: &Handle, roster: &Roster) -> Result<Response
         Query::Runner(report) => {
             service::follow_runner(handle, report, socket).map(|()| Response::Done)
         }
-        Query::ReloadKeys => keyring::reload(handle, roster).map(|()| Response::Done),
+        Query::ReloadKeys => {
+            settings::reload(handle, roster, Some(&asker())).map(|()| Response::Done)
+        }
         query => answer(query, &asker(), handle),
     }
 }
@@ -73,6 +75,11 @@ pub(crate) fn answer(query: Query, asker: &Asker, handle: &Handle) -> Result<Res
         }
         Query::Preview(resolution) => {
             return Ok(Response::Plan(compare(handle)?.preview(&resolution)?));
+        }
+        Query::Succession => {
+            let directory = handle.directory.clone();
+            let read = handle.apart.spawn("keys", move || directory.succession());
+            return Ok(Response::Succession(read.wait()?));
         }
         Query::Witness => return handle.witness().map(Response::Witness),
         Query::ResolveExactly(resolution, shown) => Command::ResolveExactly(resolution, shown),

@@ -261,6 +261,10 @@ impl Link {
         self.rendezvous.set_credentials(credentials);
     }
 
+    pub(crate) fn set_periods(&mut self, periods: Periods) {
+        (self.rendezvous.lifetime, self.periods) = (periods.handshake(), periods);
+    }
+
     pub(crate) fn own_key(&self) -> PublicKey {
         self.rendezvous.credentials.own_key()
     }

@@ -51,7 +51,7 @@ pub(super) struct Rendezvous {
     /// Oldest first.
     candidates: Vec<Candidate>,
     next_token: usize,
-    lifetime: Duration,
+    pub(super) lifetime: Duration,
     /// By origin: the current second, and the handshakes begun in it.
     handshakes: [(u64, usize); 3],
     mismatch: Option<(Duration, String)>,

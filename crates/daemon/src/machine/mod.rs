@@ -55,7 +55,16 @@ struct Wait {
     give_up: Micros,
 }
 
+fn cap(settings: &Settings) -> Option<u64> {
+    settings.machine_resync_per_second.map(|cap| cap.0).filter(|&cap| cap > 0)
+}
+
 impl Machine {
+    pub(super) fn retune(&mut self, settings: &Settings, scrub_rate: u64) {
+        (self.cap, self.scrub_rate) = (cap(settings), scrub_rate.saturating_mul(SCRUBS));
+        self.scrub_resumes = 0;
+    }
+
     /// A node that cannot share still runs, paced by what it sees for itself.
     pub(super) fn join(settings: &Settings, scrub_rate: u64) -> Option<Machine> {
         let file = match settings.machine_budget.as_deref() {
@@ -71,7 +80,7 @@ impl Machine {
         });
         Some(Machine {
             file: file.ok()?,
-            cap: settings.machine_resync_per_second.map(|cap| cap.0).filter(|&cap| cap > 0),
+            cap: cap(settings),
             scrub_rate: scrub_rate.saturating_mul(SCRUBS),
             next_report: 0,
             is_bound: false,

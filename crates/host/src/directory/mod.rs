@@ -4,6 +4,8 @@
 //! twinvol.toml   settings and trusted keys; written last, so it marks a finished `init`
 //! key            the secret key; `key.next` is its successor during a rotation
 //! invitation     the public half of a token, until it is used
+//! former-keys    each earlier public key, and its signature of the next
+//! scrub          how far the scrub has come
 //! data/          the store's files; appears whole or not at all
 //! data-mount     where the data disk is mounted, if the data has a disk of its own
 //! audit.log      what happened and who asked for it, hash-chained
@@ -17,6 +19,7 @@
 
 pub mod addresses;
 pub mod ballast;
+pub mod changes;
 mod devices;
 mod host_port;
 pub mod invitation;
@@ -25,8 +28,10 @@ pub mod memo;
 mod mount;
 mod names;
 pub mod operators;
+mod scrub;
 pub mod settings;
 mod stopped;
+pub mod succession;
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -53,6 +58,8 @@ const SERVICE: &str = "service";
 const KEY: &str = "key";
 const NEXT_KEY: &str = "key.next";
 const INVITATION: &str = "invitation";
+const SUCCESSION: &str = "former-keys";
+const SCRUB: &str = "scrub";
 const DATA: &str = "data";
 const DATA_MOUNT: &str = "data-mount";
 const AUDIT_LOG: &str = "audit.log";
@@ -159,8 +166,8 @@ impl Directory {
         let inode = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
         let Some(holder) = inode(&path.with_file_name(".")) else { return false };
         let own = [
-            SETTINGS, KEY, NEXT_KEY, INVITATION, DATA, DATA_MOUNT, AUDIT_LOG, MEMO, MEMO_STAMP,
-            LOCK, CONTROL, BALLAST, STOPPED, SERVICE,
+            SETTINGS, KEY, NEXT_KEY, INVITATION, SUCCESSION, SCRUB, DATA, DATA_MOUNT, AUDIT_LOG,
+            MEMO, MEMO_STAMP, LOCK, CONTROL, BALLAST, STOPPED, SERVICE,
         ];
         inode(&self.data()) == Some(holder)
             || (inode(&self.path) == Some(holder) && own.iter().any(|name| path.ends_with(name)))

@@ -103,7 +103,7 @@ pub struct Settings {
 
 /// Ends a new file, as its documentation, and goes into twinvol.toml(5).
 pub const OPTIONAL_KEYS: &str = r#"
-# Optional, shown with their defaults. Restart the daemon after a change.
+# Optional, shown with their defaults. Change them with `twinvol set`, or restart after an edit.
 
 # Who may write while the nodes are linked. With "shared", clients of both may. With "exclusive",
 # the program that opens the volume holds it, and all others open only the read-only export.

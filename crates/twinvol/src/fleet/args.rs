@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, Subcommand};
+use clap::builder::Resettable;
+use clap::{Args, Id, Subcommand};
 use twinvol_host::directory::settings::{HostPort, check_name};
 use twinvol_mirror::CopyId;
 
@@ -52,6 +53,12 @@ pub(crate) enum FleetCommand {
         #[arg(long, conflicts_with = "copy")]
         in_flight: bool,
     },
+    /// Change timeouts, rates or the reserve on both nodes of many pairs, with no restart
+    ///
+    /// Give each as KEY=VALUE, beside the pairs: twinvol fleet set 'york*' scrub_per_second=4MiB
+    #[command(mut_arg("all", |all| all.conflicts_with(Resettable::<Id>::Reset)))]
+    #[command(mut_arg("pairs", |pairs| pairs.value_name("PAIR|KEY=VALUE")))]
+    Set(Action),
     /// Serve a read-only page of the fleet, in the foreground; a read-only key is enough
     Serve {
         #[command(flatten)]
@@ -90,7 +97,7 @@ pub(crate) struct Action {
     pub(super) pairs: Vec<String>,
     /// Act on every pair
     #[arg(long, conflicts_with = "pairs")]
-    all: bool,
+    pub(super) all: bool,
     /// Do nothing that is not in this saved output of --dry-run --json
     #[arg(long, value_name = "FILE")]
     pub(super) plan: Option<PathBuf>,

@@ -14,6 +14,7 @@ use twinvol_admin::fleet::{inventory, key_file};
 use twinvol_admin::http;
 use twinvol_admin::report::CopyReport;
 use twinvol_host::directory::Directory;
+use twinvol_host::directory::changes::{Assignment, check_for_afar};
 use twinvol_host::directory::keys::SecretKey;
 use twinvol_host::directory::settings::HostPort;
 use twinvol_host::system::{memory, net, raise_open_file_limit};
@@ -34,6 +35,7 @@ pub(super) fn run(command: FleetCommand) -> Result<()> {
         FleetCommand::Status { fleet, pairs, json } => status(&fleet, &pairs, json),
         FleetCommand::Serve { fleet, http } => serve(&fleet, &http),
         FleetCommand::Resolve(args) => resolve(args),
+        FleetCommand::Set(action) => set(action),
         FleetCommand::Release { action, older_than, copy: ids, in_flight } => {
             let now = units::unix_time();
             let is_wanted = |pair: &Pair, copy: &CopyReport| {
@@ -129,6 +131,19 @@ fn resolve(Resolve { action, winner, terms }: Resolve) -> Result<()> {
     let warning =
         "Each planned pair will be resolved. What its loser wrote stays, in a divergence copy.";
     act(&action, warning, |pairs, key| steps::plan_resolutions(pairs, &wish, key))
+}
+
+fn set(mut action: Action) -> Result<()> {
+    let assignments: Vec<Assignment> = action.pairs.iter().flat_map(|it| it.parse()).collect();
+    action.pairs.retain(|word| !word.contains('='));
+    ensure!(!assignments.is_empty(), "say what to set, like scrub_per_second=4MiB");
+    ensure!(
+        action.all == action.pairs.is_empty() || (!action.all && action.plan.is_some()),
+        "either name the pairs, or pass --all"
+    );
+    check_for_afar(&assignments)?;
+    let warning = "Each planned node will take that up at once, and keep it.";
+    act(&action, warning, |pairs, _| steps::plan_settings(pairs, &assignments))
 }
 
 fn act(

@@ -79,8 +79,27 @@ impl Failure {
     }
 }
 
-/// Returns by `deadline`, and sends nothing after it.
+/// Returns by `deadline`, and sends nothing after it. The node may have rotated `nodes_key` since.
 pub fn ask(
+    addresses: &[SocketAddr],
+    nodes_key: PublicKey,
+    key: &SecretKey,
+    query: &Query,
+    deadline: Instant,
+) -> Result<Response, Failure> {
+    let ask = |nodes_key, query| ask_holder_of(addresses, nodes_key, key, query, deadline);
+    let found = match ask(nodes_key, query) {
+        Err(Failure::AnotherKey(found)) => found,
+        outcome => return outcome,
+    };
+    match ask(found, &Query::Succession) {
+        Ok(Response::Succession(it)) if it.leads(nodes_key, found) => ask(found, query),
+        Err(failure) if failure.is_silence() => Err(failure),
+        _ => Err(Failure::AnotherKey(found)),
+    }
+}
+
+fn ask_holder_of(
     addresses: &[SocketAddr],
     nodes_key: PublicKey,
     key: &SecretKey,

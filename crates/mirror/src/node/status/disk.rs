@@ -10,6 +10,8 @@ impl Node {
     pub(super) fn show_disk(&self, status: &mut Status) {
         let (versions, disk) = (&self.parts.versions, self.parts.versions.store().totals());
         status.lost_blocks = versions.set(Set::Lost(versions.volume())).len();
+        status.scrub =
+            (versions.config().scrub_bytes_per_second > 0).then_some(self.scrub.progress);
         status.used_bytes = versions.store().used_bytes();
         status.counters = Counters {
             disk_syncs_total: disk.syncs,

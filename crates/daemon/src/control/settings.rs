@@ -1,0 +1,89 @@
+//! Takes up the keys and settings in the node's directory, and audits what has changed in them.
+
+use std::io;
+use std::sync::{PoisonError, mpsc};
+
+use anyhow::Result;
+use twinvol_admin::control::admin::Roster;
+use twinvol_admin::tls::{Credentials, Door};
+use twinvol_host::directory::Directory;
+use twinvol_host::directory::changes::{LIVE_KEYS, Values, changed_keys};
+use twinvol_host::directory::invitation::Invitation;
+use twinvol_host::directory::keys::PublicKey;
+use twinvol_host::directory::settings::Settings;
+use twinvol_mirror::{Act, Asker};
+
+use crate::handle::{Call, Handle};
+
+/// All of which a change is audited.
+pub(crate) fn values(settings: &Settings, key: PublicKey) -> Result<Values> {
+    let mut values = settings.values()?;
+    values.insert("key".into(), key.to_string());
+    Ok(values)
+}
+
+pub(crate) fn reload(handle: &Handle, roster: &Roster, asker: Option<&Asker>) -> Result<()> {
+    // Held throughout, or an older reading could be taken up after a newer one.
+    let mut known = handle.values.lock().unwrap_or_else(PoisonError::into_inner);
+    let directory = handle.directory.clone();
+    let read =
+        move || anyhow::Ok((directory.settings()?, directory.key()?, directory.invitation()));
+    let (settings, key, invitation) = handle.apart.spawn("keys", read).wait()??;
+    roster.replace(&key, &settings.operators)?;
+    let door = invitation.map(|it| open_door(it, handle.clone(), roster.clone())).transpose()?;
+    handle.set_credentials(Credentials::with_door(&key, &settings.trusted_keys, door)?)?;
+
+    let old = std::mem::replace(&mut *known, values(&settings, key.public())?);
+    let changed = changed_keys(&old, &known);
+    if LIVE_KEYS.iter().any(|&key| changed.contains(key)) {
+        handle.opener.reserve.set(settings.reserve.unwrap_or_default());
+        handle.tell(Call::Retune(settings.into()));
+    }
+    for key in &changed {
+        let (old, new) = (old.get(key).cloned(), known.get(key).cloned());
+        let act = Act::Setting { asker: asker.cloned(), key: key.clone(), old, new };
+        handle.tell(Call::AuditSetting(act.into()));
+    }
+    if changed.is_empty() { Ok(()) } else { handle.call(Call::AwaitLog).wait() }
+}
+
+/// As a command on this machine would.
+pub(super) fn edit(
+    handle: &Handle,
+    roster: &Roster,
+    asker: &Asker,
+    change: impl FnOnce(&Directory) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let directory = handle.directory.clone();
+    let edit = move || {
+        let _one_at_a_time = directory.lock_settings()?;
+        change(&directory)
+    };
+    handle.apart.spawn("keys", edit).wait()??;
+    reload(handle, roster, Some(asker))
+}
+
+/// For an invitation that was made before the start. The event loop does not run yet.
+pub(crate) fn reload_soon(handle: Handle, roster: Roster) -> io::Result<()> {
+    let reload = move || {
+        if let Err(error) = reload(&handle, &roster, None) {
+            log!("WARNING: cannot take up the invitation: {error:#}");
+        }
+    };
+    std::thread::Builder::new().name("door".into()).spawn(reload).map(drop)
+}
+
+/// Its thread ends with the credentials that have it.
+fn open_door(invitation: Invitation, handle: Handle, roster: Roster) -> io::Result<Door> {
+    let (newcomers, arrivals) = mpsc::sync_channel(1);
+    std::thread::Builder::new().name("door".into()).spawn(move || {
+        for (invitation, key) in arrivals {
+            let asker = Asker::new("join", "the token of `twinvol invite`", None);
+            match edit(&handle, &roster, &asker, move |it| it.redeem(invitation, key)) {
+                Ok(()) => log!("a node has joined with the token, and its key is {key}"),
+                Err(error) => log!("WARNING: a node cannot join: {error:#}"),
+            }
+        }
+    })?;
+    Ok(Door { invitation, newcomers })
+}

@@ -1,0 +1,143 @@
+//! Changing `twinvol.toml` by key, and telling what has changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use toml_edit::{DocumentMut, Item, Value};
+
+use super::settings::{NbdAddress, Settings};
+use super::{Directory, SETTINGS};
+
+/// A running node takes these up. Any other needs a start.
+pub const LIVE_KEYS: [&str; 11] = [
+    "link_timeout",
+    "patience",
+    "peer_patience",
+    "disk_timeout",
+    "last_disk_timeout",
+    "peer_search",
+    "hold_grace",
+    "reserve",
+    "scrub_per_second",
+    "machine_resync_per_second",
+    "busy_poll",
+];
+
+/// `KEY=VALUE`. An empty value stands for the default.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub key: String,
+    pub value: String,
+}
+
+/// Each key that is set, and its value as the file would spell it.
+pub type Values = BTreeMap<String, String>;
+
+impl Assignment {
+    pub fn is_live(&self) -> bool {
+        LIVE_KEYS.contains(&self.key.as_str())
+    }
+
+    /// Keeps the comments, even that on the key's own line.
+    fn apply(&self, document: &mut DocumentMut) -> Result<()> {
+        let Assignment { key, value: text } = self;
+        match key.as_str() {
+            "volume" | "node" | "size" => bail!("{key} cannot be changed"),
+            "trusted_keys" => bail!("use `twinvol trust` and `twinvol untrust` for {key}"),
+            "operators" => bail!("use `twinvol operator` for {key}"),
+            _ => {}
+        }
+        // The shell has taken a string's quotes, and no setting is a bare number.
+        let mut value = match text.parse() {
+            Ok(Value::Integer(_) | Value::Float(_) | Value::Datetime(_)) | Err(_) => text.into(),
+            Ok(value) => value,
+        };
+        value.decor_mut().clear();
+        let old = document.get(key).and_then(Item::as_value).map(|it| it.decor().clone());
+        *value.decor_mut() = old.unwrap_or_default();
+        document[key] = Item::Value(value);
+        let read = toml_edit::de::from_str::<Settings>(&document.to_string());
+        let fault = read.err().map(|error| error.message().to_owned());
+        ensure!(
+            !fault.as_ref().is_some_and(|it| it.starts_with(&format!("unknown field `{key}`"))),
+            "there is no setting {key:?}; `man twinvol.toml` lists them"
+        );
+        match fault {
+            _ if text.is_empty() => remove(document, key),
+            Some(fault) => bail!("{key} cannot be {text:?}: {fault}"),
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+/// Its comments move to the end of the settings.
+fn remove(document: &mut DocumentMut, key: &str) {
+    let Some((key, item)) = document.remove_entry(key) else { return };
+    let around = [key.leaf_decor().prefix(), item.as_value().and_then(|it| it.decor().suffix())];
+    let comments = around.into_iter().filter_map(|it| it?.as_str()).filter(|it| it.contains('#'));
+    let comments: String = comments.map(|it| format!("{}\n", it.trim())).collect();
+    let trailing = comments + document.trailing().as_str().unwrap_or_default();
+    document.set_trailing(trailing);
+}
+
+impl FromStr for Assignment {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Assignment, Self::Err> {
+        let (key, value) = text.split_once('=').ok_or("write KEY=VALUE, like hold_grace=10s")?;
+        Ok(Assignment { key: key.trim().into(), value: value.trim().into() })
+    }
+}
+
+impl fmt::Display for Assignment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}={}", self.key, self.value)
+    }
+}
+
+/// The text of a file with all of them, if that is valid.
+fn assign(text: &str, assignments: &[Assignment]) -> Result<String> {
+    let mut document = text.parse()?;
+    assignments.iter().try_for_each(|it| it.apply(&mut document))?;
+    let text = document.to_string();
+    let settings = Settings::from_toml(&text)?;
+    if let NbdAddress::Tcp(address) = &settings.nbd
+        && assignments.iter().any(|it| it.key.starts_with("nbd"))
+    {
+        settings.check_nbd_exposure(address.resolve()?[0])?;
+    }
+    Ok(text)
+}
+
+/// The others could lock an operator out, or open the volume to the network.
+pub fn check_for_afar(assignments: &[Assignment]) -> Result<()> {
+    const ANY_NODE: &str =
+        "volume = 'v'\nnode = 'a'\nsize = '4KiB'\nlisten = 'a:1'\npeer = 'b:1'\nnbd = 'unix:nbd'\n";
+    if let Some(Assignment { key, .. }) = assignments.iter().find(|it| !it.is_live()) {
+        bail!("{key:?} cannot be set from afar; these can: {}", LIVE_KEYS.join(", "));
+    }
+    assign(ANY_NODE, assignments).map(drop)
+}
+
+impl Settings {
+    pub fn values(&self) -> Result<Values> {
+        let spell = |item: &Item| item.as_str().map_or(item.to_string().trim().into(), Into::into);
+        let document = toml_edit::ser::to_document(self)?;
+        Ok(document.iter().map(|(key, item)| (key.to_owned(), spell(item))).collect())
+    }
+}
+
+pub fn changed_keys(old: &Values, new: &Values) -> BTreeSet<String> {
+    old.keys().chain(new.keys()).filter(|&key| old.get(key) != new.get(key)).cloned().collect()
+}
+
+impl Directory {
+    /// All or none.
+    pub fn assign(&self, assignments: &[Assignment]) -> Result<()> {
+        self.replace(SETTINGS, &assign(&self.settings_text()?, assignments)?, 0o644)
+    }
+}
