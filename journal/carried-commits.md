@@ -52,3 +52,11 @@ One write in flight, both nodes on one disk of an idle 32-core machine, with the
 | That, and carrying | 1,160 (1,171) | 1,133 (1,298) | 876 (903) |
 
 Two tips alone are within the noise, as the trial had found.
+
+## How it was checked
+
+- 30,000 fresh schedules of all six kinds showed nothing grave. Their two lesser failures also show without this change.
+- Six planted bugs were each found within 600 schedules of a kind: a reply before the data's sync, one before the memo's, a commit put back on another chain, one dropped early, one carried past a gap, and an unsure write that is not required.
+- The drill's `power-between-syncs` broke no promise in 24 rounds with 39 power losses, and four commits were put back.
+- An independent check then found [N232](bugs/N232-a-stopped-export-lacks-a-sale.md).
+- No random schedule has a trailing memo. One simulated incident does.

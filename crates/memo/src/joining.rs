@@ -108,7 +108,7 @@ impl Memo {
             last.any(|it| it.count >= write.count)
         };
         let lacked = history.lacking(&has.union(set_aside), &memo.peers_watermark.union(replica));
-        !history.contains(&has, watermark.unwrap_or(&memo.watermark))
+        !history.contains(&has, &watermark.unwrap_or(&memo.watermark).union(&memo.unsure))
             || !lacked.write_numbers().all(is_given_up)
     }
 
@@ -147,6 +147,7 @@ impl Memo {
     /// A memo ends only what it has known. So a note of another server, or of another life, still counts.
     pub(crate) fn take_in_unknown(&mut self, note: Memo, history: &History) {
         if !self.comes_from(&note) {
+            self.unsure = self.unsure.union(&note.unsure);
             let owed = self.take_in(note, history);
             self.add_to_watermarks(&owed);
         }
@@ -215,6 +216,7 @@ impl Memo {
     /// Nothing shows which of the two is this node's own past, so neither may end an alarm or a fence.
     fn with_all_that_is_owed_by(mut self, note: Memo) -> Memo {
         self.add_to_watermarks(&note.watermark);
+        self.unsure = self.unsure.union(&note.unsure);
         self.peers_watermark = self.peers_watermark.union(&note.peers_watermark);
         note.losses.into_iter().for_each(|loss| self.keep_loss(loss));
         Memo { number: note.number, other_hold: Some(note.hold), ..self }

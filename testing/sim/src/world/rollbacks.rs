@@ -35,11 +35,18 @@ impl World {
             let (config, memo) =
                 (machine.config(tried, &self.setup), machine.memo.disk.durable().memo());
             // It was caught in the midst of a commit that the memo names, and those blocks are reported.
-            let is_damaged = Offline::with_memo(&mut disk, memo.as_deref())
-                .is_ok_and(|it| !it.damaged_in_last_commits().is_empty());
+            let stopped = Offline::with_memo(&mut disk, memo.as_deref()).ok();
+            let is_damaged = stopped.iter().any(|it| !it.damaged_in_last_commits().is_empty());
+            let would_export = stopped.is_some_and(|it| {
+                it.is_behind(memo.as_deref()).is_ok_and(|is| !is) && !it.is_empty()
+            });
             // A node that cannot start serves nothing either.
             if let Ok(node) = Node::open(&mut disk, config, memo.as_deref(), Box::new(|| 1)) {
                 self.coverage.count("tried", "Rollback");
+                assert!(
+                    !(would_export && node.status().outdated),
+                    "once stopped, {tried} would export a disk from before request {write}"
+                );
                 if !is_damaged
                     && !node.status().outdated
                     && node.state() != twinvol_mirror::State::Joining
