@@ -42,6 +42,15 @@ Its stopped peer was sometimes left after 33 ms, which is a false split in waiti
 | A patience of 50 ms | Misses the target |
 | **A bare connection to the peer's port, after 9 ms of silence** | Chosen. A kernel answers that by itself |
 
+A stopped peer was still left after 50 ms, but only on a quiet machine. A first guess, that its last bytes of window came in dribbles, changed nothing. A trace showed a congestion window of 16 packets, which is ample at 20 µs, acknowledged only by the timer: 23, 46 and 93 kB in 31 ms, just like a narrow link.
+So an acknowledgement of all that was in flight, with a window that has shrunk, now counts as a delivery.
+
+## The result
+
+[The benchmark](../docs/benchmark.md#stalls) has each wait of a53b3c80 beside its price. A cut went from 737 ms to 38, with no more writes on one disk. Flaps went from 1,058 ms to 41, and 100 kB/s from 5 s to 42, and those now put 54,000 and 76,000 of 76,000 writes on one disk, where they mostly put none.
+
+Before that last fix, four sound pairs had no split in 8 to 12 s each on a quiet machine. At a load of 100 on 32 cores, three had none in 240 s each: steady, and saturated with 4 KiB and with 1 MiB. With four busy loops on each of the peer's cores on top of that load, the pair no longer carried 15,000 writes/s, and split 17 times.
+
 ## The other choices
 
 | Question | Options | Chosen, and why |
