@@ -19,7 +19,6 @@ pub(super) struct Deliveries {
     earlier: Delivery,
     latest: Delivery,
     last: TcpInfo,
-    widest_window_bytes: u64,
     knocker: Knocker,
 }
 
@@ -36,15 +35,9 @@ impl Deliveries {
             *self = Deliveries { earlier: self.latest, ..Deliveries::default() };
         }
         let (_, first) = *self.watched.get_or_insert((in_use.token, tcp));
-        // A kernel whose process does not read takes its last bytes in dribbles, as a narrow link would.
-        self.widest_window_bytes = self.widest_window_bytes.max(tcp.window_bytes);
-        let left_bytes = tcp.given_bytes.saturating_sub(tcp.acknowledged_bytes);
-        let has_moved =
-            tcp.acknowledged_bytes > std::mem::replace(&mut self.last, tcp).acknowledged_bytes;
-        let is_cramped = tcp.window_bytes < left_bytes.min(self.widest_window_bytes / 2)
-            && (has_moved || tcp.window_bytes == 0);
+        let last = std::mem::replace(&mut self.last, tcp);
         let has_arrived = tcp.is_shut
-            || is_cramped
+            || is_filling_up(last, tcp)
             || (stream.is_writable() && tcp.acknowledged_bytes >= self.awaited_bytes);
         if has_arrived {
             self.awaited_bytes = tcp.given_bytes;
@@ -60,5 +53,30 @@ impl Deliveries {
             round_trip: tcp.least_round_trip,
         };
         Some(self.latest)
+    }
+}
+
+/// The peer's kernel takes all that comes, and its process reads nothing. It then acknowledges only by
+/// its timer, which lets through no more than a narrow link would.
+fn is_filling_up(last: TcpInfo, tcp: TcpInfo) -> bool {
+    tcp.window_bytes < last.window_bytes && tcp.acknowledged_bytes >= last.sent_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_does_not_read_is_told_from_a_narrow_link() {
+        let tcp = |sent_bytes, acknowledged_bytes, window_bytes| TcpInfo {
+            sent_bytes,
+            acknowledged_bytes,
+            window_bytes,
+            ..TcpInfo::default()
+        };
+        let last = tcp(69_504, 23_169, 1_405_952);
+        assert!(is_filling_up(last, tcp(162_176, 69_505, 1_361_920)));
+        assert!(!is_filling_up(last, tcp(162_176, 69_505, 1_405_952)));
+        assert!(!is_filling_up(last, tcp(81_088, 34_753, 1_400_832)));
     }
 }

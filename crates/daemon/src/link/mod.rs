@@ -54,7 +54,7 @@ const BRIEF: Duration = Duration::from_millis(100);
 /// A node that drops a link after this much silence has probably found it cut.
 const SILENCE_OF_A_BUSY_LINK: Duration = Duration::from_millis(20);
 
-pub struct Link {
+pub(crate) struct Link {
     rendezvous: Rendezvous,
     live: Option<Live>,
     last_id: LinkId,
@@ -190,7 +190,7 @@ impl Link {
     }
 
     /// Costs a system call.
-    pub fn delivery(&mut self) -> Option<Delivery> {
+    pub(crate) fn delivery(&mut self) -> Option<Delivery> {
         let connection = self.live.as_ref()?.in_use()?;
         let door = self.rendezvous.diallers().find_map(|it| it.door_of(connection.address));
         self.deliveries.look(connection, door)

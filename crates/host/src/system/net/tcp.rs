@@ -13,6 +13,7 @@ use socket2::Socket;
 pub struct TcpInfo {
     /// All that the socket has been given.
     pub given_bytes: u64,
+    pub sent_bytes: u64,
     /// How much of that has arrived with no gap before it.
     pub acknowledged_bytes: u64,
     /// About how much has arrived beyond a gap.
@@ -54,6 +55,7 @@ impl TcpInfo {
         let (retransmits, dsack_dups, snd_wnd) = (info[2], short(216), short(228));
         Ok(TcpInfo {
             given_bytes: bytes_sent.saturating_sub(bytes_retrans) + notsent_bytes,
+            sent_bytes: bytes_sent.saturating_sub(bytes_retrans),
             acknowledged_bytes: bytes_acked,
             scattered_bytes: sacked * snd_mss,
             lost_packets: total_retrans.saturating_sub(dsack_dups),
