@@ -21,9 +21,9 @@ fn wait_for_paths(pair: &Pair, up: [bool; 2]) {
     }
 }
 
-#[test]
-fn a_pair_with_two_paths_mirrors_on_through_a_cut_of_either_and_returns_to_the_first() {
-    let (pair, mut record) = (patient_pair(), Record::default());
+/// The pair is level over each path alone, and loses no write.
+fn sell_through_a_cut_of_either_path(pair: Pair) -> Pair {
+    let mut record = Record::default();
     let load = Load::start(&pair.b, &record, 0..500);
     let one_way = |link: &Link| link.cut_from(Side::A);
     let cuts: [(fn(&Link), _); 3] =
@@ -33,12 +33,27 @@ fn a_pair_with_two_paths_mirrors_on_through_a_cut_of_either_and_returns_to_the_f
         cut(pair.link());
         wait_for_paths(&pair, up);
         load.assert_advancing();
+        pair.wait_for("connected");
         pair.link().heal();
     }
     wait_for_paths(&pair, [true, true]);
     load.finish(&mut record);
     pair.assert_level(&record);
+    pair
+}
+
+#[test]
+fn a_pair_with_two_paths_mirrors_on_through_a_cut_of_either_and_returns_to_the_first() {
+    let pair = sell_through_a_cut_of_either_path(patient_pair());
     assert_eq!(pair.nodes().map(|node| node.count("separations_total")), [0, 0]);
+}
+
+/// On a starved machine it may leave before the other path has taken over, so the benchmark counts its splits.
+#[test]
+fn an_impatient_writer_with_two_paths_loses_nothing_through_a_cut_of_either() {
+    sell_through_a_cut_of_either_path(
+        depot().two_paths().config("peer_patience = '250ms'").start(),
+    );
 }
 
 #[test]

@@ -280,6 +280,19 @@ impl World {
         self.machines[side].node.as_mut().expect("it is running").ask_to_give_up_disk()
     }
 
+    /// What `twinvol status` would print, once the daemon answers.
+    pub fn ask_for_status(&mut self, side: Side) -> twinvol_mirror::Status {
+        let asked_at = self.clock(side, self.now);
+        loop {
+            self.poll(side);
+            let node = self.machines[side].node.as_mut().expect("it is running");
+            if node.may_report(asked_at) {
+                return node.settled_status();
+            }
+            self.run_for(Duration::from_millis(1));
+        }
+    }
+
     /// As a driver does between two polls.
     pub(crate) fn with_node(&mut self, side: Side, act: impl FnOnce(&mut Node)) {
         act(self.machines[side].node.as_mut().expect("it is running"));

@@ -308,6 +308,20 @@ fn the_idle_node_is_neither_connected_nor_old_once_the_writer_has_sold_alone() {
 }
 
 #[test]
+fn the_idle_nodes_status_is_quick_and_is_never_connected_once_the_writer_has_sold_alone() {
+    for (mut pair, side) in each_seller() {
+        let ask = |pair: &mut Pair, state, most_millis| {
+            let time = time_of(pair, |it| assert_eq!(it.ask_for_status(side.peer()).state, state));
+            assert!(time < millis(most_millis), "{time:?}");
+        };
+        ask(&mut pair, State::Connected, 10);
+        pair.cut_link();
+        pair.write(side, 1);
+        ask(&mut pair, State::Separated, 700);
+    }
+}
+
+#[test]
 fn a_read_on_the_idle_node_waits_only_for_a_round_trip() {
     for (mut pair, side) in each_seller() {
         for pause in [1, 20, 70, 333] {

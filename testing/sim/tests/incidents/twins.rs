@@ -18,7 +18,7 @@ const ABOUT_WAITING: &[&str] = &[
 /// The writer is so quick that the link heals before the peer has let go of it, and delivers the write.
 const END_OTHERWISE: &[&str] = &["memo::also_if_it_had_a_write_in_flight_at_the_cut"];
 
-/// Together they take ten times as long as the rest, so their twins are run only on request.
+/// Together they take ten times as long as the rest, so `make sim` runs their twins, but for the two longest.
 const LONG: &[&str] = &[
     "every_step::",
     "history::",
