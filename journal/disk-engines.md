@@ -18,7 +18,7 @@ in latency or throughput, so these runs rank nothing; inline seems to save a ten
 moderate load. Measure again on a quiet machine before trading safety for that. Threads are the fallback, and also empty files for
 the ring, which cannot truncate before Linux 6.9.
 
-**Since changed** to inline submission with a way back to the workers: see [write-path.md](write-path.md).
+**Since changed** to inline submission ([write-path.md](write-path.md)), and then to threads with a ring each ([short-path.md](short-path.md)).
 
 **A killed daemon's writes can outlive it**, since the kernel finishes direct I/O after the process has gone. A lock
 file alone would let the next daemon begin recovery under them. So the data files are locked too: each operation in
