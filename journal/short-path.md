@@ -4,7 +4,7 @@
 A 4 KiB writer beside two of 32 MiB got 7 writes a second, and a database's checkpoints built a backlog.
 
 Figures are from `twinvol-bench write-path` on an idle 32-core AMD EPYC virtual machine, with both nodes on its one disk and the store of format 6. Each is the median (worst) of three alternating runs of 0.25 to 1 s.
-Until the last section, `trailing_memo` was on, to keep the memo out of them, and the link had BBR. The bare disk's durable write, B, took 105 to 196 us.
+`trailing_memo` was on, to keep the memo out of them, and the link had BBR. The bare disk's durable write, B, took 105 to 196 us.
 
 ## The roofline
 
@@ -59,7 +59,8 @@ Each block is still hashed twice. The second hash is 2 to 3% of the loop.
 
 ## The database's backlog
 
-The old traffic spread its pages over 4 TiB, so few writes replaced one. It now keeps to 2 GiB, with longer checkpoints, and 0.1.0 falls seconds behind.
+The old traffic spread its pages over 4 TiB, so few writes replaced one. It now keeps to 2 GiB, with longer checkpoints. On a busy machine, 0.1.0 then had a p99 of 149 ms connected, 2.9 s in the resync and 1.9 s afterwards.
+On an idle one it had 65, 224 and 6 ms, so the reported 750 to 1,400 ms is still not reproduced there.
 
 Freed slots then lie scattered, so nearly every page is a request to the disk. I took that for the whole cause. At twice the load, with one store in memory, it is not (one run each):
 
@@ -70,3 +71,8 @@ Freed slots then lie scattered, so nearly every page is a request to the disk. I
 | And slots that gather into long runs | 0.14 | 470 |
 
 Those checkpoints bring 57,000 writes and 430 MB a second. Each of the two alone is near what one event loop can do. The cure is probably a thread for the link's cipher and socket, which was not built.
+
+## What is left
+
+With the default memo, [most targets are missed](../docs/benchmark.md#the-write-path-at-3668fb5). A lone write sends the shared disk seven writes and nearly four flushes, where B has one of each, so format 7 should help most.
+Rates are bound by the one loop. nbdkit syncs only at a flush, whereas pgbench's every write is synced here. An idle node sends and hears ten heartbeats a second, and its threads were not merged.
