@@ -22,6 +22,8 @@ use self::args::{Place, Set, Wait};
 
 const TAKEOVER_SECONDS: u32 = 30;
 const FENCED_TAKEOVER_SECONDS: u32 = 5;
+/// A count, and no time, since the units may take minutes to stop and start.
+const MOST_FLAPS: u32 = 10;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(crate) fn run(command: ServiceCommand) -> Result<()> {
@@ -48,10 +50,10 @@ impl Place {
 
 /// Each names where the service is to end up, so one that a flap has cut short can be asked again.
 fn ask(directory: &Directory, ask: Ask) -> Result<()> {
-    let (query, began) = (Query::Service(ask), Instant::now());
+    let (query, mut flaps) = (Query::Service(ask), 0..MOST_FLAPS);
     while let Err(error) = client::ask(directory, &query) {
         let was_flap = error.to_string() == Refusal::LinkLost.to_string()
-            && began.elapsed() < PATIENCE
+            && flaps.next().is_some()
             && await_report(directory, |it| it.status.state == State::Connected)?.is_some();
         ensure!(was_flap, error);
     }
