@@ -7,6 +7,30 @@ or the daemon. The checks of the first design, with the old numbers above 36, ar
 **Those checks took our documents as the truth, and so passed losses that we had documented.** The drill now judges by the requirements first.
 Its excuses are listed in one place, and [each change to it](changed-tests-round-2.md#the-drill-cratesdrill) is on record.
 
+## Since 218fb709
+
+A checker who wrote none of the code ran [the harness below](#since-010) again, against the same promises, and added runs for what is new. The machine was overloaded, so no time limit was judged.
+
+| Run | Commits | Faults | Acknowledged writes | Result |
+|---|---|---|---|---|
+| Mixed faults, in some pairs with writes of up to 6 MiB. Seeds from 424201, 616101 and 717201 | c05f6a3f, 3668fb5e, 3f9ed259 | 623, with 312 power losses | 757,589 | No breach |
+| Power losses, and data disks that go back by 1 to 5 writes. The node is then exported while stopped, or started alone | From carried commits to 3f9ed259 | 450 power losses | 44,755 | **5 stale exports** |
+| One writer, which changes sides 186 times, through hiccups, lost packets, pauses and hung disks. Both nodes' reads must be the newest | 89932e13, 3f9ed259 | 757 | 257,934 | **Stale reads in one hiccup.** No divergence or failed write, and no `connected` after a lone write in 141 cuts |
+| One of two paths fails | 89932e13 | 36 | 40,295 | No split. An earlier build split once, with 10% loss on one path |
+| The whole drill, seed 515101 | 89932e13 | 257 power losses | 229,767 | **One of 188 rounds failed** |
+| The brief drill with `--depth 64`, seed 515102 | 89932e13 | 43 power losses | 472,545 | Passed |
+| The database drill, seed 424212 | 89932e13 | 16 rounds | 20,978 sales | Passed. At c05f6a3f its last round failed, when the checker's own timeout killed the databases under inspection |
+
+| Found at | What happened | At 3f9ed259 |
+|---|---|---|
+| 89932e13 | The power fails just after a mirrored sale, and the data disk goes back to before it. The daemon said `OLD_DISK`, but `export` of the stopped node succeeded without the sale | Fixed |
+| 89932e13 | The drill's `short-rollback` demands a loss even when only one sale went, and the memo has put it back | Not yet fixed |
+| 3f9ed259 | The holder of an exclusive volume moves to the target of a resync as that ends, and the link drops before the source hears of the end. The new holder goes alone after 35 ms, while the source reads old data under no lease. It showed in 20 of 100 aimed tries, and in none of 51 before the short patience | Not yet fixed |
+
+These held: 48 rollbacks or losses of both data disks, each mended or reported; 36 backups restored over a node that had sold on; 69 searches of the memo's device for plaintext; upgrades from 0.1.0, also diverged and through power losses;
+694 long unaligned writes through cuts; `join` with old data, a full disk, and spent or cut tokens; 34 changes by `set` at a cut; key rotation; and `accept --backups`.
+Not checked: the service, the fleet, `trailing_memo`, distant links, torn sectors, and resyncs of gigabytes.
+
 ## Since 0.1.0
 
 A new harness, with its own NBD client and checker, was written from the requirements and the documents. It is not part of the project.
