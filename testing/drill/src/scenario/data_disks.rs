@@ -172,15 +172,25 @@ pub(super) fn short_rollback(stage: &Stage, cast: &Cast) -> Result<()> {
     sell(5)?;
     let backup = stage.depot.data_disk(victim).as_ref().map(Disk::backup);
     let taken = stage.recorder.now();
-    sell(1 + stage.below(8))?;
+    let sales = 1 + stage.below(8);
+    sell(sales)?;
     if stage.one_in(2) {
         stage.cut_power(&[victim])?;
     } else {
         stage.kill(victim)?;
     }
-    let gone = booth.take(victim, taken + 1..NEVER);
     exchange_disk(stage, victim, backup)?;
+    let log_bytes = stage.depot.node(victim).log().len();
     stage.start_and_await(victim)?;
+    if sales == 1 && stage.depot.node(victim).log()[log_bytes..].contains("from the memo") {
+        stage.reach("rollbacks that were mended from the memo");
+        stage.heal();
+        await_two_disks(stage)?;
+        let is_quiet = [losses_logged(stage, 0)?, losses_logged(stage, 1)?] == logged;
+        stage.recorder.inspect(Promise::NothingLost, is_quiet, || "a mended disk is a loss".into());
+        return find_on_both(booth, Promise::NothingLost);
+    }
+    let gone = booth.take(victim, taken + 1..NEVER);
     check_answers_nothing(stage, victim, "a disk that lacks its last sales");
     stage.heal();
     let counted = check_reported(stage, victim, logged)?;
