@@ -358,12 +358,19 @@ impl Oracle {
         watched.disk.volume.may_have.extend(open.flat_map(|write| self.writes[write].pieces()));
     }
 
+    /// A start puts commits back on `side`'s disk.
+    pub(crate) fn may_be_mended(&mut self, side: Side) {
+        let disk = &mut self.nodes[side].disk;
+        if disk.is_unopened_backup {
+            disk.volume.may_have.add(&self.replaced_volumes[side]);
+        }
+    }
+
     fn reopened(&mut self, side: Side, sight: &Sight) {
+        sight.node.has_just_put_back().then(|| self.may_be_mended(side));
         self.since_level.restart = true;
         let watched = &mut self.nodes[side];
-        if std::mem::take(&mut watched.disk.is_unopened_backup) && sight.node.has_just_put_back() {
-            watched.disk.volume.may_have.add(&self.replaced_volumes[side]);
-        }
+        watched.disk.is_unopened_backup = false;
         watched.frozen.clear();
         watched.listed.clear();
         self.check_recovered_copies(side, sight.node);

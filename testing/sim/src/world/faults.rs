@@ -159,12 +159,18 @@ impl World {
     pub fn lose_power_while_starting(&mut self, side: Side) {
         if self.node(side).is_none() {
             self.trace(format_args!("{side} loses power while starting"));
+            let (memo, config) = (self.memo(side), self.setup.config.clone());
+            let mut disk = self.machines[side].disk.clone();
+            let whole = Node::open(&mut disk, config, memo.as_deref(), entropy(None, 0));
+            if whole.is_ok_and(|node| node.has_just_put_back()) {
+                self.oracle.may_be_mended(side);
+            }
             let mut disk =
                 Doomed { disk: &mut self.machines[side].disk, changes_left: self.rng.u32(..6) };
             if Node::open(
                 &mut disk,
                 self.setup.config.clone(),
-                None,
+                memo.as_deref(),
                 entropy(None, self.rng.u64(..)),
             )
             .is_err()
