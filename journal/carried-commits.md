@@ -37,7 +37,9 @@ A probe timed these with one write in flight, in µs. Data alone took 314.
 
 ## What it costs
 
-If a node crashes within 20 ms of a mirrored sale, and its peer's *whole machine* goes back to just before that sale, the sale passes for a write in flight. It is kept in a copy if it must give way. If the first node's data disk has gone as well, it is not reported. The other run is a crash before the peer had the write, and only a second sync could tell the two apart.
+If a node crashes within 20 ms of a mirrored sale, and its peer's *whole machine* goes back to just before that sale, the sale passes for a write in flight. It is kept in a copy if it must give way. The other run is a crash before the peer had the write, and only a second sync could tell the two apart.
+
+If the first node's data disk has gone as well, that sale is nowhere. At first nothing reported it, which a review found. It is now a possible loss whenever the peer has been down since the two last met, and so also in the other run.
 
 The plan was to put the watermark into the machine's cache before the reply, so that only a power loss would count. That was not built: it is a thread's round trip in each write, or a file in memory that each start must merge.
 

@@ -3,11 +3,13 @@
 //!
 //! After a crash, a lone write that it had counts as acknowledged. A mirrored one is *unsure*, since its
 //! reply also took the peer. A disk that lacks it is outdated, and the next meeting shows whether the
-//! peer has had it too. If not, nobody was told of it, and nothing is lost.
+//! peer has had it too. If not, nobody was told of it, and nothing is lost. But a peer that has been
+//! down may have been restored to just before it, so that is a possible loss.
 
 use twinvol_history::{Tip, WriteNumber};
 
 use crate::keeper::Keeper;
+use crate::memo::Digest;
 
 impl dyn Keeper {
     pub fn unsure(&self) -> &Tip {
@@ -15,8 +17,8 @@ impl dyn Keeper {
     }
 
     /// The volume lacks some write that the memo names, and the peer is known to have had these.
-    /// `may_have_had_more`: its files may be a backup.
-    pub fn settle_unsure(&mut self, peer_had: &Tip, may_have_had_more: bool) {
+    /// `may_have_had_more`: its files may be a backup. `was_down`: its whole machine may have gone back, with no sign.
+    pub fn settle_unsure(&mut self, peer_had: &Tip, may_have_had_more: bool, was_down: bool) {
         let unsure = std::mem::take(&mut self.memo_mut().unsure);
         let vouches = !may_have_had_more && self.history().contains(peer_had, &self.watermark());
         let peer_had = self.history().unfolded(peer_had).union(peer_had);
@@ -27,7 +29,11 @@ impl dyn Keeper {
             false => write,
         });
         let watermark = self.watermark().union(&on_both.filter(|it| it.count > 0).collect());
+        let dropped = self.nowhere(&unsure, &[&watermark]).write_numbers().next_back();
         self.set_watermark_on_peer(watermark);
+        if let Some(write) = dropped.filter(|_| was_down) {
+            self.may_miss(write, Digest::default());
+        }
         self.raise_watermark_to_settled();
     }
 

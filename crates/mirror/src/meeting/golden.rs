@@ -53,6 +53,7 @@ fn hello() -> Hello {
             losses: losses(),
             sent: tip(111),
             unsure: tip(117),
+            was_down: true,
         },
         retries: RetriesPart {
             made_again: Some((generation(38).id, vec![39])),

@@ -49,6 +49,10 @@ pub(super) struct MemoPart {
     #[n(13)]
     #[cbor(default)]
     pub(super) unsure: Tip,
+    /// It has started or stood still since the two last met.
+    #[n(14)]
+    #[cbor(default)]
+    pub(super) was_down: bool,
 }
 
 impl MemoPart {
@@ -72,6 +76,7 @@ impl MemoPart {
             losses: versions.memo().loss_news().into(),
             sent: versions.memo().sent().clone(),
             unsure: versions.memo().unsure().clone(),
+            was_down: false,
         }
     }
 

@@ -245,3 +245,19 @@ fn a_stopped_node_exports_a_sale_that_only_its_memo_has_and_the_memo_does_not_sh
     assert!(memo.len() > sale.len());
     assert!(sale.chunks(64).all(|part| memo.windows(64).all(|it| it != part)));
 }
+
+#[test]
+fn a_sale_is_a_possible_loss_if_its_disk_dies_at_the_reply_and_the_peers_machine_goes_back() {
+    for (setup, seller) in [(usual(7), A), (usual(7), B), (with_two_syncs(7), A)] {
+        let mut pair = selling(setup, seller, false);
+        let backup = pair.back_up(seller.peer());
+        pair.write(seller, 1);
+        pair.lose_power(seller);
+        pair.empty_disk(seller);
+        pair.set_memo_goes_too(true);
+        pair.restore(&backup);
+        Side::BOTH.into_iter().for_each(|side| pair.start(side));
+        pair.run_for(millis(3000));
+        assert_eq!(losses(&pair), [1; 2]);
+    }
+}
