@@ -39,7 +39,7 @@ impl Oracle {
             Err(error) => panic!("after a power loss on {side}: {error}"),
         };
         let copies = offline.copies();
-        let mut versions = vec![self.audit_volume(side, &offline, disk, "a power loss")];
+        let mut versions = vec![self.audit_volume(side, &offline, disk, "a power loss", &[])];
         for copy in &copies {
             let contents = self.export(side, &offline, disk, Export::Copy(copy.id));
             let known = self.expected(copy.id).filter(|_| !copy.replica);
@@ -60,10 +60,10 @@ impl Oracle {
     }
 
     /// A node would serve that disk, which went back to before the last reply and has since been started.
-    pub(crate) fn audit_rollback(&self, side: Side, disk: &mut SimDisk) {
+    pub(crate) fn audit_rollback(&self, side: Side, disk: &mut SimDisk, damaged: &[u32]) {
         disk.lose_all_unsynced();
         let offline = Offline::open(disk).expect("it has just been started");
-        self.audit_volume(side, &offline, disk, "a rollback by one write");
+        self.audit_volume(side, &offline, disk, "a rollback by one write", damaged);
     }
 
     fn audit_volume(
@@ -72,6 +72,7 @@ impl Oracle {
         offline: &Offline,
         disk: &mut SimDisk,
         fault: &str,
+        damaged: &[u32],
     ) -> Contents {
         let volume = self.recovered_volume(side, &offline.copies(), &offline.doubt_copies());
         let (contents, is_hole) = self.export_with_holes(side, offline, disk, Export::Volume);
@@ -79,6 +80,7 @@ impl Oracle {
         {
             let Some(values) = values else {
                 let excused = self.damage_in(block, &volume).next().is_some();
+                let excused = excused || damaged.contains(&self.layout.blocks[block]);
                 assert!(excused, "{fault} on {side} leaves block {block} unreadable");
                 continue;
             };

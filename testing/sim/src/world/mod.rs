@@ -607,8 +607,8 @@ impl World {
                 let is_done = matches!(result, Ok(Reply::Done));
                 let rolled_back = is_done.then(|| self.try_rollback(side, id));
                 let outcome = self.oracle.reply(side, id, result, self.now);
-                for (side, mut disk) in rolled_back.unwrap_or_default() {
-                    self.oracle.audit_rollback(side, &mut disk);
+                for (side, mut disk, damaged) in rolled_back.unwrap_or_default() {
+                    self.oracle.audit_rollback(side, &mut disk, &damaged);
                 }
                 self.outcomes.insert(id, outcome);
             }

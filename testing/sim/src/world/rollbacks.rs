@@ -20,8 +20,12 @@ impl World {
         }
     }
 
-    /// `side` is about to acknowledge that write. Returns the disks that would be served, which must have it.
-    pub(super) fn try_rollback(&mut self, side: Side, write: RequestId) -> Vec<(Side, SimDisk)> {
+    /// `side` is about to acknowledge that write. Returns the disks that would be served, which must have it, each with its damaged blocks.
+    pub(super) fn try_rollback(
+        &mut self,
+        side: Side,
+        write: RequestId,
+    ) -> Vec<(Side, SimDisk, Vec<u32>)> {
         let mut served = Vec::new();
         for tried in Side::BOTH {
             let machine = &mut self.machines[tried];
@@ -36,7 +40,8 @@ impl World {
                 (machine.config(tried, &self.setup), machine.memo.disk.durable().memo());
             // It was caught in the midst of a commit that the memo names, and those blocks are reported.
             let stopped = Offline::with_memo(&mut disk, memo.as_deref()).ok();
-            let is_damaged = stopped.iter().any(|it| !it.damaged_in_last_commits().is_empty());
+            let damaged = stopped.iter().flat_map(Offline::damaged_in_last_commits);
+            let damaged = Vec::from_iter(damaged.map(|it| it.number));
             let would_export = stopped.is_some_and(|it| {
                 it.is_behind(memo.as_deref()).is_ok_and(|is| !is) && !it.is_empty()
             });
@@ -47,12 +52,9 @@ impl World {
                     !(would_export && node.status().outdated),
                     "once stopped, {tried} would export a disk from before request {write}"
                 );
-                if !is_damaged
-                    && !node.status().outdated
-                    && node.state() != twinvol_mirror::State::Joining
-                {
+                if !node.status().outdated && node.state() != twinvol_mirror::State::Joining {
                     self.coverage.count("tried", "RollbackMended");
-                    served.push((tried, disk));
+                    served.push((tried, disk, damaged));
                 }
             }
         }
