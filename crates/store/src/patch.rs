@@ -25,6 +25,10 @@ impl Patch {
     }
 
     pub(crate) fn write(&self, disk: &mut dyn Disk) -> Result<(), DiskError> {
+        // A commit vouches for those before it, which a restore may have left in the cache.
+        if !self.0.is_empty() {
+            disk.run(Op::Sync { file: File::Blocks })?;
+        }
         self.0.iter().try_for_each(|(&block, data)| {
             let (offset, parts) = (offset_of(block), vec![data.clone()]);
             disk.run(Op::Write { file: File::Blocks, offset, parts }).map(drop)
