@@ -289,8 +289,8 @@ impl Oracle {
         self.nodes[side].lost_blocks = status.losses.iter().map(|loss| loss.blocks).sum();
         // Beside a peer whose whole machine has gone back, a node's last sales look like writes in flight.
         let is_unsure = |it: Side| {
-            self.has_kept_memo[it]
-                && !self.has_kept_memo[it.peer()]
+            self.has_kept_memo[it] == Some(true)
+                && self.has_kept_memo[it.peer()] == Some(false)
                 && status.possible_losses.iter().any(|loss| loss.node == it.name())
         };
         if Side::BOTH.into_iter().any(is_unsure) {
