@@ -49,6 +49,8 @@ So an acknowledgement of all that was in flight, with a window that has shrunk, 
 
 [The benchmark](../docs/benchmark.md#stalls) has each wait of a53b3c80 beside its price. A cut went from 737 ms to 38, with no more writes on one disk. Flaps went from 1,058 ms to 41, and 100 kB/s from 5 s to 42, and those now put 54,000 and 76,000 of 76,000 writes on one disk, where they mostly put none.
 
+At 3f9ed259, with that fix, a stopped peer cost 297 (346) ms, a cut 40 (51), 5% loss 67 (79) and 100 Mbit/s 80 (101). A cut of one of two paths cost 18 (22) and no split, and a crowded peer caused none in three runs of 14 s.
+
 Before that last fix, four sound pairs had no split in 8 to 12 s each on a quiet machine. At a load of 100 on 32 cores, three had none in 240 s each: steady, and saturated with 4 KiB and with 1 MiB. With four busy loops on each of the peer's cores on top of that load, the pair no longer carried 15,000 writes/s, and split 17 times.
 
 ## The other choices
@@ -63,3 +65,5 @@ Before that last fix, four sound pairs had no split in 8 to 12 s each on a quiet
 | The writer's own hung disk | Leaving as soon as the peer had the write split a pair whose disks came back a moment apart | The peer's disk and the memo must have worked for half the limit |
 
 An operator's `service start` failed if its first sale met a hiccup, in one of 300 schedules. A start that has begun now outlasts the link.
+
+An independent check found old reads in a hiccup, in 20 of 100 tries. A follower became impatient at its switch, while its source, which had not heard of that, still read without a lease. So a follower now waits until it has granted one: `a_writer_that_has_only_just_switched_waits`.

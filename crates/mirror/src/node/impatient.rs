@@ -27,6 +27,8 @@ impl Node {
             && self.timers.looking_until.is_none()
             && match session {
                 Some(it) if it.has_decision() || it.serves_through_peer() => false,
+                // Until the leader has asked for a lease, it may not know of the switch, and reads without one.
+                Some(it) if it.follows() && self.grant.until.is_zero() => false,
                 Some(it) => is_only_writer || it.is_diverged(),
                 None => is_only_writer && !versions.is_behind_replica(),
             }

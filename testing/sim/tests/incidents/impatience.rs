@@ -322,6 +322,22 @@ fn the_idle_nodes_status_is_quick_and_is_never_connected_once_the_writer_has_sol
 }
 
 #[test]
+fn a_writer_that_has_only_just_switched_waits_while_its_source_needs_no_lease() {
+    let mut pair = selling_with(Setup::new(11, Layout::dense(32)), A);
+    pair.split_writing(A, &[1], &[]);
+    pair.limit_resync(Some(0));
+    pair.heal_until(State::Resyncing);
+    pair.run_for(millis(2500));
+    pair.write(B, 2);
+    pair.start_command(A, twinvol_mirror::Command::LimitResync { bytes_per_second: None });
+    pair.until(|world| !world.node(B).unwrap().status().serving_through_peer);
+    pair.cut_link();
+    let sale = pair.begin_write(B, 2);
+    pair.run_for(millis(400));
+    assert_eq!((pair.state(A), pair.take_outcome(sale)), (Some(State::Resyncing), None));
+}
+
+#[test]
 fn a_read_on_the_idle_node_waits_only_for_a_round_trip() {
     for (mut pair, side) in each_seller() {
         for pause in [1, 20, 70, 333] {
