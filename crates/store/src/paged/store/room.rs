@@ -219,7 +219,7 @@ impl Store {
         let (pace, available) = (&self.sweep.pace, self.space.available(File::Log));
         let ahead = log.unused - available * self.zone_blocks();
         let zones = |blocks: u64| blocks.saturating_sub(ahead).div_ceil(self.zone_blocks());
-        let step = (log.reserved / 4).min(MAX_LOG_STEP_BLOCKS);
+        let step = (pace.lag() / 2).min(MAX_LOG_STEP_BLOCKS);
         let needed = self.log_needed(blocks);
         // Beyond its limit it grows only for a write that the sweep cannot make room for.
         let limit =
@@ -241,7 +241,7 @@ impl Store {
                 least_step,
                 (step / self.zone_blocks()).min(allowed - available).max(least_step),
             ],
-            most: [min_log, pace.most_kept().max(min_log)]
+            most: [min_log, pace.most_kept().max(min_log + min_log / 2)]
                 .map(|it| leaving(it).max(zones(needed) + slack)),
         }
     }

@@ -110,6 +110,10 @@ impl Pace {
             .min(MOST_DEPTH)
     }
 
+    pub(crate) fn lag(&self) -> u64 {
+        self.lag as u64
+    }
+
     /// The log is left this long, so that it need not grow again for each burst.
     pub(crate) fn most_kept(&self) -> u64 {
         self.limit + 4 * self.lag as u64

@@ -115,3 +115,16 @@ fn the_holes_of_a_copy_are_reserved_again() {
     rig.pass(Duration::from_secs(2));
     assert_eq!(rig.disk.allocated(), allocated);
 }
+
+#[test]
+fn a_write_now_and_then_neither_grows_the_log_nor_punches_it() {
+    let mut rig = Rig::new(100, Tuning::default());
+    let before = rig.disk.image(File::Log).allocated.clone();
+    for block in 0..20 {
+        rig.write([(block, 1)]);
+        for seconds in [1, 200] {
+            rig.pass(Duration::from_secs(seconds));
+            assert_eq!(rig.disk.image(File::Log).allocated, before);
+        }
+    }
+}
