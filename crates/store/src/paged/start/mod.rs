@@ -166,15 +166,17 @@ impl Recovered {
         }
         let mut data = check::missing_data(disk, &self.contents, self.is_copied)?;
         data.append(&mut self.damaged);
-        // What lies there has been judged torn, and must not be taken for a commit by a later start.
-        run_all(disk, self.next_head().map(|it| write_durably(it, zeros(1).collect())))?;
         let [damaged_metadata, mended_metadata] =
-            Mend::make_all(self.mends, disk).map(|it| it + u64::from(self.lacks_superblock));
+            Mend::make_all(std::mem::take(&mut self.mends), disk)
+                .map(|it| it + u64::from(self.lacks_superblock));
         // A killed process may have left intact commits unsynced. They count from now on, and must be
         // vouched for before anything that they freed is used again. Nor may its other writes land late.
         run_all(disk, File::PAGED.map(|file| Op::Sync { file }))?;
         self.checkpoints.superblock.synced = self.end.block;
         run_all(disk, self.checkpoints.superblock.rewrite_durably(self.good_copy))?;
+        // What lies there has been judged torn, and must not be taken for a commit by a later start.
+        // Until now its head may have been all that vouched for the last one.
+        run_all(disk, self.next_head().map(|it| write_durably(it, zeros(1).collect())))?;
 
         let Recovered { mut contents, checkpoints, end, .. } = self;
         // They are free already.

@@ -201,3 +201,19 @@ fn a_carried_commit_mends_a_disk_that_has_gone_back_by_it() {
     found.put_back(&[carried]).unwrap();
     assert_eq!((found.put_back, lost_in(&found.contents, &mut rig.disk)), (0, vec![]));
 }
+
+#[test]
+fn a_start_that_dies_does_not_forget_what_a_torn_commit_has_vouched_for() {
+    let mut rig = Rig::new(BLOCKS, Tuning::default());
+    for block in 0..2 {
+        rig.write([(block, 1), (block + 2, 1)]);
+        let last = rig.store.contents.recent.zones.address(rig.store.commits.end.block - 1);
+        rig.disk.flip(last.unwrap(), &mut rig.rng);
+    }
+    for steps in 0..16 {
+        let mut disk = Chaos { life: Some(steps), ..rig.disk.clone() };
+        let _ = paged::recover(&mut disk).unwrap().start(&mut disk, Tuning::default());
+        let found = paged::recover(&mut disk).unwrap().contents;
+        assert_eq!(value_in(&found, &mut disk, found.volume(), 0), Some(1), "after {steps} steps");
+    }
+}
