@@ -63,3 +63,15 @@ fn the_incidents_end_the_same_when_the_only_writer_is_impatient() {
     run_twins(skipped.into_iter().flat_map(|name| ["--skip", name]));
     run_twins(IN_FLIGHT.iter().copied());
 }
+
+/// An open bug: a link or a disk that is now and then ten times as slow as usual is left.
+#[test]
+#[should_panic = "FAILED"]
+fn the_only_writer_stays_beside_a_jittery_link_or_disk() {
+    run_twins([
+        "patience::a_distant_link_",
+        "patience::a_link_with_room_for_several_times_its_load",
+        "patience::a_link_that_is_both_distant_and_modest",
+        "patience::two_disks_that_are_both_slow",
+    ]);
+}
