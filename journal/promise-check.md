@@ -19,13 +19,14 @@ A checker who wrote none of the code ran [the harness below](#since-010) again, 
 | One of two paths fails | 89932e13 | 36 | 40,295 | No split. An earlier build split once, with 10% loss on one path |
 | The whole drill, seed 515101 | 89932e13 | 257 power losses | 229,767 | **One of 188 rounds failed** |
 | The brief drill with `--depth 64`, seed 515102 | 89932e13 | 43 power losses | 472,545 | Passed |
+| The whole drill with `--depth 32`, seed 717101 | 3f9ed259 | 308 power losses | 1,543,872 | Passed |
 | The database drill, seed 424212 | 89932e13 | 16 rounds | 20,978 sales | Passed. At c05f6a3f its last round failed, when the checker's own timeout killed the databases under inspection |
 
-| Found at | What happened | At 3f9ed259 |
+| Found at | What happened | At fe343fc3 |
 |---|---|---|
-| 89932e13 | The power fails just after a mirrored sale, and the data disk goes back to before it. The daemon said `OLD_DISK`, but `export` of the stopped node succeeded without the sale | Fixed |
-| 89932e13 | The drill's `short-rollback` demands a loss even when only one sale went, and the memo has put it back | Not yet fixed |
-| 3f9ed259 | The holder of an exclusive volume moves to the target of a resync as that ends, and the link drops before the source hears of the end. The new holder goes alone after 35 ms, while the source reads old data under no lease. It showed in 20 of 100 aimed tries, and in none of 51 before the short patience | Not yet fixed |
+| 89932e13 | The power fails just after a mirrored sale, and the data disk goes back to before it. The daemon said `OLD_DISK`, but `export` of the stopped node succeeded without the sale | Fixed; seen at 3f9ed259 |
+| 89932e13 | The drill's `short-rollback` demands a loss even when only one sale went, and the memo has put it back | The drill is mended; 30 such rounds passed |
+| 3f9ed259 | The holder of an exclusive volume moves to the target of a resync as that ends, and the link drops before the source hears of the end. The new holder goes alone after 35 ms, while the source reads old data under no lease. It showed in 20 of 100 aimed tries, and in none of 51 before the short patience | Fixed; none in 160 tries |
 
 These held: 48 rollbacks or losses of both data disks, each mended or reported; 36 backups restored over a node that had sold on; 69 searches of the memo's device for plaintext; upgrades from 0.1.0, also diverged and through power losses;
 694 long unaligned writes through cuts; `join` with old data, a full disk, and spent or cut tokens; 34 changes by `set` at a cut; key rotation; and `accept --backups`.
