@@ -42,10 +42,18 @@ pub(crate) struct Depot {
     pub(crate) ledger: SharedLedger,
     conditions: [Condition; 2],
     link_whole: bool,
+    copied_back: Option<CopiedBack>,
     pub(crate) rng: Rng,
     score: Score,
     began: Instant,
     story: Vec<String>,
+}
+
+/// A node's files have been copied back in this round, which is a possible loss.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CopiedBack {
+    MustBeReported,
+    MayBeAccepted,
 }
 
 /// A tmpfs, so that checking an image waits for no disk.
@@ -92,6 +100,7 @@ impl Depot {
             ledger: SharedLedger::default(),
             conditions: [Condition::Up; 2],
             link_whole: true,
+            copied_back: None,
             rng: Rng::with_seed(!seed),
             score: Score::default(),
             began: Instant::now(),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use serde_json::Value;
 use twinvol_rig::{PATIENCE, Side};
 
-use super::{Depot, list};
+use super::{CopiedBack, Depot, list};
 use crate::inspection::inspect;
 use crate::ledger::Sales;
 use crate::score::Promise;
@@ -24,6 +24,9 @@ impl Depot {
     ) -> Result<()> {
         let before = self.times_logged(side, events)?;
         require(self.run(side, words)?).context(promise)?;
+        if words.contains(&"accept") {
+            self.copied_back = self.copied_back.and(Some(CopiedBack::MayBeAccepted));
+        }
         self.score.reach(&format!("commands: {}", words.join(" ")), 1);
         let logged = self.times_logged(side, events)? > before;
         self.check(Promise::Logged, logged, || format!("{words:?} left none of {events:?}"));
@@ -107,13 +110,36 @@ impl Depot {
         Ok(())
     }
 
+    fn accept_copied_files(&mut self, copied_back: CopiedBack) -> Result<()> {
+        let is_reported = |status: &Value| !list(&status["possible_losses"]).is_empty();
+        if copied_back == CopiedBack::MayBeAccepted
+            && !Side::BOTH.into_iter().any(|side| is_reported(&self.status(side)))
+        {
+            return Ok(());
+        }
+        for side in Side::BOTH {
+            self.await_status(side, "a possible loss", is_reported)
+                .context(Promise::ReportsLoss)?;
+        }
+        let losses = self.status(Side::A)["losses"].clone();
+        self.check(Promise::ReportsLoss, list(&losses).is_empty(), || {
+            format!("copied files are reported as {losses}")
+        });
+        require(self.run(Side::A, &["accept", "--yes"])?).context(Promise::ReportsLoss)?;
+        Side::BOTH.into_iter().try_for_each(|side| {
+            self.await_status(side, "that it is accepted", |it| !is_reported(it)).map(drop)
+        })
+    }
+
     /// Looks for every sale in the volume and the copies, and then releases those.
     pub(super) fn close_round(&mut self) -> Result<()> {
         let settled = self.settle();
         Side::BOTH.into_iter().for_each(|side| self.close_or_crash(side));
         let committed = std::mem::take(&mut self.ledger.lock().committed);
         self.score.reach("sales committed", committed);
+        let copied_back = self.copied_back.take();
         settled.and_then(|()| self.settle())?;
+        copied_back.map_or(Ok(()), |it| self.accept_copied_files(it))?;
         let side = self.any_side();
         require(self.run(side, &["verify"])?)?;
         for (side, kind) in
