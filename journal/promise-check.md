@@ -21,6 +21,9 @@ A checker who wrote none of the code ran [the harness below](#since-010) again, 
 | The brief drill with `--depth 64`, seed 515102 | 89932e13 | 43 power losses | 472,545 | Passed |
 | The whole drill with `--depth 32`, seed 717101 | 3f9ed259 | 308 power losses | 1,543,872 | Passed |
 | The database drill, seed 424212 | 89932e13 | 16 rounds | 20,978 sales | Passed. At c05f6a3f its last round failed, when the checker's own timeout killed the databases under inspection |
+| **After the last fixes:** the first three runs again | 6df6d17a | 578, with 255 power losses | 297,740 | No breach |
+| The brief drill with `--depth 16`, seed 818111 | 6df6d17a | 39 power losses | 166,895 | Passed |
+| The database drill, seed 818112 | 6df6d17a | 16 rounds | 13,396 sales | None lost. One round failed, since the drill did not yet expect copied files to be a possible loss |
 
 | Found at | What happened | At fe343fc3 |
 |---|---|---|
