@@ -202,8 +202,9 @@ impl Oracle {
         match (pending.ask, reply) {
             (ask, Reply::Done) if ask.is_write() => {
                 let write = pending.write.expect("it is a write");
-                self.check_may_write(side, &pending);
                 let spared = self.spared_by(side, &pending.volume, write);
+                let found_holes = self.writes[write].pieces().all(|it| spared.maybe.contains(it));
+                self.check_may_write(side, &pending, found_holes);
                 self.acknowledged(side, write, &spared.maybe);
                 self.note_spared(side, &spared);
                 self.writes[write].acknowledged_at = now.as_secs();
