@@ -69,3 +69,5 @@ Of 50,000 fresh schedules at 218fb709, none had a grave failure and five had a l
 | 720015652 | `another-needless-close` | 13 | 8 |
 | 720000466 `--swarm` | `another-needless-late-write` | 60 | 63 |
 | 720006156 `--holds`, 720001523 `--swarm` | `the-oracle-misses-a-restored-holders-grace`. The hold rightly lapses after its 1.5 s, so this is the oracle's mistake | 64 | 0 |
+
+50,000 more at 6df6d17a added three needless closes and a needless fence. None was traced. Their stories are `a-third-needless-close` and `another-needless-fence`. Seed 5000730001941 has thousands of blocks, and the oracle's last audit had not ended after three minutes.
