@@ -456,7 +456,7 @@ impl Oracle {
     }
 
     /// Called before the oracle takes in that `request`, a write, is acknowledged.
-    pub(super) fn check_may_write(&mut self, side: Side, request: &Pending, found_holes: bool) {
+    pub(super) fn check_may_write(&mut self, side: Side, request: &Pending, is_void: bool) {
         let claims = self.nodes[side].claims;
         let holds = &mut self.holds[side];
         if holds.format == request.write && !std::mem::replace(&mut holds.is_formatted, true) {
@@ -493,8 +493,7 @@ impl Oracle {
         assert!(!is_evicted, "{key} writes after it was evicted");
         assert!(!cache.is_passed, "{key} writes with a stale cache: another client has written");
         let mut beneath = self.served(side).has;
-        // A discard of holes in the holder's old volume writes nothing, so the pair does not diverge.
-        if found_holes && self.is_pinned(side, request) {
+        if is_void {
             beneath.clone_from(&self.nodes[side].disk.volume.has);
         } else if claims.through_peer {
             self.peers(side).inspect(|peers| beneath.add(&peers.volume.has));

@@ -50,6 +50,23 @@ impl Oracle {
             && self.nodes[write.side].not_connected.since(write.began)
     }
 
+    /// A holder that the switch waits for has discarded holes of its old volume, and the pair has not diverged.
+    pub(super) fn is_void_discard(&self, side: Side, request: &Pending, id: WriteId) -> bool {
+        let watched = &self.nodes[side];
+        let is_hole = |block| self.may_be_hole(&watched.disk.volume, block, |other, _| other != id);
+        self.may_spare_holes(id)
+            && watched.claims.through_peer
+            && self.is_pinned(side, request)
+            && blocks_of(&request.cells).all(is_hole)
+    }
+
+    /// No volume may ever show this discard.
+    pub(super) fn spare_wholly(&mut self, id: WriteId) -> Spared {
+        let all = Pieces::from_iter(self.writes[id].pieces());
+        self.nodes.iter_mut().for_each(|node| node.disk.volume.may_have.remove(&all));
+        Spared { maybe: all.clone(), surely: all }
+    }
+
     /// `side` is about to acknowledge this write.
     pub(super) fn spared_by(&self, side: Side, volume: &Version, id: WriteId) -> Spared {
         let (writes, mut spared) = (&self.writes, Spared::default());

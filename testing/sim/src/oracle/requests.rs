@@ -202,9 +202,12 @@ impl Oracle {
         match (pending.ask, reply) {
             (ask, Reply::Done) if ask.is_write() => {
                 let write = pending.write.expect("it is a write");
-                let spared = self.spared_by(side, &pending.volume, write);
-                let found_holes = self.writes[write].pieces().all(|it| spared.maybe.contains(it));
-                self.check_may_write(side, &pending, found_holes);
+                let is_void = self.is_void_discard(side, &pending, write);
+                self.check_may_write(side, &pending, is_void);
+                let spared = match is_void {
+                    true => self.spare_wholly(write),
+                    false => self.spared_by(side, &pending.volume, write),
+                };
                 self.acknowledged(side, write, &spared.maybe);
                 self.note_spared(side, &spared);
                 self.writes[write].acknowledged_at = now.as_secs();
