@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use serde_json::Value;
 use twinvol_rig::{PATIENCE, Side};
 
-use crate::depot::{Condition, Depot, OPENING, holds, list};
+use crate::depot::{CRITICAL, Condition, Depot, OPENING, holds, list};
 use crate::mount::Client;
 use crate::score::Promise;
 
@@ -16,7 +16,6 @@ use crate::score::Promise;
 const BEYOND_THE_SEARCH: Duration = Duration::from_secs(3);
 /// Longer than a node takes to note, in its directory, how far the peer's writes have got.
 const NOTED: Duration = Duration::from_millis(1500);
-const CRITICAL: Option<i32> = Some(2);
 
 pub(crate) struct Scenario {
     pub(crate) name: &'static str,

@@ -49,11 +49,13 @@ pub(crate) struct Depot {
     story: Vec<String>,
 }
 
+pub(crate) const CRITICAL: Option<i32> = Some(2);
+
 /// A node's files have been copied back in this round, which is a possible loss.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CopiedBack {
-    MustBeReported,
-    MayBeAccepted,
+struct CopiedBack {
+    side: Side,
+    /// An `accept` has come after the report.
+    was_shown: bool,
 }
 
 /// A tmpfs, so that checking an image waits for no disk.

@@ -7,11 +7,15 @@ use anyhow::{Context, Result, bail};
 use serde_json::Value;
 use twinvol_rig::{PATIENCE, Side};
 
-use super::{CopiedBack, Depot, list};
+use super::{CRITICAL, CopiedBack, Depot, list};
 use crate::inspection::inspect;
 use crate::ledger::Sales;
 use crate::score::Promise;
 use crate::shell::{command, require, succeed};
+
+fn has_possible_loss(status: &Value) -> bool {
+    !list(&status["possible_losses"]).is_empty()
+}
 
 impl Depot {
     /// Runs a command that `promise` says must succeed, and leave one of the `events` in the log.
@@ -23,10 +27,10 @@ impl Depot {
         promise: Promise,
     ) -> Result<()> {
         let before = self.times_logged(side, events)?;
-        require(self.run(side, words)?).context(promise)?;
-        if words.contains(&"accept") {
-            self.copied_back = self.copied_back.and(Some(CopiedBack::MayBeAccepted));
+        if words.contains(&"accept") && has_possible_loss(&self.status(side)) {
+            self.copied_back.iter_mut().for_each(|it| it.was_shown = true);
         }
+        require(self.run(side, words)?).context(promise)?;
         self.score.reach(&format!("commands: {}", words.join(" ")), 1);
         let logged = self.times_logged(side, events)? > before;
         self.check(Promise::Logged, logged, || format!("{words:?} left none of {events:?}"));
@@ -111,23 +115,24 @@ impl Depot {
     }
 
     fn accept_copied_files(&mut self, copied_back: CopiedBack) -> Result<()> {
-        let is_reported = |status: &Value| !list(&status["possible_losses"]).is_empty();
-        if copied_back == CopiedBack::MayBeAccepted
-            && !Side::BOTH.into_iter().any(|side| is_reported(&self.status(side)))
-        {
+        let CopiedBack { side: copied, was_shown } = copied_back;
+        if was_shown && !Side::BOTH.into_iter().any(|side| has_possible_loss(&self.status(side))) {
             return Ok(());
         }
         for side in Side::BOTH {
-            self.await_status(side, "a possible loss", is_reported)
+            self.await_status(side, "a possible loss", has_possible_loss)
                 .context(Promise::ReportsLoss)?;
+            let (status, health) = (self.status(side), self.health(side)?);
+            let is_right = list(&status["losses"]).is_empty()
+                && list(&status["possible_losses"]).iter().all(|it| it["node"] == copied.name())
+                && health == CRITICAL;
+            self.check(Promise::ReportsLoss, is_right, || {
+                format!("{}'s copied files give health {health:?} and {status}", copied.name())
+            });
         }
-        let losses = self.status(Side::A)["losses"].clone();
-        self.check(Promise::ReportsLoss, list(&losses).is_empty(), || {
-            format!("copied files are reported as {losses}")
-        });
         require(self.run(Side::A, &["accept", "--yes"])?).context(Promise::ReportsLoss)?;
         Side::BOTH.into_iter().try_for_each(|side| {
-            self.await_status(side, "that it is accepted", |it| !is_reported(it)).map(drop)
+            self.await_status(side, "that it is accepted", |it| !has_possible_loss(it)).map(drop)
         })
     }
 
