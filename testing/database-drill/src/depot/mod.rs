@@ -54,7 +54,7 @@ pub(crate) const CRITICAL: Option<i32> = Some(2);
 /// A node's files have been copied back in this round, which is a possible loss.
 struct CopiedBack {
     side: Side,
-    /// An `accept` has come after the report.
+    /// An `accept` has come after the report, or was of that old disk itself.
     was_shown: bool,
 }
 

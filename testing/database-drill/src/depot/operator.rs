@@ -27,8 +27,9 @@ impl Depot {
         promise: Promise,
     ) -> Result<()> {
         let before = self.times_logged(side, events)?;
-        if words.contains(&"accept") && has_possible_loss(&self.status(side)) {
-            self.copied_back.iter_mut().for_each(|it| it.was_shown = true);
+        if words.contains(&"accept") {
+            let is_listed = has_possible_loss(&self.status(side));
+            self.copied_back.iter_mut().for_each(|it| it.was_shown |= is_listed || it.side == side);
         }
         require(self.run(side, words)?).context(promise)?;
         self.score.reach(&format!("commands: {}", words.join(" ")), 1);
