@@ -6,7 +6,8 @@ use bytes::Bytes;
 
 use crate::disk::{Disk, DiskError, File, Op};
 use crate::format::{self, MAX_COUNT, RING_START, SUPERBLOCK_SEED, Superblock, VERSION};
-use crate::{BLOCK_BYTES, MAX_VOLUME_BYTES, offset_of};
+use crate::resident::MAX_VOLUME_BYTES;
+use crate::{BLOCK_BYTES, offset_of};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {

@@ -11,9 +11,10 @@ use crate::contents::Head;
 use crate::disk::{Disk, File, Op};
 use crate::format::{self, Checkpoint, Part, Position, Superblock};
 use crate::opening::run_all;
+use crate::resident::{Contents, Entry, Recovered};
 use crate::{
-    BLOCK_BYTES, BlockSet, Contents, Entry, Mark, OpenError, Record, Recovered, Set, SetOp, Slot,
-    Tuning, VersionId, checksum, offset_of, zeros,
+    BLOCK_BYTES, BlockSet, Mark, OpenError, Record, Set, SetOp, Slot, Tuning, VersionId, checksum,
+    offset_of, zeros,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +62,7 @@ impl Layout {
 
 /// Gives this shape to a stopped store that was never written to. Its notes stay as they are.
 pub fn fill(disk: &mut dyn Disk, shape: Shape, tuning: &Tuning) -> Result<(), OpenError> {
-    let Recovered { mut contents, superblock, end, .. } = crate::recover(disk)?;
+    let Recovered { mut contents, superblock, end, .. } = crate::resident::recover(disk)?;
     assert!(
         contents.slots_in(contents.volume(), crate::contents::ALL_BLOCKS).is_empty(),
         "the store holds data"
@@ -209,7 +210,7 @@ pub enum SeenBy {
 
 impl Forgery<'_> {
     pub fn open(disk: &mut dyn Disk) -> Result<Forgery<'_>, OpenError> {
-        let store = crate::recover(disk)?;
+        let store = crate::resident::recover(disk)?;
         let end = disk.length(File::Blocks)? / BLOCK_BYTES as u64;
         Ok(Forgery { disk, store, end: end.try_into().map_err(|_| OpenError::Size)? })
     }

@@ -14,7 +14,8 @@ use std::ops::Range;
 pub(crate) use self::cold::Cold;
 pub use self::view::View;
 use crate::disk::Disk;
-use crate::{Block, BlockSet, Contents, Entry, Place, VersionId};
+use crate::resident::{Block, Contents, Entry, Place};
+use crate::{BlockSet, VersionId};
 
 #[derive(Clone, Copy)]
 pub struct Map<'a> {

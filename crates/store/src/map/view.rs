@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use crate::VersionId;
 use crate::contents::ALL_BLOCKS;
-use crate::{Contents, Entry, Place, VersionId};
+use crate::resident::{Contents, Entry, Place};
 
 /// Every version of some blocks. It borrows the store, so nothing changes while it is there.
 pub struct View<'a> {

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use crate::disk::{Disk, File, Op, Outcome};
 use crate::io::{Io, Purpose};
 use crate::log::commit::Commits;
-use crate::{BLOCK_BYTES, Entry, ReadId, Slot, checksum};
+use crate::resident::Entry;
+use crate::{BLOCK_BYTES, ReadId, Slot, checksum};
 
 #[derive(Clone, Debug)]
 #[non_exhaustive]
