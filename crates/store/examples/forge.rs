@@ -43,7 +43,7 @@ fn main() {
     let [_, data, node] = &Vec::from_iter(std::env::args())[..] else { panic!("forge DATA NODE") };
     let path = |file: File| format!("{data}/{}", file.name());
     let open = |file| OpenOptions::new().read(true).write(true).open(path(file)).unwrap();
-    let mut files = Files(File::ALL.map(open));
+    let mut files = Files(File::RESIDENT.map(open));
     let end = twinvol_store::recover(&mut files).unwrap().volume_blocks();
     let mut forgery = Forgery::open(&mut files).unwrap();
     if let Ok(millions) = node.parse::<u32>() {

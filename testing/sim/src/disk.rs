@@ -66,7 +66,7 @@ pub(crate) type Moment = u64;
 
 #[derive(Clone, Default)]
 pub(crate) struct SimDisk {
-    files: [SimFile; 3],
+    files: [SimFile; File::ALL.len()],
     moment: Moment,
     /// The files together may not grow beyond this many pages.
     capacity_pages: Option<usize>,
@@ -134,6 +134,16 @@ impl SimDisk {
         if reached < length { Err(DiskError::NoSpace) } else { Ok(()) }
     }
 
+    fn reserve(&mut self, file: File, pages: std::ops::Range<usize>) -> Result<(), DiskError> {
+        let room = self.room_pages().unwrap_or(usize::MAX);
+        let holes = &mut self.files[file as usize].holes;
+        holes.extract_if(pages.clone(), |_| true).take(room).for_each(drop);
+        match holes.range(pages.clone()).next() {
+            Some(_) => Err(DiskError::NoSpace),
+            None => self.grow(file, pages.end),
+        }
+    }
+
     /// Completes an operation that was issued at `issued`.
     pub(crate) fn complete(&mut self, op: Op, issued: Moment) -> Outcome {
         match op {
@@ -184,7 +194,9 @@ impl SimDisk {
                     change.apply(&mut file.durable);
                 }
             }
-            Op::Reserve { file, offset, bytes } => self.grow(file, pages(offset + bytes))?,
+            Op::Reserve { file, offset, bytes } => {
+                self.reserve(file, pages(offset)..pages(offset + bytes))?
+            }
             Op::Refill { .. } => unreachable!("this disk reports no holes"),
             Op::Punch { file, offset, bytes } => {
                 for index in pages(offset)..pages(offset + bytes) {
@@ -201,7 +213,9 @@ impl SimDisk {
         // Nobody is left to hear the outcomes.
         match op {
             _ if rng.u8(..3) == 0 => {}
-            Op::Write { file, offset, parts } if rng.bool() => {
+            Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts }
+                if rng.bool() =>
+            {
                 for (index, page) in split(parts).into_iter().enumerate().filter(|_| rng.bool()) {
                     let offset = offset + (index * BLOCK_BYTES) as u64;
                     let _ = self.complete(Op::Write { file, offset, parts: vec![page] }, issued);
@@ -220,7 +234,7 @@ impl SimDisk {
     /// An operation that found no room. A sync drops pages as Linux does: they can still be read,
     /// and later syncs succeed without saving them.
     pub(crate) fn refuse(&mut self, op: Op, issued: Moment, rng: &mut Rng) {
-        if let Op::Write { file, offset, parts } = &op {
+        if let Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts } = &op {
             self.files[*file as usize].failed.extend((pages(*offset)..).zip(split(parts.clone())));
         }
         let Op::Sync { file } = op else { return self.abandon(op, issued, rng) };
@@ -313,7 +327,10 @@ impl SimDisk {
 
     /// The pages that `op` would write over unreadable ones.
     pub(crate) fn pages_at_risk(&self, op: &Op) -> Vec<Bytes> {
-        let Op::Write { file, offset, parts } = op else { return Vec::new() };
+        let (Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts }) = op
+        else {
+            return Vec::new();
+        };
         let unreadable = &self.files[*file as usize].unreadable;
         if unreadable.is_empty() {
             return Vec::new();

@@ -17,7 +17,7 @@ fn overwriting_reuses_slots_and_leaves_the_files_bounded() {
     let mut bench = Bench::new();
     let mut overwrite = |rounds| {
         (0..rounds).for_each(|round: u32| bench.write(round % 4, round + 1));
-        File::ALL.map(|file| bench.disk.file(file).len())
+        File::RESIDENT.map(|file| bench.disk.file(file).len())
     };
     let early = overwrite(200);
     assert_eq!(overwrite(2000), early);

@@ -511,7 +511,7 @@ impl World {
 
     fn pages_in_flight(&self, side: Side) -> Vec<bytes::Bytes> {
         let parts = self.machines[side].outstanding.values().flat_map(|(_, op, _)| match op {
-            Op::Write { parts, .. } => parts.clone(),
+            Op::Write { parts, .. } | Op::WriteDurably { parts, .. } => parts.clone(),
             _ => Vec::new(),
         });
         parts.filter(|part| part.len() == BLOCK_BYTES).collect()

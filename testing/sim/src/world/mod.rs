@@ -695,8 +695,8 @@ impl World {
             self.trace(format_args!("{side}         disk: {}", trace::operation(&op)));
         }
         let machine = &mut self.machines[side];
-        let is_write = matches!(op, Op::Write { .. });
-        let is_sync = matches!(op, Op::Sync { .. });
+        let is_write = matches!(op, Op::Write { .. } | Op::WriteDurably { .. });
+        let is_sync = matches!(op, Op::Sync { .. } | Op::WriteDurably { .. });
         let is_blind = machine.fails_reads && matches!(op, Op::Read { .. });
         let fails = machine.dead || is_blind || machine.fails_after == Some(0);
         machine.fails_after = machine.fails_after.and_then(|left| left.checked_sub(1));
@@ -716,7 +716,8 @@ impl World {
         };
         if is_write {
             self.sample(side, true);
-        } else if is_sync && self.machines[side].close_watch > 0 {
+        }
+        if is_sync && self.machines[side].close_watch > 0 {
             self.machines[side].close_watch -= 1;
             self.audit(side, false);
         }

@@ -67,7 +67,7 @@ pub(super) fn operation(op: &Op) -> String {
     };
     match op {
         Op::Read { file, offset, bytes } => format!("read {file:?} {:?}", pages(*offset, *bytes)),
-        Op::Write { file, offset, parts } => {
+        Op::Write { file, offset, parts } | Op::WriteDurably { file, offset, parts } => {
             format!("write {file:?} {:?}", pages(*offset, parts.iter().map(|p| p.len()).sum()))
         }
         other => format!("{other:?}"),
