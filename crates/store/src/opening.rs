@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 
 use crate::disk::{Disk, DiskError, File, Op};
-use crate::format::{self, MAX_COUNT, RING_START, SUPERBLOCK_SEED, Superblock, VERSION};
+use crate::format::{
+    self, MAX_COUNT, PAGED_VERSION, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
+};
 use crate::resident::MAX_VOLUME_BYTES;
 use crate::{BLOCK_BYTES, offset_of};
 
@@ -13,7 +15,7 @@ use crate::{BLOCK_BYTES, offset_of};
 pub enum OpenError {
     #[error("cannot use the store: {0}; check the disk")]
     Disk(#[from] DiskError),
-    #[error("the store is intact, but has format {}, and this program reads format {VERSION}; {}", .0, remedy(*.0))]
+    #[error("the store is intact, but has format {}, and this program reads format {PAGED_VERSION}; {}", .0, remedy(*.0))]
     Version(u32),
     #[error(
         "the store's {0} is damaged; keep these files, since they may hold writes that the other \
@@ -26,7 +28,7 @@ pub enum OpenError {
          with an empty data directory to refill it"
     )]
     CutShort,
-    #[error("a volume's size must be a multiple of 4 KiB, from 4 KiB to 8 TiB")]
+    #[error("a volume's size must be a multiple of 4 KiB, from 4 KiB to 16380 GiB")]
     Size,
     #[error(
         "the store is intact, but uses something that this program does not know; upgrade twinvol"
@@ -40,7 +42,7 @@ pub enum OpenError {
 }
 
 fn remedy(format: u32) -> &'static str {
-    if format > VERSION {
+    if format > PAGED_VERSION {
         "upgrade twinvol"
     } else {
         "nothing was changed, so put the older twinvol back, which runs it as before; to upgrade, \

@@ -395,14 +395,10 @@ impl Directory {
         if names.iter().all(|name| name == "lost+found" || name == SEAL || name == STOPPED) {
             return Ok(false);
         }
-        match disk::File::ALL.iter().find(|file| !names.iter().any(|name| name == file.name())) {
+        match disk::File::RESIDENT.iter().find(|file| !names.iter().any(|name| name == file.name()))
+        {
             None => Ok(true),
-            Some(absent) => bail!(
-                "{} is not empty, but lacks the file {:?}; restore it, or move everything out of \
-                 that directory to have this node filled from its peer",
-                data.display(),
-                absent.name()
-            ),
+            Some(&absent) => bail!(crate::disk::lacks(data, absent)),
         }
     }
 

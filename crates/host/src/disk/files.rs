@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::fs::{Advice, AtFlags, IFlags, OFlags, SeekFrom, StatxFlags};
-use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
+use twinvol_store::disk::{Disk, DiskError, File, LOG_WRITERS, Op, Outcome};
 
 use super::buffer::Pool;
 use super::identity::{STANDS_FOR, identity, identity_of, is_copy, nanos};
@@ -21,8 +21,8 @@ pub const SEAL: &str = "seal";
 pub struct Files {
     /// In the order of [`File::ALL`].
     files: Vec<fs::File>,
-    /// `blocks`, opened again. See [`Syncs`](super::syncs::Syncs).
-    spare: fs::File,
+    /// The log, opened again. See [`Syncs`](super::syncs::Syncs).
+    log_writers: Vec<fs::File>,
     direct: bool,
     /// When the seal last changed, if there is one.
     sealed: Option<Duration>,
@@ -81,25 +81,39 @@ fn check_sectors(file: &fs::File) -> io::Result<()> {
     }
 }
 
+/// Or btrfs needs free space for every overwrite, and a full disk stays full for good.
+fn forbid_copying_on_write(file: &fs::File) {
+    let flags = rustix::fs::ioctl_getflags(file);
+    let _others_refuse = flags.and_then(|it| rustix::fs::ioctl_setflags(file, it | IFlags::NOCOW));
+}
+
+pub(crate) fn lacks(directory: &Path, file: File) -> String {
+    format!(
+        "{} is not empty, but lacks the file {:?}; restore it, or move everything out of that \
+         directory to have this node filled from its peer",
+        directory.display(),
+        file.name()
+    )
+}
+
 impl Files {
     /// Makes all the files empty.
     pub fn create(directory: &Path) -> io::Result<Files> {
         let mut options = OpenOptions::new();
         options.write(true).create(true).mode(0o600).open(directory.join(SEAL))?.sync_all()?;
-        let made =
-            Files::with(directory, options.read(true).write(true).create(true).truncate(true))?;
+        let made = Files::with(
+            directory,
+            options.read(true).write(true).create(true).truncate(true),
+            true,
+        )?;
         check_sectors(made.get(File::Blocks))?;
-        for file in &made.files {
-            // Or btrfs needs free space for every overwrite, and a full disk stays full for good.
-            let flags = rustix::fs::ioctl_getflags(file);
-            let _others_refuse =
-                flags.and_then(|it| rustix::fs::ioctl_setflags(file, it | IFlags::NOCOW));
-        }
+        made.files.iter().for_each(forbid_copying_on_write);
         Ok(made)
     }
 
     pub fn open(directory: &Path, writable: bool) -> io::Result<Files> {
-        let mut files = Files::with(directory, OpenOptions::new().read(true).write(writable))?;
+        let mut files =
+            Files::with(directory, OpenOptions::new().read(true).write(writable), writable)?;
         let blocks = files.get(File::Blocks).metadata()?;
         if files.sealed.is_some_and(|at| has_passed_seal(&blocks, at)) {
             files.sealed = Some(if writable { reseal(directory)? } else { changed_at(&blocks) });
@@ -133,22 +147,56 @@ impl Files {
         open_seal(directory, OpenOptions::new().read(true))?.sync_all()
     }
 
-    fn with(directory: &Path, options: &mut OpenOptions) -> io::Result<Files> {
-        let mut files = Vec::new();
-        let mut direct = true;
-        for file in File::ALL {
-            let file = options.mode(0o600).open(directory.join(file.name()))?;
-            direct &= add_flag(&file, OFlags::DIRECT).is_ok();
-            // Or the scrub's reads would make an idle node write. Only the owner may ask for this.
-            let _ = add_flag(&file, OFlags::NOATIME);
-            // After a failed sync the cache may show pages that the disk never got, and that no
-            // sync will write. Recovery must not take them for commits.
-            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
-            files.push(file);
-        }
-        let spare = options.open(directory.join(File::Blocks.name()))?;
+    fn with(directory: &Path, options: &mut OpenOptions, writable: bool) -> io::Result<Files> {
         let sealed = directory.join(SEAL).symlink_metadata().ok().map(|found| changed_at(&found));
-        Ok(Files { files, spare, direct, sealed, kept_home: None, pool: Pool::default() })
+        let (files, log_writers, pool) = Default::default();
+        let mut all = Files { files, log_writers, direct: true, sealed, kept_home: None, pool };
+        options.mode(0o600);
+        for file in File::ALL {
+            let opened = match options.open(directory.join(file.name())) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotFound
+                        && !File::RESIDENT.contains(&file) =>
+                {
+                    all.supply(directory, file, writable)
+                }
+                opened => opened,
+            };
+            let prepared = all.prepare(opened?)?;
+            all.files.push(prepared);
+        }
+        for _ in (0..LOG_WRITERS).filter(|_| writable) {
+            let prepared = all.prepare(options.open(directory.join(File::Log.name()))?)?;
+            all.log_writers.push(prepared);
+        }
+        Ok(all)
+    }
+
+    /// An empty file in place of one that a store of an older format does not have.
+    fn supply(&mut self, directory: &Path, file: File, writable: bool) -> io::Result<fs::File> {
+        if !twinvol_store::resident::is_on(self).map_err(io::Error::other)? {
+            return Err(io::Error::other(lacks(directory, file)));
+        } else if !writable {
+            return Ok(
+                rustix::fs::memfd_create(file.name(), rustix::fs::MemfdFlags::CLOEXEC)?.into()
+            );
+        }
+        let path = directory.join(file.name());
+        let made =
+            OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(path)?;
+        forbid_copying_on_write(&made);
+        fs::File::open(directory)?.sync_all()?;
+        Ok(made)
+    }
+
+    pub(super) fn prepare(&mut self, file: fs::File) -> io::Result<fs::File> {
+        self.direct &= add_flag(&file, OFlags::DIRECT).is_ok();
+        // Or the scrub's reads would make an idle node write. Only the owner may ask for this.
+        let _ = add_flag(&file, OFlags::NOATIME);
+        // After a failed sync the cache may show pages that the disk never got, and that no
+        // sync will write. Recovery must not take them for commits.
+        rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
+        Ok(file)
     }
 
     /// False where the file system refuses direct I/O, so that the page cache is used.
@@ -179,16 +227,16 @@ impl Files {
         &self.files[file as usize]
     }
 
-    /// `spare` is the same file, opened again.
-    pub(super) fn put(&mut self, file: File, new: fs::File, spare: fs::File) {
+    /// `again` is the same file, opened [`LOG_WRITERS`] more times.
+    pub(super) fn put(&mut self, file: File, new: fs::File, again: Vec<fs::File>) {
         self.files[file as usize] = new;
-        if file == File::Blocks {
-            self.spare = spare;
+        if file == File::Log {
+            self.log_writers = again;
         }
     }
 
     pub(super) fn for_job(&self, job: &Job) -> &fs::File {
-        if job.uses_spare { &self.spare } else { self.get(job.file) }
+        job.log_writer.map_or(self.get(job.file), |index| &self.log_writers[index])
     }
 
     pub(super) fn finish(&self, job: Job) -> Outcome {

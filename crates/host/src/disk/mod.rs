@@ -22,6 +22,7 @@ use twinvol_store::disk::File;
 
 pub use self::extents::shared_ranges;
 pub use self::files::changed_at;
+pub(crate) use self::files::lacks;
 pub use self::files::{Files, SEAL};
 pub(crate) use self::identity::birth;
 use self::ring::Ring;

@@ -13,7 +13,7 @@ use std::time::SystemTime;
 use nix::libc;
 use rustix::fs::{AtFlags, IFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
-use twinvol_store::disk::{Disk, File, Op};
+use twinvol_store::disk::{Disk, File, LOG_WRITERS, Op};
 
 use super::files::{Files, add_flag};
 use super::identity::{STANDS_FOR, birth, identity_of};
@@ -108,7 +108,10 @@ impl Files {
         };
         ensure_alone()?;
         ensure_room(*left)?;
-        let (draft, spare) = (open(OFlags::CREATE | OFlags::EXCL)?, open(OFlags::NOFOLLOW)?);
+        let draft = open(OFlags::CREATE | OFlags::EXCL)?;
+        let again = (0..LOG_WRITERS)
+            .map(|_| self.prepare(open(OFlags::NOFOLLOW)?))
+            .collect::<io::Result<_>>()?;
         draft.try_lock()?;
         let flags = rustix::fs::ioctl_getflags(&draft)? - IFlags::COMPRESSED;
         rustix::fs::ioctl_setflags(&draft, flags)?;
@@ -147,7 +150,7 @@ impl Files {
         rustix::fs::renameat(directory, DRAFT, directory, file.name())?;
         // The rename may have been slow too. It is done, so nothing may fail from here on.
         let _ = draft.set_modified(SystemTime::now());
-        self.put(file, draft, spare);
+        self.put(file, draft, again);
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ use crate::paged::space::needs;
 use crate::paged::tuning::MAX_FILE_BLOCKS;
 use crate::{BLOCK_BYTES, NoteKey, OpenError, Tuning, offset_of, zeros};
 
-pub(super) const VERSION: u32 = 7;
+pub(super) const VERSION: u32 = crate::format::PAGED_VERSION;
 /// 4 GiB short of 16 TiB, since blocks are numbered in 32 bits.
 pub const MAX_VOLUME_BYTES: u64 = MAX_FILE_BLOCKS as u64 * BLOCK_BYTES as u64;
 
