@@ -23,7 +23,7 @@ pub(crate) const HOLD: u8 = 13;
 pub(crate) const SALE: u8 = 0x5a;
 
 #[derive(Clone, Default)]
-pub(crate) struct MemoryDisk([Vec<u8>; 3]);
+pub(crate) struct MemoryDisk([Vec<u8>; File::ALL.len()]);
 
 impl MemoryDisk {
     fn range(&mut self, file: File, offset: u64, bytes: usize) -> &mut [u8] {
