@@ -1,5 +1,6 @@
 //! Measures the free space for the store, on a thread of its own, since a file system may hang.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -138,10 +139,11 @@ fn measure(data: &Path, reserve: &SharedReserve) -> io::Result<Event> {
 /// As if the store held nothing.
 fn space(data: &Path) -> io::Result<Space> {
     let length = |file: File| fs::metadata(data.join(file.name())).map(|it| it.len());
+    let taken = |file: File| fs::metadata(data.join(file.name())).map(|it| it.blocks() * 512);
     let found = rustix::fs::statvfs(data)?;
     Ok(Space {
         disk_bytes: found.f_blocks * found.f_frsize,
-        store_bytes: File::ALL.into_iter().map(length).sum::<io::Result<_>>()?,
+        store_bytes: File::ALL.into_iter().map(taken).sum::<io::Result<_>>()?,
         room_bytes: found.f_bavail * found.f_frsize + length(File::Blocks)?,
     })
 }

@@ -63,7 +63,7 @@ use twinvol_host::system::clock::Moment;
 use twinvol_host::system::service::{Supervisor, owner};
 use twinvol_host::system::{self, memory, net, process};
 use twinvol_host::units;
-use twinvol_mirror::{Config, Node, ScrubProgress};
+use twinvol_mirror::{Config, Node, OlderStore, ScrubProgress};
 use twinvol_store::disk::{Disk, File};
 
 use self::event_loop::{EventLoop, Parts};
@@ -246,8 +246,20 @@ fn recover(
 ) -> Result<Recovered> {
     let config = Config { home: files.home(), ..config };
     directory.forget_stop()?;
+    let failed = || format!("cannot open the store in {}", directory.path().display());
+    if let Some(older) = OlderStore::find(&mut files, memo).with_context(failed)? {
+        directory.check_identity(settings, older.identity())?;
+        log!("converting the store to the new format, which an older twinvol cannot open");
+        let mut told = 0;
+        let tell = |percent| {
+            if percent / 10 > std::mem::replace(&mut told, percent / 10) {
+                log!("{percent}% of the store is converted");
+            }
+        };
+        older.convert(&mut files, &config.store, tell).with_context(failed)?;
+    }
     let mut node = Node::open(&mut files, config.clone(), memo, Box::new(keys::random_number))
-        .with_context(|| format!("cannot open the store in {}", directory.path().display()))?;
+        .with_context(failed)?;
     directory.check_identity(settings, node.identity())?;
     directory.note_mount();
     directory.keep_ballast();

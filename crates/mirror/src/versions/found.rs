@@ -1,13 +1,15 @@
 //! Reading what a stopped node has left: the notes in its store, and the driver's copy of its memo.
 
+use bytes::Bytes;
 use twinvol_history::{Generation, History};
 use twinvol_memo::{Key, Memo, Sealed};
 use twinvol_store::disk::Disk;
-use twinvol_store::{Contents, OpenError, Recovered};
+use twinvol_store::{Contents, OpenError, Recovered, Tuning, resident};
 
 use super::audit::{Outbox, Unlogged};
 use super::catalogue::Catalogue;
 use super::notes::{self, AUDIT, GENERATIONS, KEY, LEDGER, Ledger, MEMO, PROGRESS};
+use super::older::OlderStore;
 use super::progress::Progress;
 
 /// What a stopped node's store holds.
@@ -52,13 +54,39 @@ pub(super) fn recover_store(
     copy: Option<&Memo>,
     stranded: &[Sealed],
 ) -> Result<Recovered, OpenError> {
-    let mut recovered = twinvol_store::recover_through(disk, copy.and_then(Memo::durable_commit))?;
-    if let Some(key) = Key::new(recovered.contents.note(KEY)) {
-        let cargo = copy.iter().flat_map(|it| it.cargo().all());
-        let commits = Vec::from_iter(cargo.chain(stranded).filter_map(|it| key.open(it)));
-        recovered.put_back(disk, &commits)?;
+    if let Some(older) = older_store(disk, copy, stranded)? {
+        return older.convert(disk, &Tuning::default(), drop);
     }
+    let mut recovered = twinvol_store::recover_through(disk, copy.and_then(Memo::durable_commit))?;
+    recovered.put_back(&carried(recovered.contents.note(KEY), copy, stranded))?;
     Ok(recovered)
+}
+
+fn carried(key: &[u8], copy: Option<&Memo>, stranded: &[Sealed]) -> Vec<Bytes> {
+    let Some(key) = Key::new(key) else { return Vec::new() };
+    let cargo = copy.iter().flat_map(|it| it.cargo().all());
+    cargo.chain(stranded).filter_map(|it| key.open(it)).collect()
+}
+
+fn older_store(
+    disk: &mut dyn Disk,
+    copy: Option<&Memo>,
+    stranded: &[Sealed],
+) -> Result<Option<OlderStore>, OpenError> {
+    if !resident::is_on(disk)? {
+        return Ok(None);
+    }
+    let mut found = resident::recover_through(disk, copy.and_then(Memo::durable_commit))?;
+    found.put_back(disk, &carried(found.contents.note(KEY), copy, stranded))?;
+    OlderStore::new(found).map(Some)
+}
+
+impl OlderStore {
+    /// `None` if the store has today's format. A start converts it anyway, but this lets the driver
+    /// look at it first, and show the progress.
+    pub fn find(disk: &mut dyn Disk, memo: Option<&[u8]>) -> Result<Option<OlderStore>, OpenError> {
+        older_store(disk, memo.and_then(memo_in_copy).as_ref(), &[])
+    }
 }
 
 pub(super) fn memo_in_store(contents: &Contents) -> Result<Memo, OpenError> {

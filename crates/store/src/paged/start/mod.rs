@@ -155,8 +155,8 @@ impl Recovered {
         Ok(())
     }
 
-    pub fn start(mut self, disk: &mut dyn Disk, tuning: Tuning) -> Result<Store, OpenError> {
-        check::lengths(disk, &self.contents)?;
+    /// The part of [`Self::start`] that writes those commits.
+    pub fn write_back(&mut self, disk: &mut dyn Disk) -> Result<(), OpenError> {
         for (address, block) in std::mem::take(&mut self.unwritten) {
             disk.run(Op::Write {
                 file: address.file,
@@ -164,6 +164,12 @@ impl Recovered {
                 parts: vec![block],
             })?;
         }
+        Ok(())
+    }
+
+    pub fn start(mut self, disk: &mut dyn Disk, tuning: Tuning) -> Result<Store, OpenError> {
+        check::lengths(disk, &self.contents)?;
+        self.write_back(disk)?;
         let mut data = check::missing_data(disk, &self.contents, self.is_copied)?;
         data.append(&mut self.damaged);
         let [damaged_metadata, mended_metadata] =
