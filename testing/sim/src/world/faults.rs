@@ -381,6 +381,13 @@ impl World {
     pub fn fail_reads(&mut self, side: Side, fails: bool) {
         self.trace(format_args!("{side}'s disk fails reads: {fails}"));
         self.machines[side].fails_reads = fails;
+        self.machines[side].spares_map = false;
+    }
+
+    /// The same, but the node still knows which blocks it cannot read.
+    pub fn fail_reads_of_data(&mut self, side: Side, fails: bool) {
+        self.fail_reads(side, fails);
+        self.machines[side].spares_map = true;
     }
 
     /// How many have ended in EIO by a fault of the whole disk.

@@ -155,6 +155,8 @@ struct Machine {
     /// It fails every operation.
     dead: bool,
     fails_reads: bool,
+    /// Those of the map succeed all the same.
+    spares_map: bool,
     failed_operations: u64,
     /// It has been made so slow that it may pass for hung.
     slow: bool,
@@ -697,7 +699,8 @@ impl World {
         let machine = &mut self.machines[side];
         let is_write = matches!(op, Op::Write { .. } | Op::WriteDurably { .. });
         let is_sync = matches!(op, Op::Sync { .. } | Op::WriteDurably { .. });
-        let is_blind = machine.fails_reads && matches!(op, Op::Read { .. });
+        let is_blind = machine.fails_reads
+            && matches!(op, Op::Read { file, .. } if file != twinvol_store::disk::File::Map || !machine.spares_map);
         let fails = machine.dead || is_blind || machine.fails_after == Some(0);
         machine.fails_after = machine.fails_after.and_then(|left| left.checked_sub(1));
         let outcome = if fails {

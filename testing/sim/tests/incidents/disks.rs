@@ -418,10 +418,10 @@ fn a_block_that_its_holder_once_failed_to_read_still_reaches_the_peers_copy() {
     pair.heal_until(State::Diverged);
     pair.run_for(millis(1000));
     // The next thing that B's disk reads is the sale.
-    pair.fail_reads(B, true);
+    pair.fail_reads_of_data(B, true);
     pair.limit_resync(None);
     pair.until(|world| world.failed_operations(B) == 1);
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     heal_until_both_versions_are_whole(&mut pair);
     assert!(noticed(&mut pair, |notice| matches!(notice, Notice::Damaged { block: 2, .. })));
     let copy = pair.resolve(A, false).unwrap().unwrap();

@@ -28,9 +28,9 @@ fn resync_from_a_blind_disk(seed: u64) -> Pair {
     pair.run_for(millis(3000));
     pair.heal_link();
     pair.until(|world| missing_blocks(world, A) > 1500);
-    pair.fail_reads(B, true);
+    pair.fail_reads_of_data(B, true);
     pair.run_for(millis(3000));
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     pair
 }
 
@@ -74,9 +74,9 @@ fn a_switch_does_not_drop_the_only_good_instance_of_a_block() {
         pair.run_for(millis(3000));
         assert!(pair.damage_block(A, 5, true));
         pair.start(B);
-        pair.fail_reads(B, true);
+        pair.fail_reads_of_data(B, true);
         pair.run_for(millis(1000));
-        pair.fail_reads(B, false);
+        pair.fail_reads_of_data(B, false);
         pair.heal_until(State::Connected);
         is_kept(&mut pair, B, 5, sale)
     }));
@@ -91,7 +91,7 @@ fn holes_do_not_flow_back_over_the_good_blocks() {
         pair.separate();
         let sale = pair.write(B, 5);
         pair.run_for(millis(1500));
-        pair.fail_reads(B, true);
+        pair.fail_reads_of_data(B, true);
         pair.heal_until(State::Connected);
         let backup = pair.back_up(B);
         pair.write(A, 1);
@@ -99,7 +99,7 @@ fn holes_do_not_flow_back_over_the_good_blocks() {
         pair.restore(&backup);
         pair.start(B);
         pair.heal_until(State::Connected);
-        pair.fail_reads(B, false);
+        pair.fail_reads_of_data(B, false);
         pair.run_for(millis(3000));
         is_kept(&mut pair, B, 5, sale)
     }));
@@ -113,11 +113,11 @@ fn a_hole_stays_on_record_until_its_repair_is_durable() {
         let mut pair = filled_pair(seed);
         pair.split_writing(B, &Vec::from_iter(0..16), &[]);
         pair.run_for(millis(1500));
-        pair.fail_reads(B, true);
+        pair.fail_reads_of_data(B, true);
         pair.heal_until(State::Connected);
         pair.run_for(millis(100));
         pair.separate();
-        pair.fail_reads(B, false);
+        pair.fail_reads_of_data(B, false);
         pair.heal_link();
         pair.until(|world| world.node(A).unwrap().status().lost_blocks < 16);
         pair.run_for(std::time::Duration::from_micros(seed * 15));
@@ -136,7 +136,7 @@ fn healed_while_blind(ours: &[u32]) -> Pair {
     let mut pair = filled_pair(1);
     pair.split_writing(B, &[1, 2, 3], ours);
     pair.run_for(millis(1500));
-    pair.fail_reads(B, true);
+    pair.fail_reads_of_data(B, true);
     pair.heal_link();
     pair.run_for(millis(10_000));
     pair
@@ -148,7 +148,7 @@ fn a_switch_waits_for_the_holes_of_its_replica() {
     assert!(pair.both_are(State::Resyncing));
     pair.separate();
     (1..4).for_each(|block| _ = pair.read(A, block));
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     pair.heal_and_settle();
 }
 
@@ -158,7 +158,7 @@ fn so_does_a_resolve() {
     let resolve = pair.start_command(A, Command::Resolve(wins(B, false)));
     pair.run_for(millis(1000));
     assert!(pair.take_answer(resolve).is_none());
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     pair.heal_until(State::Connected);
     assert_eq!(pair.status(A).lost_blocks, 0);
 }
@@ -175,7 +175,7 @@ fn holes_count_as_on_one_disk_on_both_nodes_until_they_are_mended() {
         // The wait for them has ended.
         pair.run_for(millis(60_000));
         assert_eq!(counts(&pair), [holes; 2]);
-        pair.fail_reads(B, false);
+        pair.fail_reads_of_data(B, false);
         pair.run_for(millis(140_000));
         assert_eq!(counts(&pair), [0, 0]);
         pair.settle();
@@ -188,7 +188,7 @@ fn they_still_count_after_a_cut_and_a_restart() {
     pair.heal_until(State::Connected);
     pair.run_for(millis(3000));
     pair.separate();
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     assert!(pair.status(B).unmirrored_blocks >= 3);
     pair.power_cycle(B);
     assert!(pair.status(B).unmirrored_blocks >= 3);
@@ -214,12 +214,12 @@ fn a_volume_is_not_emptied_while_the_peer_cannot_read_its_own() {
     pair.heal_link();
     pair.run_for(millis(5000));
     assert!(pair.damage_block(A, 99, true));
-    pair.fail_reads(B, true);
+    pair.fail_reads_of_data(B, true);
     assert!(pair.try_read(A, Export::Volume, 99).is_err());
     pair.run_for(millis(100));
     assert_eq!(pair.command(B, Command::Empty).err(), Some(Refusal::PeerHasHoles));
 
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     pair.run_for(millis(3000));
     pair.command(B, Command::Empty).unwrap();
     assert_eq!(pair.read(A, 99), sale);
@@ -233,13 +233,13 @@ fn nor_is_a_replica_given_up() {
     let sale = pair.read(A, 5);
     pair.run_for(millis(1500));
     assert!(pair.damage_block(A, 5, true));
-    pair.fail_reads(B, true);
+    pair.fail_reads_of_data(B, true);
     assert!(pair.try_read(A, Export::Volume, 5).is_err());
     pair.limit_disk(B, Some(0));
     let failure = (101..400).find_map(|block| pair.try_write(B, block).err());
     assert_eq!(failure, Some(RequestError::NoSpace));
 
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     assert_eq!(pair.read(A, 5), sale);
 }
 
@@ -268,9 +268,9 @@ fn a_block_that_has_rotted_unread_on_the_peer_is_mended_for_good_before_a_volume
 #[test]
 fn the_volume_is_kept_if_that_block_cannot_be_mended_yet() {
     let (mut pair, sale) = behind_a_peer_with_unread_rot(1);
-    pair.fail_reads(B, true);
+    pair.fail_reads_of_data(B, true);
     assert_eq!(pair.command(B, Command::Empty).err(), Some(Refusal::PeerHasHoles));
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     assert_eq!(pair.read(A, 99), sale);
 }
 
@@ -299,7 +299,7 @@ fn a_peer_that_is_slow_to_read_costs_errors_only_until_it_has() {
     pair.run_for(millis(1500));
     pair.limit_disk(B, Some(0));
     // A failed read shows the moment at which A has been asked.
-    pair.fail_reads(A, true);
+    pair.fail_reads_of_data(A, true);
     let mut block = 101;
     let write = loop {
         let write = pair.begin_write(B, block);
@@ -313,7 +313,7 @@ fn a_peer_that_is_slow_to_read_costs_errors_only_until_it_has() {
     let began = pair.now();
     assert_eq!(pair.wait_for(write).err(), Some(RequestError::NoSpace));
     assert!(pair.now() < began + millis(2500));
-    pair.fail_reads(A, false);
+    pair.fail_reads_of_data(A, false);
     pair.hang_disk(A, false);
     crate::until_notice(&mut pair, B, |it| matches!(it, Notice::ReplicaGivenUp { .. }));
     pair.write(B, block);
@@ -421,7 +421,7 @@ fn a_cut_does_not_use_up_the_wait_for_holes() {
 fn a_resolve_that_comes_long_after_that_wait_asks_for_them_once_more() {
     let mut pair = healed_while_blind(&[9]);
     pair.run_for(millis(300_000));
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     pair.start_command(A, Command::Resolve(wins(B, false)));
     crate::until_notice(&mut pair, A, crate::is_switch);
     assert_eq!(pair.status(A).lost_blocks, 0);
@@ -432,9 +432,9 @@ fn a_connected_node_that_alone_has_some_blocks_says_so() {
     let mut pair = filled_pair(1);
     pair.split_writing(B, &[1, 2, 3], &[]);
     pair.run_for(millis(3000));
-    pair.fail_reads(B, true);
+    pair.fail_reads_of_data(B, true);
     pair.heal_until(State::Connected);
-    pair.fail_reads(B, false);
+    pair.fail_reads_of_data(B, false);
     let is_silent = |world: &mut twinvol_sim::World| {
         let status = world.node(B).unwrap().status();
         status.state == State::Connected
