@@ -8,7 +8,7 @@ use crate::disk::{Disk, DiskError, File, Op};
 use crate::format::{
     self, MAX_COUNT, PAGED_VERSION, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
 };
-use crate::resident::MAX_VOLUME_BYTES;
+use crate::older::MAX_VOLUME_BYTES;
 use crate::{BLOCK_BYTES, offset_of};
 
 #[derive(Debug, thiserror::Error)]

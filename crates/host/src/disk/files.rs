@@ -174,7 +174,7 @@ impl Files {
 
     /// An empty file in place of one that a store of an older format does not have.
     fn supply(&mut self, directory: &Path, file: File, writable: bool) -> io::Result<fs::File> {
-        if !twinvol_store::resident::is_on(self).map_err(io::Error::other)? {
+        if !twinvol_store::older::is_on(self).map_err(io::Error::other)? {
             return Err(io::Error::other(lacks(directory, file)));
         } else if !writable {
             return Ok(

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use twinvol_history::{Generation, History};
 use twinvol_memo::{Key, Memo, Sealed};
 use twinvol_store::disk::Disk;
-use twinvol_store::{Contents, OpenError, Recovered, Tuning, resident};
+use twinvol_store::{Contents, OpenError, Recovered, Tuning, older};
 
 use super::audit::{Outbox, Unlogged};
 use super::catalogue::Catalogue;
@@ -73,10 +73,10 @@ fn older_store(
     copy: Option<&Memo>,
     stranded: &[Sealed],
 ) -> Result<Option<OlderStore>, OpenError> {
-    if !resident::is_on(disk)? {
+    if !older::is_on(disk)? {
         return Ok(None);
     }
-    let mut found = resident::recover_through(disk, copy.and_then(Memo::durable_commit))?;
+    let mut found = older::recover_through(disk, copy.and_then(Memo::durable_commit))?;
     found.put_back(disk, &carried(found.contents.note(KEY), copy, stranded))?;
     OlderStore::new(found).map(Some)
 }

@@ -1,18 +1,18 @@
 //! A store of an older format, which has to be converted before a node can run on it.
 
 use twinvol_store::disk::Disk;
-use twinvol_store::{OpenError, Recovered, Tuning, resident};
+use twinvol_store::{OpenError, Recovered, Tuning, older};
 
 use super::notes::{self, LEDGER, Ledger};
 use crate::api::Identity;
 
 pub struct OlderStore {
-    found: resident::Recovered,
+    found: older::Recovered,
     ledger: Ledger,
 }
 
 impl OlderStore {
-    pub(super) fn new(found: resident::Recovered) -> Result<OlderStore, OpenError> {
+    pub(super) fn new(found: older::Recovered) -> Result<OlderStore, OpenError> {
         Ok(OlderStore { ledger: notes::load(found.contents.note(LEDGER))?, found })
     }
 

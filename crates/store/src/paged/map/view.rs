@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use crate::block_map::count_lookup;
 use crate::disk::Disk;
+use crate::older::block_map::count_lookup;
 use crate::paged::contents::Contents;
 use crate::paged::contents::rows::{Row, Rows};
 use crate::paged::entry::{Data, Entry, Location, Place, Source};

@@ -13,12 +13,13 @@ use super::{Recovered, recover};
 use crate::block_set::Ascending;
 use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::format::{Checkpoint, RING_START, Superblock};
+use crate::older::contents as old;
 use crate::opening::run_all;
 use crate::paged::contents::versions::Versions;
 use crate::paged::entry::{Data, Entry, Location, Slot, Source, narrow};
 use crate::paged::map::block::Block;
 use crate::paged::page;
-use crate::{BLOCK_BYTES, BlockSet, OpenError, Set, Tuning, contents as old};
+use crate::{BLOCK_BYTES, BlockSet, OpenError, Set, Tuning};
 
 const SLICE_ENTRIES: usize = 1 << 14;
 
@@ -26,7 +27,7 @@ const SLICE_ENTRIES: usize = 1 << 14;
 /// stays as it is.
 pub fn convert(
     disk: &mut dyn Disk,
-    store: crate::store::Store,
+    store: crate::older::store::Store,
     tuning: &Tuning,
     progress: &mut dyn FnMut(u32),
 ) -> Result<Recovered, OpenError> {
@@ -85,7 +86,7 @@ fn empty(disk: &mut dyn Disk, file: File) -> Result<(), DiskError> {
     }
 }
 
-fn slot_of(entry: crate::block_map::Entry) -> Slot {
+fn slot_of(entry: crate::older::block_map::Entry) -> Slot {
     Slot::at(File::Blocks, entry.slot.index())
 }
 

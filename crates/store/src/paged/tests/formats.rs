@@ -13,7 +13,7 @@ use fastrand::Rng;
 use super::disk::Chaos;
 use super::rig::{Rig, data};
 use crate::disk::{Disk, File, Op};
-use crate::log::recovery as old;
+use crate::older::log::recovery as old;
 use crate::paged::{self, Recovered};
 use crate::{
     BLOCK_BYTES, Mark, NoteKey, OpenError, Record, Room, Set, Tuning, VersionId, offset_of,
@@ -105,8 +105,8 @@ fn assert_same(mut before: Chaos, disk: &mut Chaos) {
     for version in found.versions() {
         assert_eq!(found.is_shrunk(version), expected.is_shrunk(version));
         assert_eq!(found.is_excerpt(version), expected.is_excerpt(version));
-        let entries = expected.entries(version, crate::contents::ALL_BLOCKS);
-        let wanted = crate::slots::read::read_now(&mut before, entries).0;
+        let entries = expected.entries(version, crate::older::contents::ALL_BLOCKS);
+        let wanted = crate::older::slots::read::read_now(&mut before, entries).0;
         let entries = found.load_now(disk, 0..u32::MAX).entries(version);
         let blocks = paged::read_now(disk, entries).0.into_iter().map(|it| (it.number, it.data));
         assert!(blocks.eq(wanted.into_iter().map(|it| (it.number, it.data))), "{version:?}");

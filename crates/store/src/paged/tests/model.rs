@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::disk::Chaos;
 use super::rig::data;
-use crate::block_map::{Entry, Slot};
-use crate::contents::{ALL_BLOCKS, Contents};
+use crate::older::block_map::{Entry, Slot};
+use crate::older::contents::{ALL_BLOCKS, Contents};
 use crate::paged::{self, Block};
 use crate::{Record, checksum};
 

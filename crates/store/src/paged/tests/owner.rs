@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use super::model::{Event, Model, value_of};
 use super::rig::{Rig, data};
-use crate::block_map::Entry;
-use crate::contents::ALL_BLOCKS;
+use crate::older::block_map::Entry;
+use crate::older::contents::ALL_BLOCKS;
 use crate::paged::Block;
 use crate::{BlockSet, Mark, NoteKey, ReadId, Record, Room, Set, SetOp, VersionId};
 

@@ -2,8 +2,8 @@
 //! and *sweeping* the slots of dropped versions. Both go a slice at a time, and neither is logged.
 
 use super::Contents;
-use crate::block_map::BlockMap;
-use crate::resident::Entry;
+use crate::older::Entry;
+use crate::older::block_map::BlockMap;
 
 /// About 100 us of work.
 const SLICE_BLOCKS: usize = 256;

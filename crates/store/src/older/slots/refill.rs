@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::Slots;
 use crate::disk::{Disk, File, Op};
-use crate::io::{Io, Purpose};
 use crate::offset_of;
+use crate::older::io::{Io, Purpose};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 

@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use crate::disk::{File, Op};
 use crate::format::{self, CommitHead, Position, RING_START, Superblock};
-use crate::io::{Io, Purpose};
+use crate::older::io::{Io, Purpose};
 use crate::{BLOCK_BYTES, Slot, Ticket, offset_of};
 
 /// 1 MiB: the longest single write, so that a large batch shows progress and reads can cut in.

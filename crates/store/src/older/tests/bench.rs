@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::disk::{Disk, DiskError, File, Op, OpId, Outcome};
 use crate::format::{self, SUPERBLOCK_SEED, Superblock};
-use crate::resident::{Entry, Place, Store};
+use crate::older::{Entry, Place, Store};
 use crate::{BLOCK_BYTES, CHUNK_BLOCKS, Mark, NoteKey, Room, Tuning, VersionId, offset_of};
 
 pub(super) const VOLUME_BLOCKS: u32 = CHUNK_BLOCKS + 8;
@@ -37,12 +37,12 @@ impl MemoryDisk {
 
     /// What a recovery finds in the volume's first blocks.
     pub(super) fn values(&mut self, blocks: u32) -> Vec<u32> {
-        let volume = crate::resident::recover(self).unwrap().contents.volume();
+        let volume = crate::older::recover(self).unwrap().contents.volume();
         self.values_in(volume, blocks)
     }
 
     pub(super) fn values_in(&mut self, version: VersionId, blocks: u32) -> Vec<u32> {
-        let contents = crate::resident::recover(self).unwrap().contents;
+        let contents = crate::older::recover(self).unwrap().contents;
         (0..blocks)
             .map(|block| self.value(block, contents.place(version, block)).unwrap())
             .collect()
@@ -51,7 +51,7 @@ impl MemoryDisk {
     /// `None` for a block that cannot be read.
     pub(super) fn value(&mut self, number: u32, place: Place) -> Option<u32> {
         let Place::Slot(entry) = place else { return (place == Place::Zero).then_some(0) };
-        let (mut blocks, _) = crate::resident::read_now(self, vec![(number, entry)]);
+        let (mut blocks, _) = crate::older::read_now(self, vec![(number, entry)]);
         Some(u32::from_le_bytes(*blocks.remove(0).data?.first_chunk()?))
     }
 
@@ -99,7 +99,7 @@ pub(super) struct Bench {
 impl Bench {
     pub(super) fn new() -> Bench {
         let mut disk = MemoryDisk::default();
-        crate::resident::create(
+        crate::older::create(
             &mut disk,
             offset_of(VOLUME_BLOCKS),
             (NoteKey(0, 0), "new".into()),
@@ -112,7 +112,7 @@ impl Bench {
 
     pub(super) fn open(mut disk: MemoryDisk) -> Bench {
         let store =
-            crate::resident::recover(&mut disk).unwrap().start(&mut disk, Tuning::tiny()).unwrap();
+            crate::older::recover(&mut disk).unwrap().start(&mut disk, Tuning::tiny()).unwrap();
         Bench { disk, store, now: Duration::ZERO }
     }
 

@@ -1,16 +1,29 @@
 //! The store of formats 4 to 6, whose whole map is in memory. The product only reads such a store, to
 //! [`convert`](crate::convert) it.
 
+pub(crate) mod block_map;
+pub(crate) mod contents;
+mod io;
+pub(crate) mod log;
+mod map;
+pub(crate) mod patch;
+pub(crate) mod slots;
+pub(crate) mod store;
+#[cfg(feature = "synthetic")]
+pub mod synthetic;
+#[cfg(test)]
+mod tests;
+
 use crate::OpenError;
-pub use crate::block_map::Entry;
-pub use crate::contents::{Contents, Place};
 use crate::disk::Disk;
 use crate::format::{OLDEST_VERSION, PAGED_VERSION};
-pub use crate::log::recovery::{Flaws, Recovered, create, recover, recover_through};
-pub use crate::map::{Map, Slice, View};
+pub use crate::older::block_map::Entry;
+pub use crate::older::contents::{Contents, Place};
+pub use crate::older::log::recovery::{Flaws, Recovered, create, recover, recover_through};
+pub use crate::older::map::{Map, Slice, View};
+pub use crate::older::slots::read::{Block, read_now};
+pub use crate::older::store::Store;
 use crate::opening::read_superblock;
-pub use crate::slots::read::{Block, read_now};
-pub use crate::store::Store;
 
 /// Its slots are numbered in 32 bits, which leaves as much again for other versions.
 pub const MAX_VOLUME_BYTES: u64 = 8 << 40;

@@ -7,14 +7,14 @@ use bytes::Bytes;
 
 use crate::disk::{DiskError, File, Op, OpId, Outcome};
 use crate::format::{self, Position, Superblock};
-use crate::io::{Io, Purpose};
-use crate::log::checkpoint::Checkpoints;
-use crate::log::commit::Commits;
-use crate::map::{Cold, Map};
-use crate::resident::{Block, Contents, Entry, Flaws};
-use crate::slots::Slots;
-use crate::slots::read::Reads;
-use crate::slots::space::Space;
+use crate::older::io::{Io, Purpose};
+use crate::older::log::checkpoint::Checkpoints;
+use crate::older::log::commit::Commits;
+use crate::older::map::{Cold, Map};
+use crate::older::slots::Slots;
+use crate::older::slots::read::Reads;
+use crate::older::slots::space::Space;
+use crate::older::{Block, Contents, Entry, Flaws};
 use crate::{
     BLOCK_BYTES, BlockSet, Mark, ReadId, Record, Room, Set, Ticket, Totals, Tuning, VersionId,
     checksum, offset_of,
@@ -256,13 +256,13 @@ impl Store {
         self.commits.closed
     }
 
-    /// That commit, for [`Recovered::put_back`](crate::resident::Recovered::put_back), if it is so small. It is
+    /// That commit, for [`Recovered::put_back`](crate::older::Recovered::put_back), if it is so small. It is
     /// there only until it has been written.
     pub fn hand_out(&self, most_bytes: usize) -> Option<(Ticket, Bytes)> {
         self.commits.hand_out(most_bytes)
     }
 
-    /// Names the last durable commit, for [`recover_through`](crate::resident::recover_through).
+    /// Names the last durable commit, for [`recover_through`](crate::older::recover_through).
     pub fn durable_commit(&self) -> u64 {
         self.commits.durable_end.hash
     }

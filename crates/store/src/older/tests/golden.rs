@@ -8,7 +8,7 @@
 //! ```
 
 use super::bench::{Bench, FIRST, MemoryDisk, VOLUME_BLOCKS};
-use crate::resident::Contents;
+use crate::older::Contents;
 use crate::{BLOCK_BYTES, Mark, NoteKey, OpenError, Record, Set, SetOp, VersionId};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
@@ -98,7 +98,7 @@ fn describe(contents: &Contents, disk: &mut MemoryDisk) -> Vec<String> {
 
 fn opens_with_the_same_contents(fixture: &str, mut played: Bench) {
     let mut disk = unpack(fixture);
-    let found = crate::resident::recover(&mut disk).unwrap();
+    let found = crate::older::recover(&mut disk).unwrap();
     let checkpoint = disk.superblock().checkpoint;
     let has_journal = checkpoint.bytes > checkpoint.dump_bytes;
     assert!(checkpoint.number > 0 && has_journal && found.commits >= 2, "{checkpoint:?}");
@@ -146,7 +146,7 @@ fn format_6_opens_with_the_same_contents() {
 #[test]
 fn an_older_format_is_named_and_not_taken_for_damage() {
     for format in [1, 2, 3] {
-        let found = crate::resident::recover(&mut unpack(&format!("format-{format}.bin")));
+        let found = crate::older::recover(&mut unpack(&format!("format-{format}.bin")));
         assert!(matches!(found, Err(OpenError::Version(named)) if named == format));
     }
 }

@@ -11,16 +11,16 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use crate::block_map::Tables;
 use crate::disk::{Disk, File, Op};
 use crate::format::{
     self, Checkpoint, CommitHead, OLDEST_VERSION, Part, Position, RING_START, Superblock, VERSION,
 };
+use crate::older::block_map::Tables;
+use crate::older::slots::read::read_now;
+use crate::older::slots::refill::Refill;
+use crate::older::slots::{Slots, check, space};
+use crate::older::{Block, Contents, MAX_VOLUME_BYTES, Store};
 use crate::opening::{Mend, OpenError, read_around, read_checkpoint, read_superblock, run_all};
-use crate::resident::{Block, Contents, MAX_VOLUME_BYTES, Store};
-use crate::slots::read::read_now;
-use crate::slots::refill::Refill;
-use crate::slots::{Slots, check, space};
 use crate::{BLOCK_BYTES, NoteKey, Patch, Record, Set, Tuning, offset_of, zeros};
 
 /// Formats three empty files as a volume of zeros, with one note.

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::VersionId;
-use crate::contents::ALL_BLOCKS;
-use crate::resident::{Contents, Entry, Place};
+use crate::older::contents::ALL_BLOCKS;
+use crate::older::{Contents, Entry, Place};
 
 /// Every version of some blocks. It borrows the store, so nothing changes while it is there.
 pub struct View<'a> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::bench::{Bench, FIRST, MemoryDisk, data};
 use crate::disk::{Disk, DiskError, File, Op, Outcome};
-use crate::resident::Store;
+use crate::older::Store;
 use crate::{BLOCK_BYTES, Mark, Record, Room, Set, Tuning};
 
 /// Enough to wrap the ring, grow the file and make a dump.
@@ -180,7 +180,7 @@ fn a_slow_dump_that_finds_no_room_pauses_though_the_journal_finds_some() {
 fn a_checkpoint_stays_within_its_reserve_however_many_copies_there_are() {
     let Bench { mut disk, mut now, .. } = Bench::new();
     let tuning = Tuning { min_journal_bytes: 64 << 10, ..Tuning::default() };
-    let mut store = crate::resident::recover(&mut disk).unwrap().start(&mut disk, tuning).unwrap();
+    let mut store = crate::older::recover(&mut disk).unwrap().start(&mut disk, tuning).unwrap();
     let mut write = |store: &mut Store, blocks: Range<u32>| {
         for block in blocks {
             while store.room(1) != Room::Yes
@@ -244,7 +244,7 @@ impl Brimful {
 
     fn start(disk: &mut MemoryDisk) -> Store {
         let tuning = Tuning { dump_frame_bytes: 64 << 10, ..Tuning::tiny() };
-        crate::resident::recover(disk).unwrap().start(disk, tuning).unwrap()
+        crate::older::recover(disk).unwrap().start(disk, tuning).unwrap()
     }
 
     fn run(&mut self, op: Op) -> Outcome {
@@ -259,7 +259,7 @@ impl Brimful {
             &Op::Reserve { file, offset, bytes } => (file, blocks(offset, bytes)),
             Op::Punch { .. } if !self.can_punch => return Err(DiskError::NoSpace),
             &Op::Punch { offset, bytes, .. } => {
-                let recovered = crate::resident::recover(&mut self.disk).unwrap();
+                let recovered = crate::older::recover(&mut self.disk).unwrap();
                 for slot in blocks(offset, bytes) {
                     let recorded = recovered.contents.set(Set::GivenBack);
                     assert!(recorded.contains(slot.try_into().unwrap()), "a start would use it");

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::{ALL_BLOCKS, Contents};
-use crate::block_map::BlockMap;
-use crate::resident::Entry;
+use crate::older::Entry;
+use crate::older::block_map::BlockMap;
 use crate::{BlockSet, Mark, Record, Set, SetOp, VersionId};
 
 impl Contents {

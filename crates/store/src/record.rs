@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::BlockSet;
-use crate::resident::Entry;
+use crate::older::Entry;
 
 /// Names a version within one store. Never used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,14 +78,14 @@ pub enum SetOp {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
-    /// Made only by [`Store::write`](crate::resident::Store::write), which supplies the slot.
+    /// Made only by [`Store::write`](crate::older::Store::write), which supplies the slot.
     Put {
         version: VersionId,
         block: u32,
         entry: Entry,
         mark: Mark,
     },
-    /// Made only by [`Store::write_lost`](crate::resident::Store::write_lost). The slot is not written.
+    /// Made only by [`Store::write_lost`](crate::older::Store::write_lost). The slot is not written.
     PutLost {
         version: VersionId,
         block: u32,

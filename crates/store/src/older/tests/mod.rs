@@ -107,7 +107,7 @@ fn a_switch_at_any_step_of_a_dump_is_recovered_at_every_later_one() {
         let dumps = bench.store.totals().dumps;
         while bench.store.totals().dumps == dumps {
             bench.write(3, 3);
-            let found = crate::resident::recover(&mut bench.disk).unwrap().contents;
+            let found = crate::older::recover(&mut bench.disk).unwrap().contents;
             let mut value = |version, block| bench.disk.value(block, found.place(version, block));
             assert_eq!([0, 1].map(|block| value(found.volume(), block)), [Some(1), Some(0)]);
             assert_eq!([0, 1].map(|block| value(FIRST, block)), [Some(2); 2]);

@@ -6,12 +6,12 @@
 
 use bytes::Bytes;
 
-use crate::block_map::BlockMap;
-use crate::contents::Head;
 use crate::disk::{Disk, File, Op};
 use crate::format::{self, Checkpoint, Part, Position, Superblock};
+use crate::older::block_map::BlockMap;
+use crate::older::contents::Head;
+use crate::older::{Contents, Entry, Recovered};
 use crate::opening::run_all;
-use crate::resident::{Contents, Entry, Recovered};
 use crate::{
     BLOCK_BYTES, BlockSet, Mark, OpenError, Record, Set, SetOp, Slot, Tuning, VersionId, checksum,
     offset_of, zeros,
@@ -62,9 +62,9 @@ impl Layout {
 
 /// Gives this shape to a stopped store that was never written to. Its notes stay as they are.
 pub fn fill(disk: &mut dyn Disk, shape: Shape, tuning: &Tuning) -> Result<(), OpenError> {
-    let Recovered { mut contents, superblock, end, .. } = crate::resident::recover(disk)?;
+    let Recovered { mut contents, superblock, end, .. } = crate::older::recover(disk)?;
     assert!(
-        contents.slots_in(contents.volume(), crate::contents::ALL_BLOCKS).is_empty(),
+        contents.slots_in(contents.volume(), crate::older::contents::ALL_BLOCKS).is_empty(),
         "the store holds data"
     );
     assert!((1..=superblock.volume_blocks).contains(&shape.blocks));
@@ -210,7 +210,7 @@ pub enum SeenBy {
 
 impl Forgery<'_> {
     pub fn open(disk: &mut dyn Disk) -> Result<Forgery<'_>, OpenError> {
-        let store = crate::resident::recover(disk)?;
+        let store = crate::older::recover(disk)?;
         let end = disk.length(File::Blocks)? / BLOCK_BYTES as u64;
         Ok(Forgery { disk, store, end: end.try_into().map_err(|_| OpenError::Size)? })
     }

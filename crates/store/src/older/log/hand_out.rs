@@ -15,7 +15,7 @@ use crate::format::{self, CommitHead, RING_START};
 use crate::{BLOCK_BYTES, OpenError};
 
 impl Recovered {
-    /// Takes in those of these commits, from [`Store::hand_out`](crate::resident::Store::hand_out), that come next
+    /// Takes in those of these commits, from [`Store::hand_out`](crate::older::Store::hand_out), that come next
     /// in this store. Nothing is written before [`Self::start`].
     pub fn put_back(&mut self, disk: &mut dyn Disk, commits: &[Bytes]) -> Result<(), OpenError> {
         while let Some(blocks) = commits.iter().find_map(|it| self.blocks_if_next(it)) {

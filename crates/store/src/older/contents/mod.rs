@@ -10,20 +10,19 @@
 
 mod apply;
 mod fold;
-pub(crate) mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::block_map::BlockMap;
 use crate::block_set::Ascending;
 use crate::format::MAX_COUNT;
 use crate::notes::Notes;
-use crate::resident::Entry;
+use crate::older::Entry;
+use crate::older::block_map::BlockMap;
+use crate::older::slots::space::LayerSizes;
 use crate::sets::Sets;
-use crate::slots::space::LayerSizes;
 use crate::{BlockSet, NoteKey, Set, VersionId};
 
 /// What a version has for one block.
@@ -204,7 +203,7 @@ impl Contents {
         blocks.ranges().map(with_data).sum()
     }
 
-    /// See [`Map::differences`](crate::resident::Map::differences).
+    /// See [`Map::differences`](crate::older::Map::differences).
     pub(crate) fn differences(&self, a: VersionId, b: VersionId, range: Range<u32>) -> BlockSet {
         let mut blocks = Vec::new();
         for layer in [a, b].iter().filter_map(|version| self.layers.get(version)) {

@@ -7,11 +7,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::disk::{File, Op};
-use crate::io::{Io, Purpose};
-use crate::log::checkpoint::journal_for;
-use crate::slots::Slots;
-use crate::slots::give_back::GiveBack;
-use crate::slots::refill::Refill;
+use crate::older::io::{Io, Purpose};
+use crate::older::log::checkpoint::journal_for;
+use crate::older::slots::Slots;
+use crate::older::slots::give_back::GiveBack;
+use crate::older::slots::refill::Refill;
 use crate::{BLOCK_BYTES, Tuning, offset_of, zeros};
 
 /// 256 MiB. Reserving locks the file for a moment, so large stores do it rarely.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::Slots;
 use crate::disk::{File, Op};
-use crate::io::{Io, Purpose};
+use crate::older::io::{Io, Purpose};
 use crate::{BLOCK_BYTES, Record, Set, SetOp, Ticket, Tuning, offset_of};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);

@@ -10,12 +10,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::contents::Layers;
 use crate::disk::Op;
 use crate::format::{self, Checkpoint, Part, Superblock};
-use crate::io::{Io, Purpose};
-use crate::log::commit::{Commit, Commits};
-use crate::resident::Contents;
+use crate::older::Contents;
+use crate::older::contents::Layers;
+use crate::older::io::{Io, Purpose};
+use crate::older::log::commit::{Commit, Commits};
 use crate::{BlockSet, Record, Set, SetOp, Ticket, Tuning};
 
 /// About a million writes, which take a second to replay: each one misses the cache many times.

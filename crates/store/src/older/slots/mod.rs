@@ -18,7 +18,7 @@ use std::ops::Range;
 use roaring::RoaringBitmap;
 
 use self::census::Census;
-use crate::resident::Contents;
+use crate::older::Contents;
 use crate::{BlockSet, ReadId, Slot};
 
 pub(crate) struct Slots {

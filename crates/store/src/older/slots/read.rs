@@ -6,9 +6,9 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::disk::{Disk, File, Op, Outcome};
-use crate::io::{Io, Purpose};
-use crate::log::commit::Commits;
-use crate::resident::Entry;
+use crate::older::Entry;
+use crate::older::io::{Io, Purpose};
+use crate::older::log::commit::Commits;
 use crate::{BLOCK_BYTES, ReadId, Slot, checksum};
 
 #[derive(Clone, Debug)]

@@ -14,7 +14,7 @@ use std::ops::Range;
 pub(crate) use self::cold::Cold;
 pub use self::view::View;
 use crate::disk::Disk;
-use crate::resident::{Block, Contents, Entry, Place};
+use crate::older::{Block, Contents, Entry, Place};
 use crate::{BlockSet, VersionId};
 
 #[derive(Clone, Copy)]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Slots;
 use super::read::read_now;
 use crate::disk::{Disk, File, Op};
-use crate::resident::{Block, Contents};
+use crate::older::{Block, Contents};
 use crate::{BLOCK_BYTES, OpenError, Slot, checksum};
 
 /// Read at every start, since a copy of a whole device does not show as one.

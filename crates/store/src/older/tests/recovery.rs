@@ -3,7 +3,7 @@
 use super::bench::{Bench, FIRST, MemoryDisk, VOLUME_BLOCKS, data};
 use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::format::{self, RING_START, SUPERBLOCK_SEED, VERSION};
-use crate::resident::{Entry, recover};
+use crate::older::{Entry, recover};
 use crate::{Mark, OpenError, Record, Set, SetOp, Tuning};
 
 /// Commit `n` is in blocks `2n` and `2n + 1` of the ring, and puts `n + 1` in block `n`. Each vouches for the one
@@ -109,7 +109,7 @@ fn a_last_commit_that_is_known_to_be_durable_loses_only_its_damaged_block() {
     let kept = [Some(7), None, Some(7)];
     for (durable, expected) in [(bench.store.durable_commit(), kept), (earlier, [Some(0); 3])] {
         let mut disk = bench.disk.clone();
-        let found = crate::resident::recover_through(&mut disk, Some(durable)).unwrap();
+        let found = crate::older::recover_through(&mut disk, Some(durable)).unwrap();
         let store = found.start(&mut disk, Tuning::tiny()).unwrap();
         let value = |block| disk.value(block, store.contents().place(FIRST, block));
         assert_eq!([3, 4, 5].map(value), expected);
@@ -123,8 +123,8 @@ fn a_last_commit_that_was_durable_may_lie_beyond_the_files_end_but_no_earlier_on
     let start_without = |block| {
         let mut disk = bench.disk.clone();
         disk.file(File::Blocks).truncate(bench.entry(block).slot.offset().try_into().unwrap());
-        let found = crate::resident::recover_through(&mut disk, Some(bench.store.durable_commit()))
-            .unwrap();
+        let found =
+            crate::older::recover_through(&mut disk, Some(bench.store.durable_commit())).unwrap();
         found.start(&mut disk, Tuning::tiny()).map(|store| (store, disk))
     };
     assert!(matches!(start_without(1), Err(OpenError::CutShort)));

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use roaring::RoaringBitmap;
 
-use crate::resident::Contents;
+use crate::older::Contents;
 
 /// A bitmap of 512 KiB.
 const REGION_SLOTS: u32 = 1 << 22;
@@ -99,7 +99,7 @@ impl Region {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::resident::Entry;
+    use crate::older::Entry;
     use crate::{Mark, Record, Slot};
 
     fn census(slots: impl IntoIterator<Item = u32>) -> Option<(RoaringBitmap, Option<u32>)> {
