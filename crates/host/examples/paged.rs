@@ -30,8 +30,7 @@ use mio::{Poll, Token, Waker};
 use twinvol_host::disk::{DiskEngine, Engine, Files, engine};
 use twinvol_host::system::memory::Allocator;
 use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
-use twinvol_store::paged::{self, Forgery, Store};
-use twinvol_store::{BLOCK_BYTES, Mark, NoteKey, Record, Room, Tuning, zeros};
+use twinvol_store::{BLOCK_BYTES, Forgery, Mark, NoteKey, Record, Room, Store, Tuning, zeros};
 
 /// As in the daemon.
 #[global_allocator]
@@ -260,7 +259,7 @@ fn forge(directory: &Path, numbers: &[u32], is_warm: bool) {
         recent: numbers[2] * 1000,
         differing: numbers[3..].iter().map(|it| it * 1000).collect(),
     };
-    paged::forge(&mut Forged(&mut files), &forgery, &Tuning::default()).unwrap();
+    twinvol_store::forge(&mut Forged(&mut files), &forgery, &Tuning::default()).unwrap();
 }
 
 fn main() {
@@ -275,13 +274,13 @@ fn main() {
         return forge(directory, &numbers, first == "forge");
     } else if first == "create" {
         let (mut files, note) = (Files::create(directory).unwrap(), (NoteKey(0, 0), Bytes::new()));
-        paged::create(&mut files, u64::from(numbers[0]) << 30, note, &Tuning::default(), 1)
+        twinvol_store::create(&mut files, u64::from(numbers[0]) << 30, note, &Tuning::default(), 1)
             .unwrap();
     }
     let (began, mut files, is_forged) =
         (Instant::now(), Files::open(directory, true).unwrap(), first == "open-forged");
     let disk: &mut dyn Disk = if is_forged { &mut Forged(&mut files) } else { &mut files };
-    let recovered = paged::recover(disk).unwrap();
+    let recovered = twinvol_store::recover(disk).unwrap();
     print!("recovered {} commits in {:.2?}, ", recovered.commits, began.elapsed());
     let (blocks, store) =
         (recovered.volume_blocks(), recovered.start(disk, Tuning::default()).unwrap());

@@ -1,0 +1,81 @@
+//! Reading scattered blocks in as few operations as is worthwhile, so that a bad sector costs only its own.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::BLOCK_BYTES;
+use crate::disk::{Disk, Op, Outcome};
+use crate::entry::Address;
+
+/// Reading over this many unwanted blocks costs less than another operation.
+const MAX_GAP_BLOCKS: u32 = 3;
+const MAX_RUN_BLOCKS: usize = 256;
+
+/// Indexes into [`Gather::sorted`] that one operation covers.
+pub(super) type Span = Range<usize>;
+
+pub(super) struct Gather {
+    /// Each with its index in `found`.
+    sorted: Vec<(Address, usize)>,
+    pub(super) found: Vec<Outcome>,
+    spans_left: usize,
+    /// Blocks of spans that failed. They are read one at a time, or else the kernel would merge
+    /// neighbours into one request again, and fail them together.
+    retries: Vec<usize>,
+}
+
+impl Gather {
+    pub(super) fn plan(addresses: Vec<Address>) -> (Gather, Vec<Span>) {
+        let mut sorted = Vec::from_iter(addresses.into_iter().zip(0..));
+        sorted.sort_unstable();
+        let is_near = |(a, _): &(Address, _), (b, _): &(Address, _)| {
+            a.file == b.file && b.block - a.block <= MAX_GAP_BLOCKS + 1
+        };
+        let runs = sorted.chunk_by(is_near).flat_map(|run| run.chunks(MAX_RUN_BLOCKS));
+        let span =
+            |end: &mut usize, run: &[_]| Some(std::mem::replace(end, *end + run.len())..*end);
+        let spans = Vec::from_iter(runs.scan(0, span));
+        let found = vec![Ok(Bytes::new()); sorted.len()];
+        (Gather { sorted, found, spans_left: spans.len(), retries: Vec::new() }, spans)
+    }
+
+    pub(super) fn op(&self, span: &Span) -> Op {
+        let (first, last) = (self.sorted[span.start].0, self.sorted[span.end - 1].0);
+        let bytes = (last.block - first.block + 1) as usize * BLOCK_BYTES;
+        Op::Read { file: first.file, offset: first.offset(), bytes }
+    }
+
+    /// Returns the span to read next, if there is one now.
+    pub(super) fn take(&mut self, span: Span, outcome: Outcome) -> Option<Span> {
+        let first = self.sorted[span.start];
+        match outcome {
+            Ok(bytes) => self.sorted[span].iter().for_each(|&(address, index)| {
+                let start = (address.block - first.0.block) as usize * BLOCK_BYTES;
+                self.found[index] = Ok(bytes.slice(start..start + BLOCK_BYTES));
+            }),
+            Err(error) if span.len() == 1 => self.found[first.1] = Err(error),
+            Err(_) => self.retries.extend(span),
+        }
+        let retry = self.retries.pop_if(|_| self.spans_left == 1);
+        self.spans_left -= usize::from(retry.is_none());
+        retry.map(|index| index..index + 1)
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.spans_left == 0
+    }
+}
+
+/// For a store that is not running. The blocks come in the order of `addresses`.
+pub(crate) fn gather_now(disk: &mut dyn Disk, addresses: Vec<Address>) -> Vec<Outcome> {
+    let (mut gather, spans) = Gather::plan(addresses);
+    for first in spans {
+        let mut next = Some(first);
+        while let Some(span) = next {
+            let outcome = disk.run(gather.op(&span));
+            next = gather.take(span, outcome);
+        }
+    }
+    gather.found
+}

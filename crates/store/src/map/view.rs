@@ -1,0 +1,131 @@
+//! A part of the map that is in memory.
+
+use std::ops::Range;
+
+use crate::contents::Contents;
+use crate::contents::rows::{Row, Rows};
+use crate::disk::Disk;
+use crate::entry::{Data, Entry, Location, Place, Source};
+use crate::io::gather::gather_now;
+use crate::older::block_map::count_lookup;
+use crate::{BlockSet, Set, VersionId, page};
+
+/// Every version of some blocks. It borrows the store, so nothing changes while it is there.
+pub struct View<'a> {
+    pub(super) contents: &'a Contents,
+    pub(super) blocks: Range<u32>,
+    /// One for each segment.
+    pub(super) parts: Vec<Rows>,
+    /// The log is on the disk up to this position.
+    pub(super) written: u64,
+}
+
+impl View<'_> {
+    pub fn blocks(&self) -> Range<u32> {
+        self.blocks.clone()
+    }
+
+    fn row(&self, block: u32) -> Row<'_> {
+        assert!(self.blocks.contains(&block), "block {block} has not been loaded");
+        count_lookup();
+        let part = &self.parts[self.parts.partition_point(|it| it.blocks.end <= block)];
+        part.row(&self.contents.recent, block)
+    }
+
+    fn walk(&self, mut visit: impl FnMut(Row)) {
+        for part in &self.parts {
+            part.walk(&self.contents.recent, |row| {
+                count_lookup();
+                visit(row);
+            });
+        }
+    }
+
+    fn entry_in(&self, row: Row, version: VersionId) -> Option<Entry> {
+        self.contents.versions.sees(version, row.block).then_some(())?;
+        let Data { at, checksum } = row.data(version, &self.contents.now())?;
+        let source = match at {
+            Location::Home(slot) | Location::Away(slot) => Source::Disk(slot.address()),
+            Location::Logged(position) if position >= self.written => Source::Unwritten(position),
+            Location::Logged(position) => {
+                self.contents.recent.zones.address(position).map_or(Source::Nowhere, Source::Disk)
+            }
+            Location::Forgotten => Source::Nowhere,
+        };
+        Some(Entry { source, checksum })
+    }
+
+    pub fn place(&self, version: VersionId, block: u32) -> Place {
+        if !self.contents.has(version) || self.contents.set(Set::Unknown(version)).contains(block) {
+            return Place::Unknown;
+        }
+        self.entry(version, block).map_or(Place::Zero, Place::Slot)
+    }
+
+    /// What the version holds, even if that is unknown to its readers.
+    pub fn entry(&self, version: VersionId, block: u32) -> Option<Entry> {
+        self.entry_in(self.row(block), version)
+    }
+
+    /// What each version holds in this block.
+    pub(crate) fn entries_of(&self, block: u32) -> impl Iterator<Item = Entry> {
+        let row = self.row(block);
+        self.contents.versions.all().filter_map(move |version| self.entry_in(row, version))
+    }
+
+    /// Any version of `block` that this store has with that checksum.
+    pub fn find(&self, block: u32, checksum: u32) -> Option<Entry> {
+        self.entries_of(block).find(|entry| entry.checksum == checksum)
+    }
+
+    /// [`Self::entry`] of each block that has one, in order.
+    pub(crate) fn entries(&self, version: VersionId) -> Vec<(u32, Entry)> {
+        let mut entries = Vec::new();
+        self.walk(|row| entries.extend(self.entry_in(row, version).map(|it| (row.block, it))));
+        entries
+    }
+
+    /// The blocks for which [`Self::place`] is a slot, in order.
+    pub fn slots(&self, version: VersionId) -> Vec<(u32, Entry)> {
+        let (mut entries, unknown) =
+            (self.entries(version), self.contents.set(Set::Unknown(version)));
+        entries.retain(|&(block, _)| !unknown.contains(block));
+        entries
+    }
+
+    pub(super) fn differences(&self, [a, b]: [VersionId; 2]) -> BlockSet {
+        let (now, mut differing) = (self.contents.now(), crate::block_set::Ascending::default());
+        self.walk(|row| {
+            if row.data(a, &now) != row.data(b, &now) {
+                differing.push(row.block);
+            }
+        });
+        differing.finish()
+    }
+}
+
+impl Contents {
+    /// [`Map::load`](super::Map::load) for a store that is not running. If a page is beyond mending,
+    /// each block that it may have named reads as damaged.
+    pub fn load_now(&self, disk: &mut dyn Disk, blocks: Range<u32>) -> View<'_> {
+        let parts = self.directory.within(blocks.clone()).map(|(segment, blocks)| {
+            let indexes = segment.pages_of(&blocks);
+            let addresses = indexes.clone().map(|it| segment.address(it, self.geometry()));
+            let found = indexes.clone().zip(gather_now(disk, addresses.collect()));
+            let mut pages = Vec::from_iter(found.map(|(index, it)| segment.check_page(index, &it)));
+            if pages.iter().any(Result::is_err) {
+                let cell = gather_now(disk, segment.addresses(self.geometry()));
+                pages = segment.check(&cell).pages[indexes.clone()].to_vec();
+            }
+            let mut items = Vec::new();
+            for (key, page) in segment.keys[indexes].iter().zip(pages) {
+                match page {
+                    Ok(body) => _ = page::decode(&body, &blocks, &mut items),
+                    Err(_) => page::forgotten(key, &blocks, &mut items),
+                }
+            }
+            Rows { blocks, newest: segment.age.newest, items }
+        });
+        View { contents: self, parts: parts.collect(), blocks, written: u64::MAX }
+    }
+}

@@ -1,0 +1,229 @@
+//! One pool's dealings with the file system. They run strictly in turn, so that no range is reserved
+//! again while it is still being punched out.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::needs::{MAX_STEP_BLOCKS, Need};
+use crate::disk::{File, Op};
+use crate::io::{Io, RETRY_AFTER, Writer};
+use crate::tuning::Geometry;
+use crate::{BLOCK_BYTES, BlockSet, zeros};
+
+/// Fresh zones are written with zeros, this much at a time.
+const WARM_BLOCKS: u64 = 256;
+/// Some file systems cannot punch at all.
+const PUNCH_AGAIN_AFTER: Duration = Duration::from_secs(60);
+
+enum Kind {
+    Growth {
+        is_least: bool,
+    },
+    /// It waits until this position is vouched for.
+    Release {
+        logged: u64,
+    },
+    Refill(Range<u64>),
+}
+
+pub(super) struct Task {
+    kind: Kind,
+    file: File,
+    units: BlockSet,
+    steps: VecDeque<Op>,
+}
+
+/// The bytes of some units, as offsets and lengths of at most so many blocks.
+fn extents(
+    units: &BlockSet,
+    unit_blocks: u32,
+    most_blocks: u64,
+) -> impl Iterator<Item = (u64, u64)> {
+    let (unit, most) = (crate::offset_of(unit_blocks), most_blocks * BLOCK_BYTES as u64);
+    units.ranges().flat_map(move |run| {
+        let end = u64::from(run.end) * unit;
+        let starts =
+            std::iter::successors(Some(u64::from(run.start) * unit), move |it| Some(it + most));
+        starts.take_while(move |&it| it < end).map(move |it| (it, most.min(end - it)))
+    })
+}
+
+impl Task {
+    pub(super) fn grow(
+        file: File,
+        units: BlockSet,
+        is_least: bool,
+        warm: bool,
+        geometry: Geometry,
+    ) -> Task {
+        let extents = |most| extents(&units, geometry.unit_blocks(file), most);
+        let mut steps = VecDeque::new();
+        steps.extend(extents(MAX_STEP_BLOCKS).map(|(offset, bytes)| Op::Reserve {
+            file,
+            offset,
+            bytes,
+        }));
+        steps.extend(extents(WARM_BLOCKS).filter(|_| warm).map(|(offset, bytes)| {
+            let blocks = usize::try_from(bytes).expect("it is short") / BLOCK_BYTES;
+            Op::Write { file, offset, parts: zeros(blocks).collect() }
+        }));
+        steps.push_back(Op::Sync { file });
+        Task { kind: Kind::Growth { is_least }, file, units, steps }
+    }
+
+    pub(super) fn release(file: File, units: BlockSet, logged: u64, geometry: Geometry) -> Task {
+        let extents = extents(&units, geometry.unit_blocks(file), MAX_STEP_BLOCKS);
+        let steps = extents.map(|(offset, bytes)| Op::Punch { file, offset, bytes }).collect();
+        Task { kind: Kind::Release { logged }, file, units, steps }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Pool {
+    pub(super) need: Need,
+    pub(super) tasks: VecDeque<Task>,
+    is_busy: bool,
+    /// More than the least was refused. Holds the time at which that is asked for again.
+    pub(super) cautious: Option<Duration>,
+    /// The same for the least.
+    pub(super) refused: Option<Duration>,
+    pub(super) just_refused: bool,
+    /// Its need is known, and no punch has failed of late.
+    can_punch: bool,
+    next_punch: Duration,
+    pub(super) holes: VecDeque<(File, Range<u64>)>,
+    next_refill: Duration,
+}
+
+impl Pool {
+    pub(super) fn is_growing(&self) -> bool {
+        matches!(self.tasks.front(), Some(Task { kind: Kind::Growth { .. }, .. }))
+    }
+
+    pub(super) fn is_releasing(&self) -> bool {
+        matches!(self.tasks.front(), Some(Task { kind: Kind::Release { .. }, .. }))
+    }
+
+    pub(super) fn may_release(&self) -> bool {
+        self.can_punch && self.tasks.is_empty()
+    }
+
+    /// How much to grow by, if at all, and whether less would not do.
+    pub(super) fn review(
+        &mut self,
+        now: Duration,
+        need: Need,
+        available: u64,
+        is_awaited: bool,
+        is_tight: bool,
+    ) -> Option<(u64, bool)> {
+        (self.need, self.can_punch) = (need, now >= self.next_punch);
+        let asks_again = !std::mem::take(&mut self.just_refused) && is_awaited;
+        self.refused.take_if(|_| available >= need.least);
+        let is_bold = !is_tight && self.cautious.is_none_or(|retry| now >= retry);
+        if !self.tasks.is_empty() {
+            None
+        } else if is_bold && available < need.wanted {
+            Some(((need.wanted - available).max(need.steps[1]), false))
+        } else if available < need.least
+            && self.refused.is_none_or(|retry| asks_again || now >= retry)
+        {
+            self.refused = self.refused.map(|_| now + RETRY_AFTER);
+            Some(((need.least - available).max(need.steps[0]), true))
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn grow(&mut self, now: Duration, task: Task) {
+        let is_possible = !task.units.is_empty();
+        self.tasks.push_back(task);
+        if !is_possible {
+            self.complete(now, false);
+        }
+    }
+
+    pub(super) fn take_grown(&mut self) -> Option<(File, BlockSet)> {
+        let has_grown = self.is_growing() && !self.is_busy;
+        let task = self.tasks.pop_front_if(|it| has_grown && it.steps.is_empty())?;
+        self.cautious.take_if(|_| matches!(task.kind, Kind::Growth { is_least: false }));
+        self.refused = None;
+        Some((task.file, task.units))
+    }
+
+    fn can_step(&self, vouched: u64) -> bool {
+        let must_wait = |it: &Task| matches!(it.kind, Kind::Release { logged } if logged > vouched);
+        !self.is_busy && self.tasks.front().is_some_and(|it| !must_wait(it))
+    }
+
+    pub(super) fn step(&mut self, now: Duration, vouched: u64, io: &mut Io) {
+        if self.tasks.is_empty()
+            && now >= self.next_refill
+            && let Some((file, hole)) = self.holes.pop_front()
+        {
+            let steps =
+                [Op::Refill { file, offset: hole.start, bytes: hole.end - hole.start }].into();
+            self.tasks.push_back(Task {
+                kind: Kind::Refill(hole),
+                file,
+                units: BlockSet::new(),
+                steps,
+            });
+        }
+        if self.can_step(vouched)
+            && let Some(task) = self.tasks.front_mut()
+            && let Some(op) = task.steps.pop_front()
+        {
+            if let Op::Punch { file, offset, bytes } = op {
+                self.forget_holes(file, offset..offset + bytes);
+            }
+            self.is_busy = true;
+            io.submit(Writer::Space(self.tasks[0].file), op);
+        }
+    }
+
+    fn forget_holes(&mut self, file: File, punched: Range<u64>) {
+        for (of, hole) in std::mem::take(&mut self.holes) {
+            let gone = if of == file { punched.clone() } else { 0..0 };
+            let parts = [hole.start..hole.end.min(gone.start), hole.start.max(gone.end)..hole.end];
+            self.holes.extend(parts.into_iter().filter(|it| !it.is_empty()).map(|it| (of, it)));
+        }
+    }
+
+    /// Says whether space has gone back to the file system.
+    pub(super) fn complete(&mut self, now: Duration, had_room: bool) -> bool {
+        self.is_busy = false;
+        if had_room {
+            let (is_growing, is_releasing) = (self.is_growing(), self.is_releasing());
+            return self.tasks.pop_front_if(|it| !is_growing && it.steps.is_empty()).is_some()
+                && is_releasing;
+        }
+        let task = self.tasks.pop_front().expect("a step was outstanding");
+        match task.kind {
+            Kind::Growth { is_least: true } => {
+                (self.refused, self.just_refused) = (Some(now + RETRY_AFTER), true)
+            }
+            Kind::Growth { is_least: false } => self.cautious = Some(now + 4 * RETRY_AFTER),
+            Kind::Release { .. } => {
+                (self.can_punch, self.next_punch) = (false, now + PUNCH_AGAIN_AFTER)
+            }
+            // The others have their turn first: a full XFS refuses even what is reserved already.
+            Kind::Refill(hole) => {
+                self.holes.push_back((task.file, hole));
+                self.next_refill = now + 4 * RETRY_AFTER;
+            }
+        }
+        false
+    }
+
+    pub(super) fn hear_of_room(&mut self) {
+        (self.refused, self.just_refused) = (self.refused.map(|_| Duration::ZERO), false);
+    }
+
+    pub(super) fn deadline(&self, vouched: u64) -> Option<Duration> {
+        self.can_step(vouched)
+            .then_some(Duration::ZERO)
+            .or(self.refused.filter(|_| self.tasks.is_empty()))
+    }
+}

@@ -1,0 +1,168 @@
+//! Reading the commits that no checkpoint has.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::contents::change::Change;
+use crate::contents::zones::Zones;
+use crate::disk::{Disk, Outcome};
+use crate::entry::{Address, Entry, Source};
+use crate::format::{self, Position, Superblock};
+use crate::io::gather::gather_now;
+use crate::log::dump::{self, DAMAGED_LOG};
+use crate::log::layout::{Commit, HEAD_BLOCKS, Head};
+use crate::opening::Mend;
+use crate::{BLOCK_BYTES, OpenError, checksum};
+
+/// 4 MiB, which is small enough for the daemon to reuse its buffers.
+const READ_BLOCKS: u64 = 1024;
+/// No honest commit adds so many.
+const MOST_NEW_ZONES: usize = 1 << 16;
+
+pub(super) struct Tail {
+    /// Those whose frames are intact, in an unbroken chain.
+    pub(super) commits: Vec<Found>,
+    /// How many intact heads lie beyond its end.
+    pub(super) strays: u64,
+    /// Commits before this position are vouched for.
+    pub(super) synced: u64,
+}
+
+pub(super) struct Found {
+    /// Without its data.
+    pub(super) commit: Commit,
+    pub(super) end: Position,
+    pub(super) damaged: Vec<(u32, Entry)>,
+    /// A block that the disk cannot read says nothing of the commit. One with other data does.
+    pub(super) may_be_torn: bool,
+    pub(super) mends: Vec<Mend>,
+}
+
+struct Reader<'a> {
+    disk: &'a mut dyn Disk,
+    zones: Zones,
+    store_id: u64,
+    /// Blocks that have been read ahead, from this position on.
+    first: u64,
+    ahead: VecDeque<(Address, Outcome)>,
+}
+
+pub(super) fn read(
+    disk: &mut dyn Disk,
+    zones: Zones,
+    superblock: &Superblock,
+) -> Result<Tail, OpenError> {
+    let (store_id, mut end) = (superblock.store_id, superblock.checkpoint.through);
+    let mut reader = Reader { disk, zones, store_id, first: end.block, ahead: VecDeque::new() };
+    let mut tail = Tail { commits: Vec::new(), strays: 0, synced: superblock.synced };
+    while let Some(found) = reader.commit(end)? {
+        (end, tail.synced) = (found.end, tail.synced.max(found.commit.chain.synced));
+        tail.commits.push(found);
+    }
+    // Any intact head can vouch, even one beyond a gap: that is how a gap is told from a tail.
+    for position in end.block..reader.zones.end() {
+        let Some((_, found)) = reader.blocks(position..position + 1).pop() else { break };
+        let head = found.ok().and_then(|it| Some(format::unframe::<Head>(store_id, &it)?.0));
+        if let Some(head) = head.filter(|it| it.chain.start.block == position) {
+            (tail.strays, tail.synced) = (tail.strays + 1, tail.synced.max(head.chain.synced));
+        }
+    }
+    Ok(tail)
+}
+
+impl Reader<'_> {
+    /// Fewer if the log has no zones for all.
+    fn blocks(&mut self, positions: Range<u64>) -> Vec<(Address, Outcome)> {
+        let passed =
+            usize::try_from(positions.start.wrapping_sub(self.first)).unwrap_or(usize::MAX);
+        self.ahead.drain(..passed.min(self.ahead.len()));
+        self.first = positions.start;
+        while let next = self.first + self.ahead.len() as u64
+            && next < positions.end
+            && let addresses =
+                Vec::from_iter((next..next + READ_BLOCKS).map_while(|it| self.zones.address(it)))
+            && !addresses.is_empty()
+        {
+            self.ahead.extend(addresses.clone().into_iter().zip(gather_now(self.disk, addresses)));
+        }
+        self.ahead.iter().zip(positions).map(|(it, _)| it.clone()).collect()
+    }
+
+    /// The frame with parity that lies there, if it is right or can be made so.
+    fn frame(
+        &mut self,
+        positions: Range<u64>,
+        is_right: impl Fn(&[u8]) -> bool,
+        mends: &mut Vec<Mend>,
+    ) -> Result<Option<Bytes>, OpenError> {
+        let blocks = self.blocks(positions);
+        let as_read =
+            Vec::from_iter(blocks.iter().map(|it| it.1.as_deref().unwrap_or(&[0; BLOCK_BYTES])));
+        let as_read = Bytes::from(as_read.concat());
+        let intact = is_right(&as_read)
+            .then(|| as_read.clone())
+            .or_else(|| format::mend(&as_read, is_right));
+        let Some(frame) = intact else {
+            // A commit that cannot be read must not pass for a torn one. With parity, that takes two.
+            let second_error = blocks.into_iter().filter_map(|it| it.1.err()).nth(1);
+            return second_error.map_or(Ok(None), |error| Err(error.into()));
+        };
+        for (at, block) in format::flaws(&as_read, &frame) {
+            let (address, found) = blocks.get(at / BLOCK_BYTES).ok_or(DAMAGED_LOG)?;
+            mends.push(Mend {
+                file: address.file,
+                offset: address.offset(),
+                block,
+                is_damage: found.is_err(),
+            });
+        }
+        Ok(Some(frame))
+    }
+
+    fn commit(&mut self, start: Position) -> Result<Option<Found>, OpenError> {
+        let (store_id, mut mends, data_start) =
+            (self.store_id, Vec::new(), start.block + HEAD_BLOCKS);
+        let is_next = |it: &[u8]| {
+            format::unframe::<Head>(store_id, it).is_some_and(|it| it.0.chain.start == start)
+        };
+        let Some(frame) = self.frame(start.block..data_start, is_next, &mut mends)? else {
+            return Ok(None);
+        };
+        let (head, inline, hash) =
+            format::unframe::<Head>(store_id, &frame).expect("it was just seen");
+        let zones = Vec::from_iter(head.zones.into_iter().flatten().take(MOST_NEW_ZONES));
+        self.zones.extend(&zones);
+        let data_end = data_start + u64::from(head.data_blocks);
+        let data = self.blocks(data_start..data_end);
+        let (mut changes, mut end) = (Bytes::copy_from_slice(inline), data_end);
+        if let Some((blocks, hash)) = head.more {
+            end += u64::from(blocks);
+            let is_it =
+                |it: &[u8]| format::unframe::<()>(!store_id, it).is_some_and(|it| it.2 == hash);
+            let Some(frame) = self.frame(data_end..end, is_it, &mut mends)? else {
+                return Ok(None);
+            };
+            changes = frame
+                .slice_ref(format::unframe::<()>(!store_id, &frame).expect("it was just seen").1);
+        }
+
+        let decoded = dump::decode(&changes)?;
+        let (mut damaged, mut may_be_torn, mut data) = (Vec::new(), false, data.into_iter());
+        for (change, written) in decoded.iter().filter_map(|it| Some((it, it.written()?))) {
+            let (address, found) = data.next().ok_or(DAMAGED_LOG)?;
+            let is_right =
+                found.as_ref().is_ok_and(|it| checksum(written.block, it) == written.checksum);
+            if !is_right && matches!(change, Change::Put(..)) {
+                damaged.push((
+                    written.block,
+                    Entry { source: Source::Disk(address), checksum: written.checksum },
+                ));
+                may_be_torn |= found.is_ok();
+            }
+        }
+        let commit = Commit { chain: head.chain, zones, changes, data: Vec::new() };
+        Ok(Some(Found { commit, end: Position { block: end, hash }, damaged, may_be_torn, mends }))
+    }
+}

@@ -1,0 +1,135 @@
+//! Merging the recent changes into rows, and choosing where their data goes.
+//!
+//! A row has every version of its block, so a slot that none of them has is dead. Nothing is counted.
+//! New data goes over dead data of the same block, and so a volume stays in the order in which it was
+//! first written. If another version still needs the block's *home*, the new data lies *away* until then.
+
+use std::ops::Range;
+
+use crate::contents::bucket::Moment;
+use crate::contents::rows::Row;
+use crate::contents::versions::Versions;
+use crate::contents::zones::Zones;
+use crate::entry::{Address, Data, Location, Slot};
+use crate::page::{self, Holder, Item, Packer, is_at_home};
+use crate::space::Space;
+use crate::tuning::Paging;
+use crate::{BlockSet, VersionId};
+
+/// Taking slots from a large set is slow, so they are taken this many at a time.
+const SLOTS_AT_HAND: u64 = 256;
+
+/// The checksum goes along unchanged, so data that is damaged stays so.
+#[derive(Clone, Copy)]
+pub(super) struct Move {
+    pub(super) from: Address,
+    pub(super) to: Address,
+}
+
+#[derive(Default)]
+pub(super) struct Merger {
+    pub(super) packer: Packer,
+    pub(super) moves: Vec<Move>,
+    pub(super) taken: Vec<Slot>,
+    pub(super) freed: Vec<Slot>,
+    pub(super) at_hand: Vec<Slot>,
+    pub(super) lacks_slots: bool,
+    homecomings_left: usize,
+    /// The excerpts that see any of the visit's blocks, and those blocks.
+    excerpts: (Vec<VersionId>, BlockSet),
+    views: Vec<(VersionId, Option<Data>)>,
+    /// The row's dead data, that at home last.
+    dead: Vec<Data>,
+    row: Vec<Item>,
+}
+
+fn slot_of(data: Data) -> Option<Slot> {
+    match data.at {
+        Location::Home(slot) | Location::Away(slot) => Some(slot),
+        Location::Logged(_) | Location::Forgotten => None,
+    }
+}
+
+impl Merger {
+    pub(super) fn new(blocks: Range<u32>, versions: &Versions, paging: &Paging) -> Merger {
+        let mut excerpts = (Vec::new(), BlockSet::new());
+        for (&version, seen) in
+            versions.excerpts.iter().filter(|it| it.1.intersects(blocks.clone()))
+        {
+            excerpts.0.push(version);
+            excerpts.1.union_with(seen);
+        }
+        let (packer, homecomings_left) = (Packer::new(paging.page_bytes), paging.homecomings);
+        Merger { packer, homecomings_left, excerpts, ..Merger::default() }
+    }
+
+    #[inline]
+    pub(super) fn merge(&mut self, row: Row, moment: &Moment, zones: &Zones, space: &mut Space) {
+        if row.steps.is_empty() && row.items.len() == 1 {
+            self.packer.push(row.items);
+        } else if self.rework(row, moment, zones, space).is_none() {
+            self.lacks_slots = true;
+        }
+    }
+
+    fn rework(
+        &mut self,
+        row: Row,
+        moment: &Moment,
+        zones: &Zones,
+        space: &mut Space,
+    ) -> Option<()> {
+        let (versions, block) = (moment.versions, row.block);
+        let excerpts = if self.excerpts.1.contains(block) { &self.excerpts.0[..] } else { &[] };
+        let seeing =
+            versions.whole().chain(excerpts.iter().copied().filter(|&it| versions.sees(it, block)));
+        self.views.clear();
+        self.views.extend(seeing.map(|version| (version, row.data(version, moment))));
+        self.dead.clear();
+        for data in row.items.iter().filter_map(|it| it.data) {
+            if self.views.iter().all(|it| it.1 != Some(data)) && !self.dead.contains(&data) {
+                self.dead.push(data);
+            }
+        }
+        self.dead.sort_by_key(|&it| is_at_home(Some(it)));
+
+        // The volume comes first, and so has the first claim to the home.
+        for index in 0..self.views.len() {
+            let Some(data @ Data { at: Location::Logged(position), .. }) = self.views[index].1
+            else {
+                continue;
+            };
+            let slot = self.dead.pop().and_then(slot_of).or_else(|| self.allocate(space))?;
+            // Only data that a later change hides can have lost its zone.
+            self.relocate(data, zones.address(position), slot);
+        }
+        let away = self.views.iter().filter_map(|it| it.1).find(|&it| !is_at_home(Some(it)));
+        let mut vacant = away.and_then(|_| self.dead.pop_if(|it| is_at_home(Some(*it))));
+        if let Some((away, home)) = away.zip(vacant.take_if(|_| self.homecomings_left > 0)) {
+            self.homecomings_left -= 1;
+            self.relocate(away, slot_of(away).map(Slot::address), slot_of(home)?);
+            self.dead.push(away);
+        }
+        self.freed.extend(self.dead.iter().copied().filter_map(slot_of));
+        page::make_row(block, &self.views, 1 + versions.others.len(), &mut self.row);
+        self.row.extend(vacant.map(|it| Item { block, holder: Holder::Nobody, data: Some(it) }));
+        self.packer.push(&self.row);
+        Some(())
+    }
+
+    fn relocate(&mut self, data: Data, from: Option<Address>, to: Slot) {
+        self.moves.extend(from.map(|from| Move { from, to: to.address() }));
+        let has_home = self.views.iter().any(|it| is_at_home(it.1));
+        let at = if has_home { Location::Away(to) } else { Location::Home(to) };
+        for (_, view) in self.views.iter_mut().filter(|it| it.1 == Some(data)) {
+            *view = Some(Data { at, ..data });
+        }
+    }
+
+    fn allocate(&mut self, space: &mut Space) -> Option<Slot> {
+        if self.at_hand.is_empty() {
+            self.at_hand = space.take_slots(SLOTS_AT_HAND);
+        }
+        self.at_hand.pop().inspect(|&slot| self.taken.push(slot))
+    }
+}

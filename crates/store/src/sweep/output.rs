@@ -1,0 +1,168 @@
+//! A visit's writes: the data that it moves and the cells that it fills, and then their syncs.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::merge::Move;
+use crate::disk::{DiskError, File, Op, Outcome};
+use crate::entry::Address;
+use crate::io::{Io, RETRY_AFTER, Reader, VisitId, Writer};
+use crate::rules::Rule;
+use crate::zeros;
+
+/// 64 KiB. A commit may have to wait behind one such operation.
+pub(super) const PIECE_BLOCKS: usize = 16;
+/// Data is given up as damaged when it has been unreadable so many times, from a disk that reads.
+const READ_ATTEMPTS: u8 = 3;
+const SUPERBLOCKS: [Address; 2] =
+    [Address { file: File::Blocks, block: 0 }, Address { file: File::Blocks, block: 1 }];
+
+enum Content {
+    Pages(Vec<Bytes>),
+    Moves(Range<usize>),
+}
+
+/// One write.
+struct Piece {
+    to: Address,
+    content: Content,
+    attempts: u8,
+    /// How many operations are reading for it.
+    reads: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Output {
+    moves: Vec<Move>,
+    pieces: Vec<Piece>,
+    files: Vec<File>,
+    /// Pieces that have yet to begin, each not before that time.
+    waiting: VecDeque<(Duration, usize)>,
+    pub(super) running: usize,
+    /// [`Io::refused_syncs`] when the first piece began.
+    refused_syncs: Option<u64>,
+    is_syncing: bool,
+}
+
+impl Output {
+    pub(super) fn new(mut moves: Vec<Move>, cells: Vec<(Address, Vec<Bytes>)>) -> Output {
+        moves.sort_unstable_by_key(|it| it.to);
+        let (mut pieces, mut next) = (Vec::new(), 0);
+        let mut add = |to, content| pieces.push(Piece { to, content, attempts: 0, reads: 0 });
+        for run in moves.chunk_by(|a, b| a.to.precedes(b.to)).flat_map(|it| it.chunks(PIECE_BLOCKS))
+        {
+            add(run[0].to, Content::Moves(next..next + run.len()));
+            next += run.len();
+        }
+        for (first, blocks) in cells {
+            for (block, some) in
+                (first.block..).step_by(PIECE_BLOCKS).zip(blocks.chunks(PIECE_BLOCKS))
+            {
+                add(Address { block, ..first }, Content::Pages(some.to_vec()));
+            }
+        }
+        let files = File::PAGED
+            .into_iter()
+            .filter(|&file| pieces.iter().any(|it| it.to.file == file))
+            .collect();
+        let mut output = Output { moves, pieces, files, ..Output::default() };
+        output.begin_at(Duration::ZERO);
+        output
+    }
+
+    fn begin_at(&mut self, time: Duration) {
+        self.waiting = (0..self.pieces.len()).map(|index| (time, index)).collect();
+        (self.refused_syncs, self.is_syncing) = (None, false);
+    }
+
+    /// When the next piece may begin.
+    pub(super) fn next_piece(&self) -> Option<Duration> {
+        self.waiting.front().map(|it| it.0)
+    }
+
+    pub(super) fn is_moving(&self) -> bool {
+        self.running > 0 && !self.is_syncing
+    }
+
+    /// Begins pieces until `allowed` operations are used up. Says whether all is durable.
+    pub(super) fn poll(
+        &mut self,
+        now: Duration,
+        id: VisitId,
+        allowed: &mut usize,
+        io: &mut Io,
+    ) -> bool {
+        while *allowed > 0
+            && let Some((_, index)) = self.waiting.pop_front_if(|it| it.0 <= now)
+        {
+            self.refused_syncs.get_or_insert(io.refused_syncs(&self.files));
+            let piece = &mut self.pieces[index];
+            match &piece.content {
+                Content::Pages(parts) => write(piece.to, parts.clone(), id, io),
+                Content::Moves(moves) => {
+                    let sources = self.moves[moves.clone()].iter().map(|it| it.from);
+                    let controls = SUPERBLOCKS.into_iter().filter(|_| piece.attempts > 0);
+                    piece.reads =
+                        io.gather(Reader::Move(id, index), sources.chain(controls).collect());
+                }
+            }
+            self.running += piece.reads.max(1);
+            *allowed = allowed.saturating_sub(piece.reads.max(1));
+        }
+        if self.running > 0 || !self.waiting.is_empty() {
+            return false;
+        }
+        let is_in_doubt =
+            self.refused_syncs.is_some_and(|then| then != io.refused_syncs(&self.files));
+        if is_in_doubt && !Rule::WriteAgainAfterRefusedSync.is_broken() {
+            self.begin_at(now + RETRY_AFTER);
+            return false;
+        }
+        if !std::mem::replace(&mut self.is_syncing, true) && !Rule::SyncBeforeSwept.is_broken() {
+            for &file in &self.files {
+                io.submit(Writer::Visit(id), Op::Sync { file });
+                self.running += 1;
+            }
+        }
+        self.running == 0
+    }
+
+    /// Returns how many blocks are now on their way. The error is that of a disk that reads nothing,
+    /// and which will be tried again.
+    pub(super) fn gathered(
+        &mut self,
+        now: Duration,
+        (id, index): (VisitId, usize),
+        mut found: Vec<Outcome>,
+        io: &mut Io,
+    ) -> Result<usize, DiskError> {
+        let piece = &mut self.pieces[index];
+        self.running -= std::mem::take(&mut piece.reads);
+        if piece.attempts > 0
+            && let Some(Err(error)) =
+                found.drain(found.len() - SUPERBLOCKS.len()..).reduce(Result::or)
+        {
+            piece.attempts = 1;
+            self.waiting.push_back((now + RETRY_AFTER, index));
+            return Err(error);
+        }
+        if found.iter().any(Result::is_err) && piece.attempts + 1 < READ_ATTEMPTS {
+            piece.attempts += 1;
+            self.waiting.push_back((now + RETRY_AFTER, index));
+            return Ok(0);
+        }
+        let or_zeros = |it: Outcome| it.ok().or_else(|| zeros(1).next());
+        let parts = Vec::from_iter(found.into_iter().filter_map(or_zeros));
+        let blocks = parts.len();
+        write(piece.to, parts, id, io);
+        self.running += 1;
+        Ok(blocks)
+    }
+}
+
+fn write(to: Address, parts: Vec<Bytes>, id: VisitId, io: &mut Io) {
+    io.insist(Writer::Visit(id), Op::Write { file: to.file, offset: to.offset(), parts });
+}

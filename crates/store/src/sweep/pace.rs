@@ -1,0 +1,148 @@
+//! How fast the sweep goes, and how long the log may be.
+//!
+//! The cursor is tied to the log: one lap for each so many blocks written. If it waited for a full log
+//! instead, every segment would need the log's oldest part, and none would be freed for a whole lap.
+//! But it follows the writes with a *lag*, so that a burst goes into the log alone, and its cost is
+//! spread over the time after it. Only when the log runs short does the sweep hurry.
+
+#![expect(clippy::cast_possible_truncation, reason = "rates need not be exact")]
+
+use std::time::Duration;
+
+use crate::contents::Contents;
+use crate::tuning::Paging;
+
+/// The log holds this share of the data. A lap rewrites the map, which is an eighth of that.
+const DATA_PER_LOG_BLOCK: u64 = 128;
+pub(crate) const LEAST_DEPTH: usize = 4;
+pub(crate) const MOST_DEPTH: usize = 128;
+const CHEAP_PAGES: u64 = 256;
+const MOST_RATION: f64 = 256.0;
+
+/// In blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct LogSize {
+    pub(crate) reserved: u64,
+    pub(crate) unused: u64,
+    /// What the disk could add.
+    pub(crate) obtainable: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    /// The log's end, and the time, at the last update.
+    last: Option<(u64, Duration)>,
+    /// The blocks that the sweep has yet to follow: a [`Paging::burst`]'s worth, under a steady load.
+    lag: f64,
+    /// How many segments are due.
+    pub(crate) credit: f64,
+    /// What the log may grow to.
+    pub(crate) limit: u64,
+    /// What of that is left for data.
+    pub(crate) headroom: u64,
+    pub(crate) lap: u64,
+    /// From 0 while the log has room, to 1 when it is full.
+    pressure: f64,
+    /// Under pressure, how many more blocks may be written.
+    ration: f64,
+    /// The most recent changes that there have been, in this period and the last, and when this one ends.
+    peaks: ([u64; 2], Duration),
+    has_written: bool,
+    /// When the lull after the last write begins.
+    lull: Option<Duration>,
+}
+
+impl Pace {
+    pub(crate) fn update(
+        &mut self,
+        now: Duration,
+        end: u64,
+        log: LogSize,
+        contents: &Contents,
+        paging: &Paging,
+    ) {
+        let is_first = self.last.is_none();
+        let (then_end, then) = self.last.replace((end, now)).unwrap_or((end, now));
+        self.lag += (end - then_end) as f64;
+        let followed = self.lag * now.saturating_sub(then).div_duration_f64(paging.burst).min(1.0);
+        self.lag -= followed;
+
+        let (lag, reserve) = (self.lag as u64, paging.record_reserve_blocks);
+        let base = (contents.used_slots() / DATA_PER_LOG_BLOCK).max(paging.min_log_blocks);
+        let possible = log.reserved.saturating_add(log.obtainable).min(paging.max_log_blocks);
+        self.limit = (base + 2 * lag).min(possible);
+        let capacity = self.limit.max(log.reserved).saturating_sub(reserve).max(1);
+        self.lap = ((base - reserve) / 8 * 7).max(lag / 3 * 2).min(capacity / 8 * 7).max(1);
+        self.headroom = capacity.saturating_sub(log.reserved.saturating_sub(log.unused));
+        let wanted = (capacity - self.lap).min(capacity / 2) as f64 / 2.0;
+        self.pressure = (1.0 - self.headroom as f64 / wanted.max(1.0)).max(0.0);
+
+        let segments = contents.directory.len() as f64;
+        self.credit = (self.credit + followed / self.lap as f64 * segments).min(segments);
+        if std::mem::take(&mut self.has_written) || is_first {
+            self.lull = Some(now + paging.lull);
+        }
+        if self.pressure == 0.0 {
+            self.ration = MOST_RATION;
+        }
+        if now >= self.peaks.1 {
+            self.peaks = ([0, self.peaks.0[0]], now + paging.burst);
+        }
+        self.peaks.0[0] = self.peaks.0[0].max(contents.recent.counts.puts);
+    }
+
+    /// Says once that a lull has begun, if a lap is worth it. A few sales a night must not each cost a segment.
+    pub(super) fn take_lull(&mut self, now: Duration, contents: &Contents) -> bool {
+        let puts = contents.recent.counts.puts;
+        self.lull.take_if(|it| now >= *it).is_some()
+            && puts > 0
+            && contents.directory.pages <= CHEAP_PAGES + puts
+    }
+
+    pub(crate) fn is_pressed(&self) -> bool {
+        self.pressure > 0.0
+    }
+
+    /// How many of the sweep's operations may run at once.
+    pub(crate) fn depth(&self) -> usize {
+        let overdue = (self.credit as usize).min(4 * LEAST_DEPTH);
+        (LEAST_DEPTH + overdue + (self.pressure.sqrt() * 4.0 * MOST_DEPTH as f64) as usize)
+            .min(MOST_DEPTH)
+    }
+
+    pub(crate) fn lag(&self) -> u64 {
+        self.lag as u64
+    }
+
+    /// The log is left this long, so that it need not grow again for each burst.
+    pub(crate) fn most_kept(&self) -> u64 {
+        self.limit + 4 * self.lag as u64
+    }
+
+    pub(crate) fn peak_puts(&self) -> u64 {
+        self.peaks.0[0].max(self.peaks.0[1])
+    }
+
+    /// It may take a whole lap to free any of the log. So under pressure, writes get what is left at
+    /// the rate at which the lap goes on, and do not use it up and then all stop.
+    pub(crate) fn moved(&mut self, blocks: usize, puts: u64) {
+        let share = (3.0 * self.headroom as f64 / puts.max(1) as f64).max(1.0 / 16.0);
+        self.ration = (self.ration + blocks as f64 * share).min(MOST_RATION);
+    }
+
+    pub(crate) fn wrote_block(&mut self) {
+        self.has_written = true;
+        self.ration = (self.ration - 1.0).max(-MOST_RATION);
+    }
+
+    pub(crate) fn is_rationed(&self) -> bool {
+        self.is_pressed() && self.ration <= 0.0
+    }
+
+    /// Until the lag and the peaks have died away, they change with time alone.
+    pub(crate) fn deadline(&self, contents: &Contents, paging: &Paging) -> Option<Duration> {
+        let is_fading = self.lag as u64 > paging.min_log_blocks / 16
+            || self.peak_puts() > contents.recent.counts.puts;
+        self.last.filter(|_| is_fading).map(|(_, then)| then + paging.burst / 16).or(self.lull)
+    }
+}

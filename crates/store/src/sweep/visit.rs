@@ -1,0 +1,236 @@
+//! A *visit* reads a segment, or a few small ones, merges the recent changes into it, moves their data
+//! from the log into slots, writes the result to free cells, syncs, and ends in a [`Swept`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::merge::Merger;
+use super::output::Output;
+use crate::ReadId;
+use crate::contents::Contents;
+use crate::contents::bucket::Moment;
+use crate::contents::change::Swept;
+use crate::contents::directory::{Age, Segment};
+use crate::contents::rows::Rows;
+use crate::disk::{DiskError, File, Outcome};
+use crate::entry::{Address, Units};
+use crate::log::commit::Cut;
+use crate::map::cache::Cache;
+use crate::page::{self, Page};
+use crate::space::Space;
+use crate::tuning::Paging;
+
+pub(super) enum Stage {
+    Reading,
+    Merging,
+    /// It waits for a cell for each of these that has pages.
+    Placing(Vec<Draft>),
+    Writing(Box<(Output, Ended)>),
+}
+
+/// A segment that has no cell yet.
+pub(super) struct Draft {
+    blocks: Range<u32>,
+    age: Age,
+    pages: Vec<Page>,
+}
+
+pub(crate) struct Ended {
+    pub(crate) swept: Swept,
+    pub(crate) old: Vec<Arc<Segment>>,
+    /// Of the new pages.
+    pub(crate) bodies: Vec<Vec<u8>>,
+}
+
+pub(super) struct Visit {
+    pub(super) stage: Stage,
+    /// Each with the bodies of its pages.
+    old: Vec<(Arc<Segment>, Vec<Bytes>)>,
+    pub(super) blocks: Range<u32>,
+    /// The blocks before this one are merged.
+    pub(super) next: u32,
+    cut: Cut,
+    /// Reads before this one may still be using what the visit overwrites.
+    pub(super) next_read: ReadId,
+    merger: Merger,
+}
+
+impl Visit {
+    pub(super) fn new(
+        old: Vec<Arc<Segment>>,
+        cut: Cut,
+        next_read: ReadId,
+        paging: &Paging,
+    ) -> Visit {
+        let blocks = old[0].blocks.start..old[old.len() - 1].blocks.end;
+        Visit {
+            stage: if old.iter().any(|it| it.cell.is_some()) {
+                Stage::Reading
+            } else {
+                Stage::Merging
+            },
+            old: old.into_iter().map(|it| (it, Vec::new())).collect(),
+            next: blocks.start,
+            merger: Merger::new(blocks.clone(), &cut.versions, paging),
+            blocks,
+            cut,
+            next_read,
+        }
+    }
+
+    pub(super) fn output(&self) -> Option<&Output> {
+        if let Stage::Writing(writing) = &self.stage { Some(&writing.0) } else { None }
+    }
+
+    pub(super) fn output_mut(&mut self) -> &mut Output {
+        let Stage::Writing(writing) = &mut self.stage else { unreachable!("it has an operation") };
+        &mut writing.0
+    }
+
+    pub(super) fn addresses(&self, contents: &Contents) -> Vec<Address> {
+        self.old.iter().flat_map(|it| it.0.addresses(contents.geometry())).collect()
+    }
+
+    /// Takes the blocks of its segments' cells. The error is that of a page beyond mending.
+    pub(super) fn read(
+        &mut self,
+        mut found: &[Outcome],
+        cache: &mut Cache,
+    ) -> Result<(), DiskError> {
+        for (segment, bodies) in self.old.iter_mut().filter(|it| it.0.cell.is_some()) {
+            let checked =
+                segment.check(found.split_off(..=segment.keys.len()).expect("all were read"));
+            *bodies = checked.pages.into_iter().collect::<Result<_, _>>()?;
+            cache.found_damage(segment, checked.damaged, true);
+        }
+        self.stage = Stage::Merging;
+        Ok(())
+    }
+
+    /// From `next` to `end`, or to the end of that segment.
+    fn rows_until(&self, end: impl Fn(&Segment) -> u32) -> (Rows, Age) {
+        let found = self.old.iter().find(|it| self.next < it.0.blocks.end);
+        let (segment, bodies) = found.expect("it has blocks left");
+        let (blocks, mut items) = (self.next..end(segment).min(segment.blocks.end), Vec::new());
+        bodies[segment.pages_of(&blocks)]
+            .iter()
+            .for_each(|it| _ = page::decode(it, &blocks, &mut items));
+        (Rows { blocks, newest: segment.age.newest, items }, segment.age)
+    }
+
+    /// Merges about so many rows.
+    pub(super) fn merge(
+        &mut self,
+        mut rows_left: usize,
+        contents: &Contents,
+        space: &mut Space,
+        paging: &Paging,
+    ) -> Result<(), DiskError> {
+        const ROWS_FOR_A_SLICE: usize = 16;
+        let recent = &contents.recent;
+        while rows_left > 0 && !self.has_merged_enough(paging) {
+            let rest = self.next..recent.bucket_of(self.next).blocks.end;
+            let (rows, _) = self.rows_until(|it| {
+                it.keys[it.pages_of(&rest)].first().map_or(rest.end, |key| key.end.min(rest.end))
+            });
+            let moment =
+                Moment { versions: &self.cut.versions, cut: self.cut.at, latest: recent.latest };
+            let mut count = ROWS_FOR_A_SLICE;
+            rows.walk(recent, |row| {
+                count += 1;
+                self.merger.merge(row, &moment, &recent.zones, space);
+            });
+            (self.next, rows_left) = (rows.blocks.end, rows_left.saturating_sub(count));
+        }
+        space.usable.add_slots(&mut self.merger.at_hand);
+        if self.has_merged_enough(paging) {
+            self.stage = Stage::Placing(self.drafts(contents.geometry().most_pages())?);
+        }
+        Ok(())
+    }
+
+    /// One segment can have most of the log. It then takes several visits, so that each has a bounded
+    /// record. But a full one that is wholly overwritten is not split for that.
+    fn has_merged_enough(&self, paging: &Paging) -> bool {
+        let has_rows_left =
+            self.old.iter().filter_map(|it| it.0.keys.last()).any(|it| it.end > self.next);
+        self.next == self.blocks.end
+            || self.merger.moves.len() >= paging.visit_moves << u8::from(has_rows_left)
+    }
+
+    fn drafts(&mut self, most_pages: usize) -> Result<Vec<Draft>, DiskError> {
+        let (age, pages) = (Age::of(&self.cut.versions), self.merger.packer.finish());
+        let mut drafts =
+            Draft { blocks: self.blocks.start..self.next, age, pages }.split(most_pages)?;
+        self.old.retain(|it| it.0.blocks.start < self.next);
+        self.blocks.end = self.old[self.old.len() - 1].0.blocks.end;
+        if self.next < self.blocks.end {
+            let (Rows { blocks, items, .. }, age) = self.rows_until(|_| u32::MAX);
+            items.chunk_by(|a, b| a.block == b.block).for_each(|row| self.merger.packer.push(row));
+            drafts.extend(
+                Draft { blocks, age, pages: self.merger.packer.finish() }.split(most_pages)?,
+            );
+        }
+        Ok(drafts)
+    }
+
+    pub(super) fn cells_wanted(&self) -> u64 {
+        let Stage::Placing(drafts) = &self.stage else { return 0 };
+        drafts.iter().filter(|it| !it.pages.is_empty()).count() as u64
+    }
+
+    pub(super) fn lacks_slots(&self) -> bool {
+        self.merger.lacks_slots
+    }
+
+    /// There are cells enough.
+    pub(super) fn place(
+        &mut self,
+        contents: &Contents,
+        space: &mut Space,
+        mut seed: impl FnMut() -> u64,
+    ) {
+        let (mut taken, mut freed) = (Units::default(), Units::default());
+        taken[File::Map] = space.take(File::Map, self.cells_wanted());
+        freed[File::Map] = self.old.iter().filter_map(|it| it.0.cell).collect();
+        taken.add_slots(&mut self.merger.taken);
+        freed.add_slots(&mut self.merger.freed);
+        let Stage::Placing(drafts) = &mut self.stage else { unreachable!("the caller saw it") };
+        let (mut segments, mut cells, mut bodies) = (Vec::new(), Vec::new(), Vec::new());
+        let mut free_cells = Vec::from_iter(taken[File::Map].iter()).into_iter();
+        for Draft { blocks, age, pages } in drafts.drain(..) {
+            let cell = pages.first().and_then(|_| free_cells.next());
+            let (segment, written) = Segment::of(blocks, &pages, age, cell, seed());
+            cells.extend(cell.map(|_| (segment.address(0, contents.geometry()), written)));
+            segments.push(segment);
+            bodies.extend(pages.into_iter().map(|it| it.body));
+        }
+        let swept = Swept { segments, until: self.next, cut: self.cut.at, taken, freed };
+        let ended = Ended { swept, old: self.old.drain(..).map(|it| it.0).collect(), bodies };
+        let output = Output::new(std::mem::take(&mut self.merger).moves, cells);
+        self.stage = Stage::Writing(Box::new((output, ended)));
+    }
+
+    /// It has written nothing yet.
+    pub(super) fn abandon(&mut self, space: &mut Space) {
+        space.usable.add_slots(&mut self.merger.taken);
+    }
+}
+
+impl Draft {
+    /// Into as few as fit a cell each, of about equal size.
+    fn split(mut self, most_pages: usize) -> Result<Vec<Draft>, DiskError> {
+        let mut parts = Vec::new();
+        while self.pages.len() > most_pages {
+            let even = self.pages.len().div_ceil(self.pages.len().div_ceil(most_pages));
+            let count = page::whole_rows(&self.pages, even, most_pages)?;
+            let blocks = self.blocks.start..self.pages[count].key.first;
+            self.blocks.start = blocks.end;
+            parts.push(Draft { blocks, age: self.age, pages: self.pages.drain(..count).collect() });
+        }
+        parts.push(self);
+        Ok(parts)
+    }
+}

@@ -1,0 +1,218 @@
+//! Bad sectors, disks that read nothing, and files that do not fit together.
+
+use std::time::Duration;
+
+use super::disk::Chaos;
+use super::rig::{Rig, data, value_in};
+use crate::disk::File;
+use crate::entry::Address;
+use crate::{Contents, Mark, OpenError, Tuning};
+
+const BLOCKS: u32 = 70;
+
+/// Block `n` has the value `n + 1`. Most are swept, some are only journaled, and some only logged.
+fn lived_in() -> Rig {
+    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+    (0..60).for_each(|block| rig.write([(block, block + 1)]));
+    rig.sweep_all();
+    (60..BLOCKS).for_each(|block| rig.write([(block, block + 1)]));
+    rig
+}
+
+fn lost_in(contents: &Contents, disk: &mut Chaos) -> Vec<u32> {
+    (0..BLOCKS)
+        .filter(|&it| value_in(contents, disk, contents.volume(), it) != Some(it + 1))
+        .collect()
+}
+
+fn cell_of(rig: &Rig, block: u32) -> Vec<Address> {
+    rig.store.contents.directory.segment_of(block).addresses(rig.store.contents.geometry())
+}
+
+#[test]
+fn a_damaged_block_of_any_file_costs_no_write_but_the_one_whose_data_it_is() {
+    let mut rig = lived_in();
+    rig.kill(false);
+    let (mut kinds, durable) = (std::collections::BTreeSet::new(), rig.store.durable_commit());
+    for file in File::PAGED {
+        for (&block, held) in &rig.disk.image(file).blocks {
+            for is_unreadable in [false, true] {
+                let (mut disk, address) = (rig.disk.clone(), Address { file, block });
+                match is_unreadable {
+                    true => _ = disk.unreadable.insert(address),
+                    false => disk.flip(address, &mut rig.rng),
+                }
+                let recovered = crate::recover_through(&mut disk, Some(durable)).unwrap();
+                let store = recovered.start(&mut disk, Tuning::tiny()).unwrap();
+                let lost = lost_in(store.contents(), &mut disk);
+                assert!(lost.iter().all(|it| *held == data(it + 1)), "{address:?} costs {lost:?}");
+                let crate::Flaws { damaged_metadata, mended_metadata, .. } = *store.flaws();
+                assert_eq!(damaged_metadata, mended_metadata);
+                kinds.extend((mended_metadata > 0).then_some(file));
+            }
+        }
+    }
+    assert_eq!(kinds.len(), 3, "a superblock, the log and a checkpoint are mended: {kinds:?}");
+}
+
+#[test]
+fn a_commit_with_two_damaged_blocks_that_is_vouched_for_is_not_taken_for_torn() {
+    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+    rig.write([(0, 1)]);
+    rig.pass(Duration::from_secs(1));
+    let start = rig.store.commits.end.block;
+    (1..3).for_each(|block| rig.write([(block, 1)]));
+    rig.outstanding.clear();
+    for position in [start, start + 1] {
+        rig.disk.flip(rig.store.contents.recent.zones.address(position).unwrap(), &mut rig.rng);
+    }
+    // The parity's flipped bit may lie over the padding, so it gets another.
+    rig.disk.unreadable.extend(rig.store.contents.recent.zones.address(start + 1));
+    assert!(matches!(crate::recover(&mut rig.disk), Err(OpenError::Damaged("commit log"))));
+}
+
+#[test]
+fn the_scrub_mends_a_cell_before_a_second_block_of_it_goes_bad() {
+    let mut rig = lived_in();
+    rig.sweep_all();
+    for round in 1..=6 {
+        let cell = cell_of(&rig, 0);
+        rig.disk.damage(cell[round % cell.len()], &mut rig.rng);
+        rig.pass(2 * rig.tuning.paging.scrub_lap);
+        let flaws = rig.store.flaws();
+        assert_eq!([flaws.damaged_metadata, flaws.mended_metadata], [round as u64; 2]);
+    }
+    rig.restart();
+    assert_eq!(lost_in(rig.store.contents(), &mut rig.disk), []);
+}
+
+#[test]
+fn pages_beyond_mending_fail_the_store_and_never_read_as_zeros() {
+    let mut rig = lived_in();
+    rig.sweep_all();
+    rig.restart();
+    rig.disk.unreadable.extend(&cell_of(&rig, 0)[..2]);
+    assert!(rig.store.map().load(0..1).is_none());
+    rig.pass(Duration::from_secs(58));
+    assert!(rig.store.failure().is_none() && rig.store.stalled_for(rig.now).as_secs() > 50);
+    rig.wait_for(|store| {
+        assert!(store.map().load(0..1).is_none());
+        store.failure().cloned()
+    });
+    let found = crate::recover(&mut rig.disk).unwrap();
+    let mut value =
+        |block| value_in(&found.contents, &mut rig.disk, found.contents.volume(), block);
+    assert_eq!([value(0), value(BLOCKS - 1)], [None, Some(BLOCKS)]);
+    assert!(matches!(found.start(&mut rig.disk, Tuning::tiny()), Err(OpenError::Damaged("map"))));
+}
+
+#[test]
+fn data_that_is_unreadable_in_the_log_is_moved_as_damaged_and_can_still_be_repaired() {
+    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+    rig.write((0..3).map(|block| (block, block + 1)));
+    rig.disk
+        .unreadable
+        .extend(rig.store.contents.recent.zones.address(rig.store.commits.end.block - 2));
+    rig.sweep_all();
+    assert_eq!(rig.read(0..3), [(0, Some(1)), (1, None), (2, Some(3))]);
+    assert!(rig.store.repair(1, crate::checksum(1, &data(2)), data(3)).is_none());
+    rig.store.repair(1, crate::checksum(1, &data(2)), data(2)).unwrap();
+    rig.wait_for(|store| store.finished_reads().pop());
+    rig.restart();
+    assert_eq!(rig.read(1..2), [(1, Some(2))]);
+}
+
+#[test]
+fn writes_go_on_while_reads_fail_for_a_moment_and_nothing_is_lost() {
+    let mut rig = lived_in();
+    rig.disk.is_blind = true;
+    for block in 0..6 {
+        rig.store.map().load(0..BLOCKS);
+        rig.write([(block, block + 1)]);
+        rig.pass(Duration::from_secs(5));
+    }
+    rig.disk.is_blind = false;
+    rig.sweep_all();
+    assert_eq!(rig.read(0..BLOCKS), Vec::from_iter((0..BLOCKS).map(|it| (it, Some(it + 1)))));
+}
+
+#[test]
+fn a_disk_that_reads_nothing_fails_once_writes_wait_and_loses_nothing_to_the_sweep() {
+    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+    rig.write([(0, 1)]);
+    rig.disk.is_blind = true;
+    rig.disk.capacity = Some(0);
+    rig.wait_for(|store| {
+        store.room(1000);
+        store.failure().cloned()
+    });
+    (rig.disk.is_blind, rig.disk.capacity) = (false, None);
+    rig.restart();
+    assert_eq!(rig.read(0..1), [(0, Some(1))]);
+}
+
+#[test]
+fn files_from_different_times_are_refused_or_their_missing_blocks_named() {
+    let mut rig = lived_in();
+    let earlier = rig.disk.clone();
+    (0..BLOCKS).for_each(|block| rig.write([(block, 1000)]));
+    rig.sweep_all();
+    (0..BLOCKS).for_each(|block| rig.write([(block, block + 1)]));
+    rig.pass(Duration::from_secs(1));
+    for file in [File::Blocks, File::Log, File::Map] {
+        let mut disk = rig.disk.clone();
+        disk.files[file as usize] = earlier.files[file as usize].clone();
+        let started = crate::recover(&mut disk).and_then(|mut found| {
+            found.is_copied = true;
+            found.start(&mut disk, Tuning::tiny())
+        });
+        if let Ok(store) = started {
+            let named = Vec::from_iter(store.flaws().data.iter().map(|it| it.number));
+            assert!(!named.is_empty() && named == lost_in(store.contents(), &mut disk), "{file:?}");
+        }
+    }
+}
+
+#[test]
+fn a_carried_commit_mends_a_disk_that_has_gone_back_by_it() {
+    let mut rig = lived_in();
+    rig.pass(Duration::from_secs(1));
+    let mut earlier = rig.disk.clone();
+    rig.store.write(rig.store.contents().volume(), 5, data(500), Mark::Alone);
+    rig.poll();
+    assert!(rig.store.hand_out(4096).is_none());
+    let (ticket, carried) = rig.store.hand_out(4200).unwrap();
+    assert_eq!(ticket, rig.store.ticket());
+    rig.commit();
+
+    let mut found = crate::recover(&mut earlier).unwrap();
+    found.put_back(&["rubbish".into(), carried.clone()]).unwrap();
+    assert_eq!(found.put_back, 1);
+    assert_eq!(
+        found.start(&mut earlier, Tuning::tiny()).unwrap().durable_commit(),
+        rig.store.durable_commit()
+    );
+    let mut rig = Rig::open(earlier, Tuning::tiny());
+    assert_eq!(rig.read(5..6), [(5, Some(500))]);
+
+    rig.write([(5, 6)]);
+    let mut found = crate::recover(&mut rig.disk).unwrap();
+    found.put_back(&[carried]).unwrap();
+    assert_eq!((found.put_back, lost_in(&found.contents, &mut rig.disk)), (0, vec![]));
+}
+
+#[test]
+fn a_start_that_dies_does_not_forget_what_a_torn_commit_has_vouched_for() {
+    let mut rig = Rig::new(BLOCKS, Tuning::default());
+    for block in 0..2 {
+        rig.write([(block, 1), (block + 2, 1)]);
+        let last = rig.store.contents.recent.zones.address(rig.store.commits.end.block - 1);
+        rig.disk.flip(last.unwrap(), &mut rig.rng);
+    }
+    for steps in 0..16 {
+        let mut disk = Chaos { life: Some(steps), ..rig.disk.clone() };
+        let _ = crate::recover(&mut disk).unwrap().start(&mut disk, Tuning::default());
+        let found = crate::recover(&mut disk).unwrap().contents;
+        assert_eq!(value_in(&found, &mut disk, found.volume(), 0), Some(1), "after {steps} steps");
+    }
+}

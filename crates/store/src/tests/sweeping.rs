@@ -1,0 +1,166 @@
+//! What the log and the sweep are for: few operations, a volume that stays in order, and bursts.
+
+use std::time::Duration;
+
+use super::rig::{Rig, data};
+use crate::disk::{File, Op};
+use crate::{
+    BLOCK_BYTES, MAX_VOLUME_BYTES, Mark, NoteKey, OpenError, Record, Room, Tuning, offset_of,
+};
+
+const BLOCKS: u32 = 200;
+
+fn filled(tuning: Tuning) -> Rig {
+    let mut rig = Rig::new(BLOCKS, tuning);
+    rig.write((0..BLOCKS).map(|block| (block, 1)));
+    rig.sweep_all();
+    rig
+}
+
+fn overwrite_at_random(rig: &mut Rig) {
+    for _ in 0..3 * BLOCKS {
+        let block = rig.rng.u32(..BLOCKS);
+        rig.write([(block, 2)]);
+    }
+    rig.sweep_all();
+}
+
+/// How many operations it takes to read the whole volume's data.
+fn reads_for_all(rig: &mut Rig) -> usize {
+    let volume = rig.store.contents().volume();
+    let entries = rig.look_up(|map| Some(map.load(0..BLOCKS)?.slots(volume)));
+    rig.store.read(entries);
+    rig.poll();
+    let bytes =
+        rig.outstanding.iter().map(|it| if let Op::Read { bytes, .. } = it.1 { bytes } else { 0 });
+    assert!(bytes.sum::<usize>() >= BLOCKS as usize * BLOCK_BYTES);
+    rig.outstanding.len()
+}
+
+#[test]
+fn a_volume_stays_in_order_when_overwritten_and_returns_to_it_after_a_snapshot() {
+    let mut rig = filled(Tuning::default());
+    overwrite_at_random(&mut rig);
+    assert_eq!(reads_for_all(&mut rig), 1);
+    let snapshot = rig.store.branch(rig.store.contents().volume());
+    overwrite_at_random(&mut rig);
+    assert!(reads_for_all(&mut rig) > 4);
+    rig.store.log(Record::Drop(snapshot));
+    rig.pass(Duration::from_secs(60));
+    assert_eq!((reads_for_all(&mut rig), rig.store.used_bytes()), (1, offset_of(BLOCKS)));
+}
+
+#[test]
+fn a_write_with_a_cold_map_is_one_durable_write() {
+    let mut rig = filled(Tuning::default());
+    rig.restart();
+    rig.pass(Duration::from_secs(60));
+    assert_eq!(rig.store.room(1), Room::Yes);
+    rig.store.write(rig.store.contents().volume(), 7, data(2), Mark::Alone);
+    rig.poll();
+    assert!(matches!(rig.outstanding[..], [(_, Op::WriteDurably { file: File::Log, .. }, _)]));
+    rig.complete(0);
+    assert_eq!(rig.store.durable(), rig.store.ticket());
+}
+
+#[test]
+fn a_cold_read_gets_its_page_and_its_data_at_once() {
+    let mut rig = filled(Tuning::default());
+    rig.restart();
+    rig.pass(Duration::from_secs(60));
+    assert!(rig.store.map().load(7..8).is_none());
+    rig.poll();
+    (0..2).for_each(|_| rig.complete(0));
+    let entries = rig.store.map().load(7..8).unwrap().slots(rig.store.contents().volume());
+    rig.store.read(entries);
+    assert_eq!(rig.store.finished_reads()[0].1[0].data, Some(data(1)));
+}
+
+#[test]
+fn a_burst_goes_into_the_log_alone_and_is_swept_afterwards() {
+    let mut rig = Rig::new(1 << 20, Tuning::default());
+    rig.pass(Duration::from_secs(1));
+    let value = data(1);
+    for _ in 0..800 {
+        assert_eq!(rig.store.room(20), Room::Yes);
+        for _ in 0..20 {
+            rig.store.write(
+                rig.store.contents().volume(),
+                rig.rng.u32(..1 << 20),
+                value.clone(),
+                Mark::Alone,
+            );
+        }
+        rig.pass(Duration::from_millis(10));
+    }
+    assert_eq!(rig.store.sweep.visits_made, 0);
+    assert!(rig.disk.image(File::Log).allocated.len() > 16_000);
+    rig.pass(Duration::from_secs(120));
+    assert_eq!(rig.store.contents.recent.counts.puts, 0);
+    assert!(rig.disk.image(File::Log).allocated.len() < 2 * rig.tuning.paging.min_log_blocks);
+}
+
+#[test]
+fn a_log_at_its_limit_holds_writes_back_and_grows_no_further() {
+    let mut tuning = Tuning::tiny();
+    tuning.paging.max_log_blocks = 200;
+    let mut rig = filled(tuning);
+    for _ in 0..2000 {
+        let block = rig.rng.u32(..BLOCKS - 8);
+        rig.write((block..block + 8).map(|it| (it, 3)));
+        assert!(rig.disk.image(File::Log).allocated.len() < 240);
+    }
+    assert!(!rig.store.is_short_of_space());
+}
+
+#[test]
+fn a_block_with_more_versions_than_a_page_holds_keeps_them_all() {
+    let mut rig = Rig::new(BLOCKS, Tuning::tiny());
+    let mut excerpt = |value| {
+        rig.write([(4, value), (5, value)]);
+        (rig.store.excerpt(rig.store.contents().volume(), (5..7).into()), value)
+    };
+    let excerpts = Vec::from_iter((1..700).map(&mut excerpt));
+    rig.sweep_all();
+    rig.restart();
+    assert!(rig.store.contents.directory.keys(5..6).count() > 1);
+    for (version, value) in excerpts {
+        let values = [4, 5, 6]
+            .map(|it| super::rig::value_in(rig.store.contents(), &mut rig.disk, version, it));
+        assert_eq!(values, [0, value, 0].map(Some));
+    }
+}
+
+#[test]
+fn the_largest_volume_works_to_its_last_block_and_a_larger_one_is_refused() {
+    let last = u32::try_from(MAX_VOLUME_BYTES / BLOCK_BYTES as u64).unwrap() - 1;
+    let mut rig = Rig::new(last + 1, Tuning::tiny());
+    let version = rig.store.contents().volume();
+    rig.store.log(Record::Zero { version, blocks: (0..last + 1).into(), mark: Mark::Common });
+    assert_eq!(rig.store.contents.recent.counts.runs, 1, "memory does not go by the volume's size");
+    rig.write([(0, 1), (1 << 31, 2), (last, 3)]);
+    for _ in 0..2 {
+        rig.restart();
+        assert_eq!(rig.read(0..last + 1), [(0, Some(1)), (1 << 31, Some(2)), (last, Some(3))]);
+        rig.sweep_all();
+    }
+    let note = (NoteKey(0, 0), "".into());
+    let larger = crate::create(&mut rig.disk, offset_of(last + 2), note, &rig.tuning, 1);
+    assert!(matches!(larger, Err(OpenError::Size)));
+}
+
+#[test]
+fn a_volume_that_has_grown_keeps_its_new_size_and_blocks() {
+    let mut rig = filled(Tuning::tiny());
+    rig.store.grow(2 * BLOCKS);
+    rig.write([(2 * BLOCKS - 1, 9)]);
+    for _ in 0..2 {
+        rig.restart();
+        assert_eq!(crate::recover(&mut rig.disk).unwrap().volume_blocks(), 2 * BLOCKS);
+        assert_eq!(
+            rig.read(BLOCKS - 1..2 * BLOCKS),
+            [(BLOCKS - 1, Some(1)), (2 * BLOCKS - 1, Some(9))]
+        );
+        rig.sweep_all();
+    }
+}
