@@ -10,7 +10,7 @@ use twinvol_store::disk::{Disk, DiskError, File, Op, Outcome};
 pub struct MemoryDisk {
     /// By file and offset. Blocks of zeros are left out.
     pub blocks: BTreeMap<(File, u64), Bytes>,
-    pub lengths: [u64; 3],
+    pub lengths: [u64; File::ALL.len()],
     /// As the node last saved it. It lies in the node's directory, so it outlasts these files.
     pub memo: Option<Bytes>,
     /// What everything but a read ends in.
