@@ -24,7 +24,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
 
 use parts::{
-    Through, Traffic, aged, cycle, full, large, peak, peers, stall, steady, switch, write_path,
+    Through, Traffic, aged, cycle, full, large, peak, peers, resync, stall, steady, switch,
+    write_path,
 };
 use report::Report;
 use setup::Subject;
@@ -81,6 +82,8 @@ enum Part {
     Soak(stall::soak::Args),
     /// A long heavy load, counting false splits
     Steady(steady::Args),
+    /// How fast a resync goes, idle and under load, and the filling of a new disk, against fio
+    Resync(resync::Args),
     /// 18 million changed blocks on one side, then on both
     Full(full::Args),
     /// Memory, restarts, dumps and meetings with a large synthetic map
@@ -141,6 +144,7 @@ impl Cli {
             Part::Stall(args) => self.each("stall", |s| stall::run(args, s, report)),
             Part::Soak(args) => self.each("soak", |s| stall::soak::run(args, s, report)),
             Part::Steady(args) => self.each("steady", |s| steady::run(args, s, report)),
+            Part::Resync(args) => self.each("resync", |s| resync::run(args, s, report)),
             Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
             Part::Large(args) => self.each("large", |s| large::run(args, s, report)),
             Part::Switch(args) => self.each("switch", |s| switch::run(args, s, report)),
@@ -160,6 +164,7 @@ impl Cli {
                     Part::Cycle(cycle::Args { through, traffic, idle_blocks: 0, ..defaults()? }),
                     Part::Aged(defaults()?),
                     Part::Steady(steady::Args { minutes, ..defaults()? }),
+                    Part::Resync(defaults()?),
                     Part::Full(full::Args { blocks: 1_000_000, real: 400_000, ..defaults()? }),
                     Part::Switch(defaults()?),
                     Part::Stall(defaults::<stall::Args>()?.brief()),
@@ -185,6 +190,9 @@ impl Cli {
         }
         if let (Part::Switch(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_switch(&report, &self.subjects()?[0].name);
+        }
+        if let (Part::Resync(_), Ok(())) = (&self.part, &outcome) {
+            text += &targets::table_for_resync(&report, &self.subjects()?[0].name);
         }
         if let (Part::WritePath(_), Ok(())) = (&self.part, &outcome) {
             text += &targets::table_for_write_path(&report, &self.subjects()?[0].name);

@@ -6,7 +6,7 @@ use twinvol_rig::Side;
 use crate::parts::peak::Case;
 use crate::parts::stall::soak;
 use crate::parts::write_path::{self, cost, pgbench, turns};
-use crate::parts::{aged, cycle, full, peers, stall, steady, switch};
+use crate::parts::{aged, cycle, full, peers, resync, stall, steady, switch};
 use crate::report::{CORES, CPU, Measure, P50, P99, P999, RATE, Report, Spread, markdown, number};
 
 #[derive(Clone, Copy)]
@@ -157,9 +157,31 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
             ..Target::new("4 TiB mapped: 9 GiB, serving in 30 s", None, None)
         },
     ]);
+    targets.extend(resyncs(report, subject));
     targets.extend(switches(report, subject));
     targets.extend(stalls(report, subject));
     render(subject, &targets)
+}
+
+pub(crate) fn table_for_resync(report: &Report, subject: &str) -> String {
+    render(subject, &resyncs(report, subject))
+}
+
+/// Of the two on the loaded resync's speed, either will do.
+fn resyncs(report: &Report, subject: &str) -> Vec<Target> {
+    use resync::Case::{Crowded, Fill, Idle, Loaded};
+    let bounds = [
+        (Loaded, resync::OF_SPLIT, AtMost(0.1)),
+        (Loaded, resync::OF_FIO, AtLeast(0.8)),
+        (Loaded, resync::OF_CONNECTED, AtMost(2.0)),
+        (Idle, resync::OF_FIO, AtLeast(0.8)),
+        (Fill, resync::OF_FIO, AtLeast(0.8)),
+        (Crowded, resync::OF_FIO, AtLeast(0.2)),
+    ];
+    Vec::from(bounds.map(|(case, measure, bound)| {
+        let found = report.find(subject, Some(case.name()), measure);
+        Target::new(format!("{}: {}", case.name(), measure.name()), found, Some(bound))
+    }))
 }
 
 pub(crate) fn table_for_switch(report: &Report, subject: &str) -> String {

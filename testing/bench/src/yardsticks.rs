@@ -75,15 +75,46 @@ pub(crate) fn fio_each(
 /// MiB a second at which the disk reads one file while it writes another, as in a resync between
 /// two nodes that share it: the slower of the two streams.
 pub(crate) fn fio_copy(from: &Path, to: &Path, time: Duration) -> Result<f64> {
-    let mut fio = tied_command("fio");
-    fio.args("--output-format=json --thread --time_based --group_reporting --bs=1m".split(' '));
-    fio.args("--direct=1 --sync=dsync --ioengine=io_uring --iodepth=4".split(' '));
-    fio.arg(format!("--runtime={}ms", time.as_millis()));
-    fio.args(["--name=source", "--rw=read", "--filename"]).arg(from);
-    fio.args(["--name=target", "--rw=write", "--filename"]).arg(to);
-    let output = run(&mut fio).json();
-    let rate = |way: &str| output["jobs"][0][way]["iops"].as_f64().context("fio's output");
-    Ok(rate("read")?.min(rate("write")?))
+    fio_copying(Copying::InOrder, from, to, time)
+}
+
+/// How the source is read. The target is always written in order.
+#[derive(Clone, Copy)]
+pub(crate) enum Copying {
+    InOrder,
+    /// A block at a time.
+    Scattered,
+    /// The same, while each disk takes so many scattered writes a second.
+    ScatteredBeside(u32),
+}
+
+/// The better of two runs. In the second the target is held back, since by itself it may take more of a
+/// shared disk than a copy would.
+pub(crate) fn fio_copying(how: Copying, from: &Path, to: &Path, time: Duration) -> Result<f64> {
+    let rates = |most_written: u64| -> Result<[u64; 2]> {
+        let mut fio = tied_command("fio");
+        fio.args("--output-format=json --thread --time_based --norandommap".split(' '));
+        fio.args(["--direct=1", "--ioengine=io_uring"]);
+        fio.arg(format!("--runtime={}ms", time.as_millis() / 2));
+        let mut job = |options: &str, file: &Path| {
+            fio.arg("--name=copy").args(options.split(' ')).arg("--filename").arg(file);
+        };
+        match how {
+            Copying::InOrder => job("--rw=read --bs=1m --iodepth=4", from),
+            _ => job("--rw=randread --bs=4k --iodepth=256 --iodepth_batch=32", from),
+        }
+        job(&format!("--rw=write --bs=1m --iodepth=4 --sync=dsync --rate={most_written}"), to);
+        if let Copying::ScatteredBeside(rate) = how {
+            let options = format!("--rw=randwrite --bs=4k --iodepth=64 --rate_iops={rate}");
+            [from, to].into_iter().for_each(|file| job(&options, file));
+        }
+        let output = run(&mut fio).json();
+        let rate = |job: usize, way: &str| output["jobs"][job][way]["bw_bytes"].as_u64();
+        Ok([rate(0, "read").context("fio's output")?, rate(1, "write").context("fio's output")?])
+    };
+    let [read, written] = rates(0)?;
+    let [read_then, written_then] = rates(read.midpoint(written).min(read + read / 2))?;
+    Ok((read.min(written).max(read_then.min(written_then)) >> 10) as f64 / 1024.0)
 }
 
 /// An NBD server on loopback TCP, killed when dropped.

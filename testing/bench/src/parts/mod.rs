@@ -7,6 +7,7 @@ pub(crate) mod large;
 pub(crate) mod load;
 pub(crate) mod peak;
 pub(crate) mod peers;
+pub(crate) mod resync;
 pub(crate) mod stall;
 pub(crate) mod steady;
 pub(crate) mod switch;
