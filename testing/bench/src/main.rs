@@ -6,13 +6,14 @@
 
 mod company;
 mod device;
+mod forged;
 mod load;
 mod memo_disk;
+mod memory_disk;
 mod parts;
 mod plot;
 mod report;
 mod setup;
-mod store_files;
 mod targets;
 mod yardsticks;
 
@@ -48,6 +49,9 @@ struct Cli {
     /// Puts node b on another disk
     #[arg(long, global = true)]
     dir_b: Option<PathBuf>,
+    /// Puts these nodes on disks in memory
+    #[arg(long, global = true, value_enum, value_delimiter = ',')]
+    in_memory: Vec<Through>,
     /// TOML to merge into both nodes' configuration
     #[arg(long, global = true)]
     config: Vec<String>,
@@ -86,8 +90,10 @@ enum Part {
     Resync(resync::Args),
     /// 18 million changed blocks on one side, then on both
     Full(full::Args),
-    /// Memory, restarts, dumps and meetings with a large synthetic map
+    /// Memory, restarts and meetings of a forged full volume
     Large(large::Args),
+    /// Only fills the stores of a stopped pair with forged blocks
+    Forge(forged::Args),
     /// How long a switch, resolve and a merge hold writes, at 18 million changed blocks a side
     Switch(switch::Args),
     /// Only the load, against any NBD servers, with a line for each second
@@ -108,6 +114,7 @@ impl Cli {
             name: name.to_owned(),
             binary: found.with_context(|| format!("no twinvol at {}", binary.display()))?,
             dirs: [self.dir.clone(), self.dir_b.clone().unwrap_or(self.dir.clone())],
+            in_memory: self.in_memory.iter().map(|it| it.side()).collect(),
             config: self.config.clone(),
             company: self.company.clone(),
             out: self.out.clone(),
@@ -148,6 +155,7 @@ impl Cli {
             Part::Full(args) => self.each("full", |s| full::run(args, s, report)),
             Part::Large(args) => self.each("large", |s| large::run(args, s, report)),
             Part::Switch(args) => self.each("switch", |s| switch::run(args, s, report)),
+            Part::Forge(args) => forged::run(args),
             Part::Load(args) => parts::load::run(args, report),
             Part::All { unmarked } => {
                 self.subjects()?;

@@ -13,6 +13,7 @@ use twinvol_rig::{Node, Pair, Side};
 use crate::company::{self, Company};
 use crate::load::{BLOCK_BYTES, Endpoint, Load, now};
 use crate::memo_disk::MemoDisk;
+use crate::memory_disk::MemoryDisk;
 use crate::report::{CORES, CPU, DISK_BYTES, SYNCS, Sheet};
 
 pub(crate) const VOLUME_BYTES: u64 = 4 << 40;
@@ -81,6 +82,8 @@ pub(crate) struct Subject {
     pub binary: PathBuf,
     /// Each side's disk.
     pub dirs: [PathBuf; 2],
+    /// These have a disk in memory instead.
+    pub in_memory: Vec<Side>,
     pub config: Vec<String>,
     pub company: company::Args,
     /// For plots and logs.
@@ -95,6 +98,7 @@ pub(crate) struct Depot {
     pub memo_disks: Vec<MemoDisk>,
     /// After the pair, so that the daemons are gone before their files.
     _dirs: [TempDir; 2],
+    _memory_disks: Vec<MemoryDisk>,
     out: PathBuf,
 }
 
@@ -130,8 +134,16 @@ impl Subject {
         data_bytes: u64,
         mount: fn(&Path) -> Result<Option<MemoDisk>>,
     ) -> Result<Depot> {
-        let needed = if self.dirs[0] == self.dirs[1] { 2 * data_bytes } else { data_bytes };
-        let dirs = [scratch(&self.dirs[0], needed)?, scratch(&self.dirs[1], needed)?];
+        let is_shared = self.dirs[0] == self.dirs[1] && self.in_memory.is_empty();
+        let (needed, mut memory_disks) = (data_bytes << u8::from(is_shared), Vec::new());
+        let mut dir_of = |side: Side| {
+            if !self.in_memory.contains(&side) {
+                return scratch(&self.dirs[side.index()], needed);
+            }
+            memory_disks.push(MemoryDisk::mount(scratch(MemoryDisk::place(), 0)?)?);
+            scratch(&memory_disks[memory_disks.len() - 1].dir, needed)
+        };
+        let dirs = [dir_of(Side::A)?, dir_of(Side::B)?];
         let mut builder =
             Pair::builder(&self.binary).size_bytes(size_bytes).cuttable().nbd_over_tcp();
         let mut memo_disks = Vec::new();
@@ -147,7 +159,14 @@ impl Subject {
         pair.start();
         pair.wait_for("connected");
         let company = Company::start(&self.company, &pair, dirs[0].path())?;
-        Ok(Depot { _company: company, pair, memo_disks, _dirs: dirs, out: self.out.clone() })
+        Ok(Depot {
+            _company: company,
+            pair,
+            memo_disks,
+            _dirs: dirs,
+            _memory_disks: memory_disks,
+            out: self.out.clone(),
+        })
     }
 }
 

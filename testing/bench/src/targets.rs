@@ -3,6 +3,7 @@
 use clap::ValueEnum;
 use twinvol_rig::Side;
 
+use crate::forged::FULL_SPLIT_BLOCKS;
 use crate::parts::peak::Case;
 use crate::parts::stall::soak;
 use crate::parts::write_path::{self, cost, pgbench, turns};
@@ -126,7 +127,7 @@ pub(crate) fn table(report: &Report, subject: &str, unmarked: Option<&str>) -> S
     let minutes =
         key(steady::MINUTES).map(|minutes| minutes.worst).filter(|minutes| *minutes < 30.0);
     let real = key(full::REAL_BLOCKS).map(|blocks| blocks.worst);
-    let real = real.filter(|blocks| *blocks < full::FULL_SPLIT_BLOCKS as f64);
+    let real = real.filter(|blocks| *blocks < FULL_SPLIT_BLOCKS as f64);
     let at_full_size = |target| Target {
         short_of: real.map(|blocks| format!("only {} real blocks", number(blocks))),
         ..target
@@ -226,7 +227,7 @@ fn switches(report: &Report, subject: &str) -> Vec<Target> {
     let target = |case: switch::Case, what: &str, measure, limit| {
         let cell = |measure| report.find(subject, Some(case.name()), measure);
         let blocks = cell(switch::BLOCKS).map(|blocks| blocks.worst);
-        let blocks = blocks.filter(|blocks| *blocks < full::FULL_SPLIT_BLOCKS as f64);
+        let blocks = blocks.filter(|blocks| *blocks < FULL_SPLIT_BLOCKS as f64);
         Target {
             short_of: blocks.map(|blocks| format!("only {} blocks", number(blocks))),
             ..Target::new(format!("{} {what}", case.name()), cell(measure), Some(AtMost(limit)))

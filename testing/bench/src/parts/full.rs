@@ -15,6 +15,7 @@ use twinvol_rig::{Node, PATIENCE, Side};
 
 use super::cycle::RESOLVE_MOVED;
 use super::phase;
+use crate::forged::FULL_SPLIT_BLOCKS;
 use crate::load::{Action, Endpoint, Pattern, Spec, Tag, check, now, scatter};
 use crate::report::Measure::{self, Higher, Lower};
 use crate::report::{Report, Sheet};
@@ -22,8 +23,6 @@ use crate::setup::{
     DEPOT_RATE, Depot, FOREWARNING, Subject, VOLUME_BLOCKS, VOLUME_BYTES, bytes_of, copy_on, mib,
 };
 
-/// Twenty minutes at [`DEPOT_RATE`].
-pub(crate) const FULL_SPLIT_BLOCKS: u64 = 18_000_000;
 pub(crate) const REAL_BLOCKS: Measure = Higher("changed blocks with real data");
 pub(crate) const RSS: Measure = Lower("peak RSS with the split written, MiB");
 pub(crate) const MEETING_STALL: Measure = Lower("stall at reconnect after the long split, ms");

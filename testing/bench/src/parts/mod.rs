@@ -32,7 +32,7 @@ pub(crate) enum Through {
 }
 
 impl Through {
-    fn side(self) -> Side {
+    pub(crate) fn side(self) -> Side {
         Side::BOTH[self as usize]
     }
 }

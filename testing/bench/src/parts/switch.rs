@@ -14,11 +14,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use twinvol_rig::{Node, Side, join};
-use twinvol_store::synthetic::{Forgery, SeenBy};
-use twinvol_store::{Mark, Tuning};
+use twinvol_store::{BlockSet, Forgery, Set};
 
-use super::full::FULL_SPLIT_BLOCKS;
 use super::{phase, seconds};
+use crate::forged::{self, FULL_SPLIT_BLOCKS, Stopped, on_both};
 use crate::load::{
     Action, BLOCK_BYTES, Endpoint, Load, Pattern, Record, Spec, Tag, check, now, scatter,
 };
@@ -29,7 +28,6 @@ use crate::setup::{
     DEPOT_RATE, Depot, FOREWARNING, LONG, Subject, VOLUME_BLOCKS, VOLUME_BYTES, bytes_of, copy_on,
     mib,
 };
-use crate::store_files::StoreFiles;
 
 pub(crate) const BLOCKS: Measure = Higher("blocks a side");
 pub(crate) const HOLD: Measure = Lower("at the switch");
@@ -79,7 +77,7 @@ pub(crate) struct Args {
     /// Writes a second, half of them through each node
     #[arg(long, default_value_t = DEPOT_RATE)]
     pub rate: u32,
-    /// Seconds of load after the switch, while the nodes fold their maps
+    /// Seconds of load after the switch, while the nodes sweep their maps
     #[arg(long, default_value = "20", value_parser = seconds)]
     pub after: Duration,
     #[arg(long, value_enum, value_delimiter = ',', default_value = "switch,resolve,merge")]
@@ -160,15 +158,9 @@ impl Split {
         if self.is_real {
             return Ok(());
         }
-        pair.nodes().into_iter().for_each(Node::stop);
-        on_both(|side| self.forge(pair.node(side), side))?;
-        pair.start();
+        forged::forge(depot, |side, store| self.forgery(side, store))?;
         let slots = pair.b.count("used_bytes") / bytes_of(1);
         ensure!(slots >= self.slots(), "b uses only {slots} of {} slots", self.slots());
-        for node in pair.nodes() {
-            // A starting node looks for its peer before it answers.
-            Endpoint::volume_of(node).connect()?.read(0, 4096)?;
-        }
         Ok(())
     }
 
@@ -178,39 +170,34 @@ impl Split {
         spec.run_to_end(&Endpoint::volume_of(depot.pair.node(side))).map(drop)
     }
 
-    fn forge(&self, node: &Node, side: Side) -> Result<()> {
-        let mut files = StoreFiles::of(node)?;
-        let mut store = Forgery::open(&mut files)?;
-        let volume = store.contents().volume();
-        let replica = store.contents().versions().into_iter().find(|version| *version != volume);
+    fn forgery(&self, side: Side, store: &Stopped) -> Result<Forgery> {
+        let (mut forgery, replica) = (Forgery::default(), store.others.first().copied());
         let older = self.overwritten().into_iter().filter(|_| replica.is_some());
-        let mut runs = Vec::from_iter(older.map(|places| (SeenBy::All, places, self.older)));
+        let mut runs = Vec::from_iter(older.map(|places| (None, places, self.older)));
         for &writer in self.case.writers() {
-            let version = if writer == side { volume } else { replica.context("no replica")? };
+            let version =
+                if writer == side { store.volume } else { replica.context("no replica")? };
             let (places, tag) = (self.places[writer.index()].clone(), self.tags[writer.index()]);
-            runs.push((SeenBy::Only(version, Mark::Changed), places, tag));
+            runs.push((Some(version), places, tag));
         }
-        for (seen_by, places, tag) in runs {
+        for (owner, places, tag) in runs {
             let mut blocks = Vec::from_iter(places.map(block_at));
             blocks.sort_unstable();
-            store.write(seen_by, &blocks, |block| {
-                block.is_multiple_of(SAMPLE).then(|| {
-                    let mut data = vec![0; BLOCK_BYTES];
-                    tag.fill(block.into(), &mut data);
-                    data.into()
-                })
-            })?;
+            for &block in blocks.iter().filter(|it| it.is_multiple_of(SAMPLE)) {
+                let mut data = vec![0; BLOCK_BYTES];
+                tag.fill(block.into(), &mut data);
+                forgery.data.entry(block).or_default().insert(owner, data.into());
+            }
+            let blocks = BlockSet::from_iter(blocks);
+            if let Some(version) = owner {
+                forgery.marks.push((Set::Changed(version), blocks.clone()));
+                forgery.own.push((version, blocks));
+            } else {
+                forgery.common.union_with(&blocks);
+            }
         }
-        store.save(&Tuning::default())?;
-        files.forget_pages()
+        Ok(forgery)
     }
-}
-
-fn on_both(work: impl Fn(Side) -> Result<()> + Sync) -> Result<()> {
-    let work = &work;
-    thread::scope(|scope| {
-        Side::BOTH.map(|side| scope.spawn(move || work(side))).into_iter().try_for_each(join)
-    })
 }
 
 /// Returns the link to a pair of which only a wrote, with the resync paused.
