@@ -34,6 +34,10 @@ impl Address {
     }
 }
 
+/// A disk that can read neither of these reads nothing for now.
+pub(crate) const SUPERBLOCKS: [Address; 2] =
+    [Address { file: File::Blocks, block: 0 }, Address { file: File::Blocks, block: 1 }];
+
 pub(crate) const SLOT_FILES: [File; 2] = [File::Blocks, File::MoreBlocks];
 
 /// The index of a file among [`SLOT_FILES`], above 32 bits for a block of it. A page has room for 38.

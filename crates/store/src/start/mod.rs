@@ -114,6 +114,7 @@ impl Recovered {
                 |it: Mend| Mend { is_damage: it.is_damage || is_vouched_for || is_durable, ..it };
             self.mends.extend(found.mends.into_iter().map(judge));
         }
+        self.mends.extend(tail.mends);
         self.torn_commits = intact + tail.strays - self.commits;
         let has_next_head = self.next_head().count() as u64 == HEAD_BLOCKS;
         if self.end.block >= tail.synced && has_next_head { Ok(()) } else { Err(DAMAGED_LOG) }
@@ -158,6 +159,7 @@ impl Recovered {
     /// The part of [`Self::start`] that writes those commits.
     pub fn write_back(&mut self, disk: &mut dyn Disk) -> Result<(), OpenError> {
         for (address, block) in std::mem::take(&mut self.unwritten) {
+            self.mends.retain(|it| (it.file, it.offset) != (address.file, address.offset()));
             disk.run(Op::Write {
                 file: address.file,
                 offset: address.offset(),

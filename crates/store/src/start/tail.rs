@@ -1,25 +1,28 @@
 //! Reading the commits that no checkpoint has.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use crate::contents::change::Change;
 use crate::contents::zones::Zones;
-use crate::disk::{Disk, Outcome};
-use crate::entry::{Address, Entry, Source};
+use crate::disk::{Disk, DiskError, Outcome};
+use crate::entry::{Address, Entry, SUPERBLOCKS, Source};
 use crate::format::{self, Position, Superblock};
 use crate::io::gather::gather_now;
 use crate::log::dump::{self, DAMAGED_LOG};
 use crate::log::layout::{Commit, HEAD_BLOCKS, Head};
 use crate::opening::Mend;
-use crate::{BLOCK_BYTES, OpenError, checksum};
+use crate::{BLOCK_BYTES, OpenError, checksum, zeros};
 
 /// 4 MiB, which is small enough for the daemon to reuse its buffers.
 const READ_BLOCKS: u64 = 1024;
 /// No honest commit adds so many.
 const MOST_NEW_ZONES: usize = 1 << 16;
+
+/// More than so many at the log's end are no bad sectors, but a disk that is failing.
+const MOST_UNREADABLE: usize = 16;
 
 pub(super) struct Tail {
     /// Those whose frames are intact, in an unbroken chain.
@@ -28,6 +31,8 @@ pub(super) struct Tail {
     pub(super) strays: u64,
     /// Commits before this position are vouched for.
     pub(super) synced: u64,
+    /// Bad sectors beyond its end. Writing to one has the disk replace it.
+    pub(super) mends: Vec<Mend>,
 }
 
 pub(super) struct Found {
@@ -47,6 +52,8 @@ struct Reader<'a> {
     /// Blocks that have been read ahead, from this position on.
     first: u64,
     ahead: VecDeque<(Address, Outcome)>,
+    /// Those beyond the last intact commit.
+    unreadable: BTreeMap<Address, DiskError>,
 }
 
 pub(super) fn read(
@@ -55,19 +62,37 @@ pub(super) fn read(
     superblock: &Superblock,
 ) -> Result<Tail, OpenError> {
     let (store_id, mut end) = (superblock.store_id, superblock.checkpoint.through);
-    let mut reader = Reader { disk, zones, store_id, first: end.block, ahead: VecDeque::new() };
-    let mut tail = Tail { commits: Vec::new(), strays: 0, synced: superblock.synced };
+    let (ahead, unreadable) = Default::default();
+    let mut reader = Reader { disk, zones, store_id, first: end.block, ahead, unreadable };
+    let mut tail =
+        Tail { commits: Vec::new(), strays: 0, synced: superblock.synced, mends: Vec::new() };
     while let Some(found) = reader.commit(end)? {
         (end, tail.synced) = (found.end, tail.synced.max(found.commit.chain.synced));
         tail.commits.push(found);
     }
+    let mut reads_any = false;
     // Any intact head can vouch, even one beyond a gap: that is how a gap is told from a tail.
     for position in end.block..reader.zones.end() {
-        let Some((_, found)) = reader.blocks(position..position + 1).pop() else { break };
+        let Some((address, found)) = reader.blocks(position..position + 1).pop() else { break };
+        reads_any |= found.is_ok();
+        reader.unreadable.extend(found.clone().err().map(|error| (address, error)));
         let head = found.ok().and_then(|it| Some(format::unframe::<Head>(store_id, &it)?.0));
         if let Some(head) = head.filter(|it| it.chain.start.block == position) {
             (tail.strays, tail.synced) = (tail.strays + 1, tail.synced.max(head.chain.synced));
         }
+    }
+    // A zone is used again with the bad sectors that it has gained, so they may lie where no commit is yet.
+    // They count as blocks with the wrong bytes do. But an error that passes could hide a sound commit.
+    let is_failing = !reads_any || reader.unreadable.len() > MOST_UNREADABLE;
+    for (address, error) in reader.unreadable {
+        if is_failing || gather_now(reader.disk, vec![address])[0].is_ok() {
+            return Err(error.into());
+        }
+        let (file, offset) = (address.file, address.offset());
+        tail.mends.extend(zeros(1).map(|block| Mend { file, offset, block, is_damage: true }));
+    }
+    if !tail.mends.is_empty() {
+        gather_now(reader.disk, SUPERBLOCKS.into()).into_iter().reduce(Result::or).transpose()?;
     }
     Ok(tail)
 }
@@ -105,9 +130,8 @@ impl Reader<'_> {
             .then(|| as_read.clone())
             .or_else(|| format::mend(&as_read, is_right));
         let Some(frame) = intact else {
-            // A commit that cannot be read must not pass for a torn one. With parity, that takes two.
-            let second_error = blocks.into_iter().filter_map(|it| it.1.err()).nth(1);
-            return second_error.map_or(Ok(None), |error| Err(error.into()));
+            self.unreadable.extend(blocks.into_iter().filter_map(|it| Some((it.0, it.1.err()?))));
+            return Ok(None);
         };
         for (at, block) in format::flaws(&as_read, &frame) {
             let (address, found) = blocks.get(at / BLOCK_BYTES).ok_or(DAMAGED_LOG)?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::merge::Move;
 use crate::disk::{DiskError, File, Op, Outcome};
-use crate::entry::Address;
+use crate::entry::{Address, SUPERBLOCKS};
 use crate::io::{Io, RETRY_AFTER, Reader, VisitId, Writer};
 use crate::rules::Rule;
 use crate::zeros;
@@ -17,8 +17,6 @@ use crate::zeros;
 pub(super) const PIECE_BLOCKS: usize = 16;
 /// Data is given up as damaged when it has been unreadable so many times, from a disk that reads.
 const READ_ATTEMPTS: u8 = 3;
-const SUPERBLOCKS: [Address; 2] =
-    [Address { file: File::Blocks, block: 0 }, Address { file: File::Blocks, block: 1 }];
 
 enum Content {
     Pages(Vec<Bytes>),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::disk::Chaos;
 use super::rig::{Rig, data, value_in};
-use crate::disk::File;
+use crate::disk::{Disk, DiskError, File, Op, Outcome};
 use crate::entry::Address;
 use crate::{Contents, Mark, OpenError, Tuning};
 
@@ -214,5 +214,46 @@ fn a_start_that_dies_does_not_forget_what_a_torn_commit_has_vouched_for() {
         let _ = crate::recover(&mut disk).unwrap().start(&mut disk, Tuning::default());
         let found = crate::recover(&mut disk).unwrap().contents;
         assert_eq!(value_in(&found, &mut disk, found.volume(), 0), Some(1), "after {steps} steps");
+    }
+}
+
+#[test]
+fn bad_sectors_where_the_next_commit_would_go_cost_nothing_and_are_replaced() {
+    let mut rig = lived_in();
+    rig.outstanding.clear();
+    let (zones, end) = (&rig.store.contents.recent.zones, rig.store.commits.durable_end.block);
+    rig.disk.unreadable.extend((end..end + 3).filter_map(|it| zones.address(it)));
+    rig.restart();
+    let flaws = rig.store.flaws();
+    assert_eq!([flaws.damaged_metadata, flaws.mended_metadata], [3; 2]);
+    assert!(rig.disk.unreadable.is_empty());
+    assert_eq!(lost_in(rig.store.contents(), &mut rig.disk), []);
+}
+
+/// It fails the reads with these numbers.
+struct Blinking(Chaos, std::ops::Range<u32>, u32);
+
+impl Disk for Blinking {
+    fn length(&mut self, file: File) -> Result<u64, DiskError> {
+        self.0.length(file)
+    }
+
+    fn run(&mut self, op: Op) -> Outcome {
+        (self.0.is_blind, self.2) = (self.1.contains(&self.2), self.2 + 1);
+        self.0.run(op)
+    }
+}
+
+#[test]
+fn read_errors_that_pass_never_make_a_start_drop_a_commit() {
+    let mut rig = lived_in();
+    rig.outstanding.clear();
+    for (first, count) in (0..40).flat_map(|first| (1..40).map(move |count| (first, count))) {
+        let mut disk = Blinking(rig.disk.clone(), first..first + count, 0);
+        if let Ok(found) = crate::recover(&mut disk) {
+            let last =
+                value_in(&found.contents, &mut rig.disk, found.contents.volume(), BLOCKS - 1);
+            assert_eq!(last, Some(BLOCKS), "{count} errors from read {first} on");
+        }
     }
 }
