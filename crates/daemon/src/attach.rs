@@ -5,8 +5,9 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use twinvol_mirror::{Asker, Config, Opened};
+use twinvol_mirror::{Asker, AttachError, Config, Opened};
 
+use super::conversion::convert;
 use super::gauge::Gauge;
 use super::handle::{Call, Handle};
 use super::opener::{NewDisk, Opener};
@@ -51,10 +52,16 @@ impl Handle {
         }
         // The files' locks keep this from the old disk while that still has writes under way.
         let mut files = directory.open_store(lock, true)?;
-        let _the_start_has_removed_the_other = directory.forget_stop_of_data();
         let config = Config { home: files.home(), ..config.clone() };
-        let store = Opened::open(&mut files, &config, stranded)
-            .with_context(|| format!("cannot open the store in {}", data.display()))?;
+        let failed = || format!("cannot open the store in {}", data.display());
+        let mut converted = None;
+        if let Some(older) = Opened::find_older(&mut files, stranded).with_context(failed)? {
+            ensure!(older.identity() == identity, AttachError::OtherIdentity);
+            converted = Some(convert(older, &mut files, &config, drop).with_context(failed)?);
+        }
+        let _the_start_has_removed_the_other = directory.forget_stop_of_data();
+        let store = Opened::open_converted(&mut files, converted, &config, stranded)
+            .with_context(failed)?;
         let gauge = Gauge::start(data, &files, reserve.clone(), self.waker.clone())?;
         let memo_shares_disk = directory.memo_shares_disk();
         let is_latest = attempts().last().is_some_and(|it| Arc::ptr_eq(it, &attempt));

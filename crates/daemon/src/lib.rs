@@ -20,6 +20,7 @@ extern crate twinvol_host;
 mod attach;
 pub mod clients;
 mod control;
+mod conversion;
 mod drive;
 mod event_loop;
 mod gauge;
@@ -245,20 +246,20 @@ fn recover(
     memo: Option<&[u8]>,
 ) -> Result<Recovered> {
     let config = Config { home: files.home(), ..config };
-    directory.forget_stop()?;
     let failed = || format!("cannot open the store in {}", directory.path().display());
+    let mut converted = None;
     if let Some(older) = OlderStore::find(&mut files, memo).with_context(failed)? {
         directory.check_identity(settings, older.identity())?;
-        log!("converting the store to the new format, which an older twinvol cannot open");
-        let mut told = 0;
-        let tell = |percent| {
-            if percent / 10 > std::mem::replace(&mut told, percent / 10) {
-                log!("{percent}% of the store is converted");
-            }
-        };
-        older.convert(&mut files, &config.store, tell).with_context(failed)?;
+        // This thread does not have the event loop's sockets.
+        let supervisor = Supervisor::from_environment()?;
+        let show = |percent| supervisor.converting(percent);
+        converted =
+            Some(conversion::convert(older, &mut files, &config, show).with_context(failed)?);
     }
-    let mut node = Node::open(&mut files, config.clone(), memo, Box::new(keys::random_number))
+    // Only now, so that a conversion which does not finish leaves the proof of a clean stop.
+    directory.forget_stop()?;
+    let entropy = Box::new(keys::random_number);
+    let mut node = Node::open_converted(&mut files, converted, config.clone(), memo, entropy)
         .with_context(failed)?;
     directory.check_identity(settings, node.identity())?;
     directory.note_mount();

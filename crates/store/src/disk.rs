@@ -24,7 +24,7 @@ pub const LOG_WRITERS: usize = 4;
 /// The store's files. The driver creates them, empty, before the store is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum File {
-    /// Superblocks, the commit ring and the slots.
+    /// The superblocks and the slots.
     Blocks,
     CheckpointA,
     CheckpointB,

@@ -1,21 +1,18 @@
 //! What a start does alike for every format: finding the superblock, and reading a checkpoint's frames.
 
-use std::ops::RangeInclusive;
-
 use bytes::Bytes;
 
 use crate::disk::{Disk, DiskError, File, Op};
 use crate::format::{
-    self, MAX_COUNT, PAGED_VERSION, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
+    self, MAX_COUNT, OLDEST_VERSION, RING_START, SUPERBLOCK_SEED, Superblock, VERSION,
 };
-use crate::older::MAX_VOLUME_BYTES;
 use crate::{BLOCK_BYTES, offset_of};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("cannot use the store: {0}; check the disk")]
     Disk(#[from] DiskError),
-    #[error("the store is intact, but has format {}, and this program reads format {PAGED_VERSION}; {}", .0, remedy(*.0))]
+    #[error("the store is intact, but has format {}, and this program reads format {VERSION}; {}", .0, remedy(*.0))]
     Version(u32),
     #[error(
         "the store's {0} is damaged; keep these files, since they may hold writes that the other \
@@ -42,7 +39,7 @@ pub enum OpenError {
 }
 
 fn remedy(format: u32) -> &'static str {
-    if format > PAGED_VERSION {
+    if format > VERSION {
         "upgrade twinvol"
     } else {
         "nothing was changed, so put the older twinvol back, which runs it as before; to upgrade, \
@@ -106,10 +103,8 @@ pub(crate) fn run_all(
 }
 
 /// The newest intact one, which copy that is, and whether the other is damaged.
-pub(crate) fn read_superblock(
-    disk: &mut dyn Disk,
-    formats: RangeInclusive<u32>,
-) -> Result<(Superblock, u32, bool), OpenError> {
+pub(crate) fn read_superblock(disk: &mut dyn Disk) -> Result<(Superblock, u32, bool), OpenError> {
+    const MAX_OLDER_BLOCKS: u32 = 1 << 31;
     const MAX_RING_BLOCKS: u32 = 1 << 14;
     let mut newest: Option<(Superblock, u32)> = None;
     let (mut error, mut any_damaged) = (OpenError::Damaged("superblock"), false);
@@ -121,13 +116,13 @@ pub(crate) fn read_superblock(
             Bytes::new()
         });
         match format::unframe::<u32>(SUPERBLOCK_SEED, &bytes) {
-            Some((version, ..)) if formats.contains(&version) => {}
+            Some((version, ..)) if (OLDEST_VERSION..=VERSION).contains(&version) => {}
             None => any_damaged = true,
             Some((version, ..)) => return Err(OpenError::Version(version)),
         }
         if let Some((found, ..)) = format::unframe::<Superblock>(SUPERBLOCK_SEED, &bytes)
             && (1..=MAX_RING_BLOCKS).contains(&found.ring_blocks)
-            && (found.version > VERSION || offset_of(found.volume_blocks) <= MAX_VOLUME_BYTES)
+            && !(found.is_older() && found.volume_blocks > MAX_OLDER_BLOCKS)
             && found.checkpoint.dump_bytes <= found.checkpoint.bytes
             && (found.revision | found.checkpoint.number | found.checkpoint.through.block)
                 < MAX_COUNT

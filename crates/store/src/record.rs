@@ -1,7 +1,7 @@
 //! Every change to a store's contents. The same code applies a record live and at recovery.
 //!
 //! These are the store's whole interface for versions. Each says what a version holds afterwards,
-//! and nothing of how that is laid out. None needs the map to be applied, except two that are only
+//! and nothing of how that is laid out. None needs the map to be applied, except those that are only
 //! replayed from older logs.
 //!
 //! Records are stored with `postcard`, so variants may be added at the end but never reordered.
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::BlockSet;
-use crate::older::Entry;
+use crate::older::block_map::Entry;
 
 /// Names a version within one store. Never used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,14 +78,14 @@ pub enum SetOp {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
-    /// Made only by [`Store::write`](crate::older::Store::write), which supplies the slot.
+    /// A write, with its slot. Only in older logs.
     Put {
         version: VersionId,
         block: u32,
         entry: Entry,
         mark: Mark,
     },
-    /// Made only by [`Store::write_lost`](crate::older::Store::write_lost). The slot is not written.
+    /// The same, but the slot was not written. Only in older logs.
     PutLost {
         version: VersionId,
         block: u32,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use twinvol_history::{Generation, History};
 use twinvol_memo::{Key, Memo, Sealed};
 use twinvol_store::disk::Disk;
-use twinvol_store::{Contents, OpenError, Recovered, Tuning, older};
+use twinvol_store::{Contents, OpenError, Recovered, older};
 
 use super::audit::{Outbox, Unlogged};
 use super::catalogue::Catalogue;
@@ -53,9 +53,10 @@ pub(super) fn recover_store(
     disk: &mut dyn Disk,
     copy: Option<&Memo>,
     stranded: &[Sealed],
+    convert: impl FnOnce(&mut dyn Disk, OlderStore) -> Result<Recovered, OpenError>,
 ) -> Result<Recovered, OpenError> {
-    if let Some(older) = older_store(disk, copy, stranded)? {
-        return older.convert(disk, &Tuning::default(), drop);
+    if let Some(older) = OlderStore::find_with(disk, copy, stranded)? {
+        return convert(disk, older);
     }
     let mut recovered = twinvol_store::recover_through(disk, copy.and_then(Memo::durable_commit))?;
     recovered.put_back(&carried(recovered.contents.note(KEY), copy, stranded))?;
@@ -68,24 +69,23 @@ fn carried(key: &[u8], copy: Option<&Memo>, stranded: &[Sealed]) -> Vec<Bytes> {
     cargo.chain(stranded).filter_map(|it| key.open(it)).collect()
 }
 
-fn older_store(
-    disk: &mut dyn Disk,
-    copy: Option<&Memo>,
-    stranded: &[Sealed],
-) -> Result<Option<OlderStore>, OpenError> {
-    if !older::is_on(disk)? {
-        return Ok(None);
-    }
-    let mut found = older::recover_through(disk, copy.and_then(Memo::durable_commit))?;
-    found.put_back(disk, &carried(found.contents.note(KEY), copy, stranded))?;
-    OlderStore::new(found).map(Some)
-}
-
 impl OlderStore {
-    /// `None` if the store has today's format. A start converts it anyway, but this lets the driver
-    /// look at it first, and show the progress.
+    /// `None` if the store has today's format.
     pub fn find(disk: &mut dyn Disk, memo: Option<&[u8]>) -> Result<Option<OlderStore>, OpenError> {
-        older_store(disk, memo.and_then(memo_in_copy).as_ref(), &[])
+        OlderStore::find_with(disk, memo.and_then(memo_in_copy).as_ref(), &[])
+    }
+
+    pub(crate) fn find_with(
+        disk: &mut dyn Disk,
+        copy: Option<&Memo>,
+        stranded: &[Sealed],
+    ) -> Result<Option<OlderStore>, OpenError> {
+        if !older::is_on(disk)? {
+            return Ok(None);
+        }
+        let mut found = older::recover_through(disk, copy.and_then(Memo::durable_commit))?;
+        found.put_back(disk, &carried(found.note(KEY), copy, stranded))?;
+        OlderStore::new(found).map(Some)
     }
 }
 

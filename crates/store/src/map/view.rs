@@ -7,7 +7,7 @@ use crate::contents::rows::{Row, Rows};
 use crate::disk::Disk;
 use crate::entry::{Data, Entry, Location, Place, Source};
 use crate::io::gather::gather_now;
-use crate::older::block_map::count_lookup;
+use crate::lookups::count_lookup;
 use crate::{BlockSet, Set, VersionId, page};
 
 /// Every version of some blocks. It borrows the store, so nothing changes while it is there.

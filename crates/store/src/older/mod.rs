@@ -1,34 +1,24 @@
-//! The store of formats 4 to 6, whose whole map is in memory. The product only reads such a store, to
-//! [`convert`](crate::convert) it.
+//! Reading the stores of formats 4 to 6, to [`convert`](crate::convert) them. Their whole map is in memory.
+//!
+//! ```text
+//! blocks:        | superblock | superblock | a ring of commits ... | slots ...
+//! checkpoint-*:  | head | leaves and sets ... | journal ... |      (one of the two is current)
+//! ```
+//!
+//! A write went to any free slot, and a [`Record`](crate::Record) in the ring said which block that held.
+//! `fixtures/` has stores that were written in each format.
+//!
+//! | Module | What it is for |
+//! |---|---|
+//! | `recovery` | Reading the checkpoint and the ring. Start here |
+//! | `put_back` | Taking in the commits that only the memo has |
+//! | `slots` | Which slots are in use, and whether they have their data |
+//! | `contents`, `block_map` | What the records add up to. The tests use that as their model too |
 
 pub(crate) mod block_map;
 pub(crate) mod contents;
-mod io;
-pub(crate) mod log;
-mod map;
-pub(crate) mod patch;
-pub(crate) mod slots;
-pub(crate) mod store;
-#[cfg(feature = "synthetic")]
-pub mod synthetic;
-#[cfg(test)]
-mod tests;
+mod put_back;
+mod recovery;
+mod slots;
 
-use crate::OpenError;
-use crate::disk::Disk;
-use crate::format::{OLDEST_VERSION, PAGED_VERSION};
-pub use crate::older::block_map::Entry;
-pub use crate::older::contents::{Contents, Place};
-pub use crate::older::log::recovery::{Flaws, Recovered, create, recover, recover_through};
-pub use crate::older::map::{Map, Slice, View};
-pub use crate::older::slots::read::{Block, read_now};
-pub use crate::older::store::Store;
-use crate::opening::read_superblock;
-
-/// Its slots are numbered in 32 bits, which leaves as much again for other versions.
-pub const MAX_VOLUME_BYTES: u64 = 8 << 40;
-
-/// Whether the disk's store is of such a format. It reads only the superblocks.
-pub fn is_on(disk: &mut dyn Disk) -> Result<bool, OpenError> {
-    Ok(read_superblock(disk, OLDEST_VERSION..=PAGED_VERSION)?.0.version < PAGED_VERSION)
-}
+pub use self::recovery::{Recovered, is_on, recover_through};

@@ -10,7 +10,7 @@ use crate::contents::versions::Versions;
 use crate::contents::zones::Zones;
 use crate::disk::{Disk, DiskError, File, Op};
 use crate::entry::{Units, narrow};
-use crate::format::{Checkpoint, RING_START, Superblock};
+use crate::format::{Checkpoint, RING_START, Superblock, VERSION};
 use crate::log::dump;
 use crate::log::layout::ZONES_AHEAD;
 use crate::opening::run_all;
@@ -19,7 +19,6 @@ use crate::space::needs;
 use crate::tuning::MAX_FILE_BLOCKS;
 use crate::{BLOCK_BYTES, NoteKey, OpenError, Tuning, offset_of, zeros};
 
-pub(super) const VERSION: u32 = crate::format::PAGED_VERSION;
 /// 4 GiB short of 16 TiB, since blocks are numbered in 32 bits.
 pub const MAX_VOLUME_BYTES: u64 = MAX_FILE_BLOCKS as u64 * BLOCK_BYTES as u64;
 

@@ -4,76 +4,113 @@
 //! the old store is intact until the first superblock is rewritten, and the new one is whole by then.
 //! The chain of commits goes on unbroken, so whatever has named the last commit still does.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 
 use super::build::Builder;
 use super::{Recovered, recover};
-use crate::block_set::Ascending;
 use crate::contents::versions::Versions;
 use crate::disk::{Disk, DiskError, File, Op, Outcome};
-use crate::entry::{Data, Entry, Location, Slot, Source, narrow};
-use crate::format::{Checkpoint, RING_START, Superblock};
-use crate::map::block::Block;
-use crate::older::contents as old;
+use crate::entry::{Data, Location, Slot, narrow};
+use crate::format::{Checkpoint, Superblock};
+use crate::older::{self, contents as old};
 use crate::opening::run_all;
-use crate::{BLOCK_BYTES, BlockSet, OpenError, Set, Tuning, page};
+use crate::{BLOCK_BYTES, BlockSet, OpenError, Set, Tuning, offset_of, page};
 
 const SLICE_ENTRIES: usize = 1 << 14;
 
-/// `progress` hears how many of the volume's blocks are done. If the disk lacks room, the old store
-/// stays as it is.
+/// `progress` hears how many of the volume's blocks are done. A store that is refused, or whose disk lacks
+/// room, stays in its format.
 pub fn convert(
     disk: &mut dyn Disk,
-    store: crate::older::store::Store,
+    mut found: older::Recovered,
     tuning: &Tuning,
     progress: &mut dyn FnMut(u32),
 ) -> Result<Recovered, OpenError> {
-    let damaged = Vec::from_iter(store.flaws().data.iter().map(|it| {
-        let source = Source::Disk(slot_of(it.entry).address());
-        (it.number, Entry { source, checksum: it.entry.checksum })
-    }));
-    let (old, superblock, through) = store.into_parts();
-    let current = superblock.checkpoint;
-    let checkpoint = Checkpoint { number: current.number + 1, through, ..Checkpoint::default() };
-    let idle = checkpoint.file();
+    let (slots, unused) = found.check(disk)?;
+    let (current, idle) = (found.superblock.checkpoint.file(), next_checkpoint(&found).file());
     let [idle_bytes, current_bytes, slot_bytes] =
-        [disk.length(idle)?, disk.length(current.file())?, disk.length(File::Blocks)?];
-    // What the idle checkpoint has reserved pays for the map.
-    empty(disk, idle)?;
+        [disk.length(idle)?, disk.length(current)?, disk.length(File::Blocks)?];
+    // What the idle checkpoint has reserved pays for the map. The others may be from an earlier attempt.
+    let fresh = [idle, File::Map, File::Log];
+    fresh.into_iter().try_for_each(|file| empty(disk, file))?;
 
     let mut counting = Counting { disk, ends: Default::default(), is_full: false };
-    let mut builder = Builder::new(
-        &mut counting,
-        Superblock { checkpoint, ..superblock },
-        versions_of(&old),
-        tuning,
-    );
-    let used = push_rows(&mut builder, &old, progress)?;
-    let blocks = |bytes: u64| narrow(bytes / BLOCK_BYTES as u64).min(u32::MAX - 1);
-    let contents = &mut builder.contents;
-    (contents.sets, contents.notes) = (old.marks().0.clone(), old.marks().1.clone());
-    drop(old);
-    let given_back = std::mem::take(contents.sets.get_mut(Set::GivenBack));
-    contents.reserved[File::Blocks] =
-        BlockSet::from(RING_START..blocks(slot_bytes)).without(&given_back);
-    contents.free[File::Blocks] =
-        used.others_in(RING_START..blocks(slot_bytes)).without(&given_back);
-    contents.released[current.file()] = (0..blocks(current_bytes)).into();
-    let mut superblock = builder.finish()?;
-
+    let lacking =
+        offset_of(slots.end).saturating_sub(slot_bytes).next_multiple_of(BLOCK_BYTES as u64);
+    if lacking > 0 {
+        let offset = offset_of(slots.end) - lacking;
+        counting.run(Op::Reserve { file: File::Blocks, offset, bytes: lacking })?;
+    }
+    let superblock = build(&mut counting, &mut found, [slots.into(), unused], tuning, progress)?;
     if counting.is_full {
-        let needed =
-            [File::Map, File::Log, idle].map(|it| counting.ends[it as usize]).iter().sum::<u64>();
-        let more = counting.ends[current.file() as usize].saturating_sub(current_bytes);
-        [File::Map, File::Log].into_iter().try_for_each(|file| empty(disk, file))?;
+        let more = counting.ends[current as usize].saturating_sub(current_bytes) + lacking;
+        let needed = fresh.map(|it| counting.ends[it as usize]).iter().sum::<u64>() + more;
+        fresh.into_iter().try_for_each(|file| empty(disk, file))?;
         let _its_next_start_tries_again =
             disk.run(Op::Reserve { file: idle, offset: 0, bytes: idle_bytes });
-        return Err(OpenError::NoRoomToConvert(needed + more));
+        return Err(OpenError::NoRoomToConvert(needed));
     }
-    run_all(disk, superblock.rewrite_durably(1))?;
-    Ok(Recovered { damaged: Block::all(damaged), ..recover(disk)? })
+    switch_over(disk, found, superblock)
+}
+
+/// The same for a disk whose changes stay in a [`Scratch`](crate::Scratch). It takes files that were cut
+/// short too, and no node may run on the result. The old map leaves memory as the new one fills it.
+pub fn convert_to_read(
+    disk: &mut dyn Disk,
+    mut found: older::Recovered,
+) -> Result<Recovered, OpenError> {
+    let superblock = build(disk, &mut found, Default::default(), &Tuning::default(), &mut drop)?;
+    switch_over(disk, found, superblock)
+}
+
+fn next_checkpoint(found: &older::Recovered) -> Checkpoint {
+    let number = found.superblock.checkpoint.number + 1;
+    Checkpoint { number, through: found.end, ..Checkpoint::default() }
+}
+
+/// Writes all of the new store but its superblocks.
+fn build(
+    disk: &mut dyn Disk,
+    found: &mut older::Recovered,
+    [slots, unused]: [BlockSet; 2],
+    tuning: &Tuning,
+    progress: &mut dyn FnMut(u32),
+) -> Result<Superblock, OpenError> {
+    found.write_back(disk)?;
+    let current = found.superblock.checkpoint.file();
+    let current_blocks = narrow(disk.length(current)? / BLOCK_BYTES as u64);
+    let superblock = Superblock { checkpoint: next_checkpoint(found), ..found.superblock.clone() };
+    let old = std::mem::take(&mut found.contents);
+    let mut builder = Builder::new(disk, superblock, versions_of(&old), tuning);
+    let contents = &mut builder.contents;
+    (contents.sets, contents.notes) = (old.marks().0.clone(), old.marks().1.clone());
+    let given_back = std::mem::take(contents.sets.get_mut(Set::GivenBack));
+    contents.reserved[File::Blocks] = slots.without(&given_back);
+    contents.free[File::Blocks] = unused.without(&given_back);
+    contents.released[current] = (0..current_blocks).into();
+    push_rows(&mut builder, old, progress)?;
+    Ok(builder.finish()?)
+}
+
+/// What was found wrong with the old store counts as found in the new one.
+fn switch_over(
+    disk: &mut dyn Disk,
+    found: older::Recovered,
+    mut superblock: Superblock,
+) -> Result<Recovered, OpenError> {
+    run_all(disk, superblock.rewrite_durably(found.good_copy))?;
+    let older::Recovered { commits, torn_commits, damaged, lacks_superblock, mends, .. } = found;
+    let (put_back, is_checked) = (found.unwritten.len() as u64, true);
+    Ok(Recovered {
+        commits,
+        torn_commits,
+        put_back,
+        damaged,
+        is_checked,
+        lacks_superblock,
+        mends,
+        ..recover(disk)?
+    })
 }
 
 /// Gives a file's space back, if the file system can do that.
@@ -83,10 +120,6 @@ fn empty(disk: &mut dyn Disk, file: File) -> Result<(), DiskError> {
         Some(Err(error @ DiskError::Io(_))) => Err(error),
         _ => Ok(()),
     }
-}
-
-fn slot_of(entry: crate::older::block_map::Entry) -> Slot {
-    Slot::at(File::Blocks, entry.slot.index())
 }
 
 fn versions_of(old: &old::Contents) -> Versions {
@@ -106,12 +139,11 @@ fn versions_of(old: &old::Contents) -> Versions {
 
 fn push_rows(
     builder: &mut Builder,
-    old: &old::Contents,
+    mut old: old::Contents,
     progress: &mut dyn FnMut(u32),
-) -> Result<UsedSlots, DiskError> {
+) -> Result<(), DiskError> {
     let (versions, end) = (builder.contents.versions.clone(), builder.contents.volume_blocks);
-    let (mut used, mut views, mut row, mut from) =
-        (UsedSlots::default(), Vec::new(), Vec::new(), 0);
+    let (mut views, mut row, mut from) = (Vec::new(), Vec::new(), 0);
     while from < end {
         let until = versions
             .whole()
@@ -128,8 +160,7 @@ fn push_rows(
             views.clear();
             for (version, list) in lists.iter_mut().filter(|it| versions.sees(it.0, block)) {
                 let data = list.next_if(|it| it.0 == block).map(|(_, entry)| {
-                    let slot = slot_of(entry);
-                    used.insert(entry.slot.index());
+                    let slot = Slot::at(File::Blocks, entry.slot.index());
                     let is_home = *home.get_or_insert(slot) == slot;
                     let at = if is_home { Location::Home(slot) } else { Location::Away(slot) };
                     Data { at, checksum: entry.checksum }
@@ -140,30 +171,10 @@ fn push_rows(
             builder.push(&row)?;
         }
         from = until;
+        old.forget_before(from);
         progress(from);
     }
-    Ok(used)
-}
-
-/// A bit for each slot. An aged map names them in no order, which a [`BlockSet`] would be slow to take.
-#[derive(Default)]
-struct UsedSlots(Vec<u64>);
-
-impl UsedSlots {
-    fn insert(&mut self, slot: u32) {
-        let index = (slot / u64::BITS) as usize;
-        if index >= self.0.len() {
-            self.0.resize(index + 1, 0);
-        }
-        self.0[index] |= 1 << (slot % u64::BITS);
-    }
-
-    fn others_in(&self, slots: Range<u32>) -> BlockSet {
-        let word = |slot: u32| self.0.get((slot / u64::BITS) as usize).copied().unwrap_or(0);
-        let mut unused = Ascending::default();
-        slots.filter(|&it| word(it) >> (it % u64::BITS) & 1 == 0).for_each(|it| unused.push(it));
-        unused.finish()
-    }
+    Ok(())
 }
 
 /// Once the disk is full, this only goes on counting, so that the error can say how much it would take.

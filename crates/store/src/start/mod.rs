@@ -21,7 +21,6 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use self::build::VERSION;
 use super::contents::Contents;
 use super::entry::{Address, SLOT_FILES, narrow};
 use super::io::write_durably;
@@ -46,6 +45,8 @@ pub struct Recovered {
     pub damaged: Vec<Block>,
     /// The files may be copies, which [`Self::start`] reads in full before it believes them.
     pub is_copied: bool,
+    /// A conversion has just looked for missing data.
+    is_checked: bool,
     checkpoints: Checkpoints,
     /// The copy of the superblock that was read, and whether the other is damaged.
     good_copy: u32,
@@ -63,9 +64,8 @@ pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
 /// `durable` is what [`Store::durable_commit`] once said. If the log has that commit, then no data
 /// up to there is torn, and what is wrong with it costs only those blocks.
 pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Recovered, OpenError> {
-    let (superblock, good_copy, lacks_superblock) =
-        read_superblock(disk, crate::format::OLDEST_VERSION..=VERSION)?;
-    if superblock.version != VERSION {
+    let (superblock, good_copy, lacks_superblock) = read_superblock(disk)?;
+    if superblock.is_older() {
         return Err(OpenError::Version(superblock.version));
     }
     let (mut contents, mut mends) = (None, Vec::new());
@@ -77,6 +77,7 @@ pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Reco
         put_back: 0,
         damaged: Vec::new(),
         is_copied: false,
+        is_checked: false,
         end: superblock.checkpoint.through,
         checkpoints: Checkpoints::new(superblock),
         good_copy,
@@ -172,7 +173,10 @@ impl Recovered {
     pub fn start(mut self, disk: &mut dyn Disk, tuning: Tuning) -> Result<Store, OpenError> {
         check::lengths(disk, &self.contents)?;
         self.write_back(disk)?;
-        let mut data = check::missing_data(disk, &self.contents, self.is_copied)?;
+        let mut data = match self.is_checked {
+            true => Vec::new(),
+            false => check::missing_data(disk, &self.contents, self.is_copied)?,
+        };
         data.append(&mut self.damaged);
         let [damaged_metadata, mended_metadata] =
             Mend::make_all(std::mem::take(&mut self.mends), disk)

@@ -1,12 +1,15 @@
-//! The paged store by itself, on a disk in memory.
+//! The store by itself, on a disk in memory.
 
+mod conversion;
 mod damage;
 mod disk;
 mod faults;
 mod formats;
 mod model;
+mod older;
 mod owner;
 mod parking;
 mod rig;
 mod space;
+mod starts;
 mod sweeping;

@@ -56,6 +56,13 @@ impl Supervisor {
         let _only_for_show = self.send("STATUS=opening the store");
     }
 
+    /// The same. A unit that has been given a limit for its start gets longer.
+    pub fn converting(&self, percent: u64) {
+        let more = Duration::from_mins(10).as_micros();
+        let _only_for_show = self
+            .send(&format!("STATUS=converting the store: {percent}%\nEXTEND_TIMEOUT_USEC={more}"));
+    }
+
     /// For `systemctl status`.
     pub fn show(&mut self, state: &'static str) {
         if std::mem::replace(&mut self.state, state) != state {

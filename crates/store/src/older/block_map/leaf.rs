@@ -1,6 +1,6 @@
 //! The entries of 4096 neighbouring blocks: a sorted list while they are few, and then a table.
 //!
-//! A leaf has the same bytes in memory as in a dump, so saving and loading it is a plain copy.
+//! A leaf has the same bytes in memory as in a dump, so loading it is a plain copy.
 
 use std::iter::Flatten;
 use std::num::NonZeroU32;
@@ -96,14 +96,6 @@ impl Leaf {
         matches!(self, Leaf::Sparse(list) if list.is_empty())
     }
 
-    pub(super) fn len(&self) -> usize {
-        match self {
-            Leaf::One(_) => 1,
-            Leaf::Sparse(list) => list.len(),
-            Leaf::Dense(table) => table.iter().filter(|&&it| unpack(it).is_some()).count(),
-        }
-    }
-
     pub(super) fn get(&self, key: usize) -> Option<Entry> {
         match self {
             Leaf::One(only) => entry_of(*only).filter(|_| key_of(only) == key),
@@ -178,14 +170,6 @@ impl Leaf {
     }
 
     /// The two forms are told apart by their length.
-    pub(super) fn as_bytes(&self) -> &[u8] {
-        match self {
-            Leaf::One(only) => only,
-            Leaf::Sparse(list) => list.as_flattened(),
-            Leaf::Dense(table) => table.as_flattened(),
-        }
-    }
-
     pub(super) fn from_bytes(bytes: &[u8], tables: &mut Tables) -> Option<Leaf> {
         if bytes.len() == DENSE_BYTES {
             return Some(Leaf::Dense(tables.copy_of(bytes.as_chunks().0)));

@@ -2,8 +2,6 @@
 
 mod leaf;
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,12 +10,15 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::leaf::Tables;
 use self::leaf::{LEAF_BLOCKS, Leaf};
+use crate::disk::File;
+use crate::entry::{self, Address, Source};
 
 /// A place for one block in the `blocks` file. Never zero, because the superblocks come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Slot(pub(crate) NonZeroU32);
 
 impl Slot {
+    #[cfg(test)]
     pub(crate) fn at(index: u32) -> Slot {
         Slot(NonZeroU32::new(index).expect("slots follow the superblocks"))
     }
@@ -31,7 +32,7 @@ impl Slot {
     }
 }
 
-/// Where a block's data is, and what it must look like. Data may move, so an entry is good for one turn.
+/// Where a block's data is, and what it must look like.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub(crate) slot: Slot,
@@ -42,6 +43,12 @@ pub struct Entry {
 impl Entry {
     /// In a layer: zeros. No data is ever in that slot, which is a superblock's.
     pub(crate) const BLANK: Entry = Entry { slot: Slot(NonZeroU32::MIN), checksum: 0 };
+
+    /// The same in today's terms.
+    pub(crate) fn converted(self) -> entry::Entry {
+        let source = Source::Disk(Address { file: File::Blocks, block: self.slot.index() });
+        entry::Entry { source, checksum: self.checksum }
+    }
 
     pub(crate) fn unless_blank(self) -> Option<Entry> {
         (self != Entry::BLANK).then_some(self)
@@ -85,65 +92,28 @@ impl Group {
     }
 }
 
-/// A pass over the map as it was when the pass began, while it goes on changing.
-struct Scan {
-    next_leaf: u32,
-    /// What changed blocks ahead of the pass used to hold.
-    before: BTreeMap<u32, Option<Entry>>,
-}
-
 #[derive(Default)]
 pub(crate) struct BlockMap {
     groups: Vec<Option<Arc<Group>>>,
-    len: u64,
-    scan: Option<Scan>,
 }
 
 fn key_in_leaf(block: u32) -> usize {
     (block % LEAF_BLOCKS) as usize
 }
 
-thread_local! {
-    static LOOKUPS: Cell<u64> = const { Cell::new(0) };
-}
-
-/// How many entries of any map this thread has read or changed, so that a test can bound the work of a
-/// turn without a clock. Only a build with debug assertions counts them.
-pub fn lookups() -> u64 {
-    LOOKUPS.get()
-}
-
-pub(crate) fn count_lookup() {
-    if cfg!(debug_assertions) {
-        LOOKUPS.set(LOOKUPS.get() + 1);
-    }
-}
-
 impl BlockMap {
     /// A map with the same entries. The two share each leaf until one of them changes it.
     pub(crate) fn share(&self) -> BlockMap {
-        BlockMap { groups: self.groups.clone(), len: self.len, scan: None }
-    }
-
-    pub(crate) fn len(&self) -> u64 {
-        self.len
+        BlockMap { groups: self.groups.clone() }
     }
 
     pub(crate) fn get(&self, block: u32) -> Option<Entry> {
-        count_lookup();
         self.leaf(block / LEAF_BLOCKS)?.get(key_in_leaf(block))
     }
 
     /// Returns what the block held.
     pub(crate) fn set(&mut self, block: u32, entry: Option<Entry>) -> Option<Entry> {
-        count_lookup();
-        let index = block / LEAF_BLOCKS;
-        let old = self.leaf_mut(index).set(key_in_leaf(block), entry);
-        self.len = self.len + u64::from(entry.is_some()) - u64::from(old.is_some());
-        if let Some(scan) = self.scan.as_mut().filter(|scan| index >= scan.next_leaf) {
-            scan.before.entry(block).or_insert(old);
-        }
-        old
+        self.leaf_mut(block / LEAF_BLOCKS).set(key_in_leaf(block), entry)
     }
 
     /// Visits the entries of `range` in order.
@@ -154,7 +124,6 @@ impl BlockMap {
             let end = (range.end - base).min(LEAF_BLOCKS);
             #[expect(clippy::cast_possible_truncation, reason = "keys are below LEAF_BLOCKS")]
             leaf.visit(range.start.saturating_sub(base) as usize..end as usize, |key, entry| {
-                count_lookup();
                 visit(base + key as u32, entry);
             });
             leaves.start = index + 1;
@@ -183,70 +152,20 @@ impl BlockMap {
 
     /// Removes the first leaf, so that a large map can be taken apart in slices.
     pub(crate) fn pop_leaf(&mut self, from: u32, out: &mut Vec<(u32, Entry)>) -> Option<u32> {
-        assert!(self.scan.is_none());
         let (index, _) = self.first_leaf(from / LEAF_BLOCKS..u32::MAX)?;
         let blocks = index * LEAF_BLOCKS..(index + 1) * LEAF_BLOCKS;
         self.visit(blocks.clone(), |block, entry| out.push((block, entry)));
-        self.replace_leaf(index, Leaf::EMPTY);
+        *self.leaf_mut(index) = Leaf::EMPTY;
         Some(blocks.end)
     }
 
-    pub(crate) fn begin_scan(&mut self) {
-        self.scan = Some(Scan { next_leaf: 0, before: BTreeMap::new() });
+    /// Frees the memory of entries before `block`, but for the last few.
+    pub(crate) fn forget_before(&mut self, block: u32) {
+        let groups = self.groups.iter_mut().take((block / LEAF_BLOCKS / GROUP_LEAVES) as usize);
+        groups.for_each(|group| *group = None);
     }
 
-    pub(crate) fn end_scan(&mut self) {
-        self.scan = None;
-    }
-
-    pub(crate) fn is_scanning(&self) -> bool {
-        self.scan.is_some()
-    }
-
-    /// Adds a slice of the scan's next leaves to `body`, and no more once that has `enough` bytes.
-    pub(crate) fn scan_leaves(&mut self, enough: usize, body: &mut Vec<u8>) {
-        // However little a leaf holds, it costs a cache miss. This many take about 50 us.
-        const SLICE_LEAVES: usize = 128;
-        for _ in 0..SLICE_LEAVES {
-            if body.len() >= enough {
-                break;
-            }
-            self.scan_leaf(|index, leaf| {
-                crate::format::encode(&(index, leaf.len()), body);
-                body.extend_from_slice(leaf);
-            });
-        }
-    }
-
-    /// Hands the scan's next leaf to `save`. Returns false, and ends the scan, if there is none.
-    pub(crate) fn scan_leaf(&mut self, save: impl FnOnce(u32, &[u8])) -> bool {
-        let Some(mut scan) = self.scan.take() else { return false };
-        let changed = scan.before.keys().next().map(|block| block / LEAF_BLOCKS);
-        let unchanged = self.first_leaf(scan.next_leaf..changed.unwrap_or(u32::MAX));
-        let index = match (unchanged, changed) {
-            (Some((index, leaf)), _) => {
-                save(index, leaf.as_bytes());
-                index
-            }
-            (None, Some(index)) => {
-                let mut leaf = self.leaf(index).cloned().unwrap_or(Leaf::EMPTY);
-                while let Some(first) = scan.before.first_entry()
-                    && first.key() / LEAF_BLOCKS == index
-                {
-                    let (block, entry) = first.remove_entry();
-                    leaf.set(key_in_leaf(block), entry);
-                }
-                save(index, leaf.as_bytes());
-                index
-            }
-            (None, None) => return false,
-        };
-        scan.next_leaf = index + 1;
-        self.scan = Some(scan);
-        true
-    }
-
-    /// The reverse of [`Self::scan_leaf`]. Returns false if the bytes are no leaf.
+    /// Takes a leaf of a dump. Returns false if the bytes are no leaf.
     pub(crate) fn load_leaf(
         &mut self,
         index: u32,
@@ -262,12 +181,7 @@ impl BlockMap {
         };
         let leaf = Leaf::from_bytes(bytes, tables)
             .filter(|leaf| index < volume_blocks.div_ceil(LEAF_BLOCKS) && is_inside(leaf));
-        leaf.map(|leaf| self.replace_leaf(index, leaf)).is_some()
-    }
-
-    fn replace_leaf(&mut self, index: u32, leaf: Leaf) {
-        self.len += leaf.len() as u64;
-        self.len -= std::mem::replace(self.leaf_mut(index), leaf).len() as u64;
+        leaf.map(|leaf| *self.leaf_mut(index) = leaf).is_some()
     }
 
     fn leaf(&self, index: u32) -> Option<&Leaf> {
@@ -300,44 +214,5 @@ impl BlockMap {
             }
         }
         None
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn entries(map: &BlockMap) -> BTreeMap<u32, Entry> {
-        let mut all = BTreeMap::new();
-        map.visit(0..1 << 30, |block, entry| assert!(all.insert(block, entry).is_none()));
-        all
-    }
-
-    #[test]
-    fn a_scan_sees_the_map_as_it_was_while_it_changes() {
-        let mut rng = fastrand::Rng::with_seed(2);
-        let (mut map, mut model) = (BlockMap::default(), BTreeMap::new());
-        let mut change = |map: &mut BlockMap, model: &mut BTreeMap<u32, Entry>| {
-            let block = if rng.bool() { rng.u32(4000..8300) } else { rng.u32(..300) << 21 };
-            let entry = NonZeroU32::new(rng.u32(..8))
-                .map(|slot| Entry { slot: Slot(slot), checksum: block });
-            let old = match entry {
-                Some(entry) => model.insert(block, entry),
-                None => model.remove(&block),
-            };
-            assert_eq!(map.set(block, entry), old);
-        };
-        (0..40_000).for_each(|_| change(&mut map, &mut model));
-        assert!(matches!(map.leaf(1), Some(Leaf::Dense(_))));
-        let (at_start, mut loaded) = (model.clone(), BlockMap::default());
-        let mut tables = Tables::made_by(2);
-        map.begin_scan();
-        while map
-            .scan_leaf(|index, bytes| assert!(loaded.load_leaf(index, bytes, 1 << 30, &mut tables)))
-        {
-            (0..20).for_each(|_| change(&mut map, &mut model));
-        }
-        assert_eq!(entries(&loaded), at_start);
-        assert_eq!(entries(&map), model);
     }
 }

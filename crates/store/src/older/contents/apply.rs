@@ -1,10 +1,9 @@
-//! What each [`Record`] does to the contents, while running and at recovery alike.
+//! What each [`Record`] does to the contents.
 
 use std::ops::Range;
 
 use super::{ALL_BLOCKS, Contents};
-use crate::older::Entry;
-use crate::older::block_map::BlockMap;
+use crate::older::block_map::{BlockMap, Entry};
 use crate::{BlockSet, Mark, Record, Set, SetOp, VersionId};
 
 impl Contents {
@@ -64,7 +63,7 @@ impl Contents {
                 Vec::from_iter(self.layers.keys().copied()).into_iter().for_each(|version| {
                     self.drop_version(version);
                 });
-                self.discarded.push((std::mem::take(&mut self.home), 0));
+                self.home = BlockMap::default();
                 (self.scalars.volume, self.unfolded) = (self.add_layer(BlockMap::default()), None);
             }
             Record::Edit { set, op, blocks } => self.sets.edit(*set, *op, blocks, self.volume()),
@@ -81,7 +80,6 @@ impl Contents {
     }
 
     fn replace(&mut self, version: VersionId, block: u32, entry: Option<Entry>) {
-        self.replaced += self.layers.len();
         if version != self.volume() {
             return self.replace_in_layer(version, block, Some(entry.unwrap_or(Entry::BLANK)));
         }
@@ -107,8 +105,7 @@ impl Contents {
         let own = own.filter(|own| own.unless_blank() != self.home.get(block));
         let layer = self.layers.get_mut(&version).expect("the record was accepted");
         if own.is_some() || layer.get(block).is_some() {
-            let old = layer.set(block, own);
-            self.free_if_unused(block, old);
+            layer.set(block, own);
         }
     }
 
@@ -126,12 +123,6 @@ impl Contents {
                 layer.set(block, Some(old.unwrap_or(Entry::BLANK)));
             }
         }
-        self.free_if_unused(block, old);
-    }
-
-    pub(super) fn free_if_unused(&mut self, block: u32, old: Option<Entry>) {
-        let old = old.and_then(Entry::unless_blank);
-        self.freed.extend(old.filter(|&old| !self.refers_to(block, old)).map(|old| old.slot));
     }
 
     fn share(&mut self, from: VersionId, to: VersionId, blocks: &BlockSet) {
@@ -177,13 +168,10 @@ impl Contents {
     }
 
     fn drop_version(&mut self, version: VersionId) {
-        self.discarded.extend(self.layers.remove(&version).map(|layer| (layer, 0)));
+        self.layers.remove(&version);
         self.scalars.shrunk.remove(&version);
         if self.scalars.excerpts.remove(&version) {
-            let own = self.scalars.excerpted.extract_if(.., |(_, of), _| *of == version);
-            for ((block, _), entry) in Vec::from_iter(own) {
-                self.free_if_unused(block, Some(entry));
-            }
+            self.scalars.excerpted.retain(|(_, of), _| *of != version);
         }
         self.sets.drop_version(version);
     }

@@ -1,4 +1,4 @@
-//! Finding the slots that no map refers to, at start-up.
+//! Finding the slots that no map refers to.
 //!
 //! An aged map names its slots in no order, so ticking each off in one large bitmap would miss the
 //! cache every time. Instead they queue by region, and a region's queue is ticked off in one go.
@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use roaring::RoaringBitmap;
 
-use crate::older::Contents;
+use crate::older::contents::Contents;
 
 /// A bitmap of 512 KiB.
 const REGION_SLOTS: u32 = 1 << 22;
@@ -99,8 +99,8 @@ impl Region {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::older::Entry;
-    use crate::{Mark, Record, Slot};
+    use crate::older::block_map::{Entry, Slot};
+    use crate::{Mark, Record};
 
     fn census(slots: impl IntoIterator<Item = u32>) -> Option<(RoaringBitmap, Option<u32>)> {
         let mut contents = Contents::default();

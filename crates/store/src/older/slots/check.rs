@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Slots;
-use super::read::read_now;
 use crate::disk::{Disk, File, Op};
-use crate::older::{Block, Contents};
-use crate::{BLOCK_BYTES, OpenError, Slot, checksum};
+use crate::older::block_map::{Entry, Slot};
+use crate::older::contents::Contents;
+use crate::{BLOCK_BYTES, Block, OpenError, checksum, read_now};
 
 /// Read at every start, since a copy of a whole device does not show as one.
 const SAMPLES: usize = 64;
@@ -20,7 +20,7 @@ const WINDOW_SLOTS: u32 = 1 << 24;
 const READ_BLOCKS: usize = 1024;
 
 /// Reads every slot if the files are copies, or if a sample shows a gap.
-pub(crate) fn missing_data(
+pub(in crate::older) fn missing_data(
     disk: &mut dyn Disk,
     contents: &Contents,
     slots: &Slots,
@@ -31,7 +31,7 @@ pub(crate) fn missing_data(
     if !is_copied && !shows_a_gap(disk, contents, slots, &lost) {
         return Ok(missing);
     }
-    for first in (0..slots.cold.start).step_by(WINDOW_SLOTS as usize) {
+    for first in (0..slots.end()).step_by(WINDOW_SLOTS as usize) {
         let (window, mut entries) = (first..first.saturating_add(WINDOW_SLOTS), Vec::new());
         contents.visit_entries(|block, entry| {
             if window.contains(&entry.slot.index()) && !lost.contains(&entry.slot) {
@@ -41,14 +41,24 @@ pub(crate) fn missing_data(
         entries.sort_unstable_by_key(|(_, entry)| entry.slot);
         entries.dedup();
         for some in entries.chunks(READ_BLOCKS) {
-            let (blocks, _) = read_now(disk, some.to_vec());
-            missing.extend(blocks.into_iter().filter(|block| block.data.is_none()));
+            missing.extend(without_data(disk, some.iter().copied()).0);
             if missing.len() > MAX_MISSING_BLOCKS {
                 return Err(OpenError::CutShort);
             }
         }
     }
     Ok(missing)
+}
+
+/// Also returns how many of those blocks the disk failed to read at all.
+pub(crate) fn without_data(
+    disk: &mut dyn Disk,
+    entries: impl Iterator<Item = (u32, Entry)>,
+) -> (Vec<Block>, usize) {
+    let entries = entries.map(|(block, entry)| (block, entry.converted()));
+    let (mut blocks, unreadable) = read_now(disk, entries.collect());
+    blocks.retain(|block| block.data.is_none());
+    (blocks, unreadable)
 }
 
 /// A gap holds zeros, which are never given a slot, or whatever the disk had there before.

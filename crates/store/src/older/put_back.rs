@@ -1,4 +1,4 @@
-//! A small commit can be handed out as it goes to the disk, and put back at a start if the disk lacks it.
+//! Format 6 handed small commits out as they went to the disk. One is put back if the disk lacks it.
 //!
 //! ```text
 //! handed out: | its slots | their data | its frame, without padding or parity |
@@ -10,23 +10,23 @@
 use bytes::Bytes;
 
 use super::recovery::Recovered;
-use crate::disk::Disk;
+use crate::disk::{Disk, File};
 use crate::format::{self, CommitHead, RING_START};
-use crate::{BLOCK_BYTES, OpenError};
+use crate::{BLOCK_BYTES, OpenError, offset_of};
 
 impl Recovered {
-    /// Takes in those of these commits, from [`Store::hand_out`](crate::older::Store::hand_out), that come next
-    /// in this store. Nothing is written before [`Self::start`].
+    /// Takes in those of these commits that come next in this store. Nothing is written yet.
     pub fn put_back(&mut self, disk: &mut dyn Disk, commits: &[Bytes]) -> Result<(), OpenError> {
         while let Some(blocks) = commits.iter().find_map(|it| self.blocks_if_next(it)) {
             let end = self.end;
-            self.patch.0.extend(blocks);
-            self.replay_ring(&mut self.patch.clone().over(disk), None)?;
-            self.contents.finish_recovery();
+            let is_new = |offset| blocks.iter().any(|it| offset_of(it.0) == offset);
+            self.mends.retain(|it| !(it.file == File::Blocks && is_new(it.offset)));
+            self.unwritten.push(blocks);
+            self.replay_ring(&mut self.patch(disk)?.over(disk), None)?;
+            self.contents.fold();
             if self.end == end {
                 return Err(OpenError::Damaged("commit log"));
             }
-            self.put_back += 1;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Creating a store, and reading one back after a stop or a crash.
+//! Reading an older store back, after a stop or a crash.
 //!
 //! | What is wrong | Vouched for as synced | Not vouched for |
 //! |---|---|---|
@@ -8,104 +8,64 @@
 //! | More of a checkpoint's, or both superblocks | Refuse to open | (never named until synced) |
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
+use serde::Deserialize;
 
+use super::block_map::Tables;
+use super::contents::{Contents, Head};
+use super::slots::{Slots, check};
 use crate::disk::{Disk, File, Op};
-use crate::format::{
-    self, Checkpoint, CommitHead, OLDEST_VERSION, Part, Position, RING_START, Superblock, VERSION,
-};
-use crate::older::block_map::Tables;
-use crate::older::slots::read::read_now;
-use crate::older::slots::refill::Refill;
-use crate::older::slots::{Slots, check, space};
-use crate::older::{Block, Contents, MAX_VOLUME_BYTES, Store};
+use crate::entry::{Source, narrow};
+use crate::format::{self, CommitHead, Position, RING_START, Superblock};
 use crate::opening::{Mend, OpenError, read_around, read_checkpoint, read_superblock, run_all};
-use crate::{BLOCK_BYTES, NoteKey, Patch, Record, Set, Tuning, offset_of, zeros};
+use crate::{
+    BLOCK_BYTES, Block, BlockSet, NoteKey, Record, Scratch, Set, VersionId, offset_of, zeros,
+};
 
-/// Formats three empty files as a volume of zeros, with one note.
-pub fn create(
-    disk: &mut dyn Disk,
-    volume_bytes: u64,
-    note: (NoteKey, Bytes),
-    tuning: &Tuning,
-    store_id: u64,
-) -> Result<(), OpenError> {
-    if !(1..=MAX_VOLUME_BYTES).contains(&volume_bytes)
-        || !volume_bytes.is_multiple_of(BLOCK_BYTES as u64)
-    {
-        return Err(OpenError::Size);
-    }
-    let volume_blocks =
-        u32::try_from(volume_bytes / BLOCK_BYTES as u64).map_err(|_| OpenError::Size)?;
-    let ring_blocks = tuning.ring_blocks;
-    let parts = zeros((RING_START + ring_blocks) as usize).collect();
-    disk.run(Op::Write { file: File::Blocks, offset: 0, parts })?;
-
-    let mut contents = Contents::default();
-    contents.apply(&Record::Note { key: note.0, bytes: note.1 });
-    let mut checkpoint = Checkpoint::default();
-    disk.run(checkpoint.append(store_id, &Part::Head(contents.begin_dump().0), &[]))?;
-    checkpoint.dump_bytes = checkpoint.bytes;
-    for file in [File::CheckpointA, File::CheckpointB] {
-        let bytes = space::checkpoint_bytes(RING_START + ring_blocks, tuning);
-        disk.run(Op::Reserve { file, offset: 0, bytes })?;
-        disk.run(Op::Sync { file })?;
-    }
-    let mut superblock = Superblock {
-        version: VERSION,
-        store_id,
-        volume_blocks,
-        ring_blocks,
-        revision: 0,
-        checkpoint,
-        synced: 0,
-    };
-    run_all(disk, superblock.rewrite())
+/// A frame of a checkpoint.
+#[derive(Deserialize)]
+enum Part {
+    Head(Head),
+    /// Followed by `(index, bytes)` for each leaf of a version's layer, or else of the home.
+    Leaves(Option<VersionId>),
+    /// Followed by records: a dump's sets, or the journal.
+    Records,
 }
 
 /// A store as it was found. Nothing has been written to it yet.
 pub struct Recovered {
-    pub contents: Contents,
+    pub(crate) contents: Contents,
     /// Commits replayed from the ring, and those dropped from its end.
-    pub commits: u64,
-    pub torn_commits: u64,
-    /// Commits that [`Self::put_back`] has taken in, and their blocks.
-    pub put_back: u64,
-    pub patch: Patch,
+    pub(crate) commits: u64,
+    pub(crate) torn_commits: u64,
+    /// Each commit that [`Self::put_back`] has taken in, as blocks of the file `blocks`, its frame last.
+    pub(crate) unwritten: Vec<Vec<(u32, Bytes)>>,
     pub(crate) superblock: Superblock,
-    /// The copy that it was read from.
-    good_copy: u32,
+    /// The copy that it was read from, and whether the other is damaged.
+    pub(crate) good_copy: u32,
+    pub(crate) lacks_superblock: bool,
     pub(crate) end: Position,
-    unjournaled: Vec<u8>,
-    mends: Vec<Mend>,
-    /// Blocks of the last commits that lack their data. Those commits are kept all the same.
-    pub damaged: Vec<Block>,
-    /// Whether the other copy of the superblock is damaged.
-    lacks_superblock: bool,
-    /// The files may be copies, which [`Self::start`] reads in full before it believes them.
+    pub(crate) mends: Vec<Mend>,
+    /// Blocks that lack their data. Their commits are kept all the same.
+    pub(crate) damaged: Vec<Block>,
+    /// The files may be copies, which are read in full before they are converted.
     pub is_copied: bool,
 }
 
-/// What a start found wrong, and did not refuse.
-#[derive(Default)]
-pub struct Flaws {
-    /// Blocks of the superblocks, the ring and the checkpoint, and how many of them are sound again.
-    pub damaged_metadata: u64,
-    pub mended_metadata: u64,
-    /// Blocks that do not have their data, and that no version was known to have lost.
-    pub data: Vec<Block>,
+/// Whether the disk's store is of such a format. It reads only the superblocks.
+pub fn is_on(disk: &mut dyn Disk) -> Result<bool, OpenError> {
+    Ok(read_superblock(disk)?.0.is_older())
 }
 
-pub fn recover(disk: &mut dyn Disk) -> Result<Recovered, OpenError> {
-    recover_through(disk, None)
-}
-
-/// `durable` is what [`Store::durable_commit`] once said. If the ring has that commit, then no data
+/// `durable` is what [`Store::durable_commit`](crate::Store::durable_commit) once said. If the ring has that commit, then no data
 /// up to there is torn, and what is wrong with it costs only those blocks.
 pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Recovered, OpenError> {
-    let (superblock, good_copy, lacks_superblock) =
-        read_superblock(disk, OLDEST_VERSION..=VERSION)?;
+    let (superblock, good_copy, lacks_superblock) = read_superblock(disk)?;
+    if !superblock.is_older() {
+        return Err(OpenError::Version(superblock.version));
+    }
     let mut mends = Vec::new();
     let contents = read_contents(disk, &superblock, &mut mends)?;
     let end = superblock.checkpoint.through;
@@ -113,19 +73,17 @@ pub fn recover_through(disk: &mut dyn Disk, durable: Option<u64>) -> Result<Reco
         contents,
         commits: 0,
         torn_commits: 0,
-        put_back: 0,
-        patch: Patch::default(),
+        unwritten: Vec::new(),
         superblock,
         good_copy,
         end,
-        unjournaled: Vec::new(),
         mends,
         damaged: Vec::new(),
         lacks_superblock,
         is_copied: false,
     };
     recovered.replay_ring(disk, durable)?;
-    recovered.contents.finish_recovery();
+    recovered.contents.fold();
     Ok(recovered)
 }
 
@@ -134,44 +92,63 @@ impl Recovered {
         self.superblock.volume_blocks
     }
 
-    pub fn start(mut self, disk: &mut dyn Disk, tuning: Tuning) -> Result<Store, OpenError> {
-        let end =
-            u32::try_from(disk.length(File::Blocks)? / BLOCK_BYTES as u64).unwrap_or(u32::MAX);
-        let slots = Slots::rebuild(&self.contents, self.superblock.first_slot()..end);
-        let mut slots = slots.ok_or(OpenError::Damaged("map"))?;
+    /// Empty if there is none.
+    pub fn note(&self, key: NoteKey) -> &[u8] {
+        self.contents.note(key)
+    }
+
+    /// Refuses a store that no node may run on. Returns the blocks that `blocks` must have beside its
+    /// superblocks, and those of them that no version uses.
+    pub(crate) fn check(
+        &mut self,
+        disk: &mut dyn Disk,
+    ) -> Result<(Range<u32>, BlockSet), OpenError> {
+        let end = narrow(disk.length(File::Blocks)? / BLOCK_BYTES as u64);
+        let slots = Slots::of(&self.contents, self.superblock.first_slot()..end);
+        let slots = slots.ok_or(OpenError::Damaged("map"))?;
         if slots.end() > end {
             // A backup from just before the last commit's sync lacks the growth of the file too. If
             // that commit is kept, its blocks there are damaged like any of its others.
-            let spared = self.damaged.iter().map(|block| block.entry);
-            let spared = spared.chain(self.contents.lost_entries()).map(|entry| entry.slot.index());
-            let spared = BTreeSet::from_iter(spared.chain(self.patch.0.keys().copied()));
-            let lacks_commit = !self.damaged.is_empty() || self.put_back > 0;
+            let damaged = self.damaged.iter().filter_map(|it| match it.entry.source {
+                Source::Disk(address) => Some(address.block),
+                _ => None,
+            });
+            let lost = self.contents.lost_entries().map(|entry| entry.slot.index());
+            let unwritten = self.unwritten.iter().flatten().map(|it| it.0);
+            let spared = BTreeSet::from_iter(damaged.chain(lost).chain(unwritten));
+            let lacks_commit = !(self.damaged.is_empty() && self.unwritten.is_empty());
             // Otherwise its history would say that this disk has every write.
             if !lacks_commit || !slots.used_from(end).all(|slot| spared.contains(&slot)) {
                 return Err(OpenError::CutShort);
             }
-            let (offset, bytes) = (offset_of(end), offset_of(slots.end() - end));
-            disk.run(Op::Reserve { file: File::Blocks, offset, bytes })?;
         }
-        self.patch.write(disk)?;
-        self.mends.retain(|it| self.patch.at(it.file, it.offset).is_none());
-        let mut data = check::missing_data(disk, &self.contents, &slots, self.is_copied)?;
-        data.append(&mut self.damaged);
-        slots.leave_out(self.contents.set(Set::GivenBack));
-        let refill = Refill::of(disk, self.superblock.first_slot(), &slots);
-        let checkpoint_bytes = disk.length(File::CheckpointA)?.min(disk.length(File::CheckpointB)?);
-        let [damaged_metadata, mended_metadata] =
-            Mend::make_all(self.mends, disk).map(|it| it + u64::from(self.lacks_superblock));
-        let flaws = Flaws { damaged_metadata, mended_metadata, data };
-        // A killed process may have left intact commits unsynced. They count from now on, and
-        // must be vouched for before any slot that they freed is reused.
-        disk.run(Op::Sync { file: File::Blocks })?;
-        (self.superblock.synced, self.superblock.version) = (self.end.block, VERSION);
-        run_all(disk, self.superblock.rewrite_sparing(self.good_copy))?;
-        let Recovered { contents, superblock, end, unjournaled, .. } = self;
-        let mut store = Store::new(tuning, contents, slots, superblock, end, unjournaled, flaws);
-        (store.space.found_bytes, store.space.refill) = (checkpoint_bytes, refill);
-        Ok(store)
+        let mut patch = self.patch(disk)?;
+        let missing =
+            check::missing_data(&mut patch.over(disk), &self.contents, &slots, self.is_copied)?;
+        self.damaged.extend(missing);
+        let file = RING_START..end.max(slots.end());
+        Ok((file.clone(), slots.unused_in(file)))
+    }
+
+    /// Writes the commits that were put back, strictly in order. A frame vouches for those before it,
+    /// and if the memo knows it to be durable, for its own data too.
+    pub(crate) fn write_back(&self, disk: &mut dyn Disk) -> Result<(), OpenError> {
+        let file = File::Blocks;
+        let write = |(block, data): &(u32, Bytes)| Op::WriteDurably {
+            file,
+            offset: offset_of(*block),
+            parts: vec![data.clone()],
+        };
+        // A restore may have left the earlier commits in the cache.
+        disk.run(Op::Sync { file })?;
+        run_all(disk, self.unwritten.iter().flatten().map(write))
+    }
+
+    /// The same in memory.
+    pub(super) fn patch(&self, disk: &mut dyn Disk) -> Result<Scratch, OpenError> {
+        let mut patch = Scratch::default();
+        self.write_back(&mut patch.over(disk))?;
+        Ok(patch)
     }
 
     pub(super) fn replay_ring(
@@ -241,7 +218,6 @@ impl Recovered {
                 self.damaged.extend(damaged.into_iter().filter(|_| is_durable));
             }
             replay(&mut self.contents, &records).ok_or(OpenError::Damaged("commit log"))?;
-            self.unjournaled.extend_from_slice(&body);
             for (at, block) in format::flaws(&found, &frame) {
                 let offset =
                     offset_of(RING_START + place(self.end.block + (at / BLOCK_BYTES) as u64));
@@ -313,7 +289,6 @@ fn load(
             while records.peek().is_some() {
                 replay(contents, &records.by_ref().take(64).collect::<Option<Vec<_>>>()?)?;
             }
-            contents.forget_freed();
         }
     }
     Some(())
@@ -366,8 +341,7 @@ fn damaged_data(disk: &mut dyn Disk, records: &[Record]) -> (Vec<Block>, bool) {
         |it: &Record| matches!(it, Record::PutLost { entry, .. } if entry.slot.offset() >= length);
     // A block that the disk cannot read says nothing of the commit, which may well have been
     // acknowledged. It is damaged, like any other.
-    let (mut blocks, unreadable) = read_now(disk, entries.collect());
-    blocks.retain(|block| block.data.is_none());
+    let (blocks, unreadable) = check::without_data(disk, entries);
     let may_be_torn = blocks.len() > unreadable || records.iter().any(is_beyond);
     (blocks, may_be_torn)
 }

@@ -1,0 +1,92 @@
+//! What a start makes of the superblocks, the checkpoint and the last commit.
+
+use bytes::Bytes;
+
+use super::disk::Chaos;
+use super::rig::{Rig, data, value_in};
+use crate::disk::{Disk, File, Op};
+use crate::entry::{Address, Source};
+use crate::format::{self, RING_START, SUPERBLOCK_SEED, VERSION};
+use crate::opening::read_superblock;
+use crate::{OpenError, Set, Tuning, VersionId, offset_of, recover};
+
+const VOLUME: VersionId = VersionId(0);
+
+fn written() -> Rig {
+    let mut rig = Rig::new(64, Tuning::tiny());
+    (1..=60).for_each(|value| rig.write([(value % 3, value)]));
+    rig
+}
+
+fn overwrite(disk: &mut Chaos, file: File, block: u32, parts: Vec<Bytes>) {
+    disk.run(Op::WriteDurably { file, offset: offset_of(block), parts }).unwrap();
+}
+
+#[test]
+fn a_newer_format_is_refused_with_its_number_and_the_remedy() {
+    for copy in 0..RING_START {
+        let mut disk = written().disk;
+        let (frame, _) = format::frame(SUPERBLOCK_SEED, &(VERSION + 1), b"a layout yet to come");
+        overwrite(&mut disk, File::Blocks, copy, vec![frame]);
+        let error = recover(&mut disk).err().unwrap().to_string();
+        assert!(error.contains(&format!("format {}", VERSION + 1)), "{error}");
+        assert!(error.ends_with("upgrade twinvol"), "{error}");
+    }
+}
+
+#[test]
+fn either_superblock_is_enough_and_a_start_mends_the_other_first() {
+    for copy in 0..RING_START {
+        let mut disk = written().disk;
+        disk.unreadable.insert(Address { file: File::Blocks, block: copy });
+        let good = |disk: &Chaos| disk.image(File::Blocks).blocks[&(1 - copy)].clone();
+        for steps in 0..20 {
+            let mut dying = Chaos { life: Some(steps), ..disk.clone() };
+            let _ = recover(&mut dying).unwrap().start(&mut dying, Tuning::tiny());
+            assert!(dying.unreadable.is_empty() || good(&dying) == good(&disk));
+        }
+        let mut disk = Rig::open(disk, Tuning::tiny()).disk;
+        overwrite(&mut disk, File::Blocks, 1 - copy, vec![data(1)]);
+        assert_eq!(Rig::open(disk.clone(), Tuning::tiny()).read(0..1), [(0, Some(60))]);
+        overwrite(&mut disk, File::Blocks, copy, vec![data(1)]);
+        assert!(matches!(recover(&mut disk), Err(OpenError::Damaged("superblock"))));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_has_lost_any_whole_frame_is_refused() {
+    let mut whole = written().disk;
+    let checkpoint = read_superblock(&mut whole).unwrap().0.checkpoint;
+    let blocks = whole.image(checkpoint.file()).blocks.iter();
+    let frames = blocks
+        .filter(|it| offset_of(*it.0) < checkpoint.bytes && format::frame_bytes(it.1).is_some());
+    assert!(frames.clone().count() > 1);
+    for (&block, _) in frames {
+        let mut disk = whole.clone();
+        overwrite(&mut disk, checkpoint.file(), block, vec![data(1), data(2)]);
+        assert!(matches!(recover(&mut disk), Err(OpenError::Damaged("checkpoint"))));
+    }
+}
+
+#[test]
+fn a_last_commit_that_is_known_to_be_durable_loses_only_its_damaged_block() {
+    let mut rig = Rig::new(64, Tuning::tiny());
+    rig.write([(0, 1)]);
+    let earlier = rig.store.durable_commit();
+    rig.write([(3, 7), (4, 7), (5, 7)]);
+    let entries =
+        recover(&mut rig.disk).unwrap().contents.load_now(&mut rig.disk, 4..5).entries(VOLUME);
+    let Source::Disk(Address { file, block }) = entries[0].1.source else {
+        panic!("it is written")
+    };
+    overwrite(&mut rig.disk, file, block, vec![data(9)]);
+    let kept = [Some(7), None, Some(7)];
+    for (durable, expected) in [(rig.store.durable_commit(), kept), (earlier, [Some(0); 3])] {
+        let mut disk = rig.disk.clone();
+        let found = crate::recover_through(&mut disk, Some(durable)).unwrap();
+        let store = found.start(&mut disk, Tuning::tiny()).unwrap();
+        assert_eq!([3, 4, 5].map(|it| value_in(store.contents(), &mut disk, VOLUME, it)), expected);
+        assert_eq!(store.contents().set(Set::Changed(VOLUME)).contains(4), expected == kept);
+        assert_eq!(store.flaws().data.len(), usize::from(expected == kept));
+    }
+}
